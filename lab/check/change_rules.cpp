@@ -8,13 +8,12 @@
 namespace hover::lab {
 namespace {
 
-// A SYN-ACK does not say which retransmission it answers, so the phone's first SYN is the one that is judged.
 bool was_accepted_while_draining(const Connection& connection, const Run& run) {
   const BackendHistory& backend = run.history.backend(connection.backend);
   return std::ranges::any_of(backend.drains, [&](const Drain& drain) {
     if (connection.syn_ack->at < drain.acknowledged || connection.syn_ack->at >= drain.end_requested) return false;
     const Micros grace = backend.uncontrolled.overlaps(drain.requested, drain.acknowledged) ? settling_time : 0;
-    return connection.call->at > drain.acknowledged + grace;
+    return connection.accepted_syn_at() > drain.acknowledged + grace;
   });
 }
 

@@ -48,18 +48,6 @@ std::optional<Micros> lost_by_server(const Connection& connection, const Run& ru
   return down ? std::optional(std::max(down->from, connection.held_from())) : std::nullopt;
 }
 
-// The lab dropped the handshake's last packet, and no server ever had the connection. With SYN cookies, nothing on the
-// server's side is left to ask again.
-bool was_never_accepted(const Connection& connection, const Run& run) {
-  const Call& call = *connection.call;
-  const auto is_accept = [](const ServerEvent& event) { return event.kind == ServerEvent::Kind::accepted; };
-  return call.backend == 0 &&
-         std::ranges::none_of(run.evidence.server_events.of(call.flow, call.at, call.ended_at()), is_accept) &&
-         !run.evidence.losses
-              .of(call.flow, connection.held_from(), call.connected_at() + run.round_trip(call.flow) + one_second)
-              .empty();
-}
-
 std::optional<Mishap> first_mishap(const Connection& connection, const Run& run) {
   const Call& call = *connection.call;
   std::optional<Mishap> mishap;
@@ -107,6 +95,21 @@ const Connection* connection_of(const Delivery& packet, const Run& run) {
   return latest;
 }
 
+// Resets get examples of each of their causes.
+void count_broken(const Connection& connection, const Mishap& mishap, const Run& run, Report& report) {
+  ++report.broken;
+  int64_t alike = ++report.broken_by_cause[std::string(mishap.cause)];
+  std::string story;
+  if (connection.call->ending == Ending::reset) {
+    const ResetCause cause = trace_reset(connection, run);
+    alike = ++report.resets_by_cause[std::string(cause.name)];
+    story = fmt::format("; {}: {}", cause.name, cause.story);
+  }
+  if (alike > max_examples) return;
+  report.examples.push_back(
+      fmt::format("broken, {} at {}: {}{}", mishap.cause, run.when(mishap.at), run.describe(connection), story));
+}
+
 }  // namespace
 
 void judge_endings(const Run& run, Report& report) {
@@ -118,13 +121,8 @@ void judge_endings(const Run& run, Report& report) {
       ++report.lost_with_backend;
     } else if (is_past_deadline(connection, backend, mishap->at)) {
       if (cause_of(connection.call->ending)) ++report.closed_at_deadline;
-    } else if (cause_of(connection.call->ending) && was_never_accepted(connection, run)) {
-      ++report.never_accepted;
     } else {
-      ++report.broken;
-      if (++report.broken_by_cause[std::string(mishap->cause)] > max_examples) continue;
-      report.examples.push_back(
-          fmt::format("broken, {} at {}: {}", mishap->cause, run.when(mishap->at), run.describe(connection)));
+      count_broken(connection, *mishap, run, report);
     }
   }
 }

@@ -42,6 +42,7 @@ struct Evidence {
   ByFlow<Stall> stalls;
   ByFlow<Syn> syns;
   ByFlow<SynAck> syn_acks;
+  ByFlow<Reset> resets;
   ByFlow<Move> moves;
   ByFlow<Loss> losses;
   ByFlow<Lookup> lookups;
@@ -62,6 +63,10 @@ struct Connection {
   uint32_t backend = 0;             // 0 if none is known.
 
   [[nodiscard]] bool connected() const { return call->ending != Ending::never_connected; }
+  // When the phone sent the SYN that `syn_ack` answers. The router's times can be early.
+  [[nodiscard]] Micros accepted_syn_at() const {
+    return std::max(call->at, syns[std::min(syn_ack->syn, syns.size() - 1)].at);
+  }
   // When its backend is known to have had it.
   [[nodiscard]] Micros held_from() const { return syn_ack != nullptr ? syn_ack->at : call->connected_at(); }
 };

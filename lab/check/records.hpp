@@ -53,6 +53,16 @@ struct SynAck {
   FlowId flow;
   uint32_t ack;
   uint32_t backend;
+  uint64_t syn = 0;  // Which of the call's SYNs the backend took, from 0.
+};
+
+// A RST that went on to a balancer or to a phone. `at` is when the router passed it on, or for a backend's, got it.
+struct Reset {
+  static constexpr std::string_view record_name = "reset";
+  Micros at;
+  FlowId flow;
+  uint32_t seq;
+  uint32_t backend;  // The sender, or 0 for the phone.
 };
 
 // A packet other than a SYN that went to another balancer than its flow's previous packet.

@@ -34,10 +34,10 @@ json::object rows_of(const Report& report) {
       {"moved_wait_ms", object_of(report.moved_wait_ms)},
       {"calls", report.calls},
       {"lost_with_backend", report.lost_with_backend},
-      {"never_accepted", report.never_accepted},
       {"lookups", report.lookups},
       {"share_pools", report.share_pools},
       {"broken_by_cause", json::value_from(report.broken_by_cause)},
+      {"resets_by_cause", json::value_from(report.resets_by_cause)},
       {"costs", json::value_from(report.costs)},
   };
 }

@@ -41,11 +41,11 @@ struct Report {
 
   int64_t calls = 0;  // Connections that phones attempted.
   int64_t lost_with_backend = 0;
-  int64_t never_accepted = 0;
   int64_t lookups = 0;
   int64_t share_pools = 0;  // Backends, or pools of them, whose share was judged.
   std::map<std::string, int64_t> broken_by_cause;
-  std::map<std::string, double> costs;  // Not the checker's: CPU and memory that the runner measured.
+  std::map<std::string, int64_t> resets_by_cause;  // Of those that are broken by a reset.
+  std::map<std::string, double> costs;             // Not the checker's: CPU and memory that the runner measured.
 
   std::vector<std::string> broken_promises;  // One line for each row that failed.
   std::vector<std::string> shortfalls;       // One line for each load that the lab did not reach.

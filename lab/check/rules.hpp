@@ -39,6 +39,14 @@ void judge_endings(const Run& run, Report& report);
 void judge_connects(const Run& run, Report& report);
 void judge_strays(const Run& run, Report& report);
 
+// reset_causes.cpp
+// Who reset a connection, and why.
+struct ResetCause {
+  std::string_view name;
+  std::string story;
+};
+[[nodiscard]] ResetCause trace_reset(const Connection& connection, const Run& run);
+
 // change_rules.cpp
 void judge_new_on_draining(const Run& run, Report& report);
 void judge_open_past_deadline(const Run& run, Report& report);

@@ -18,7 +18,7 @@ void strip_timestamp(uint8_t* bytes, const Packet& packet) {
 }  // namespace
 
 FlowWatch::FlowWatch(const std::filesystem::path& records, size_t expected_flows)
-    : connections_(expected_flows), syns_(records), syn_acks_(records), moves_(records) {}
+    : connections_(expected_flows), syns_(records), syn_acks_(records), resets_(records), moves_(records) {}
 
 void FlowWatch::from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at,
                            Micros now) {
@@ -26,9 +26,12 @@ void FlowWatch::from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, ui
   if (packet.opens()) {
     if (connection.first_seq != packet.seq) connection = {packet.seq, packet.seq + 1, packet.seq + 1};
     connection.balancer = balancer;
-    if (balancer != 0) syns_.write({sent_at, flow, packet.seq, balancer});
+    if (balancer == 0) return;
+    syns_.write({sent_at, flow, packet.seq, balancer});
+    mark_try(bytes, packet, connection.syns++);
     return;
   }
+  if (packet.has(tcp::rst) && balancer != 0) resets_.write({now, flow, packet.seq, 0});
   // Such a RST answers a backend that still holds an earlier connection on this 5-tuple.
   if (packet.has(tcp::rst) && !between(connection.first_seq, packet.seq, connection.next_seq)) return;
   if (after(packet.end_seq(), connection.next_seq)) connection.next_seq = packet.end_seq();
@@ -43,8 +46,9 @@ void FlowWatch::from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, ui
   if (connection.backend != 0) mark_owner(bytes, packet, connection.backend);
 }
 
-void FlowWatch::to_phone(const Packet& packet, FlowId flow, uint32_t backend, Micros now) {
-  if (packet.has(tcp::syn)) syn_acks_.write({now, flow, packet.ack, backend});
+void FlowWatch::to_phone(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now) {
+  if (packet.has(tcp::syn)) syn_acks_.write({now, flow, packet.ack, backend, marked_try(bytes, packet)});
+  if (packet.has(tcp::rst)) resets_.write({now, flow, packet.seq, backend});
   const auto found = connections_.find(flow);
   if (found == connections_.end() || !packet.has(tcp::ack)) return;
   Connection& connection = found->second;

@@ -9,8 +9,8 @@
 
 namespace hover::lab {
 
-// Follows the connections that pass one router, and records their handshakes and moves. It marks each mid-stream packet
-// with its connection's backend, and takes the timestamp off keepalives, as an iPhone sends them.
+// Follows the connections that pass one router, and records their handshakes, resets and moves. It marks each
+// mid-stream packet with its connection's backend, and takes the timestamp off keepalives, as an iPhone sends them.
 class FlowWatch {
  public:
   FlowWatch(const std::filesystem::path& records, size_t expected_flows);
@@ -19,7 +19,7 @@ class FlowWatch {
   void from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at, Micros now);
 
   // A TCP segment from `backend` that will reach the phone.
-  void to_phone(const Packet& packet, FlowId flow, uint32_t backend, Micros now);
+  void to_phone(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now);
 
  private:
   // The latest connection on a 5-tuple.
@@ -27,6 +27,7 @@ class FlowWatch {
     uint32_t first_seq = 0;     // The phone's SYN.
     uint32_t next_seq = 0;      // Past all that the phone has sent.
     uint32_t acknowledged = 0;  // Past all of that which the backend has acknowledged.
+    uint32_t syns = 0;          // That went on to a balancer.
     uint32_t balancer = 0;
     uint32_t backend = 0;  // The sender of the first SYN-ACK, which is the one that the phone believes.
   };
@@ -34,6 +35,7 @@ class FlowWatch {
   absl::flat_hash_map<FlowId, Connection> connections_;
   RecordWriter<Syn> syns_;
   RecordWriter<SynAck> syn_acks_;
+  RecordWriter<Reset> resets_;
   RecordWriter<Move> moves_;
 };
 

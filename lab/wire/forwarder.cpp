@@ -166,7 +166,8 @@ void Forwarder::take_from_gate(ByteView bytes, uint32_t sender) {
   const auto parsed = parse_phone_packet(bytes, Way::to_phone);
   if (!parsed) return;
   if (lose(parsed->flow)) return;
-  if (parsed->is_segment) watch_.to_phone(parsed->packet, parsed->flow, sender, micros(role_.clock.at(now_)));
+  if (parsed->is_segment)
+    watch_.to_phone(bytes.data(), parsed->packet, parsed->flow, sender, micros(role_.clock.at(now_)));
   if (const Duration delay = one_way(parsed->flow); delay > 0s) {
     downward_.hold(bytes, now_ + delay);
   } else {

@@ -13,6 +13,10 @@ constexpr uint32_t fake_block = ipv4(198, 18, 0, 0);
 constexpr uint32_t fake_block_size = 1U << 17U;
 constexpr std::string_view fake_prefix6 = "2001:db8:ffff::";
 
+// Where the DSCP is in an IP header's first 16 bits.
+constexpr uint32_t dscp_mask = 0x3f;
+uint32_t dscp_shift(const Packet& packet) { return packet.source.is_ipv4() ? 2 : 6; }
+
 const MarkOffsets& marks_of(const Packet& packet) { return packet.source.is_ipv4() ? marks4 : marks6; }
 
 Address address4(uint32_t number) {
@@ -32,6 +36,16 @@ void mark_owner(uint8_t* bytes, const Packet& packet, uint32_t backend) {
   bytes[marks_of(packet).hops] = backend >> 16U;
   store16(bytes + marks_of(packet).host, backend);
   if (packet.source.is_ipv4()) seal_ipv4_header(bytes, packet.transport_at);
+}
+
+void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries) {
+  const uint32_t shift = dscp_shift(packet);
+  store16(bytes, (load16(bytes) & ~(dscp_mask << shift)) | std::min(earlier_tries, dscp_mask) << shift);
+  if (packet.source.is_ipv4()) seal_ipv4_header(bytes, packet.transport_at);
+}
+
+uint32_t marked_try(const uint8_t* bytes, const Packet& packet) {
+  return load16(bytes) >> dscp_shift(packet) & dscp_mask;
 }
 
 Bytes build_probe(uint32_t balancer, uint32_t serial) {

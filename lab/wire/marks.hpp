@@ -4,6 +4,8 @@
 //   hop limit 128 and up   the packet's connection is on the backend 10.H.x.y, where H is the hop limit, and x.y is the
 //                          IPv4 identification or the low 16 bits of the flow label
 //   hop limit probe_hops   a probe, which shows what table a balancer forwards by
+//
+// A SYN's DSCP says how many tries went before it. Backends reflect that, so a SYN-ACK names the SYN that was accepted.
 #pragma once
 
 #include <optional>
@@ -25,6 +27,9 @@ inline constexpr MarkOffsets marks4 = {.hops = 8, .host = 4};
 inline constexpr MarkOffsets marks6 = {.hops = 7, .host = 2};
 
 void mark_owner(uint8_t* bytes, const Packet& packet, uint32_t backend);
+
+void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries);
+[[nodiscard]] uint32_t marked_try(const uint8_t* bytes, const Packet& packet);
 
 // A SYN whose checksum is wrong. A balancer places it like any other, and the backend's kernel discards it, so it is
 // never a connection. Its sequence number is the address of the balancer that it is for.

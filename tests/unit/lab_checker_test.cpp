@@ -97,6 +97,7 @@ class Checker : public testing::Test {
     whole.stalls = ByFlow(stalls);
     whole.syns = ByFlow(syns);
     whole.syn_acks = ByFlow(syn_acks);
+    whole.resets = ByFlow(resets);
     whole.moves = ByFlow(moves);
     whole.losses = ByFlow(losses);
     whole.lookups = ByFlow(lookups);
@@ -119,6 +120,7 @@ class Checker : public testing::Test {
   std::vector<Stall> stalls;
   std::vector<Syn> syns;
   std::vector<SynAck> syn_acks;
+  std::vector<Reset> resets;
   std::vector<Move> moves;
   std::vector<Loss> losses;
   std::vector<Lookup> lookups;
@@ -229,6 +231,39 @@ TEST_F(Checker, ADrainingBackendMayNotAcceptALaterSyn) {
   EXPECT_EQ(report().new_on_draining, 0);
   call(10.2, 100, 0);
   expect_failure("new_on_draining");
+}
+
+TEST_F(Checker, OfARepeatedSynTheOneThatTheBackendTookIsJudged) {
+  change(10, Change::drain, 0);
+  const FlowId flow = call(9.5, 100, 0);
+  syns.push_back({micros(10.5), flow, first_seq, address_of(balancer(0))});
+  syn_acks.back().at = micros(10.6);
+  calls.back().connect_took = micros(1.2);
+  EXPECT_EQ(report().new_on_draining, 0);
+  syn_acks.back().syn = 1;
+  expect_failure("new_on_draining");
+}
+
+TEST_F(Checker, EachResetIsTracedToItsSenderAndItsCause) {
+  const auto reset_by = [&](int index) {
+    const FlowId flow = call(1, 50, 0, Ending::reset);
+    resets.push_back({micros(49.0), flow, 0, address_of(backend(index))});
+    return flow;
+  };
+  call(1, 50, 0, Ending::reset);
+  reset_by(1);
+  reset_by(0);
+  server_resets(40, reset_by(0), 0);
+  server_events.push_back({micros(40.0), reset_by(0), address_of(backend(0)), ServerEvent::Kind::hung_up});
+  const FlowId by_phone = reset_by(0);
+  resets.push_back({micros(39.0), by_phone, 0, 0});
+  server_resets(40, by_phone, 0);
+  reset_by(0);
+  server_events.pop_back();
+  const std::map<std::string, int64_t> causes = {
+      {"no_rst", 1},           {"other_backend", 1},      {"still_held", 1},    {"aborted_on_server", 1},
+      {"closed_on_server", 1}, {"phone_reset_server", 1}, {"never_accepted", 1}};
+  EXPECT_EQ(report().resets_by_cause, causes);
 }
 
 TEST_F(Checker, AGateOutOfTheControlPlanesReachGetsThreeSeconds) {

@@ -54,7 +54,14 @@ class WireFlowWatch : public testing::Test {
 
   void handshake(uint32_t seq, uint32_t backend) {
     phone_sends(tcp::syn, seq);
-    watch->to_phone({.ack = seq + 1, .flags = tcp::syn | tcp::ack}, the_flow, backend, 0);
+    backend_sends(tcp::syn | tcp::ack, seq + 1, backend);
+  }
+
+  void backend_sends(uint8_t flags, uint32_t ack, uint32_t backend, uint8_t type_of_service = 0) {
+    Bytes bytes = build_segment(
+        {.source = service_address(false), .destination = fake_address(false, 1), .ack = ack, .flags = flags});
+    bytes[1] = type_of_service;
+    watch->to_phone(bytes.data(), parsed(bytes), the_flow, backend, 0);
   }
 
   std::filesystem::path folder = new_folder();
@@ -65,6 +72,24 @@ TEST_F(WireFlowWatch, APacketIsMarkedWithTheFirstBackendThatAnswered) {
   handshake(100, first_backend);
   handshake(100, second_backend);
   EXPECT_EQ(owner_of(phone_sends(tcp::ack, 101)), first_backend);
+}
+
+TEST_F(WireFlowWatch, ASynAckNamesTheSynThatItReflects) {
+  phone_sends(tcp::syn, 100);
+  phone_sends(tcp::syn, 100, 0);
+  backend_sends(tcp::syn | tcp::ack, 101, first_backend, phone_sends(tcp::syn, 100)[1]);
+  watch.reset();
+  EXPECT_EQ(read_records<SynAck>(folder).at(0).syn, 1);
+}
+
+TEST_F(WireFlowWatch, ResetsAreRecordedWithTheirSender) {
+  phone_sends(tcp::rst, 100);
+  backend_sends(tcp::rst, 0, second_backend);
+  watch.reset();
+  const std::vector<Reset> resets = read_records<Reset>(folder);
+  ASSERT_EQ(resets.size(), 2);
+  EXPECT_EQ(resets[0].backend, 0);
+  EXPECT_EQ(resets[1].backend, second_backend);
 }
 
 TEST_F(WireFlowWatch, AReusedTupleIsAnotherConnection) {
