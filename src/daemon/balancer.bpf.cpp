@@ -1,32 +1,19 @@
 // The XDP engine: packet/decide.hpp between an Ethernet frame coming in and one going back out.
 // Whatever it does not finish itself it passes up untouched, and the socket engine decides it again.
-#include "daemon/xdp_frame.hpp"
+#include "daemon/bpf_frame.hpp"
 #include "daemon/xdp_layout.hpp"
-#include "packet/checksum.hpp"
 #include "packet/decide.hpp"
 
 extern "C" {
 
-struct CountsMap {
-  int (*type)[BPF_MAP_TYPE_PERCPU_ARRAY];
-  int (*key_size)[sizeof(uint32_t)];
-  int (*value_size)[sizeof(hover::PacketCounts)];
-  int (*max_entries)[1];
-};
-
 [[gnu::section(".maps")]] MappedValue tables_map;
-[[gnu::section(".maps")]] CountsMap counts_map;
+[[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".rodata")]] extern const volatile hover::XdpSizes sizes = {};
 
 }  // extern "C"
 
 namespace hover {
 namespace {
-
-constexpr int ethernet_size = 14;
-constexpr int outer_size = 20 + 8;
-constexpr uint16_t ethertype_ipv4 = 0x0800;
-constexpr uint16_t ethertype_ipv6 = 0x86dd;
 
 struct XdpView {
   Tables* fixed;
@@ -41,22 +28,10 @@ struct XdpView {
   }
 
   [[nodiscard]] HOVER_INLINE TrackingBucket* tracking() const { return reinterpret_cast<TrackingBucket*>(fixed + 1); }
-
-  // Every index is in range already; this shows it to the verifier.
-  HOVER_INLINE static uint64_t bounded(uint64_t index, uint64_t size) {
-    asm volatile("" : "+r"(index), "+r"(size));
-    return index < size ? index : 0;
-  }
 };
 
-// A whole datagram, with no IP options, for this balancer's data port.
-HOVER_INLINE bool is_tunnelled(const Tables& tables, const uint8_t* ip) {
-  return ip[0] == 0x45 && ip[9] == protocol::udp && (load16(ip + 6) & 0x3fff) == 0 &&
-         load32(ip + 16) == tables.self.value && load16(ip + 22) == data_port;
-}
-
 // Sends the phone's packet, which starts `packet_at` bytes into the frame, back to the router that it came from, now
-// addressed to the next hop. The UDP checksum is left out, as IPv4 allows: the packet inside has its own.
+// addressed to the next hop.
 HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict& verdict, const Arrival& arrival,
                            int packet_at) {
   const Frame before(context);
@@ -73,22 +48,9 @@ HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict&
   store(frame.begin + 6, our_mac_and_more);
   store16(frame.begin + 12, ethertype_ipv4);
 
-  // "Don't fragment" makes the identification free to be zero (RFC 6864).
-  uint8_t* ip = frame.begin + ethernet_size;
-  const uint32_t words[] = {0x4500'0000 | (tunnel_overhead + arrival.packet.length), 0x0000'4000,
-                            64U << 24 | protocol::udp << 16, tables.self.value, verdict.next_hop.value};
-  uint32_t sum = 0;
-  for (int i = 0; i < 5; ++i) {
-    store32(ip + 4 * i, words[i]);
-    sum += (words[i] >> 16) + (words[i] & 0xffff);
-  }
-  store16(ip + 10, checksum(sum));
-
-  // The source port varies by flow, so that the gate's network card spreads the load.
-  uint8_t* udp = ip + 20;
-  store32(udp, (0xc000 | arrival.hash.high()) << 16 | data_port);
-  store32(udp + 4, (8 + label_size + arrival.packet.length) << 16);
-  write_label(udp + 8, verdict.label, arrival.packet.destination.is_ipv4());
+  uint8_t* outer = frame.begin + ethernet_size;
+  write_outer_headers(outer, tables.self, verdict.next_hop, arrival.hash, label_size + arrival.packet.length);
+  write_label(outer + outer_size, verdict.label, arrival.packet.destination.is_ipv4());
   return XDP_TX;
 }
 
@@ -105,7 +67,7 @@ HOVER_INLINE int balance_frame(xdp_md* context, Tables& tables, PacketCounts& co
   };
   Label label;
   uint32_t packet_at = ethernet_size;
-  const bool tunnelled = ethertype == ethertype_ipv4 && is_tunnelled(tables, ip);
+  const bool tunnelled = ethertype == ethertype_ipv4 && is_tunnelled(ip, tables.self);
   if (tunnelled) {
     packet_at += outer_size;
     const Drop fault = open_datagram(tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, packet_at);

@@ -4,20 +4,9 @@
 #pragma once
 
 #include "packet/claim.hpp"
+#include "packet/shared.hpp"
 
 namespace hover {
-
-// A word that others read or write at the same time. BPF has no atomic loads or stores; aligned volatile ones are
-// indivisible on every target that we run on.
-template <typename Word>
-class Shared {
- public:
-  [[nodiscard]] HOVER_INLINE Word get() const { return word_; }
-  HOVER_INLINE void set(Word word) { word_ = word; }
-
- private:
-  volatile Word word_;
-};
 
 // How to reach one backend.
 struct alignas(8) Route {
@@ -72,30 +61,6 @@ struct alignas(64) Credits {
 
 // A packet that XDP passes up is decided again by a socket thread, so each has allowances of its own.
 enum class Engine : uint8_t { sockets, xdp };
-
-// The routers and peers that may send to the data port.
-class TrustedHosts {
- public:
-  [[nodiscard]] HOVER_INLINE bool contains(Ipv4 host) const {
-    for (const auto& cell : rows_[row_of(host)]) {
-      if (cell.get() == 0) break;
-      if (cell.get() == host.value) return true;
-    }
-    return false;
-  }
-
-  void add(Ipv4 host) {
-    for (auto& cell : rows_[row_of(host)]) {
-      if (cell.get() == 0) cell.set(host.value);
-      if (cell.get() == host.value) return;
-    }
-  }
-
- private:
-  HOVER_INLINE static uint32_t row_of(Ipv4 host) { return host.value * 0x9e3779b1U >> 22; }
-
-  Shared<uint32_t> rows_[1024][8];
-};
 
 // Where the latest SYNs went. This is no evidence that a backend owns anything: it only says whom to ask about the
 // ACK that follows, and that the ACK is worth asking about. A cell is 18 bits of tag and a backend's id.

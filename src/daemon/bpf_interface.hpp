@@ -1,4 +1,4 @@
-// The little of the kernel's BPF interface that an XDP program needs. libbpf's own header does not compile as C++.
+// The little of the kernel's BPF interface that our programs need. libbpf's own header does not compile as C++.
 #pragma once
 
 #include <linux/bpf.h>
@@ -13,6 +13,14 @@ struct MappedValue {
   int (*value_size)[1];
   int (*max_entries)[1];
   int (*map_flags)[BPF_F_MMAPABLE];
+};
+
+// One value for each CPU, which the loader sizes.
+struct PerCpuValue {
+  int (*type)[BPF_MAP_TYPE_PERCPU_ARRAY];
+  int (*key_size)[sizeof(uint32_t)];
+  int (*value_size)[1];
+  int (*max_entries)[1];
 };
 
 namespace hover {
@@ -31,7 +39,8 @@ HOVER_INLINE Value* only_value(void* map) {
 
 // A frame's bounds. Moving its head voids them.
 struct Frame {
-  HOVER_INLINE explicit Frame(const xdp_md* context)
+  template <typename Context>
+  HOVER_INLINE explicit Frame(const Context* context)
       : begin(reinterpret_cast<uint8_t*>(uint64_t{context->data})),
         end(reinterpret_cast<uint8_t*>(uint64_t{context->data_end})) {}
 

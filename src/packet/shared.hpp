@@ -1,0 +1,50 @@
+// Memory that a process shares with its packet threads and with BPF programs, with no lock.
+#pragma once
+
+#include "packet/address.hpp"
+
+namespace hover {
+
+// A word that others read or write at the same time. BPF has no atomic loads or stores; aligned volatile ones are
+// indivisible on every target that we run on.
+template <typename Word>
+class Shared {
+ public:
+  [[nodiscard]] HOVER_INLINE Word get() const { return word_; }
+  HOVER_INLINE void set(Word word) { word_ = word; }
+
+ private:
+  volatile Word word_;
+};
+
+// The hosts that may send to the data port.
+class TrustedHosts {
+ public:
+  [[nodiscard]] HOVER_INLINE bool contains(Ipv4 host) const {
+    for (const auto& cell : rows_[row_of(host)]) {
+      if (cell.get() == 0) break;
+      if (cell.get() == host.value) return true;
+    }
+    return false;
+  }
+
+  void add(Ipv4 host) {
+    for (auto& cell : rows_[row_of(host)]) {
+      if (cell.get() == 0) cell.set(host.value);
+      if (cell.get() == host.value) return;
+    }
+  }
+
+ private:
+  HOVER_INLINE static uint32_t row_of(Ipv4 host) { return host.value * 0x9e3779b1U >> 22; }
+
+  Shared<uint32_t> rows_[1024][8];
+};
+
+// Every index is in range already; this shows it to the BPF verifier.
+HOVER_INLINE uint64_t bounded(uint64_t index, uint64_t size) {
+  asm volatile("" : "+r"(index), "+r"(size));
+  return index < size ? index : 0;
+}
+
+}  // namespace hover
