@@ -15,6 +15,11 @@ void strip_timestamp(uint8_t* bytes, const Packet& packet) {
   rewrite_tcp(bytes + packet.transport_at, packet.timestamp_at - 2 - packet.transport_at, nops.data(), nops.size());
 }
 
+// A keepalive, or a probe of a closed window.
+bool is_probe_below(uint32_t acknowledged, const Packet& packet) {
+  return packet.flags == tcp::ack && packet.payload_size() == 0 && packet.seq + 1 == acknowledged;
+}
+
 }  // namespace
 
 FlowWatch::FlowWatch(const std::filesystem::path& records, size_t expected_flows)
@@ -40,10 +45,14 @@ void FlowWatch::from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, ui
     const uint32_t previous = std::exchange(connection.balancer, balancer);
     if (previous != 0 && previous != balancer) moves_.write({now, flow, balancer, previous});
   }
-  const bool keepalive =
-      packet.flags == tcp::ack && packet.payload_size() == 0 && packet.seq + 1 == connection.acknowledged;
-  if (keepalive) strip_timestamp(bytes, packet);
+  if (is_probe_below(connection.acknowledged, packet)) strip_timestamp(bytes, packet);
   if (connection.backend != 0) mark_owner(bytes, packet, connection.backend);
+}
+
+bool FlowWatch::is_keepalive(const Packet& packet, FlowId flow) const {
+  const auto found = connections_.find(flow);
+  return found != connections_.end() && found->second.next_seq == found->second.acknowledged &&
+         is_probe_below(found->second.acknowledged, packet);
 }
 
 void FlowWatch::to_phone(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now) {

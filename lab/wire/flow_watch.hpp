@@ -18,6 +18,9 @@ class FlowWatch {
   // A phone's TCP segment on its way to `balancer`, which is 0 if ECMP is empty. It left the phone at `sent_at`.
   void from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at, Micros now);
 
+  // Whether a phone's segment is a keepalive, and the phone has sent nothing later.
+  [[nodiscard]] bool is_keepalive(const Packet& packet, FlowId flow) const;
+
   // A TCP segment from `backend` that will reach the phone.
   void to_phone(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now);
 

@@ -19,6 +19,9 @@ constexpr Duration shortest_round = 250us;
 constexpr Duration greetings_every = 1ms;
 constexpr Duration probes_every = 20ms;
 constexpr Duration tally_every = 100ms;
+// Real phones have clocks of their own. Ours share the kernel's, which rounds a timer of 10 s to a step of this length,
+// so that thousands of keepalives leave at one instant. Each is held for a random part of the step.
+constexpr Duration keepalive_step = 256ms;
 // Probes repeat, because an overloaded balancer sheds a SYN that it has not seen before.
 constexpr uint32_t probe_flows = 32;
 
@@ -46,6 +49,7 @@ Forwarder::Forwarder(const Role& role, const Scenario& scenario)
       now_(steady_now()),
       upward_(longest_delay(scenario), now_),
       downward_(longest_delay(scenario), now_),
+      keepalives_(keepalive_step, now_),
       watch_(role.folder.records(), 2 * scenario.traffic.connections / role.plan.routers),
       losses_(role.folder.records()),
       ecmp_changes_(role.folder.records()),
@@ -65,9 +69,7 @@ void Forwarder::run(const std::stop_token& stop) {
     if (due(next_probes_, probes_every, now_)) send_probes();
     if (due(next_tally_, tally_every, now_)) write_tally();
 
-    upward_.release(now_, [&](auto bytes) { send_to_balancer(bytes, *parse_phone_packet(bytes, Way::from_phone)); });
-    uplink_.flush();
-    downward_.release(now_, [](auto bytes) { send_to_phone(bytes, parse_phone_packet(bytes, Way::to_phone)->flow); });
+    release_held();
 
     bool more = read_gates();
     more |= read_phones(with_timestamps_fd);
@@ -78,6 +80,18 @@ void Forwarder::run(const std::stop_token& stop) {
     wait_readable({data_socket_.fd(), with_timestamps_fd, without_timestamps_fd}, holding ? DelayLine::slot_time : 2ms);
   }
   write_tally();
+}
+
+void Forwarder::release_held() {
+  keepalives_.release(now_, [&](auto bytes) {
+    const Parsed parsed = *parse_phone_packet(bytes, Way::from_phone);
+    if (watch_.is_keepalive(parsed.packet, parsed.flow)) return send_to_balancer(bytes, parsed);
+    --phone_packets_;  // The phone has spoken meanwhile, and so would not have sent it.
+  });
+  uplink_.flush();
+  upward_.release(now_, [&](auto bytes) { take_from_phone(bytes, *parse_phone_packet(bytes, Way::from_phone)); });
+  uplink_.flush();
+  downward_.release(now_, [](auto bytes) { send_to_phone(bytes, parse_phone_packet(bytes, Way::to_phone)->flow); });
 }
 
 std::optional<Forwarder::Parsed> Forwarder::parse_phone_packet(ByteView bytes, Way way) {
@@ -132,7 +146,8 @@ void Forwarder::send_probes() {
 }
 
 void Forwarder::write_tally() {
-  if (phone_packets_ > 0) tallies_.write({micros(role_.clock.at(now_)), std::exchange(phone_packets_, 0), 0});
+  if (phone_packets_ <= 0) return;
+  tallies_.write({micros(role_.clock.at(now_)), static_cast<uint32_t>(std::exchange(phone_packets_, 0)), 0});
 }
 
 bool Forwarder::read_phones(int tun) {
@@ -149,7 +164,7 @@ bool Forwarder::read_phones(int tun) {
     if (const Duration delay = one_way(parsed->flow); delay > 0s) {
       upward_.hold(bytes, now_ + delay);
     } else {
-      send_to_balancer(bytes, *parsed);
+      take_from_phone(bytes, *parsed);
     }
   }
   uplink_.flush();
@@ -173,6 +188,11 @@ void Forwarder::take_from_gate(ByteView bytes, uint32_t sender) {
   } else {
     send_to_phone(bytes, parsed->flow);
   }
+}
+
+void Forwarder::take_from_phone(std::span<uint8_t> bytes, const Parsed& parsed) {
+  if (!parsed.is_segment || !watch_.is_keepalive(parsed.packet, parsed.flow)) return send_to_balancer(bytes, parsed);
+  keepalives_.hold(bytes, now_ + std::chrono::duration_cast<Duration>(keepalive_step * random_.fraction()));
 }
 
 void Forwarder::send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed) {

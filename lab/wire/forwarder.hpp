@@ -43,12 +43,14 @@ class Forwarder {
   void regroup();
   void send_probes();
   void write_tally();
+  void release_held();
 
   // These two return whether there may be more.
   bool read_phones(int tun);
   bool read_gates();
 
   void take_from_gate(ByteView bytes, uint32_t sender);
+  void take_from_phone(std::span<uint8_t> bytes, const Parsed& parsed);
   void send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed);
   static void send_to_phone(ByteView bytes, FlowId flow);
   [[nodiscard]] bool lose(FlowId flow);
@@ -73,13 +75,14 @@ class Forwarder {
   SharedEcmp shared_ecmp_ = std::make_shared<const EcmpGroup>();
   DelayLine upward_;
   DelayLine downward_;
+  DelayLine keepalives_;
   FlowWatch watch_;
 
   Instant next_greetings_;
   Instant next_probes_;
   Instant next_tally_;
   uint32_t probe_serial_ = 0;
-  uint32_t phone_packets_ = 0;
+  int32_t phone_packets_ = 0;
   RecordWriter<Loss> losses_;
   RecordWriter<EcmpChange> ecmp_changes_;
   RecordWriter<RouterTally> tallies_;

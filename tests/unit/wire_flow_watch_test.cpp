@@ -82,6 +82,15 @@ TEST_F(WireFlowWatch, ASynAckNamesTheSynThatItReflects) {
   EXPECT_EQ(read_records<SynAck>(folder).at(0).syn, 1);
 }
 
+TEST_F(WireFlowWatch, AKeepaliveIsVoidOnceThePhoneHasSentSomethingLater) {
+  handshake(100, first_backend);
+  const Packet keepalive = parsed(phone_sends(tcp::ack, 100));
+  EXPECT_TRUE(watch->is_keepalive(keepalive, the_flow));
+  EXPECT_FALSE(watch->is_keepalive(parsed(phone_sends(tcp::ack, 101)), the_flow));
+  phone_sends(tcp::ack | tcp::fin, 101);
+  EXPECT_FALSE(watch->is_keepalive(keepalive, the_flow));
+}
+
 TEST_F(WireFlowWatch, ResetsAreRecordedWithTheirSender) {
   phone_sends(tcp::rst, 100);
   backend_sends(tcp::rst, 0, second_backend);
