@@ -95,12 +95,21 @@ const Connection* connection_of(const Delivery& packet, const Run& run) {
   return latest;
 }
 
-// Resets get examples of each of their causes.
+// Whether its backend's crash or deadline allows for the mishap.
+bool is_allowed(const Connection& connection, Micros mishap_at, const Run& run) {
+  const BackendHistory& backend = run.history.backend(connection.backend);
+  return backend.crashed.overlaps(connection.held_from(), mishap_at) ||
+         is_past_deadline(connection, backend, mishap_at);
+}
+
+// A reset is traced even if a long wait had broken the connection first. Each cause gets examples of its own.
 void count_broken(const Connection& connection, const Mishap& mishap, const Run& run, Report& report) {
+  const Call& call = *connection.call;
   ++report.broken;
   int64_t alike = ++report.broken_by_cause[std::string(mishap.cause)];
   std::string story;
-  if (connection.call->ending == Ending::reset) {
+  if (call.ending == Ending::reset &&
+      !is_allowed(connection, lost_by_server(connection, run).value_or(call.ended_at()), run)) {
     const ResetCause cause = trace_reset(connection, run);
     alike = ++report.resets_by_cause[std::string(cause.name)];
     story = fmt::format("; {}: {}", cause.name, cause.story);
@@ -116,13 +125,12 @@ void judge_endings(const Run& run, Report& report) {
   for (const Connection& connection : run.connections) {
     const auto mishap = connection.connected() ? first_mishap(connection, run) : std::nullopt;
     if (!mishap) continue;
-    const BackendHistory& backend = run.history.backend(connection.backend);
-    if (backend.crashed.overlaps(connection.held_from(), mishap->at)) {
-      ++report.lost_with_backend;
-    } else if (is_past_deadline(connection, backend, mishap->at)) {
-      if (cause_of(connection.call->ending)) ++report.closed_at_deadline;
-    } else {
+    if (!is_allowed(connection, mishap->at, run)) {
       count_broken(connection, *mishap, run, report);
+    } else if (run.history.backend(connection.backend).crashed.overlaps(connection.held_from(), mishap->at)) {
+      ++report.lost_with_backend;
+    } else if (cause_of(connection.call->ending)) {
+      ++report.closed_at_deadline;
     }
   }
 }
