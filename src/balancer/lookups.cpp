@@ -18,7 +18,7 @@ constexpr Duration reopen_after = 10ms;
 // Best effort, then reserved.
 constexpr std::array<size_t, 2> max_pending = {4'096, 32'768};
 constexpr std::array<size_t, 2> max_held_bytes = {2 << 20, 12 << 20};
-constexpr size_t max_held_packets = 32;
+constexpr size_t fair_share_of_packets = 32;
 
 // Packets share a lookup only if they are of one kind and close in both numbers, and so of one connection.
 uint64_t serial_for(const Lookup& question, FlowHash hash) {
@@ -42,8 +42,7 @@ void Lookups::hold(const Arrival& arrival, ByteView bytes, Instant now) {
   }
 
   Pending& pending = found->second;
-  if (pending.held.size() < max_held_packets &&
-      held_bytes_.at(pending.reserved) < max_held_bytes.at(pending.reserved)) {
+  if (may_hold_more(pending)) {
     pending.held.emplace_back(bytes.begin(), bytes.end());
     held_bytes_.at(pending.reserved) += bytes.size();
   } else {
@@ -62,6 +61,13 @@ void Lookups::hold(const Arrival& arrival, ByteView bytes, Instant now) {
 
 bool Lookups::has_room(bool reserved) const {
   return count_.at(reserved) < max_pending.at(reserved) && held_bytes_.at(reserved) < max_held_bytes.at(reserved);
+}
+
+// An upload brings a whole window of packets in one round trip. It may fill half the room, and leaves the rest to
+// others.
+bool Lookups::may_hold_more(const Pending& pending) const {
+  const size_t room = max_held_bytes.at(pending.reserved);
+  return held_bytes_.at(pending.reserved) < (pending.held.size() < fair_share_of_packets ? room : room / 2);
 }
 
 // The filter on the packet path passes a few fakes that the claims themselves do not.

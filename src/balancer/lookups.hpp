@@ -53,6 +53,7 @@ class Lookups {
   };
 
   [[nodiscard]] bool has_room(bool reserved) const;
+  [[nodiscard]] bool may_hold_more(const Pending& pending) const;
   [[nodiscard]] bool looks_real(const Arrival& arrival) const;
   void ask(Pending& pending, Instant now);
   void finish(PendingMap::iterator found, std::optional<BackendId> owner);

@@ -71,6 +71,28 @@ TEST_F(LookupTest, AnEntryFollowsItsConnectionRoundTheSequenceSpace) {
   EXPECT_EQ(load(0).lookups, 1);
 }
 
+TEST_F(LookupTest, AnUploadsWindowIsHeldWholeButCannotCrowdOutOtherLookups) {
+  const auto calls = connect_many(2);
+  run_for(500ms);
+  const auto deliveries_after_a_slow_answer = [&](size_t balancer, size_t upload_packets) {
+    for (const Call& call : calls) cut(backend_address(call.backend), balancer_address(balancer));
+    Segment upload = calls[0].from_phone();
+    upload.payload.resize(1400);
+    for (size_t i = 0; i < upload_packets; ++i) EXPECT_FALSE(send(balancer, upload));
+    EXPECT_FALSE(send(balancer, calls[1].from_phone()));
+    for (BackendNode& node : backends) node.delivered.clear();
+    heal();
+    run_for(50ms);
+    std::map<uint16_t, size_t> by_port;
+    for (const BackendNode& node : backends) {
+      for (const Bytes& bytes : node.delivered) ++by_port[parsed(bytes).source_port];
+    }
+    return std::pair(by_port[calls[0].flow.phone_port], by_port[calls[1].flow.phone_port]);
+  };
+  EXPECT_EQ(deliveries_after_a_slow_answer(1, 3'000), std::pair(3'000UL, 1UL));
+  EXPECT_EQ(deliveries_after_a_slow_answer(2, 20'000).second, 1);
+}
+
 TEST_F(LookupTest, AFloodEvictsNothingAndLeavesRoomForRealLookups) {
   const auto calls = connect_many(200);
   run_for(500ms);
