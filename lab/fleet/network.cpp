@@ -86,6 +86,11 @@ void Network::configure(const Host& host) const {
     // A veth takes the frames that its peer's XDP program sends back only if it has a receive queue, as GRO gives it.
     run_tool({"ethtool", "-K", fabric_device_of(host.node), "gro", "on", "tx", "off"});
   }
+  if (host.node.kind == NodeKind::backend && plan_.engine == "xdp") {
+    // A card would cut up and checksum what the gate's kernel sends. A veth would leave that to a router's socket.
+    const NetNamespace::Visit visit(space);
+    run_tool({"ethtool", "-K", "eth0", "tx", "off"});
+  }
 }
 
 void Network::silence(std::span<const Host> hosts) {

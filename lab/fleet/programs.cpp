@@ -43,7 +43,9 @@ void Programs::init(const FleetPlan& fleet) const {
             "--drain-deadline-s",
             std::to_string(std::lround(std::ceil(fleet.drain_deadline_s))),
             "--mtu",
-            std::to_string(lab_mtu)});
+            std::to_string(lab_mtu),
+            "--backend-connections",
+            std::to_string(backend_connections)});
 }
 
 Command Programs::node(Node node, std::uint32_t address, bool first_start) const {
@@ -70,7 +72,7 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
                                  "--state-dir",         folder.disk(node)};
   if (control && first_start) words.emplace_back("--bootstrap");
   if (!control) words.insert(words.end(), {"--threads", std::to_string(gate ? gate_threads : balancer_threads)});
-  if (!control && !gate && plan.engine == "xdp") words.insert(words.end(), {"--interface", "eth0"});
+  if (!control && plan.engine == "xdp") words.insert(words.end(), {"--interface", "eth0"});
   return {words};
 }
 

@@ -20,6 +20,8 @@ constexpr double core_packets_per_s = 1'500;  // From phone to server and back.
 constexpr int most_routers_per_machine = 24;
 constexpr int most_balancer_threads = 4;
 constexpr int most_gate_threads = 8;
+constexpr int least_backend_connections = 4000;
+constexpr int most_backend_connections = 1'000'000;
 constexpr int most_socket_buckets = 1 << 20;
 
 int enough_for(double need, int most) { return std::clamp(static_cast<int>(std::ceil(std::min(need, 1e6))), 1, most); }
@@ -82,15 +84,18 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
 
   const double threads = (traffic.packets_per_s + flood) / daemon_packets_per_s;
   const double polls_per_s = 2.5 * scenario.fleet.balancers * scenario.fleet.backends;
-  return {.folder = {std::filesystem::absolute(options.dir)},
-          .plan = plan,
-          .serve = options.serve,
-          .balancer_threads = options.balancer_threads > 0
-                                  ? options.balancer_threads
-                                  : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
-          .gate_threads = enough_for(threads / scenario.fleet.backends, most_gate_threads),
-          .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared >
-                     core_packets_per_s * std::thread::hardware_concurrency()};
+  return {
+      .folder = {std::filesystem::absolute(options.dir)},
+      .plan = plan,
+      .serve = options.serve,
+      .balancer_threads = options.balancer_threads > 0
+                              ? options.balancer_threads
+                              : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
+      .gate_threads = enough_for(threads / scenario.fleet.backends, most_gate_threads),
+      .backend_connections = std::max(least_backend_connections,
+                                      enough_for(4 * connections / scenario.fleet.backends, most_backend_connections)),
+      .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared >
+                 core_packets_per_s * std::thread::hardware_concurrency()};
 }
 
 }  // namespace hover::lab

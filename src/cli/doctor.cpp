@@ -29,9 +29,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration peer_patience = 700ms;
-// Stands for the phones when asking the kernel for a route: 203.0.113.1, which is reserved for examples.
-constexpr Ipv4 any_phone = {0xcb007101};
-constexpr const char* any_ipv6_phone = "2001:db8:ffff::1";
 
 void require_private(const fs::path& path) {
   if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
@@ -184,8 +181,7 @@ class Doctor {
     if (plain_ip_as("gate") && config_.service.ipv4 && !route_to(any_phone)) {
       throw Error("none to the phones, which a gate answers directly. Run: ip route add default via GATEWAY");
     }
-    if (plain_ip_as("gate") && config_.service.ipv6 &&
-        !has_ipv6_route_to(parse_address(any_ipv6_phone).value_or(Address{}))) {
+    if (plain_ip_as("gate") && config_.service.ipv6 && !route_to_ipv6_phones()) {
       throw Error("none to IPv6 phones, which a gate answers directly. Run: ip -6 route add default via GATEWAY");
     }
     return "to every node in the configuration";

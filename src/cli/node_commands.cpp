@@ -55,6 +55,7 @@ void add_node_commands(CLI::App& app) {
   const auto gate_flags = std::make_shared<NodeFlags>();
   CLI::App& gate = add_node_command(app, "gate", "Stand in front of this host's server", *gate_flags);
   add_threads_option(gate, *gate_flags, gate_threads_for(usable_cores()));
+  gate.add_option("--interface", gate_flags->interface, "Pass established connections in the kernel, on this device");
   gate.callback([gate_flags] { run_gate(gate_flags->options()); });
 
   const auto flags = std::make_shared<NodeFlags>();

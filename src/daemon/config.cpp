@@ -94,11 +94,13 @@ FleetConfig parse_config(const TomlValue& document) {
   if (const auto value = network.find("mtu")) config.mtu = value->integer(1400, 65535);
 
   if (const auto section = root.find("sizes")) {
-    const TomlTable sizes = section->table({"tracked_connections", "fleet_connections"});
+    const TomlTable sizes = section->table({"tracked_connections", "fleet_connections", "backend_connections"});
     if (const auto value = sizes.find("tracked_connections"))
       config.tracked_connections = value->integer(1000, 100'000'000);
     if (const auto value = sizes.find("fleet_connections"))
       config.fleet_connections = value->integer(1000, 1'000'000'000);
+    if (const auto value = sizes.find("backend_connections"))
+      config.backend_connections = value->integer(1000, 4'000'000);
   }
   return config;
 }
@@ -116,8 +118,8 @@ std::string format_config(const FleetConfig& config) {
   text += fmt::format("\n[network]\nmtu = {}\ncontrollers = {}\nbalancers = {}\n", config.mtu,
                       format_nodes(config.controllers), format_nodes(config.balancers));
   if (!config.routers.empty()) text += fmt::format("routers = {}\n", format_nodes(config.routers));
-  return text + fmt::format("\n[sizes]\ntracked_connections = {}\nfleet_connections = {}\n", config.tracked_connections,
-                            config.fleet_connections);
+  return text + fmt::format("\n[sizes]\ntracked_connections = {}\nfleet_connections = {}\nbackend_connections = {}\n",
+                            config.tracked_connections, config.fleet_connections, config.backend_connections);
 }
 
 }  // namespace hover

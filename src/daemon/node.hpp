@@ -16,11 +16,11 @@ struct NodeOptions {
   Ipv4 address;
   std::filesystem::path state_dir;
   unsigned threads = 1;
-  std::string interface;  // A balancer attaches XDP here, if it is given.
+  std::string interface;  // If it is given, a balancer attaches XDP here, and a gate its shortcut.
 };
 
 // The default number of packet threads. A balancer has its host to itself, and leaves one core for its control thread.
-// A gate leaves most to the server, and its threads share one lock.
+// A gate leaves most to the server.
 [[nodiscard]] constexpr unsigned balancer_threads_for(unsigned cores) { return std::clamp(cores, 2U, 17U) - 1; }
 [[nodiscard]] constexpr unsigned gate_threads_for(unsigned cores) { return std::clamp(cores / 4, 1U, 4U); }
 

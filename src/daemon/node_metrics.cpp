@@ -33,9 +33,12 @@ void describe(Metrics& metrics, const GateStats& stats, const FleetConfig& fleet
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);
   metrics.counter("closed_at_deadline_total", "Connections ended by a drain deadline.", stats.closed_at_deadline);
-  metrics.counter("delivered_packets_total", "Packets handed to the kernel.", stats.delivered);
+  metrics.counter("delivered_packets_total", "Packets handed to the kernel.",
+                  stats.delivered + stats.shortcut.delivered);
   metrics.counter("bounced_packets_total", "Packets sent back to a balancer.", stats.bounced);
-  metrics.counter("returned_packets_total", "Packets sent to phones.", stats.returned);
+  metrics.counter("returned_packets_total", "Packets sent to phones.", stats.returned + stats.shortcut.returned);
+  metrics.counter("shortcut_packets_total", "Delivered and returned packets that took the shortcut.",
+                  stats.shortcut.delivered + stats.shortcut.returned);
   metrics.counter("polls_total", "Polls answered.", stats.polls);
   metrics.counter("lookups_total", "Lookups answered.", stats.lookups);
   metrics.drops(stats.drops);

@@ -18,6 +18,10 @@ Adoption::Adoption(const Service& service, Host& host) : service_(service), host
   for (const Flow& flow : round_) expect(flow);
 }
 
+void Adoption::hasten(const Flow& flow) {
+  if (awaits(flow) && !unheard_.at(flow)) round_.push_back(flow);
+}
+
 bool Adoption::hear(const Packet& segment) {
   const auto found = unheard_.find(segment.outbound_flow());
   if (found == unheard_.end() || !found->second || segment.end_seq() != segment.seq) return false;

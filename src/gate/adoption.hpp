@@ -22,6 +22,9 @@ class Adoption {
   // Names one more connection to be probed until the kernel has spoken on it.
   void expect(const Flow& flow) { unheard_.emplace(flow, false); }
 
+  // Has this one probed next, if it is still awaited.
+  void hasten(const Flow& flow);
+
   // Adds a bounded number of probes for the kernel to `probes`. Returns whether more are due at once.
   bool tick(Instant now, std::vector<Bytes>& probes);
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fleet/messages.hpp"
-#include "packet/parse.hpp"
+#include "packet/position.hpp"
 
 namespace hover {
 
@@ -17,10 +17,7 @@ enum class Phase : uint8_t {
 struct Connection {
   Flow flow;
   uint32_t hash_high = 0;
-  uint32_t sent_next = 0;       // One past the highest sequence number that left.
-  uint32_t sent_acked = 0;      // The phone's highest ACK. While half-open: `sent_next` of an earlier SYN-ACK.
-  uint32_t received_next = 0;   // The last ACK that left.
-  uint32_t window = 0;          // The widest that was offered.
+  Position position;
   uint32_t timestamp_sent = 0;  // The last TSval, as the phone saw it.
   uint32_t phase_began_s = 0;
   uint32_t serial = 0;     // Tells this connection from earlier ones in the same place.
@@ -41,6 +38,7 @@ struct Connection {
   [[nodiscard]] bool in_handshake() const { return phase == Phase::half_open || phase == Phase::accepted; }
   [[nodiscard]] bool is_live() const { return phase == Phase::accepted || phase == Phase::open; }
   [[nodiscard]] bool phone_knows_it_ended() const { return phone_reset || (phone_finished && server_finished); }
+  [[nodiscard]] bool is_ending() const { return phone_reset || phone_finished || server_finished; }
   [[nodiscard]] Claim claim() const;
 
   // Whether a packet with this 5-tuple belongs to this connection, and not to an earlier or later use of the tuple or

@@ -4,7 +4,8 @@
 
 namespace hover {
 
-ConnectionTable::ConnectionTable(const GateState& state, uint64_t log_id) : state_(state), claims_(log_id) {
+ConnectionTable::ConnectionTable(const GateState& state, Lender& lender, uint64_t log_id)
+    : state_(state), lender_(lender), claims_(log_id) {
   for (uint32_t place = state_.header.places_used; place-- > 0;) {
     Connection& connection = state_.places[place];
     const bool used = connection.phase != Phase::free && connection.phase <= Phase::closed;
@@ -20,7 +21,9 @@ ConnectionTable::ConnectionTable(const GateState& state, uint64_t log_id) : stat
 
 Connection* ConnectionTable::find(const Flow& flow) const {
   const auto found = index_.find(flow);
-  return found == index_.end() ? nullptr : &state_.places[found->second];
+  if (found == index_.end()) return nullptr;
+  refresh(state_.places[found->second]);
+  return &state_.places[found->second];
 }
 
 Connection* ConnectionTable::find(ConnectionRef ref) const {
@@ -56,6 +59,7 @@ Connection* ConnectionTable::insert(const Connection& record) {
 }
 
 void ConnectionTable::erase(Connection& connection) {
+  lender_.recall(connection);
   discount(connection);
   connection.phase = Phase::free;
   index_.erase(connection.flow);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "gate/claim_log.hpp"
+#include "gate/lender.hpp"
 #include "gate/state.hpp"
 
 namespace hover {
@@ -17,9 +18,11 @@ struct ConnectionRef {
 // counts and the claims are derived from them, and rebuilt at each start.
 class ConnectionTable {
  public:
-  ConnectionTable(const GateState& state, uint64_t log_id);
+  ConnectionTable(const GateState& state, Lender& lender, uint64_t log_id);
 
+  // Only a record that was found by its flow, or has been refreshed, shows what the shortcut has passed.
   [[nodiscard]] Connection* find(const Flow& flow) const;
+  void refresh(Connection& connection) const { lender_.refresh(connection); }
   [[nodiscard]] Connection* find(ConnectionRef ref) const;
   [[nodiscard]] ConnectionRef ref_to(const Connection& connection) const;
 
@@ -49,6 +52,7 @@ class ConnectionTable {
   void discount(const Connection& connection);
 
   GateState state_;
+  Lender& lender_;
   absl::flat_hash_map<Flow, uint32_t> index_;
   std::vector<uint32_t> free_places_;
   uint32_t last_serial_ = 0;

@@ -23,7 +23,7 @@ constexpr Duration call_interval = 200ms;
 }  // namespace
 
 Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, std::span<uint8_t> memory,
-           Host& host, Instant now)
+           LoanTable loans, Host& host, Instant now)
     : service_(config.service),
       flow_key_(keys.flow),
       host_(host),
@@ -31,7 +31,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       channel_(identity.address, keys.control, identity.seed),
       exchange_(channel_, keys.set),
       membership_(identity.address, config.drain_deadline, state_.header.standing),
-      owner_(service_, keys.flow, state_, host, remix(identity.seed + 2) | 1),
+      owner_(service_, keys.flow, state_, loans, host, remix(identity.seed + 2) | 1),
       balancers_(config.balancers.begin(), config.balancers.end()),
       caught_up_at_(now + catch_up_time),
       last_tick_(now),
@@ -55,7 +55,7 @@ void Gate::adopt(std::span<const Flow> flows) {
 }
 
 // An echo that goes round the gate reaches the kernel with the stamp still in it, and the kernel refuses the handshake.
-void Gate::choose_stamp() { owner_.stamp_with(state_.header.bypassed != 0 ? std::nullopt : membership_.stamp_id()); }
+void Gate::choose_stamp() { owner_.stamp_with(state_.header.bypassed != 0 ? StampChoice{} : membership_.stamp()); }
 
 Gate::Admission Gate::handle_inbound(Ipv4 source, std::span<uint8_t> datagram, Instant now) {
   const uint8_t* end = datagram.data() + datagram.size();
@@ -68,6 +68,7 @@ Gate::Admission Gate::handle_inbound(Ipv4 source, std::span<uint8_t> datagram, I
 
   if (fault == Drop::none) {
     if (std::exchange(state_.header.bypassed, 0) != 0) choose_stamp();
+    owner_.trust(source);
     ++stats_.delivered;
     return Admission::deliver;
   }

@@ -6,6 +6,7 @@
 #include "fleet/set_exchange.hpp"
 #include "gate/membership.hpp"
 #include "gate/owner.hpp"
+#include "packet/shortcut.hpp"
 
 namespace hover {
 
@@ -20,12 +21,14 @@ struct GateStats {
   uint64_t lookups = 0;
   uint64_t closed_at_deadline = 0;
   DropCounts drops;
+  ShortcutCounts shortcut;  // Beside those above. Whoever runs the shortcut fills this in.
 };
 
 // The gate of one backend, as a state machine. It makes no system call but through Host, and is not thread-safe.
 //
-// Give it each datagram from the data port, each packet from the TUN device and each control datagram, and call tick()
-// when it asks. After handle_message() and tick(), send take_datagrams() and hand the kernel take_probes().
+// Give it each control datagram, and each packet from the data port or the TUN device that the shortcut has not passed
+// (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams() and hand the
+// kernel take_probes().
 class Gate {
  public:
   enum class Admission : uint8_t {
@@ -41,22 +44,20 @@ class Gate {
   };
 
   // `memory` is zeroed or as an earlier gate left it, and GateState::size_for() says how much it takes.
-  Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, std::span<uint8_t> memory, Host& host,
-       Instant now);
+  // `loans` is zeroed.
+  Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, std::span<uint8_t> memory,
+       LoanTable loans, Host& host, Instant now);
 
   // Call when the server's packets have only just been routed through the gate, so that none was ever stamped.
   void join_running_server();
   // Then name the server's sockets, since those that opened after the gate was made have not passed through it.
   void adopt(std::span<const Flow> flows);
 
-  // Both may change the bytes in place.
+  // Both may change the bytes in place. Hand the kernel an admitted packet before the next of its flow is judged: the
+  // gate may ask what became of it.
   [[nodiscard]] Admission handle_inbound(Ipv4 source, std::span<uint8_t> datagram, Instant now);
   // If the packet may leave, returns bits that are the same for all packets of its flow.
   [[nodiscard]] std::optional<uint32_t> handle_outbound(std::span<uint8_t> bytes, Instant now);
-
-  // Once this has changed, hand the kernel what was admitted before calling handle_inbound() again: the gate may ask it
-  // what became of the handshake.
-  [[nodiscard]] uint32_t handshakes_finished() const { return owner_.opened(); }
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
 

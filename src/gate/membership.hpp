@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gate/state.hpp"
+#include "packet/loan.hpp"
 
 namespace hover {
 
@@ -23,8 +24,8 @@ class Membership {
   [[nodiscard]] bool is_draining() const { return standing_.entry.drain != 0; }
   // Only while it is in touch and up to date: the drain may have been called off without its knowing.
   [[nodiscard]] bool must_close(Instant now) const;
-  [[nodiscard]] std::optional<BackendId> stamp_id() const {
-    return standing_.stamps != 0 && standing_.entry.is_member() ? std::optional(standing_.entry.id) : std::nullopt;
+  [[nodiscard]] StampChoice stamp() const {
+    return standing_.stamps != 0 && standing_.entry.is_member() ? StampChoice::of(standing_.entry.id) : StampChoice{};
   }
   [[nodiscard]] DrainAge drain_age(Instant now) const;
 

@@ -9,19 +9,30 @@ namespace {
 // guess that is too low only makes a segment far ahead of the others be sent again.
 constexpr uint8_t guessed_window_scale = 10;
 
+Connection record_of(const Packet& packet, FlowHash hash, Phase phase, Instant now) {
+  return {.flow = packet.outbound_flow(),
+          .hash_high = hash.high(),
+          .position = {.sent_next = packet.end_seq(), .sent_acked = packet.seq, .received_next = packet.ack},
+          .phase_began_s = whole_seconds(now),
+          .window_scale = guessed_window_scale,
+          .phase = phase};
+}
+
 }  // namespace
 
-Owner::Owner(const Service& service, const FlowKey& key, const GateState& state, Host& host, uint64_t log_id)
+Owner::Owner(const Service& service, const FlowKey& key, const GateState& state, LoanTable loans, Host& host,
+             uint64_t log_id)
     : key_(key),
       host_(host),
-      table_(state, log_id),
+      lender_(loans, service, key),
+      table_(state, lender_, log_id),
       handshakes_(table_),
       sweeper_(table_, host),
       adoption_(service, host) {}
 
 Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
-  Connection* connection = table_.find(packet.inbound_flow());
-  if (connection == nullptr || !connection->fits(lookup_for(packet))) return Drop::no_owner;
+  Connection* connection = find_fitting(lookup_for(packet));
+  if (connection == nullptr) return Drop::no_owner;
   if (packet.kind == PacketKind::too_big) return Drop::none;
 
   // The kernel would take a handshake that loss has dragged out for one round trip, and pace and retransmit by that for
@@ -38,13 +49,32 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
   table_.change(*connection, [&](Connection& changed) { stamper_.unstamp(changed, hash, packet, bytes); });
   if (dragged_out) rewrite_word(packet, bytes, packet.timestamp_at + 4, 0);
   if (connection->phone_knows_it_ended()) sweeper_.check_soon(*connection);
+  lend(*connection, hash);
   return Drop::none;
+}
+
+// A record lags behind whatever an earlier process's shortcut passed, until the kernel has answered a probe.
+Connection* Owner::find_fitting(const Lookup& numbers) {
+  Connection* connection = table_.find(numbers.flow);
+  if (connection != nullptr && connection->fits(numbers)) return connection;
+  adoption_.hasten(numbers.flow);
+  return nullptr;
+}
+
+void Owner::lend(const Connection& connection, FlowHash hash) {
+  lender_.lend(connection, connection.phase == Phase::open && !connection.is_ending() &&
+                               stamper_.is_steady(connection, hash) && !adoption_.awaits(connection.flow));
+}
+
+void Owner::stamp_with(StampChoice stamp) {
+  stamper_.stamp_with(stamp);
+  lender_.stamp_with(stamp);
 }
 
 // A SYN cookie stays valid after its connection has closed, so a listener would take a late ACK for a new connection.
 bool Owner::outlived_its_socket(const Connection& connection, const Packet& packet) {
   if (connection.in_handshake() || packet.has(tcp::rst)) return false;
-  const bool late = connection.phone_knows_it_ended() || after(connection.sent_acked, packet.ack);
+  const bool late = connection.phone_knows_it_ended() || after(connection.position.sent_acked, packet.ack);
   return late && host_.socket_state(connection.flow) == SocketState::listening;
 }
 
@@ -52,10 +82,11 @@ bool Owner::outlived_its_socket(const Connection& connection, const Packet& pack
 Drop Owner::finish_handshake(Connection& connection, const Packet& packet, Instant now) {
   // Without cookies it has one, and a phone whose first segments were lost need not wait to send them again.
   const auto has_socket = [&] {
-    return packet.ack == connection.sent_next && host_.socket_state(connection.flow) == SocketState::handshake;
+    return packet.ack == connection.position.sent_next && host_.socket_state(connection.flow) == SocketState::handshake;
   };
-  if (packet.seq == connection.received_next || (after(packet.seq, connection.received_next) && has_socket())) {
-    connection.sent_next = connection.sent_acked = packet.ack;
+  if (packet.seq == connection.position.received_next ||
+      (after(packet.seq, connection.position.received_next) && has_socket())) {
+    connection.position.sent_next = connection.position.sent_acked = packet.ack;
     if (connection.phase == Phase::half_open) {
       table_.enter(connection, Phase::accepted, now);
       ++opened_;
@@ -80,39 +111,42 @@ Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> byte
 
   const bool unproven = adoption_.awaits(packet.outbound_flow());
   if (packet.has(tcp::syn)) {
-    connection = note_syn_ack(connection, packet, bytes, now);
+    connection = note_syn_ack(connection, packet, hash, bytes, now);
   } else if (connection == nullptr || (unproven && !connection->resembles(packet))) {
-    connection = adopt(packet, hash, bytes, now);
+    connection = adopt(packet, hash, now);
+  } else if (unproven && !stamper_.is_steady(*connection, hash)) {
+    table_.change(*connection, [&](Connection& changed) { stamper_.adopt(changed, hash, packet); });
   }
   if (connection == nullptr) return Drop::table_full;
   if (!packet.has(tcp::syn)) note_segment(*connection, packet, now);
   table_.change(*connection, [&](Connection& changed) { stamper_.stamp(changed, hash, packet, bytes); });
 
-  // A restart should not wake every phone's radio.
-  return unproven && adoption_.hear(packet) ? Drop::probe_answer : Drop::none;
+  const bool answers_probe = unproven && adoption_.hear(packet);
+  lend(*connection, hash);
+  return answers_probe ? Drop::probe_answer : Drop::none;  // A restart should not wake every phone's radio.
 }
 
-Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, ByteView bytes, Instant now) {
-  if (known != nullptr && known->in_handshake() && known->received_next == packet.ack) {
+Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes, Instant now) {
+  if (known != nullptr && known->in_handshake() && known->position.received_next == packet.ack) {
     // The same SYN again. Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
-    if (known->phase == Phase::half_open && known->sent_next != packet.end_seq()) {
-      known->sent_acked = std::exchange(known->sent_next, packet.end_seq());
+    if (known->phase == Phase::half_open && known->position.sent_next != packet.end_seq()) {
+      known->position.sent_acked = std::exchange(known->position.sent_next, packet.end_seq());
     }
     return known;
   }
   // A SYN-ACK that was overtaken by the end of its own handshake.
   if (known != nullptr && known->is_live() && host_.socket_state(known->flow) == SocketState::open) return known;
 
-  Connection record = record_of(packet, Phase::half_open, now);
-  record.sent_acked = record.sent_next;
+  Connection record = record_of(packet, hash, Phase::half_open, now);
+  record.position.sent_acked = record.position.sent_next;
   record.window_scale = window_scale_of(packet, bytes);
   return handshakes_.begin(record);
 }
 
-Connection* Owner::adopt(const Packet& packet, FlowHash hash, ByteView bytes, Instant now) {
-  Connection record = record_of(packet, Phase::open, now);
+Connection* Owner::adopt(const Packet& packet, FlowHash hash, Instant now) {
+  Connection record = record_of(packet, hash, Phase::open, now);
   record.adopted = true;
-  stamper_.adopt(record, hash, packet, bytes);
+  stamper_.adopt(record, hash, packet);
   return table_.insert(record);
 }
 
@@ -124,26 +158,15 @@ void Owner::note_segment(Connection& connection, const Packet& packet, Instant n
   if (connection.phone_knows_it_ended()) sweeper_.check_soon(connection);
 }
 
-Connection Owner::record_of(const Packet& packet, Phase phase, Instant now) const {
-  const Flow flow = packet.outbound_flow();
-  return {.flow = flow,
-          .hash_high = hash_flow(key_, flow).high(),
-          .sent_next = packet.end_seq(),
-          .sent_acked = packet.seq,
-          .received_next = packet.ack,
-          .phase_began_s = whole_seconds(now),
-          .window_scale = guessed_window_scale,
-          .phase = phase};
-}
-
-LookupAnswer Owner::answer(const Lookup& lookup) const {
-  const Connection* connection = table_.find(lookup.flow);
-  if (connection == nullptr || !connection->fits(lookup)) return {lookup.serial};
+LookupAnswer Owner::answer(const Lookup& lookup) {
+  const Connection* connection = find_fitting(lookup);
+  if (connection == nullptr) return {lookup.serial};
   return {lookup.serial, connection->phase == Phase::half_open ? Ownership::half_open : Ownership::established,
           connection->stamped};
 }
 
 bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& probes) {
+  lender_.tick(now);
   handshakes_.tick(pace == Sweeper::Pace::closing, elapsed, now);
   const bool more_to_adopt = adoption_.tick(now, probes);
   return sweeper_.tick(pace, elapsed, now) || more_to_adopt;

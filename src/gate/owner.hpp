@@ -12,7 +12,8 @@ namespace hover {
 // that it owns, and its RST leaves only for one.
 class Owner {
  public:
-  Owner(const Service& service, const FlowKey& key, const GateState& state, Host& host, uint64_t log_id);
+  Owner(const Service& service, const FlowKey& key, const GateState& state, LoanTable loans, Host& host,
+        uint64_t log_id);
 
   // Judges a mid-stream packet from a phone. Drop::none lets it in, and Drop::no_owner means that it is not ours.
   [[nodiscard]] Drop admit(const Packet& packet, std::span<uint8_t> bytes, Instant now);
@@ -20,12 +21,13 @@ class Owner {
   // Learns from a segment that the kernel sends, and judges whether it may leave.
   [[nodiscard]] Drop release(const Packet& packet, FlowHash hash, std::span<uint8_t> bytes, Instant now);
 
-  [[nodiscard]] LookupAnswer answer(const Lookup& lookup) const;
+  [[nodiscard]] LookupAnswer answer(const Lookup& lookup);
 
   // Adds to `probes` packets for the kernel. Returns whether more work is due at once.
   bool tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& probes);
 
-  void stamp_with(std::optional<BackendId> id) { stamper_.set_id(id); }
+  void stamp_with(StampChoice stamp);
+  void trust(Ipv4 balancer) const { lender_.trust(balancer); }
   void set_fleet_size(uint32_t backends) { handshakes_.set_fleet_size(backends); }
   [[nodiscard]] Adoption& adoption() { return adoption_; }
   [[nodiscard]] const ConnectionTable& table() const { return table_; }
@@ -35,15 +37,18 @@ class Owner {
   [[nodiscard]] uint64_t closed_at_deadline() const { return sweeper_.closed_at_deadline(); }
 
  private:
+  [[nodiscard]] Connection* find_fitting(const Lookup& numbers);
+  void lend(const Connection& connection, FlowHash hash);
   [[nodiscard]] bool outlived_its_socket(const Connection& connection, const Packet& packet);
   [[nodiscard]] Drop finish_handshake(Connection& connection, const Packet& packet, Instant now);
-  [[nodiscard]] Connection* note_syn_ack(Connection* known, const Packet& packet, ByteView bytes, Instant now);
-  [[nodiscard]] Connection* adopt(const Packet& packet, FlowHash hash, ByteView bytes, Instant now);
+  [[nodiscard]] Connection* note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes,
+                                         Instant now);
+  [[nodiscard]] Connection* adopt(const Packet& packet, FlowHash hash, Instant now);
   void note_segment(Connection& connection, const Packet& packet, Instant now);
-  [[nodiscard]] Connection record_of(const Packet& packet, Phase phase, Instant now) const;
 
   FlowKey key_;
   Host& host_;
+  Lender lender_;
   ConnectionTable table_;
   Handshakes handshakes_;
   Sweeper sweeper_;

@@ -6,28 +6,38 @@
 namespace hover {
 
 // The phone has seen at most the real clock, or the next stamp after it from an earlier gate.
-void Stamper::adopt(Connection& connection, FlowHash hash, const Packet& packet, std::span<const uint8_t> bytes) const {
+void Stamper::adopt(Connection& connection, FlowHash hash, const Packet& packet) const {
   if (packet.timestamp_at == 0) return;
-  const uint32_t clock = load32(&bytes[packet.timestamp_at]);
-  connection.timestamp_sent = id_ ? stamp_at_or_after(clock, hash, *id_) : clock;
+  const uint32_t latest = stamp_ ? stamp_at_or_after(packet.timestamp, hash, stamp_.id()) : packet.timestamp;
+  connection.timestamp_sent = no_earlier_than_last(connection, hash, latest);
   connection.sent_timestamp = true;
   connection.foreign_timestamps = true;  // Until an echo shows otherwise.
 }
 
+bool Stamper::is_steady(const Connection& connection, FlowHash hash) const {
+  if (!connection.sent_timestamp) return true;
+  if (connection.clock_lead < 0) return false;
+  if (!stamp_) return connection.foreign_timestamps;
+  return connection.stamped && read_stamp(connection.timestamp_sent, hash) == stamp_.id();
+}
+
+uint32_t Stamper::no_earlier_than_last(const Connection& connection, FlowHash hash, uint32_t timestamp) const {
+  const uint32_t last = connection.timestamp_sent;
+  if (!connection.sent_timestamp || !between(timestamp + 1, last, timestamp + 2 * max_backends)) return timestamp;
+  return stamp_ ? stamp_at_or_after(last, hash, stamp_.id()) : last;
+}
+
 void Stamper::stamp(Connection& connection, FlowHash hash, const Packet& packet, std::span<uint8_t> bytes) const {
   if (packet.timestamp_at == 0) return;
-  const uint32_t clock = load32(&bytes[packet.timestamp_at]);
-  uint32_t sent = id_ ? stamp_at_or_before(clock, hash, *id_) : clock;
-  const uint32_t last = connection.timestamp_sent;
-  if (connection.sent_timestamp && between(sent + 1, last, sent + 2 * max_backends)) {
-    sent = id_ ? stamp_at_or_after(last, hash, *id_) : last;
-  }
+  const uint32_t clock = packet.timestamp;
+  const uint32_t sent =
+      no_earlier_than_last(connection, hash, stamp_ ? stamp_at_or_before(clock, hash, stamp_.id()) : clock);
 
   connection.timestamp_sent = sent;
   connection.sent_timestamp = true;
   connection.clock_lead = static_cast<int16_t>(clock - sent);
-  connection.stamped = connection.stamped || id_ || sent != clock;
-  connection.foreign_timestamps = connection.foreign_timestamps || !id_;
+  connection.stamped = connection.stamped || stamp_ || sent != clock;
+  connection.foreign_timestamps = connection.foreign_timestamps || !stamp_;
   if (sent != clock) rewrite_word(packet, bytes, packet.timestamp_at, sent);
 }
 
@@ -35,12 +45,11 @@ void Stamper::stamp(Connection& connection, FlowHash hash, const Packet& packet,
 // ones are zeroed: the kernel then times round trips by sequence numbers, whereas a made-up echo would mislead it.
 void Stamper::unstamp(Connection& connection, FlowHash hash, const Packet& packet, std::span<uint8_t> bytes) const {
   if (packet.timestamp_echo == 0) return;
-  const BackendId named = read_stamp(packet.timestamp_echo, hash);
-  connection.foreign_timestamps = named != id_;
+  connection.foreign_timestamps = StampChoice::of(read_stamp(packet.timestamp_echo, hash)) != stamp_;
   // Only the echo tells what a gate whose state is lost had sent: up to the real clock, or the next stamp after it.
   const uint32_t ahead = packet.timestamp_echo - connection.timestamp_sent;
   // A shifted echo that was trusted that far would push each stamp a step further ahead than the last.
-  const bool trusted = !id_ || named == id_;
+  const bool trusted = !stamp_ || !connection.foreign_timestamps;
   const uint32_t most_ahead = std::max(0, connection.clock_lead + (trusted ? int{max_backends} : 0));
   if (ahead <= most_ahead && !connection.in_handshake()) {
     connection.timestamp_sent += ahead;

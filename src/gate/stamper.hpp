@@ -1,9 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "gate/connection.hpp"
+#include "packet/loan.hpp"
 
 namespace hover {
 
@@ -14,17 +14,22 @@ namespace hover {
 class Stamper {
  public:
   // With no id, timestamps leave as the kernel wrote them.
-  void set_id(std::optional<BackendId> id) { id_ = id; }
+  void stamp_with(StampChoice stamp) { stamp_ = stamp; }
 
-  // Call before the first stamp() of a connection that this gate did not see open.
-  void adopt(Connection& connection, FlowHash hash, const Packet& packet, std::span<const uint8_t> bytes) const;
+  // Call before the first stamp() of a connection whose last timestamps this gate may not have seen.
+  void adopt(Connection& connection, FlowHash hash, const Packet& packet) const;
+
+  // Whether the connection's next timestamps follow from the kernel's clock alone, so that the shortcut can write them.
+  [[nodiscard]] bool is_steady(const Connection& connection, FlowHash hash) const;
 
   // These rewrite `bytes`, the IP packet that `packet` was parsed from, and may change the connection's claim.
   void stamp(Connection& connection, FlowHash hash, const Packet& packet, std::span<uint8_t> bytes) const;
   void unstamp(Connection& connection, FlowHash hash, const Packet& packet, std::span<uint8_t> bytes) const;
 
  private:
-  std::optional<BackendId> id_;
+  [[nodiscard]] uint32_t no_earlier_than_last(const Connection& connection, FlowHash hash, uint32_t timestamp) const;
+
+  StampChoice stamp_;
 };
 
 }  // namespace hover

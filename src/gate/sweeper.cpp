@@ -43,6 +43,7 @@ bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
     ++closed_at_deadline_;
     return true;
   }
+  table_.refresh(connection);
   if (connection.spoke) {
     connection.spoke = false;
     return false;

@@ -22,7 +22,7 @@ bpf_object* open_quietly(std::string_view elf) {
 }  // namespace
 
 BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_object__close) {
-  if (!object_) fail("open the XDP program");
+  if (!object_) fail("open a BPF program");
 }
 
 void BpfObject::set_value_size(const char* map, size_t size) {
@@ -31,11 +31,11 @@ void BpfObject::set_value_size(const char* map, size_t size) {
 
 void BpfObject::set_constants(ByteView rodata) {
   bpf_map* map = bpf_object__find_map_by_name(object_.get(), ".rodata");
-  checked(bpf_map__set_initial_value(map, rodata.data(), rodata.size()), "set the XDP program's constants");
+  checked(bpf_map__set_initial_value(map, rodata.data(), rodata.size()), "set a BPF program's constants");
 }
 
 void BpfObject::load() {
-  checked(bpf_object__load(object_.get()), "load the XDP program, which takes CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
+  checked(bpf_object__load(object_.get()), "load a BPF program, which takes CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
 }
 
 int BpfObject::map_fd(const char* map) const {
@@ -43,7 +43,7 @@ int BpfObject::map_fd(const char* map) const {
 }
 
 int BpfObject::program_fd(const char* program) const {
-  return checked(bpf_program__fd(bpf_object__find_program_by_name(object_.get(), program)), "find the XDP program");
+  return checked(bpf_program__fd(bpf_object__find_program_by_name(object_.get(), program)), "find a BPF program");
 }
 
 Bytes read_per_cpu(int map_fd, size_t value_size) {

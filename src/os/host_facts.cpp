@@ -20,7 +20,8 @@ namespace {
 
 int read_route_attribute(const nlattr* attribute, void* facts) {
   RouteFacts& route = *static_cast<RouteFacts*>(facts);
-  if (mnl_attr_get_type(attribute) == RTA_PREFSRC) route.source = {ntohl(mnl_attr_get_u32(attribute))};
+  if (mnl_attr_get_type(attribute) == RTA_PREFSRC && mnl_attr_get_payload_len(attribute) == 4)
+    route.source = {ntohl(mnl_attr_get_u32(attribute))};
   std::array<char, IF_NAMESIZE> name{};
   if (mnl_attr_get_type(attribute) == RTA_OIF && if_indextoname(mnl_attr_get_u32(attribute), name.data())) {
     route.device = name.data();
@@ -28,12 +29,7 @@ int read_route_attribute(const nlattr* attribute, void* facts) {
   return MNL_CB_OK;
 }
 
-std::optional<RouteFacts> ask_route(Ipv4 destination, Ipv4 source, unsigned flags) {
-  Netlink netlink(NETLINK_ROUTE);
-  nlmsghdr* request = netlink.begin(
-      RTM_GETROUTE, NLM_F_ACK, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags});
-  mnl_attr_put_u32(request, RTA_DST, htonl(destination.value));
-  mnl_attr_put_u32(request, RTA_SRC, htonl(source.value));
+std::optional<RouteFacts> read_route(Netlink& netlink) {
   RouteFacts route;
   const int error = netlink.finish([&](const nlmsghdr& answer) {
     route.local = static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&answer))->rtm_type == RTN_LOCAL;
@@ -43,15 +39,25 @@ std::optional<RouteFacts> ask_route(Ipv4 destination, Ipv4 source, unsigned flag
   return route;
 }
 
+std::optional<RouteFacts> ask_route(Ipv4 destination, Ipv4 source, unsigned flags) {
+  Netlink netlink(NETLINK_ROUTE);
+  nlmsghdr* request = netlink.begin(
+      RTM_GETROUTE, NLM_F_ACK, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags});
+  mnl_attr_put_u32(request, RTA_DST, htonl(destination.value));
+  mnl_attr_put_u32(request, RTA_SRC, htonl(source.value));
+  return read_route(netlink);
+}
+
 }  // namespace
 
 std::optional<RouteFacts> route_to(Ipv4 destination, Ipv4 source) { return ask_route(destination, source, 0); }
 
-bool has_ipv6_route_to(const Address& destination) {
+std::optional<RouteFacts> route_to_ipv6_phones() {
+  constexpr std::array<uint8_t, 16> example{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff};
   Netlink netlink(NETLINK_ROUTE);
   nlmsghdr* request = netlink.begin(RTM_GETROUTE, NLM_F_ACK, rtmsg{.rtm_family = AF_INET6, .rtm_dst_len = 128});
-  mnl_attr_put(request, RTA_DST, destination.size(), destination.data());
-  return netlink.finish() == 0;
+  mnl_attr_put(request, RTA_DST, example.size(), example.data());
+  return read_route(netlink);
 }
 
 std::optional<std::string> device_with(Ipv4 address) {

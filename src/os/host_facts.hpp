@@ -14,10 +14,13 @@ struct RouteFacts {
   bool local = false;  // The destination is this host.
 };
 
+// Stands for the phones when asking the kernel for a route: 203.0.113.1, which is reserved for examples.
+inline constexpr Ipv4 any_phone = {0xcb007101};
+
 // How the kernel would reach `destination`, from `source` if that is given. Nothing if it has no route.
 [[nodiscard]] std::optional<RouteFacts> route_to(Ipv4 destination, Ipv4 source = {});
 
-[[nodiscard]] bool has_ipv6_route_to(const Address& destination);
+[[nodiscard]] std::optional<RouteFacts> route_to_ipv6_phones();
 
 // The device that has this address.
 [[nodiscard]] std::optional<std::string> device_with(Ipv4 address);

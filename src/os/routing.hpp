@@ -27,6 +27,9 @@ class DeviceRouting {
   // Returns whether the rule is new.
   bool capture_from(const Address& source, uint32_t table);
 
+  // Lets what is sent from `source` by this device follow the main table, ahead of the rule for `table`.
+  void exempt_from(const Address& source, uint32_t table);
+
   // Routes all packets for `destination` into the device.
   void capture_to(const Address& destination);
 

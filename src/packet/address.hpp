@@ -47,7 +47,7 @@ struct Flow {
   uint16_t phone_port = 0;
   uint16_t service_port = 0;
 
-  friend bool operator==(const Flow&, const Flow&) = default;
+  HOVER_INLINE friend bool operator==(const Flow&, const Flow&) = default;
 
   template <typename State>
   friend State AbslHashValue(State state, const Flow& flow) {  // NOLINT(readability-identifier-naming)

@@ -35,6 +35,7 @@ struct Packet {
   uint16_t destination_port = 0;
   uint32_t seq = 0;
   uint32_t ack = 0;
+  uint32_t timestamp = 0;
   uint32_t timestamp_echo = 0;
   uint16_t length = 0;        // Of the whole packet, without any padding after it.
   uint16_t transport_at = 0;  // In an IPv6 fragment, where the fragment header is.
@@ -48,8 +49,8 @@ struct Packet {
   [[nodiscard]] HOVER_INLINE bool opens() const { return (flags & (tcp::syn | tcp::ack)) == tcp::syn; }
   [[nodiscard]] HOVER_INLINE Flow inbound_flow() const { return {source, source_port, destination_port}; }
   [[nodiscard]] HOVER_INLINE Flow outbound_flow() const { return {destination, destination_port, source_port}; }
-  [[nodiscard]] uint32_t payload_size() const { return length - payload_at; }
-  [[nodiscard]] uint32_t end_seq() const {
+  [[nodiscard]] HOVER_INLINE uint32_t payload_size() const { return length - payload_at; }
+  [[nodiscard]] HOVER_INLINE uint32_t end_seq() const {
     return seq + payload_size() + (has(tcp::syn) ? 1 : 0) + (has(tcp::fin) ? 1 : 0);
   }
 };
@@ -89,6 +90,7 @@ HOVER_INLINE void parse_timestamp(const uint8_t* header, const uint8_t* end, Pac
   const uint32_t size = packet.payload_at - packet.transport_at - 20;
   const auto found = [&](const uint8_t* option) __attribute__((always_inline)) {
     packet.timestamp_at = packet.transport_at + (option - header) + 2;
+    packet.timestamp = load32(option + 2);
     packet.timestamp_echo = load32(option + 6);
   };
   // Nearly every segment has the layout that RFC 7323 suggests in its appendix A: two NOPs, then the option.
@@ -194,16 +196,16 @@ HOVER_INLINE Drop parse_ipv6(const uint8_t* begin, const uint8_t* end, Packet& p
 
 }  // namespace detail
 
-// Fills a default-constructed `packet` from [begin, end), or says why not. Checksums are left to the endpoints.
-[[nodiscard]] HOVER_INLINE Drop parse(const uint8_t* begin, const uint8_t* end, Packet& packet,
-                                      SynOptions syn_options = SynOptions::read) {
+// As parse(), for `size` bytes of which only [begin, end) are in reach.
+[[nodiscard]] HOVER_INLINE Drop parse_headers(const uint8_t* begin, const uint8_t* end, int64_t size, Packet& packet,
+                                              SynOptions syn_options) {
   if (begin + 20 > end) return Drop::truncated;
   detail::Transport transport;
   Drop fault = Drop::bad_ip_header;
   if (begin[0] >> 4 == 4) fault = detail::parse_ipv4(begin, packet, transport);
   if (begin[0] >> 4 == 6) fault = detail::parse_ipv6(begin, end, packet, transport);
   if (fault != Drop::none) return fault;
-  if (packet.length > end - begin) return Drop::truncated;
+  if (packet.length > size) return Drop::truncated;
 
   packet.transport_at = transport.at;
   switch (transport.protocol) {
@@ -217,6 +219,12 @@ HOVER_INLINE Drop parse_ipv6(const uint8_t* begin, const uint8_t* end, Packet& p
     default:
       return Drop::not_tcp;
   }
+}
+
+// Fills a default-constructed `packet` from [begin, end), or says why not. Checksums are left to the endpoints.
+[[nodiscard]] HOVER_INLINE Drop parse(const uint8_t* begin, const uint8_t* end, Packet& packet,
+                                      SynOptions syn_options = SynOptions::read) {
+  return parse_headers(begin, end, end - begin, packet, syn_options);
 }
 
 // As parse(), and the packet must be for the service. A SYN has no stamp, so a flood's options are not searched.

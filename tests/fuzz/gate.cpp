@@ -3,6 +3,7 @@
 #include "gate/gate.hpp"
 
 #include "fuzz/rig.hpp"
+#include "gate/shortcut.hpp"
 #include "packet/checksum.hpp"
 #include "packet/tunnel.hpp"
 
@@ -59,7 +60,8 @@ class Rig {
 
  private:
   void start() {
-    machine_.emplace(config, keys, Gate::Identity{backend, boot, 2}, memory_, host_, now_);
+    loan_memory_ = std::vector<Loan>(LoanTable::size_for(loan_capacity) / sizeof(Loan));
+    machine_.emplace(config, keys, Gate::Identity{backend, boot, 2}, memory_, loans(), host_, now_);
     now_ += 1s;
     machine_->tick(now_);
     peer_.emplace(balancer, backend, [this](Ipv4 source, ByteView bytes) {
@@ -74,7 +76,10 @@ class Rig {
     write_label(sample.data(), {}, true);
     const Bytes before = edited(sample, input);
     Bytes datagram = before;
-    if (datagram.empty() || machine_->handle_inbound(balancer, datagram, now_) == Gate::Admission::drop) return;
+    if (datagram.empty()) return;
+    if (!take_shortcut_in(loans(), balancer, datagram) &&
+        machine_->handle_inbound(balancer, datagram, now_) == Gate::Admission::drop)
+      return;
     require(sum_of(std::span(datagram).subspan(label_size)) == sum_of(std::span(before).subspan(label_size)));
   }
 
@@ -86,11 +91,17 @@ class Rig {
                  segment.timestamp, segment.options};
     const Bytes before = edited(build_segment(segment), input);
     Bytes packet = before;
-    if (!packet.empty() && machine_->handle_outbound(packet, now_)) require(sum_of(packet) == sum_of(before));
+    if (packet.empty()) return;
+    if (take_shortcut_out(loans(), packet) || machine_->handle_outbound(packet, now_))
+      require(sum_of(packet) == sum_of(before));
   }
 
+  LoanTable loans() { return {loan_memory_.data(), loan_capacity}; }
+
+  static constexpr uint32_t loan_capacity = 2;
   Instant now_ = Instant{} + 1h;
   alignas(StateHeader) std::array<uint8_t, GateState::size_for(4)> memory_{};
+  std::vector<Loan> loan_memory_;
   PuppetHost host_;
   std::optional<Gate> machine_;
   std::optional<Insider> peer_;

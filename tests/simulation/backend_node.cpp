@@ -1,6 +1,6 @@
 #include "simulation/backend_node.hpp"
 
-#include "packet/tunnel.hpp"
+#include "gate/shortcut.hpp"
 
 namespace hover::sim {
 namespace {
@@ -28,6 +28,7 @@ void BackendNode::boot() {
   clock = Clock(world.time, world.dice);
   device_delay_ = world.dice.one_of<Duration>({20us, 2ms});
   kernel_ = std::make_unique<ServerKernel>(world, address(), [this](Bytes packet) {
+    if (shortcut_in_kernel_ && shortcut_out(packet)) return;
     after(device_delay_, [this, queued = std::move(packet)]() mutable { pass_outbound(queued); });
   });
   start(Disk::kept);
@@ -36,6 +37,7 @@ void BackendNode::boot() {
 void BackendNode::power_off() {
   kill();
   gate_.reset();
+  loans_.reset();
   kernel_.reset();
   world.changes.gate_lost_state(address());
 }
@@ -49,13 +51,20 @@ void BackendNode::begin(Disk disk) {
   FleetConfig fleet = plan.fleet;
   if (plan.sabotage == Sabotage::hasty_deadline) fleet.drain_deadline /= 2;
   const std::span bytes(reinterpret_cast<uint8_t*>(memory_.data()), memory_.size() * sizeof(uint64_t));
-  gate_.emplace(fleet, plan.keys, Gate::Identity{address(), boot_, world.dice.next()}, bytes, *kernel_, clock.now());
+  const uint32_t capacity = world.dice.one_of({3U, 100U});  // The smaller is always full.
+  loan_memory_ = std::vector<Loan>(LoanTable::size_for(capacity) / sizeof(Loan));
+  loans_.emplace(loan_memory_.data(), capacity);
+  shortcut_in_kernel_ = world.dice.chance(0.5);
+  gate_.emplace(fleet, plan.keys, Gate::Identity{address(), boot_, world.dice.next()}, bytes, *loans_, *kernel_,
+                clock.now());
   after(world.dice.spell(5ms), [this] { tick_gate(); });
   after(world.dice.spell(plan.length), [this] { old_memory_ = memory_; });
 }
 
-void BackendNode::notice(Port port, const Bytes& bytes) {
-  if (port == Port::data) world.calls.reached_gate(packet_in(bytes).value(), address());
+bool BackendNode::intercept(Port port, Ipv4 source, Bytes& bytes) {
+  if (port != Port::data) return false;
+  world.calls.reached_gate(packet_in(bytes).value(), address());
+  return shortcut_in_kernel_ && shortcut_in(source, bytes);
 }
 
 void BackendNode::receive(Port port, Ipv4 source, Bytes& bytes) {
@@ -64,7 +73,22 @@ void BackendNode::receive(Port port, Ipv4 source, Bytes& bytes) {
   flush();
 }
 
+bool BackendNode::shortcut_in(Ipv4 source, Bytes& datagram) {
+  if (!loans_ || !take_shortcut_in(*loans_, source, datagram)) return false;
+  ++world.tally["packets by a gate's shortcut"];
+  kernel_->receive(std::span(datagram).subspan(label_size));
+  return true;
+}
+
+bool BackendNode::shortcut_out(Bytes& packet) {
+  if (!loans_ || !take_shortcut_out(*loans_, packet)) return false;
+  if (world.time.tracing()) world.trace_packet("shortcut sends", address(), Incoming(packet));
+  world.network.send(address(), router_address, Port::data, std::move(packet));
+  return true;
+}
+
 void BackendNode::pass_inbound(Ipv4 source, Bytes& datagram) {
+  if (!shortcut_in_kernel_ && shortcut_in(source, datagram)) return;
   const Packet packet = packet_in(datagram).value();
   Gate::Admission admission = gate_->handle_inbound(source, datagram, clock.now());
   if (world.plan.sabotage == (packet.opens() ? Sabotage::deaf_gate : Sabotage::trusting_gate)) {
@@ -81,6 +105,7 @@ void BackendNode::pass_inbound(Ipv4 source, Bytes& datagram) {
 }
 
 void BackendNode::pass_outbound(Bytes& packet) {
+  if (!shortcut_in_kernel_ && shortcut_out(packet)) return;
   const bool leaves = gate_->handle_outbound(packet, clock.now()) || world.plan.sabotage == Sabotage::trusting_gate;
   if (world.time.tracing()) world.trace_packet(leaves ? "gate sends" : "gate withholds", address(), Incoming(packet));
   if (leaves) world.network.send(address(), router_address, Port::data, std::move(packet));

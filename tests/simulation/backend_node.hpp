@@ -7,7 +7,7 @@
 namespace hover::sim {
 
 // A backend's host. The process is its gate, the real one, driven as daemon/gate.cpp drives it. The kernel and the
-// server run on while the gate is dead or paused.
+// server run on while the gate is dead or paused, and so does the shortcut if it is in the kernel.
 class BackendNode : public Process {
  public:
   BackendNode(World& shared, Ipv4 address);
@@ -20,8 +20,10 @@ class BackendNode : public Process {
 
  private:
   void begin(Disk disk) override;
-  void notice(Port port, const Bytes& bytes) override;
+  bool intercept(Port port, Ipv4 source, Bytes& bytes) override;
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
+  bool shortcut_in(Ipv4 source, Bytes& datagram);
+  bool shortcut_out(Bytes& packet);
   void pass_inbound(Ipv4 source, Bytes& datagram);
   void pass_outbound(Bytes& packet);
   void tick_gate();
@@ -36,6 +38,9 @@ class BackendNode : public Process {
   Duration device_delay_{};  // From the kernel to the gate.
   Memory memory_;
   Memory old_memory_;
+  std::vector<Loan> loan_memory_;
+  std::optional<LoanTable> loans_;
+  bool shortcut_in_kernel_ = false;
   std::optional<Gate> gate_;
 };
 

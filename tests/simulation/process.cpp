@@ -4,7 +4,7 @@ namespace hover::sim {
 
 Process::Process(World& shared, Ipv4 address) : world(shared), clock(shared.time, shared.dice), address_(address) {
   world.network.attach(address, [this](Port port, Ipv4 source, Bytes bytes) {
-    notice(port, bytes);
+    if (intercept(port, source, bytes)) return;
     if (runs()) return receive(port, source, bytes);
     if (up_ && unread_.size() < socket_buffer) {
       unread_.emplace_back([this, port, source, kept = std::move(bytes)]() mutable { receive(port, source, kept); });

@@ -27,8 +27,8 @@ class Process {
  protected:
   virtual void begin(Disk disk) = 0;
   virtual void receive(Port port, Ipv4 source, Bytes& bytes) = 0;
-  // Sees what reaches the host, whether or not the process runs.
-  virtual void notice(Port /*port*/, const Bytes& /*bytes*/) {}
+  // Sees what reaches the host, whether or not the process runs. Returns whether that is the end of it.
+  virtual bool intercept(Port /*port*/, Ipv4 /*source*/, Bytes& /*bytes*/) { return false; }
 
   // Runs `action` in this life of the process: after `delay`, or when it wakes if that is later.
   void after(Duration delay, Action action);

@@ -11,6 +11,7 @@
 #include "fleet/build_packet.hpp"
 #include "fleet/text.hpp"
 #include "gate/gate.hpp"
+#include "gate/shortcut.hpp"
 #include "os/files.hpp"
 
 namespace hover::testing {
@@ -90,9 +91,25 @@ class SmallFleet {
   struct BackendNode {
     FakeHost host;
     std::optional<Mapping> memory;
+    std::optional<Mapping> loan_memory;
     std::optional<Gate> machine;
     std::vector<Bytes> delivered;  // To the kernel.
     size_t arrivals = 0;           // At the host, whatever the gate made of them.
+    size_t shortcuts = 0;          // Packets that took the shortcut, either way.
+
+    static constexpr uint32_t loan_capacity = 1000;
+    [[nodiscard]] LoanTable loans() const { return {loan_memory->bytes().data(), loan_capacity}; }
+
+    [[nodiscard]] Gate::Admission pass_inbound(Ipv4 source, Bytes& datagram, Instant time) {
+      if (!take_shortcut_in(loans(), source, datagram)) return machine->handle_inbound(source, datagram, time);
+      ++shortcuts;
+      return Gate::Admission::deliver;
+    }
+    [[nodiscard]] bool pass_outbound(Bytes& packet, Instant time) {
+      if (!take_shortcut_out(loans(), packet)) return machine->handle_outbound(packet, time).has_value();
+      ++shortcuts;
+      return true;
+    }
   };
 
   SmallFleet(size_t balancer_count, size_t backend_count, bool stamps = true)
@@ -121,8 +138,9 @@ class SmallFleet {
     BackendNode& node = backends[i];
     node.machine.reset();
     if (!with_state) node.memory.emplace(GateState::size_for(200'000));
+    node.loan_memory.emplace(LoanTable::size_for(BackendNode::loan_capacity));
     node.machine.emplace(config, keys, Gate::Identity{backend_address(i), 1, ++starts_}, node.memory->bytes(),
-                         node.host, now);
+                         node.loans(), node.host, now);
   }
 
   // Commits a change, and gives it to the first balancer as a controller would.
@@ -175,7 +193,7 @@ class SmallFleet {
   // The call's kernel sends a segment. Returns it as the phone gets it, if the gate lets it leave.
   std::optional<Bytes> reply(Call& call, uint8_t flags = tcp::ack) {
     Bytes bytes = build_segment(call.from_server(flags));
-    if (!backends[call.backend].machine->handle_outbound(bytes, now)) return std::nullopt;
+    if (!backends[call.backend].pass_outbound(bytes, now)) return std::nullopt;
     if (call.timestamps) call.echo = timestamp_of(bytes);
     return bytes;
   }
@@ -267,7 +285,7 @@ class SmallFleet {
     Bytes& bytes = datagram.bytes;
     if (auto* node = running(backends, backend_address(0), datagram.to)) {
       ++node->arrivals;
-      const auto admission = node->machine->handle_inbound(from, bytes, now);
+      const auto admission = node->pass_inbound(from, bytes, now);
       if (admission == Gate::Admission::bounce) packets_.push_back({datagram.to, {from, bytes}});
       if (admission != Gate::Admission::deliver) return;
       node->delivered.emplace_back(bytes.begin() + label_size, bytes.end());

@@ -1,0 +1,86 @@
+#include "gate/lender.hpp"
+
+#include <algorithm>
+#include <atomic>
+
+namespace hover {
+namespace {
+
+constexpr Duration rest = 1s;
+
+}  // namespace
+
+Lender::Lender(LoanTable loans, const Service& service, const FlowKey& key) : loans_(loans) {
+  loans_.header().key = key;
+  loans_.header().service = service;
+}
+
+void Lender::refresh(Connection& connection) const {
+  const Loan* loan = loan_of(connection);
+  if (loan == nullptr) return;
+  const Position position = loan->position();
+  connection.spoke = connection.spoke || position.sent_next != connection.position.sent_next ||
+                     position.received_next != connection.position.received_next;
+  connection.position = position;
+  const auto [clock, sent] = loan->last_timestamp();
+  connection.timestamp_sent = sent;
+  connection.clock_lead = static_cast<int16_t>(clock - sent);
+}
+
+void Lender::lend(const Connection& connection, bool passes) {
+  Loan* loan = loan_of(connection);
+  if (loan == nullptr && passes) loan = open_loan(connection);
+  if (loan == nullptr) return;
+  loan->advance(connection.position);
+  loan->note_timestamp({connection.timestamp_sent + connection.clock_lead, connection.timestamp_sent});
+  const Terms terms{.stamp = {loans_.header().stamp.get()},
+                    .passes = passes,
+                    .timestamps = connection.sent_timestamp,
+                    .stamped = connection.stamped,
+                    .foreign_timestamps = connection.foreign_timestamps};
+  std::atomic_thread_fence(std::memory_order_release);
+  loan->terms.set(terms.pack());
+}
+
+void Lender::recall(const Connection& connection) {
+  uint32_t number = 0;
+  if (connection.in_handshake()) return;
+  if (auto* cell = loans_.cell_of(connection.flow, connection.hash_high, number)) {
+    cell->set(0);
+    recalled_.push_back(number);
+  }
+}
+
+void Lender::tick(Instant now) {
+  if (now < rest_ends_at_) return;
+  rest_ends_at_ = now + rest;
+  free_.insert(free_.end(), resting_.begin(), resting_.end());
+  resting_ = std::exchange(recalled_, {});
+}
+
+Loan* Lender::loan_of(const Connection& connection) const {
+  return connection.in_handshake() ? nullptr : loans_.find(connection.flow, connection.hash_high);
+}
+
+// The new loan passes nothing until it has terms.
+Loan* Lender::open_loan(const Connection& connection) {
+  auto& cells = loans_.row_of(connection.hash_high).cells;
+  auto* cell = std::ranges::find(cells, 0U, &Shared<uint32_t>::get);
+  if (free_.empty() && never_used_ < loans_.capacity()) free_.push_back(never_used_++);
+  if (cell == std::end(cells) || free_.empty()) return nullptr;
+  const uint32_t number = free_.back();
+  free_.pop_back();
+
+  Loan& loan = loans_.loan(number);
+  loan.flow = connection.flow;
+  loan.terms.set(0);
+  loan.sent_next.reset(connection.position.sent_next);
+  loan.received_next.reset(connection.position.received_next);
+  loan.window.reset(connection.position.window);
+  loan.window_scale = connection.window_scale;
+  std::atomic_thread_fence(std::memory_order_release);
+  cell->set(LoanRow::cell_for(connection.hash_high, number));
+  return &loan;
+}
+
+}  // namespace hover
