@@ -1,5 +1,6 @@
 // The gate's shortcut in the kernel: packet/shortcut.hpp at the network card's ingress and the TUN device's egress.
 // Whatever it does not pass goes on untouched, to the gate's process.
+#include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
 
 #include "daemon/bpf_frame.hpp"
@@ -65,7 +66,8 @@ HOVER_INLINE bool wrap_for_router(__sk_buff* buffer, const Packet& packet, FlowH
 
 HOVER_INLINE int pass_inbound(__sk_buff* buffer, const LoanTable& loans, ShortcutCounts& counts) {
   constexpr uint32_t datagram_at = ethernet_size + outer_size;
-  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->gso_size != 0) return long_way;
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST || buffer->gso_size != 0)
+    return long_way;
   const Frame start = reach(buffer, datagram_at);
   if (start.begin + datagram_at > start.end || !is_tunnelled(start.begin + ethernet_size, {constants.self}))
     return long_way;

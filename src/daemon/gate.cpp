@@ -58,7 +58,9 @@ std::vector<TunQueue> open_queues(unsigned count) {
 
 std::optional<KernelShortcut> load_kernel_shortcut(const NodeOptions& options) {
   if (options.interface.empty()) return std::nullopt;
-  return KernelShortcut(options, device);
+  const KernelShortcut::Devices devices{device_index(options.interface), device_index(device)};
+  require_way_out(options.fleet, options.interface);
+  return KernelShortcut(options.fleet, options.address, devices);
 }
 
 class GateDaemon {

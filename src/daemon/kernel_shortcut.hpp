@@ -1,8 +1,9 @@
 #pragma once
 
-#include "daemon/node.hpp"
+#include "fleet/fleet_config.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
+#include "os/traffic_control.hpp"
 #include "packet/shortcut.hpp"
 
 namespace hover {
@@ -13,10 +14,15 @@ namespace hover {
 // process replaces them, with loans of its own, so two versions never share a layout.
 class KernelShortcut {
  public:
-  // Throws Error unless replies to phones leave by `options.interface`.
-  KernelShortcut(const NodeOptions& options, const std::string& tun);
+  struct Devices {
+    unsigned interface;  // Balancers' packets arrive here, and replies leave here.
+    unsigned tun;
+  };
+
+  KernelShortcut(const FleetConfig& fleet, Ipv4 self, Devices devices);
 
   [[nodiscard]] Mapping map_loans() const;
+  [[nodiscard]] int program_fd(Side side) const;
   void attach() const;
   [[nodiscard]] ShortcutCounts counts() const;
 
@@ -24,10 +30,12 @@ class KernelShortcut {
   static void detach();
 
  private:
-  unsigned interface_;
-  unsigned tun_;
+  Devices devices_;
   size_t loans_size_;
   BpfObject object_;
 };
+
+// The programs send by one device, whatever the routes say. Throws Error unless the routes choose it too.
+void require_way_out(const FleetConfig& fleet, const std::string& interface);
 
 }  // namespace hover
