@@ -50,8 +50,8 @@ HOVER_INLINE void write_label(uint8_t* at, const Label& label, bool inner_is_ipv
 
 [[nodiscard]] HOVER_INLINE Drop read_label(const uint8_t* at, const uint8_t* end, Label& label) {
   if (at + label_size > end) return Drop::truncated;
-  const bool well_formed =
-      at[0] == (label_size - 4) / 4 && load16(at + 2) == 0 && load16(at + 4) < max_backends && (at[6] & 0xcc) == 0;
+  const bool well_formed = at[0] == (label_size - 4) / 4 && (at[1] == protocol::ipv4 || at[1] == protocol::ipv6) &&
+                           load16(at + 2) == 0 && load16(at + 4) < max_backends && (at[6] & 0xcc) == 0;
   if (!well_formed) return Drop::bad_tunnel;
   label = {backend_id(load16(at + 4)), static_cast<Leg>(at[6] >> 4), static_cast<Evidence>(at[6] & 0x0f), at[7],
            load32(at + 8)};
