@@ -166,8 +166,7 @@ void Controller::confirm_drains(Instant now) {
   std::erase_if(confirming_, [&](Confirming& change) {
     std::vector<Ipv4>& gates = change.outcome.unconfirmed;
     std::erase_if(gates, [&](Ipv4 gate) { return !gates_.unconfirmed(gate); });
-    const bool hopeful = std::ranges::any_of(gates, [&](Ipv4 gate) { return gates_.answering(gate); });
-    if (gates.empty() || now - change.since >= (hopeful ? confirm_patience : silent_gate_patience)) {
+    if (gates.empty() || !worth_waiting_for(change, now)) {
       answers_.push_back({change.ticket, std::move(change.outcome)});
       return true;
     }
@@ -176,6 +175,18 @@ void Controller::confirm_drains(Instant now) {
       for (const Ipv4 gate : gates) gates_.poll_now(gate, now);
     }
     return false;
+  });
+}
+
+// A gate that has only just gone quiet may be paused, and would take the SYNs of a balancer that lacks the change.
+// So it is given up early only once no balancer does.
+bool Controller::worth_waiting_for(const Confirming& change, Instant now) const {
+  if (now - change.since < silent_gate_patience) return true;
+  if (now - change.since >= confirm_patience) return false;
+  const bool steered_round = balancers_.all_hold(change.outcome.version);
+  return std::ranges::any_of(change.outcome.unconfirmed, [&](Ipv4 gate) {
+    const std::optional<Instant> answered = gates_.answered_at(gate);
+    return answered && (!steered_round || now - *answered < silent_gate_patience);
   });
 }
 

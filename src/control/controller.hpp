@@ -76,6 +76,7 @@ class Controller {
   void greet_controllers(Instant now);
   void collect_finished(Instant now);
   void confirm_drains(Instant now);
+  [[nodiscard]] bool worth_waiting_for(const Confirming& change, Instant now) const;
   [[nodiscard]] std::vector<Ipv4> stopped_by(const Change& change) const;
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] FleetWitness witness(Instant now) const;

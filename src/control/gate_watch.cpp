@@ -96,9 +96,11 @@ bool GateWatch::unconfirmed(Ipv4 address) const {
   return !gate.status || gate.status->accepting;
 }
 
-bool GateWatch::answering(Ipv4 address) const {
+std::optional<Instant> GateWatch::answered_at(Ipv4 address) const {
   const auto found = index_.find(address);
-  return found != index_.end() && gates_[found->second].status && gates_[found->second].health() != GateHealth::silent;
+  if (found == index_.end()) return std::nullopt;
+  const Gate& gate = gates_[found->second];
+  return gate.status && gate.health() != GateHealth::silent ? std::optional(gate.status_at) : std::nullopt;
 }
 
 void GateWatch::poll_now(Ipv4 address, Instant now) {

@@ -22,7 +22,8 @@ class GateWatch {
 
   // Whether the gate has yet to say that it refuses new connections, as the set wants.
   [[nodiscard]] bool unconfirmed(Ipv4 address) const;
-  [[nodiscard]] bool answering(Ipv4 address) const;
+  // When it last answered, unless it has since missed enough polls to be thought silent.
+  [[nodiscard]] std::optional<Instant> answered_at(Ipv4 address) const;
   // Polls it ahead of its turn, if it is a gate.
   void poll_now(Ipv4 address, Instant now);
 

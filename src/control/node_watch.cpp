@@ -61,6 +61,13 @@ bool NodeWatch::all_heard() const {
   return std::ranges::all_of(nodes_, [](const auto& entry) { return entry.second.view.greeting.has_value(); });
 }
 
+bool NodeWatch::all_hold(const Version& version) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    const std::optional<Greeting>& greeting = entry.second.view.greeting;
+    return greeting && greeting->version >= version;
+  });
+}
+
 std::vector<NodeView> NodeWatch::view(Instant now) const {
   std::vector<NodeView> views;
   for (const auto& [address, node] : nodes_) {

@@ -23,6 +23,8 @@ class NodeWatch {
   // Each node that is up, with the version that it holds.
   [[nodiscard]] std::vector<std::pair<Ipv4, Version>> up(Instant now) const;
   [[nodiscard]] bool all_heard() const;
+  // Whether every listed node, up or not, has said that it holds `version` or a later one.
+  [[nodiscard]] bool all_hold(const Version& version) const;
   [[nodiscard]] std::vector<NodeView> view(Instant now) const;
 
  private:

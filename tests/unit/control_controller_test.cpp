@@ -162,6 +162,23 @@ TEST_F(Controllers, DrainOfASilentGateIsAcknowledgedAndSaysSo) {
   EXPECT_THAT(outcome.unconfirmed, ElementsAre(first));
 }
 
+TEST_F(Controllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers) {
+  cut = {first};
+  const Instant asked = now;
+  const Outcome outcome = commit(change(Op::drain, first));
+  EXPECT_LE(now - asked, 500ms);
+  EXPECT_EQ(balancer().version(), outcome.version);
+}
+
+TEST_F(Controllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendToIt) {
+  cut = {first, balancer_address};
+  const Ticket ticket = submit(change(Op::drain, first));
+  run(600ms);
+  EXPECT_FALSE(answered(ticket));
+  cut = {balancer_address};
+  EXPECT_THAT(wait(ticket).unconfirmed, IsEmpty());
+}
+
 TEST_F(Controllers, RetriedDrainCountsFromItsFirstRequest) {
   Change drain = change(Op::drain, first, "id");
   drain.waited = 40s;
