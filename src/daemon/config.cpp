@@ -6,11 +6,15 @@
 #include <set>
 
 #include "fleet/text.hpp"
+#include "os/udp.hpp"
 
 namespace hover {
 namespace {
 
 constexpr size_t max_controllers = 7;
+// A network may carry more, but a server must not be invited to send what a gate cannot read whole.
+constexpr uint32_t largest_mtu = 9216;
+static_assert(largest_mtu <= PacketBuffers::capacity);
 constexpr int64_t max_drain_deadline_s = 7 * 24 * 3600;
 
 // Nodes bind fixed ports, so no two may share an address. `taken` has those of the lists before.
@@ -91,7 +95,7 @@ FleetConfig parse_config(const TomlValue& document) {
   config.balancers = node_list(network.at("balancers"), 1, FleetConfig::max_balancers, taken);
   if (const auto value = network.find("routers"))
     config.routers = node_list(*value, 0, FleetConfig::max_routers, taken);
-  if (const auto value = network.find("mtu")) config.mtu = value->integer(1400, 65535);
+  if (const auto value = network.find("mtu")) config.mtu = std::min<uint32_t>(value->integer(1400, 65535), largest_mtu);
 
   if (const auto section = root.find("sizes")) {
     const TomlTable sizes = section->table({"tracked_connections", "fleet_connections", "backend_connections"});

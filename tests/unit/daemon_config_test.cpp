@@ -3,6 +3,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "os/text_file.hpp"
+#include "os/udp.hpp"
 #include "unit/scratch_fleet.hpp"
 
 namespace hover {
@@ -36,6 +37,10 @@ TEST(Config, WhatIsWrittenReadsBack) {
 
 TEST(Config, AddressesReadTheSameHoweverTheyAreTyped) {
   EXPECT_EQ(parse_with("2001:db8::a", " 2001:0DB8:0:0:0:0:0:A ").service.ipv6, *parse_address("2001:db8::a"));
+}
+
+TEST(Config, NoMoreOfALargeMtuIsUsedThanANodeCanRead) {
+  EXPECT_LE(parse_with("[network]", "[network]\nmtu = 65535").mtu, PacketBuffers::capacity);
 }
 
 TEST(Config, EveryFaultNamesItsLineAndField) {
