@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
-#include <linux/capability.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
@@ -17,6 +16,7 @@
 #include "daemon/tokens.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
+#include "os/capabilities.hpp"
 #include "os/fd.hpp"
 #include "os/host_facts.hpp"
 #include "os/process.hpp"
@@ -230,6 +230,11 @@ class Doctor {
     }
     if (sysctl_value("net/ipv4/tcp_syncookies") == 0) {
       throw Error("without SYN cookies a flood keeps real phones out. Run: sysctl net.ipv4.tcp_syncookies=1");
+    }
+    // The gate hides the Fast Open option from the kernel, but with these bits the kernel does not look for it.
+    constexpr long fast_open_without_cookie = 0x202;
+    if ((sysctl_value("net/ipv4/tcp_fastopen").value_or(0) & fast_open_without_cookie) == fast_open_without_cookie) {
+      throw Error("the data in a SYN that is sent twice could reach two servers. Run: sysctl net.ipv4.tcp_fastopen=1");
     }
     return "SYN cookies are on";
   }

@@ -7,6 +7,7 @@
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
+#include "os/capabilities.hpp"
 #include "os/files.hpp"
 
 namespace hover {
@@ -48,8 +49,11 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   std::vector<Token> tokens = read_tokens(keys.tokens());
   const TlsFiles tls{keys.authority(), keys.certificate(), keys.certificate_key()};
   const Fd claim = claim_folder(options.state_dir);
+  // Only the socket's buffers need the capability. No thread has started yet, so neither the API nor etcd gets it.
+  UdpSocket socket(options.address, control_port);
+  drop_capability(CAP_NET_ADMIN);
 
-  ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()},
+  ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()}, std::move(socket),
                       EtcdStore(controllers, tls));
   const EtcdMember member({options.address, controllers, options.state_dir, tls, peer_token(node_keys), bootstrap});
   Api api({options.address, options.fleet, tls, std::move(tokens), peer_token(node_keys)}, loop, member);

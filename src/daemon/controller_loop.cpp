@@ -4,13 +4,12 @@
 #include <ctime>
 
 #include "daemon/role_metrics.hpp"
-#include "fleet/ports.hpp"
 
 namespace hover {
 
-ControllerLoop::ControllerLoop(const Controller::Options& options, EtcdStore store)
+ControllerLoop::ControllerLoop(const Controller::Options& options, UdpSocket socket, EtcdStore store)
     : controller_(options, now()),
-      socket_(options.address, control_port),
+      socket_(std::move(socket)),
       metrics_("controller", options.address, options.keys),
       store_(std::move(store)) {}
 

@@ -22,7 +22,7 @@ class ControllerLoop {
   using Question = std::function<void(Controller&, Ticket, Instant)>;
   using Reader = std::function<void(const Controller&, Controller::Answer, Instant)>;
 
-  ControllerLoop(const Controller::Options& options, EtcdStore store);
+  ControllerLoop(const Controller::Options& options, UdpSocket socket, EtcdStore store);
 
   void post(Job job);
   // `question` makes a request under the ticket that it is given, and `reader` gets the answer.

@@ -1,13 +1,10 @@
 #include "os/host_facts.hpp"
 
 #include <arpa/inet.h>
-#include <linux/capability.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <array>
 #include <fstream>
@@ -79,13 +76,6 @@ std::optional<long> sysctl_value(const std::string& path) {
   long value = 0;
   if (!(std::ifstream("/proc/sys/" + path) >> value)) return std::nullopt;
   return value;
-}
-
-bool has_capability(int capability) {
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  checked(syscall(SYS_capget, &header, sets.data()), "read this process's capabilities");
-  return (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) != 0;
 }
 
 unsigned usable_cores() {

@@ -29,8 +29,6 @@ inline constexpr Ipv4 any_phone = {0xcb007101};
 // The number in /proc/sys/`path`, or nothing if this kernel has no such setting.
 [[nodiscard]] std::optional<long> sysctl_value(const std::string& path);
 
-[[nodiscard]] bool has_capability(int capability);
-
 // How many cores this process may run on.
 [[nodiscard]] unsigned usable_cores();
 

@@ -11,6 +11,10 @@
 namespace hover {
 namespace {
 
+// A limit, not an allocation. Each neighbour that does not answer ARP holds up to 208 KiB of it, and a socket at its
+// limit sends to nobody. Linux doubles this, which then covers the 1,024 neighbours that it keeps by default.
+constexpr int send_allowance_bytes = 128 << 20;
+
 mmsghdr header_for(auto& address, iovec& vector) {
   return {.msg_hdr = {.msg_name = &address, .msg_namelen = sizeof address, .msg_iov = &vector, .msg_iovlen = 1}};
 }
@@ -20,10 +24,12 @@ mmsghdr header_for(auto& address, iovec& vector) {
 void enlarge_buffers(const Fd& socket) {
   // The kernel caps the plain options at net.core.rmem_max and wmem_max: 208 KiB on Debian 12.
   // The forced ones pass the cap, and are refused without CAP_NET_ADMIN.
-  for (const auto& [capped, forced] : {std::pair{SO_RCVBUF, SO_RCVBUFFORCE}, std::pair{SO_SNDBUF, SO_SNDBUFFORCE}}) {
-    set_option(socket.get(), SOL_SOCKET, capped, socket_buffer_bytes);
-    std::ignore = setsockopt(socket.get(), SOL_SOCKET, forced, &socket_buffer_bytes, sizeof socket_buffer_bytes);
-  }
+  const auto enlarge = [&](int capped, int forced, int bytes) {
+    set_option(socket.get(), SOL_SOCKET, capped, bytes);
+    std::ignore = setsockopt(socket.get(), SOL_SOCKET, forced, &bytes, sizeof bytes);
+  };
+  enlarge(SO_RCVBUF, SO_RCVBUFFORCE, socket_buffer_bytes);
+  enlarge(SO_SNDBUF, SO_SNDBUFFORCE, send_allowance_bytes);
 }
 
 UdpSocket::UdpSocket(Ipv4 address, uint16_t port, Sharing sharing)
