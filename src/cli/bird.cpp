@@ -64,6 +64,23 @@ std::vector<std::string> established_sessions(BirdClient& bird) {
   return names;
 }
 
+// A session whose BFD never came up stays established.
+void require_bfd(BirdClient& bird, const std::string& session) {
+  constexpr std::string_view heading = "Neighbor address: ";
+  for (const std::string& line : bird.ask(fmt::format("show protocols all '{}'", session))) {
+    const size_t at = line.find(heading);
+    if (at == std::string::npos) continue;
+    const std::string router = line.substr(at + heading.size(), line.find('%') - at - heading.size());
+    const auto is_up = [&](const std::string& row) {
+      return row.starts_with(router + " ") && boost::contains(row, " Up ");
+    };
+    if (std::ranges::none_of(bird.ask("show bfd sessions"), is_up)) {
+      throw Error("{} does not answer BFD, so it would notice this host's loss only after seconds. Switch BFD on there",
+                  router);
+    }
+  }
+}
+
 }  // namespace
 
 std::string check_announcement(const Service& service) {
@@ -84,6 +101,7 @@ std::string check_announcement(const Service& service) {
           prefix, session);
     }
   }
+  for (const std::string& session : sessions) require_bfd(bird, session);
   return fmt::format("BIRD announces the service to {}", fmt::join(sessions, ", "));
 }
 

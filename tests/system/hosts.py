@@ -108,6 +108,12 @@ class Site:
             ip route add default via {gateway}
             ip route add default via {ipv6_of(gateway)}""")
 
+    def imitate_network_cards(self):
+        """Over veth, XDP gets packets whose checksums were never filled in, and can send only to a peer with GRO."""
+        for host in [PHONES, *BALANCERS, *BACKENDS]:
+            self.sh(host, "ethtool -K eth0 tx off")
+            self.sh(ROUTER, f"ethtool -K {host} tx off gro on")
+
     def run(self, *command, check=True):
         done = subprocess.run([*self.enter, *command], env=self.environment, stdin=subprocess.DEVNULL, text=True,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=120)

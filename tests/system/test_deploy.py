@@ -1,16 +1,25 @@
 """docs/deploy.md, followed to the letter: the package, BIRD, and Linux's multipath routing as the router."""
 
 import json
+import re
+
+import pytest
 
 import hosts
 from conftest import eventually
-from hosts import BACKENDS, BALANCERS, IPV4, IPV6, NEW_FLEET, PHONES, ROUTER, Phones, ipv6_of, manual
+from hosts import BACKENDS, BALANCERS, CONTROLLERS, IPV4, IPV6, NEW_FLEET, PHONES, ROUTER, Phones, ipv6_of, manual
 
 site = hosts.site
 
 
-def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site):
-    site.follow(*NEW_FLEET)
+@pytest.mark.parametrize("engine", ["sockets", "xdp"])
+def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, engine):
+    site.follow(*NEW_FLEET[:2])
+    if engine == "xdp":
+        site.imitate_network_cards()
+        for host in BALANCERS:
+            site.sh(host, "echo BALANCER_OPTIONS=--interface eth0 >> /etc/windhover/node.env")
+    site.follow(*NEW_FLEET[2:])
     eventually(lambda: site.next_hops() == [3, 3])
     phones = Phones(site)
     phones.ask("churn 30")
@@ -24,6 +33,14 @@ def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site):
     for backend in BACKENDS:
         log = site.sh(backend, "cat /var/log/mosquitto/mosquitto.log")
         assert f"connected from {PHONES}:" in log and f"connected from {ipv6_of(PHONES)}:" in log
+
+    def read_by_threads():
+        return sum(device_counts(site, balancer)["packets"] for balancer in BALANCERS)
+
+    before, echoes = read_by_threads(), 0
+    while echoes < 1000:
+        echoes += phones.ask("check")["echoes"]
+    assert (read_by_threads() - before < echoes / 2) == (engine == "xdp")
 
 
 def device_counts(site, balancer):
@@ -82,6 +99,15 @@ def test_a_balancer_is_announced_only_while_it_can_forward(site):
     site.sh(ROUTER, "ip link set n198.51.100 mtu 1280")
     phones.ask("talk 10")
     phones.ask("check")
+
+
+def test_a_router_without_bfd_is_named_and_still_notices_a_lost_host(site):
+    site.follow(*NEW_FLEET[:-1])
+    site.sh(ROUTER, "sed -i '/bfd/d' /etc/bird/bird.conf; systemctl restart bird")
+    eventually(lambda: f"{ROUTER} does not answer BFD" in site.sh(BALANCERS[0], "hover doctor", check=False))
+    eventually(lambda: site.next_hops() == [3, 3])
+    site.sh(ROUTER, f"ip link set {BALANCERS[0]} nomaster")
+    eventually(lambda: site.next_hops() == [2, 2])
 
 
 def test_a_running_service_is_migrated_and_back_without_a_reset(site):
@@ -144,6 +170,14 @@ def test_the_daemons_need_each_capability_that_plain_ip_is_given(site):
     advice = "sysctl net.ipv6.conf.all.forwarding=1"
     eventually(lambda: advice in site.sh(BALANCERS[1], "cat /run/windhover-balancer.log"))
     assert advice in site.sh(BALANCERS[1], "hover doctor", check=False)
-    site.sh(BACKENDS[2], "sysctl net.ipv4.conf.all.arp_announce=0; ip -6 route del default")
+    site.sh(BACKENDS[2], "sysctl net.ipv4.conf.all.arp_announce=0 net.ipv4.tcp_fastopen=0x203; ip -6 route del default")
     faults = site.sh(BACKENDS[2], "hover doctor", check=False)
-    assert "FAULT  ARP" in faults and "FAULT  routes: none to IPv6 phones" in faults
+    assert "FAULT  ARP" in faults and "FAULT  routes: none to IPv6 phones" in faults and "tcp_fastopen=1" in faults
+
+
+def test_a_controller_gives_up_its_capability_once_it_has_its_buffers(site):
+    site.follow(*NEW_FLEET[:3])
+    held = site.sh(CONTROLLERS[0], """main=$(cat /run/windhover-controller.main)
+        cd /proc; grep -h ^CapPrm $main/task/*/status $(pgrep -P $main)/status | sort -u""")
+    assert held.split() == ["CapPrm:", "0" * 16]
+    assert int(re.search(r",tb(\d+)", site.sh(CONTROLLERS[0], "ss -uanm sport = 6081"))[1]) >= 200 << 20
