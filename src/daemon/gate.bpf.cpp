@@ -30,13 +30,28 @@ HOVER_INLINE Frame reach(__sk_buff* buffer, uint32_t size) {
   return Frame(buffer);
 }
 
+HOVER_INLINE bool overwrite(__sk_buff* buffer, uint32_t at, auto bytes) {
+  return call<long>(BPF_FUNC_skb_store_bytes, buffer, at, &bytes, sizeof bytes, 0ULL) == 0;
+}
+
+// A phone's checksum is finished. The kernel's helper would leave it alone if the tunnel's own were not.
+HOVER_INLINE bool rewrite_inbound(__sk_buff* buffer, uint32_t packet_at, const Packet& packet, const Passage& passage) {
+  if (passage.rewrite_at == 0) return true;
+  const uint32_t checksum_at = packet_at + packet.transport_at + tcp_checksum_at;
+  uint16_t old = 0;
+  if (call<long>(BPF_FUNC_skb_load_bytes, buffer, checksum_at, &old, sizeof old) != 0) return false;
+  const uint16_t corrected = with_word_replaced(__builtin_bswap16(old), passage.old_word, passage.new_word);
+  return overwrite(buffer, packet_at + passage.rewrite_at, __builtin_bswap32(passage.new_word)) &&
+         overwrite(buffer, checksum_at, __builtin_bswap16(corrected));
+}
+
 // The helper knows whether the checksum is finished or is still left to the card.
-HOVER_INLINE bool rewrite(__sk_buff* buffer, uint32_t packet_at, const Packet& packet, const Passage& passage) {
+HOVER_INLINE bool rewrite_outbound(__sk_buff* buffer, const Packet& packet, const Passage& passage) {
   if (passage.rewrite_at == 0) return true;
   const uint32_t from = __builtin_bswap32(passage.old_word);
   const uint32_t to = __builtin_bswap32(passage.new_word);
-  const uint32_t checksum_at = packet_at + packet.transport_at + tcp_checksum_at;
-  return call<long>(BPF_FUNC_skb_store_bytes, buffer, packet_at + passage.rewrite_at, &to, sizeof to, 0ULL) == 0 &&
+  const uint32_t checksum_at = packet.transport_at + tcp_checksum_at;
+  return overwrite(buffer, passage.rewrite_at, to) &&
          call<long>(BPF_FUNC_l4_csum_replace, buffer, checksum_at, uint64_t{from}, uint64_t{to}, sizeof to) == 0;
 }
 
@@ -58,7 +73,7 @@ HOVER_INLINE bool unwrap(__sk_buff* buffer) {
 HOVER_INLINE bool wrap_for_router(__sk_buff* buffer, const Packet& packet, FlowHash hash) {
   const uint64_t flags = BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP;
   if (call<long>(BPF_FUNC_skb_adjust_room, buffer, outer_size, BPF_ADJ_ROOM_MAC, flags) != 0) return false;
-  const Ipv4 router{constants.routers[bounded(scale(hash.low(), constants.router_count), GateConstants::max_routers)]};
+  const Ipv4 router{constants.routers[bounded(scale(hash.low(), constants.router_count), max_gate_routers)]};
   alignas(4) uint8_t outer[outer_size];
   write_outer_headers(outer, {constants.self}, router, hash, packet.length);
   return call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, outer, outer_size, 0ULL) == 0;
@@ -78,7 +93,7 @@ HOVER_INLINE int pass_inbound(__sk_buff* buffer, const LoanTable& loans, Shortcu
   const Passage passage = shortcut_inbound(loans, {load32(frame.begin + ethernet_size + 12)}, frame.begin + datagram_at,
                                            frame.end, buffer->len - datagram_at, packet);
   if (!passage.passes) return long_way;
-  if (!rewrite(buffer, datagram_at + label_size, packet, passage)) return TC_ACT_SHOT;
+  if (!rewrite_inbound(buffer, datagram_at + label_size, packet, passage)) return TC_ACT_SHOT;
   if (!(packet.source.is_ipv4() ? unwrap<20>(buffer) : unwrap<40>(buffer))) return TC_ACT_SHOT;
   ++counts.delivered;
   // It arrives on the TUN device, as it would the long way, so the same routes and firewall rules apply.
@@ -91,7 +106,7 @@ HOVER_INLINE int pass_outbound(__sk_buff* buffer, const LoanTable& loans, Shortc
   Packet packet;
   const Passage passage = shortcut_outbound(loans, frame.begin, frame.end, buffer->len, packet);
   if (!passage.passes) return long_way;
-  if (!rewrite(buffer, 0, packet, passage)) return TC_ACT_SHOT;
+  if (!rewrite_outbound(buffer, packet, passage)) return TC_ACT_SHOT;
   if (constants.router_count != 0 && !wrap_for_router(buffer, packet, passage.hash)) return TC_ACT_SHOT;
   // The kernel routes the packet and fills in this blank Ethernet header.
   if (call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) != 0) return TC_ACT_SHOT;

@@ -5,16 +5,16 @@
 
 namespace hover {
 
+inline constexpr uint32_t max_gate_routers = 512;
+
 // The programs' read-only data, which the verifier treats as constants. Addresses are IPv4, in host order.
 struct GateConstants {
-  static constexpr uint32_t max_routers = 512;
-
   uint32_t capacity;  // Of the LoanTable.
   uint32_t self;
   uint32_t tun;        // The index of the TUN device.
   uint32_t interface;  // And of the network card.
   uint32_t router_count;
-  uint32_t routers[max_routers];
+  uint32_t routers[max_gate_routers];
 };
 
 }  // namespace hover

@@ -10,7 +10,7 @@ namespace hover {
 namespace {
 
 constexpr uint16_t filter_priority = 6080;
-static_assert(GateConstants::max_routers >= FleetConfig::max_routers);
+static_assert(max_gate_routers >= FleetConfig::max_routers);
 
 }  // namespace
 

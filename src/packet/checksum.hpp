@@ -26,6 +26,11 @@ HOVER_INLINE void seal_ipv4_header(uint8_t* header, uint32_t size) {
   store16(header + 10, checksum(add_words(0, header, size)));
 }
 
+// What a checksum becomes when four of the bytes that it covers change, at an even offset.
+HOVER_INLINE uint16_t with_word_replaced(uint16_t old, uint32_t from, uint32_t to) {
+  return checksum((old ^ 0xffffU) + (~from >> 16) + (~from & 0xffff) + (to >> 16) + (to & 0xffff));
+}
+
 // Overwrites `size` bytes at any offset in a TCP header, and corrects its checksum.
 inline void rewrite_tcp(uint8_t* tcp, uint32_t offset, const uint8_t* bytes, uint32_t size) {
   uint32_t sum = static_cast<uint16_t>(~load16(tcp + 16));

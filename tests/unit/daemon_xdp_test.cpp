@@ -1,38 +1,15 @@
 // The XDP program against the socket engine's decision, on the same tables and the same packets.
-#include <bpf/bpf.h>
 #include <linux/bpf.h>
 
 #include <random>
 
 #include "daemon/xdp_engine.hpp"
 #include "packet/checksum.hpp"
+#include "unit/frames.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {
 namespace {
-
-constexpr std::array<uint8_t, 12> macs = {2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2};
-
-Address as_address(Ipv4 node) { return *parse_address(to_string(node)); }
-
-Bytes in_ethernet(const Bytes& ip) {
-  Bytes frame(macs.begin(), macs.end());
-  Writer(frame).write(static_cast<uint16_t>(ip[0] >> 4 == 6 ? 0x86dd : 0x0800));
-  std::ranges::copy(ip, std::back_inserter(frame));
-  return frame;
-}
-
-Bytes in_udp(Ipv4 from, Ipv4 to, const Bytes& payload, uint16_t port = data_port) {
-  Bytes udp = encode(std::array<uint16_t, 4>{50'000, port, static_cast<uint16_t>(8 + payload.size()), 0});
-  std::ranges::copy(payload, std::back_inserter(udp));
-  return build_ip(as_address(from), as_address(to), protocol::udp, udp);
-}
-
-Bytes labelled(const Label& label, const Bytes& packet) {
-  Outbox outbox;
-  outbox.send({.label = label}, packet);
-  return outbox.packets[0].bytes;
-}
 
 // A fleet in which balancer 0 has stamped, tracked and unknown flows, a silent backend and a detour. XDP gets a copy
 // of its tables.
@@ -53,17 +30,7 @@ struct Xdp : ::testing::Test, SmallFleet {
   }
 
   // Returns XDP's action, and leaves its frame in `frame`.
-  uint32_t run(Bytes& frame) const {
-    Bytes out(frame.size() + 256);
-    bpf_test_run_opts options{.sz = sizeof options,
-                              .data_in = frame.data(),
-                              .data_out = out.data(),
-                              .data_size_in = static_cast<uint32_t>(frame.size()),
-                              .data_size_out = static_cast<uint32_t>(out.size())};
-    EXPECT_EQ(bpf_prog_test_run_opts(engine.program_fd(), &options), 0);
-    frame.assign(out.begin(), out.begin() + options.data_size_out);
-    return options.retval;
-  }
+  uint32_t run(Bytes& frame) const { return run_program(engine.program_fd(), frame); }
 
   // With no `source`, the payload comes as plain IP.
   void compare(Ipv4 source, const Bytes& payload) {
