@@ -11,8 +11,17 @@ constexpr size_t max_pieces = 64;
 constexpr size_t max_payload = 9'000;
 constexpr Duration patience = 2s;
 
-// Both ECN bits, in the second byte of an IP header.
-uint8_t congestion_mark(const Address& source) { return source.is_ipv4() ? 0x03 : 0x30; }
+constexpr uint8_t not_ecn_capable = 0, congested = 3;
+
+// Where the two ECN bits are in the second byte of an IP header.
+int ecn_shift(const Address& source) { return source.is_ipv4() ? 0 : 4; }
+
+Bytes whole_packet(const Fragment& any, uint8_t protocol, uint8_t ecn, ByteView payload) {
+  Bytes whole = build_ip(any.source, any.destination, protocol, payload);
+  whole[1] = ecn << ecn_shift(any.source);
+  if (any.source.is_ipv4()) seal_ipv4_header(whole.data(), 20);
+  return whole;
+}
 
 }  // namespace
 
@@ -20,7 +29,7 @@ Fragment::Fragment(const FlowKey& flow_key, const Packet& packet, ByteView bytes
     : source(packet.source),
       destination(packet.destination),
       data(bytes.first(packet.length).subspan(packet.transport_at)) {
-  congested = (bytes[1] & congestion_mark(source)) == congestion_mark(source);
+  ecn = bytes[1] >> ecn_shift(source) & 3;
   uint32_t identification = 0;
   if (source.is_ipv4()) {
     identification = load16(&bytes[4]) | bytes[9] << 16;
@@ -40,15 +49,22 @@ Fragment::Fragment(const FlowKey& flow_key, const Packet& packet, ByteView bytes
 }
 
 std::optional<Bytes> Reassembler::add(const Fragment& fragment, Instant now) {
+  // An atomic fragment has nothing to do with others of its identification (RFC 8200, section 4.5).
+  if (fragment.offset == 0 && fragment.last) {
+    return whole_packet(fragment, fragment.protocol, fragment.ecn, fragment.data);
+  }
   if (partials_.size() >= max_partials && !partials_.contains(fragment.key)) {
     abandon(std::ranges::min_element(partials_, {}, [](const auto& entry) { return entry.second.expires; }));
   }
   const auto found = partials_.try_emplace(fragment.key, Partial{now + patience}).first;
   Partial& partial = found->second;
-  if (!partial.pieces.try_emplace(fragment.offset, fragment.data.begin(), fragment.data.end()).second)
+  const auto [place, fresh] = partial.pieces.try_emplace(fragment.offset, fragment.data.begin(), fragment.data.end());
+  if (!fresh) {
+    if (!std::ranges::equal(place->second, fragment.data)) abandon(found);
     return std::nullopt;
+  }
   partial.bytes += fragment.data.size();
-  partial.congested = partial.congested || fragment.congested;
+  partial.codepoints.set(fragment.ecn);
   if (fragment.offset == 0) partial.protocol = fragment.protocol;
   if (fragment.last) partial.size = fragment.offset + fragment.data.size();
   const bool too_large = partial.bytes > max_payload || partial.pieces.size() > max_pieces;
@@ -60,15 +76,14 @@ std::optional<Bytes> Reassembler::add(const Fragment& fragment, Instant now) {
     if (offset != payload.size()) break;
     payload.insert(payload.end(), piece.begin(), piece.end());
   }
-  if (too_large || payload.size() != partial.size || partial.bytes != partial.size) {
+  // A mark of congestion may be neither lost nor given to a sender that cannot read it (RFC 3168, section 5.3).
+  const bool marked = partial.codepoints[congested];
+  if (too_large || payload.size() != partial.size || partial.bytes != partial.size ||
+      (marked && partial.codepoints[not_ecn_capable])) {
     abandon(found);
     return std::nullopt;
   }
-  Bytes whole = build_ip(fragment.source, fragment.destination, partial.protocol, payload);
-  if (partial.congested) {  // RFC 3168, section 5.3.
-    whole[1] = congestion_mark(fragment.source);
-    if (fragment.source.is_ipv4()) seal_ipv4_header(whole.data(), 20);
-  }
+  Bytes whole = whole_packet(fragment, partial.protocol, marked ? congested : fragment.ecn, payload);
   partials_.erase(found);
   return whole;
 }

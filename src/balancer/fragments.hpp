@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "fleet/codec.hpp"
@@ -20,7 +21,7 @@ struct Fragment {
   uint32_t offset = 0;
   uint8_t protocol = 0;
   bool last = false;
-  bool congested = false;  // A router has marked it (ECN).
+  uint8_t ecn = 0;  // Its codepoint (RFC 3168).
   ByteView data;
 };
 
@@ -41,7 +42,7 @@ class Reassembler {
     size_t bytes = 0;
     size_t size = 0;  // Known from the last fragment.
     uint8_t protocol = 0;
-    bool congested = false;
+    std::bitset<4> codepoints;  // Which the pieces had.
   };
   using Partials = std::map<uint64_t, Partial>;
 

@@ -112,7 +112,7 @@ TEST_F(LookupTest, AHandshakeInASynFloodSurvivesTheStartOfAnAckFlood) {
   EXPECT_EQ(send(0, call.from_phone()), call.backend);
 }
 
-// One half of a 64-byte segment. Only the second half carries a mark of congestion.
+// One half of a 64-byte segment whose sender uses ECN. Only the second half carries a mark of congestion.
 Bytes half_of(const Segment& segment, uint8_t offset) {
   const bool ipv4 = segment.source.is_ipv4();
   const Bytes whole = build_segment(segment);
@@ -120,7 +120,7 @@ Bytes half_of(const Segment& segment, uint8_t offset) {
   std::copy_n(whole.end() - 64 + offset, 32, std::back_inserter(piece));
   piece = build_ip(segment.source, segment.destination, ipv4 ? protocol::tcp : protocol::fragment, piece);
   if (ipv4) store16(&piece[6], offset == 0 ? 0x2000 : offset / 8);
-  if (offset != 0) piece[1] = ipv4 ? 0x03 : 0x30;
+  piece[1] = (offset == 0 ? 2 : 3) << (ipv4 ? 0 : 4);
   return piece;
 }
 
