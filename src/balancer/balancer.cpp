@@ -66,6 +66,8 @@ void Balancer::hear_greeting(const Received& message, const Greeting& greeting, 
   if (greeting.role != Role::balancer) return;
   peers_.hear(message.from, greeting, now);
   view_.tables().trusted.add(message.from);
+  // A peer that is catching up must know at once whether it is needed.
+  if (ready() && !greeting.ready) channel_.reply(message, stats().greeting);
 }
 
 void Balancer::hear_version(const Received& message, const Version& version, bool vouched, Instant now) {
@@ -133,12 +135,16 @@ void Balancer::tick(Instant now) {
   claims_.tick();
   lookups_.tick(now);
   reassembler_.tick(now);
-  if (catch_up_ && catch_up_->done(table_version_, now) && poller_.caught_up()) {
+  if (catch_up_ && has_caught_up(now)) {
     catch_up_.reset();
-    if (std::exchange(inherited_tables_, false)) claims_.refresh();
     greet_routers_at_ = greet_peers_at_ = now;
   }
   greet(now);
+}
+
+bool Balancer::has_caught_up(Instant now) const {
+  const bool needed = peers_.most_are_out(now);
+  return catch_up_->done(table_version_, needed, now) && poller_.caught_up(needed);
 }
 
 void Balancer::notice_pause(Instant now) {

@@ -63,6 +63,7 @@ class Balancer {
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
   void follow_set(Instant now);
+  [[nodiscard]] bool has_caught_up(Instant now) const;
   void notice_pause(Instant now);
   void greet(Instant now);
   void look_up(const Referral& referral, Instant now);
@@ -88,7 +89,6 @@ class Balancer {
   Instant last_tick_;
   Instant greet_routers_at_;
   Instant greet_peers_at_;
-  bool inherited_tables_ = view_.tables().tracking_buckets != 0;
   bool withdrawn_ = false;
 };
 

@@ -9,6 +9,9 @@ namespace hover {
 //
 // It listens until a controller vouches for a version, or long enough for every peer and gate to have named theirs.
 // The newest one named by then is the target. Later ones are not, or a busy fleet would never let it finish.
+//
+// When it is `needed`, because most balancers are out, phones lose more by each moment than a late node could add.
+// It then listens only for as long as a node that is up needs to answer.
 class CatchUp {
  public:
   // What a waking balancer reads first was queued while it slept, so it gives an `earliest` that is a little later.
@@ -21,8 +24,9 @@ class CatchUp {
   }
 
   // `held` is the version of the installed table. The only node with the target may die before it is fetched.
-  [[nodiscard]] bool done(const Version& held, Instant now) const {
-    return held > Version{} && now >= listen_until_ && (held >= target_ || now >= give_up_at_);
+  [[nodiscard]] bool done(const Version& held, bool needed, Instant now) const {
+    const bool listened = now >= listen_until_ || (needed && now >= earliest_ + 100ms);
+    return held > Version{} && listened && (held >= target_ || now >= give_up_at_);
   }
 
  private:

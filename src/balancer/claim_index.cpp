@@ -51,10 +51,6 @@ void ClaimIndex::forget(BackendId gate) {
   buckets_to_sweep_ = Claim::buckets;
 }
 
-void ClaimIndex::refresh() {
-  for (uint32_t bucket = 0; bucket < Claim::buckets; ++bucket) mark_untidy(bucket);
-}
-
 void ClaimIndex::tick() {
   const auto is_void = [&](Cell cell) { return cell.generation() != claimants_[index_of(cell.gate())].generation; };
   for (uint32_t done = 0; done < buckets_per_tick && buckets_to_sweep_ > 0; ++done, --buckets_to_sweep_) {

@@ -22,9 +22,6 @@ class ClaimIndex {
   // Voids all of one gate's claims.
   void forget(BackendId gate);
 
-  // Rewrites the whole filter, over the next few seconds. Tables left by an earlier process need it once.
-  void refresh();
-
   // Does a bounded part of what the other methods have left to do.
   void tick();
 

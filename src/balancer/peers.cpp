@@ -31,6 +31,11 @@ std::vector<Ipv4> Peers::addresses() const {
   return addresses;
 }
 
+bool Peers::most_are_out(Instant now) const {
+  const size_t alive = std::ranges::count_if(peers_, [&](const auto& entry) { return now < entry.second.alive_until; });
+  return 2 * alive <= peers_.size();
+}
+
 bool Peers::reaches(Ipv4 peer, BackendId backend, Instant now) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && found->second.reaches(backend, now);

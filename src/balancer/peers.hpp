@@ -17,6 +17,9 @@ class Peers {
   [[nodiscard]] std::vector<Ipv4> addresses() const;
   [[nodiscard]] size_t count() const { return peers_.size(); }
 
+  // Whether no more than half of them are in service.
+  [[nodiscard]] bool most_are_out(Instant now) const;
+
   [[nodiscard]] bool reaches(Ipv4 peer, BackendId backend, Instant now) const;
 
   // One of the live peers that reach `backend`, or none. Successive values of `turn` go through them all.

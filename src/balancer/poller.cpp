@@ -23,7 +23,10 @@ constexpr uint32_t max_hurried = 256;
 
 bool Poller::Watched::silent() const { return misses > misses_until_silent; }
 
-// A small fleet can afford to find a cut sooner: a hundred polls a second for each balancer and each gate.
+// A poll that only brought the link up, and is being followed by another, was not missed.
+bool Poller::Watched::overdue() const { return misses > 1 && !queued && !hurried; }
+
+// Every 100 ms up to 10 nodes, rising to 400 ms at 40, so a small fleet finds a cut sooner.
 Duration Poller::interval() const {
   const auto nodes = static_cast<int>(std::max(members_.size(), peers_.count() + 1));
   return std::clamp<Duration>(nodes * 10ms, retry_interval, longest_interval);
@@ -161,9 +164,10 @@ void Poller::start_over(Instant now) {
   }
 }
 
-bool Poller::caught_up() const {
-  return std::ranges::all_of(gates_,
-                             [](const Watched& gate) { return !gate.address || gate.has_all_claims || gate.silent(); });
+bool Poller::caught_up(bool needed) const {
+  return std::ranges::all_of(gates_, [&](const Watched& gate) {
+    return !gate.address || gate.has_all_claims || gate.silent() || (needed && gate.overdue());
+  });
 }
 
 bool Poller::send(BackendId backend, const Message& message) {

@@ -28,8 +28,9 @@ class Poller {
   // Forgets that the claims were up to date.
   void start_over(Instant now);
 
-  // Whether every gate has given all its claims, or has been found silent.
-  [[nodiscard]] bool caught_up() const;
+  // Whether every gate has given all its claims, or has been found silent. A balancer that is `needed` stops waiting
+  // for a gate at its first missed poll.
+  [[nodiscard]] bool caught_up(bool needed) const;
 
   // Sends to a member's gate by the way that works. Returns false if the id is not a member's.
   bool send(BackendId backend, const Message& message);
@@ -58,6 +59,7 @@ class Poller {
     bool hurried = false;
 
     [[nodiscard]] bool silent() const;
+    [[nodiscard]] bool overdue() const;
   };
 
   [[nodiscard]] Duration interval() const;

@@ -170,6 +170,23 @@ TEST_F(LookupTest, BalancersThatAllLostTheirDisksAreFoundByTheGates) {
   expect_all_arrive(calls, 2);
 }
 
+// With no controller to vouch for the set, and a gate that is dead.
+TEST_F(LookupTest, ABalancerWaitsForLateNodesOnlyWhileOthersCarryTheTraffic) {
+  auto calls = connect_many(60);
+  std::erase_if(calls, [](const Call& call) { return call.backend == 2; });
+  backends[2].machine.reset();
+  start_balancer(0);
+  run_for(900ms);
+  EXPECT_FALSE(balancers[0].machine->ready());
+
+  for (size_t i = 0; i < balancers.size(); ++i) start_balancer(i);
+  run_for(120ms);
+  for (size_t i = 0; i < balancers.size(); ++i) {
+    EXPECT_TRUE(balancers[i].machine->ready());
+    expect_all_arrive(calls, i);
+  }
+}
+
 TEST_F(LookupTest, AWakingBalancerCatchesUpBeforeItIsReady) {
   now += 5s;
   run_for(10ms);
