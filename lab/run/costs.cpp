@@ -39,6 +39,30 @@ std::string program_of(pid_t pid) {
   return name.starts_with("hover") && subcommand != "run" && subcommand != "demo" ? subcommand : "";
 }
 
+// A process that has ended has none.
+std::vector<std::filesystem::path> bpf_programs_of(pid_t pid) {
+  std::vector<std::filesystem::path> found;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator fd(fmt::format("/proc/{}/fd", pid), gone), end; fd != end;
+       fd.increment(gone)) {
+    if (read_symlink(*fd, gone) == "anon_inode:bpf-prog") {
+      found.emplace_back(fmt::format("/proc/{}/fdinfo/{}", pid, fd->path().filename().string()));
+    }
+  }
+  return found;
+}
+
+double run_time_s(const std::vector<std::filesystem::path>& bpf_programs) {
+  double total_s = 0;
+  for (const auto& path : bpf_programs) {
+    std::ifstream facts(path);
+    for (std::string line; std::getline(facts, line);) {
+      if (line.starts_with("run_time_ns:")) total_s += numbers_after(line, ':').at(0) / 1e9;
+    }
+  }
+  return total_s;
+}
+
 }  // namespace
 
 CostMeter::CostMeter() {
@@ -72,6 +96,10 @@ void CostMeter::sample() {
     Process& process = processes_[pid];
     if (process.program.empty() || cpu_s < process.cpu_s) process = {program_of(pid)};
     if (process.program.empty()) continue;
+    if (process.cpu_s == 0 && process.program == "gate") process.bpf_programs = bpf_programs_of(pid);
+    if (const double bpf_s = run_time_s(process.bpf_programs); bpf_s > process.bpf_s) {
+      cpu_s_[process.program + "_bpf"] += bpf_s - std::exchange(process.bpf_s, bpf_s);
+    }
     cpu_s_[process.program] += cpu_s - std::exchange(process.cpu_s, cpu_s);
     double& most_mb = most_mb_[process.program];
     most_mb = std::max(most_mb, fields[resident_pages] * static_cast<double>(::sysconf(_SC_PAGESIZE)) / mega);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "fleet/time.hpp"
 #include "lab/fleet/plan.hpp"
@@ -9,6 +10,7 @@
 namespace hover::lab {
 
 // What the lab's processes use of this machine, by program: `hover balancer` is "balancer".
+// Time in gates' BPF programs is "gate_bpf", and is counted only while the kernel keeps BPF statistics.
 class CostMeter {
  public:
   // Counts from now.
@@ -23,6 +25,8 @@ class CostMeter {
   struct Process {
     std::string program;
     double cpu_s = 0;
+    std::vector<std::filesystem::path> bpf_programs;  // Their files in /proc.
+    double bpf_s = 0;
   };
   // What the whole machine has used since it started.
   struct Totals {
