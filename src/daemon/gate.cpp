@@ -111,6 +111,7 @@ class GateDaemon {
       control_.send(gate_);
       metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(time), options_.fleet); });
       for (const Bytes& probe : gate_.take_probes()) std::ignore = queues_.front().write(probe);  // It is sent again.
+      lanes_.front().send_to_phones(gate_.take_reminders());
     }
   }
 

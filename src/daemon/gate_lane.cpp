@@ -39,6 +39,11 @@ unsigned GateLane::turn(Pacer::Pair urgent, Duration timeout) {
   return readable >> 2;
 }
 
+void GateLane::send_to_phones(const std::vector<Bytes>& packets) {
+  for (const Bytes& packet : packets) way_out_.add(packet, 0);
+  refused_ += way_out_.flush();
+}
+
 void GateLane::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) turn({-1, -1}, 100ms);
 }

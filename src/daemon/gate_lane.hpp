@@ -27,6 +27,9 @@ class GateLane {
 
   // Waits for packets and passes them on. Bit i of the result: `urgent[i]` is readable.
   unsigned turn(Pacer::Pair urgent, Duration timeout);
+  // Sends packets that the gate itself has made.
+  void send_to_phones(const std::vector<Bytes>& packets);
+
   void run(const std::stop_token& stop);
 
   // Any thread may ask.

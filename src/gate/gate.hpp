@@ -27,8 +27,8 @@ struct GateStats {
 // The gate of one backend, as a state machine. It makes no system call but through Host, and is not thread-safe.
 //
 // Give it each control datagram, and each packet from the data port or the TUN device that the shortcut has not passed
-// (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams() and hand the
-// kernel take_probes().
+// (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams(), hand the
+// kernel take_probes() and send phones take_reminders().
 class Gate {
  public:
   enum class Admission : uint8_t {
@@ -66,6 +66,7 @@ class Gate {
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Bytes> take_probes() { return std::exchange(probes_, {}); }
+  [[nodiscard]] std::vector<Bytes> take_reminders() { return owner_.stragglers().take_reminders(); }
 
   void set_keys(const NodeKeys& keys);
   void count_drops(Drop reason, uint64_t packets) { stats_.drops.count(reason, packets); }
@@ -88,6 +89,7 @@ class Gate {
   void choose_stamp();
   void check_listeners();
   void call_balancers(Instant now);
+  [[nodiscard]] Greeting greeting() const;
 
   Service service_;
   FlowKey flow_key_;
@@ -104,7 +106,9 @@ class Gate {
   Instant last_tick_;
   Instant next_listener_check_;
   Instant next_call_;
+  Instant lonely_at_;
   uint64_t calls_;
+  uint32_t members_ = 0;
   GateStats stats_;
 };
 

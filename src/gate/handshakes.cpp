@@ -9,7 +9,7 @@ constexpr double fleet_exact_claims_per_second = 500'000;
 
 }  // namespace
 
-Handshakes::Handshakes(ConnectionTable& table) : table_(table) {
+Handshakes::Handshakes(ConnectionTable& table, Stragglers& stragglers) : table_(table), stragglers_(stragglers) {
   for (const Connection& connection : table_.places()) {
     if (connection.phase == Phase::half_open) ring_.push_back(table_.ref_to(connection));
   }
@@ -24,6 +24,7 @@ Connection* Handshakes::begin(Connection record) {
   Connection* connection = table_.insert(record);
   if (connection == nullptr) return nullptr;
   ring_.push_back(table_.ref_to(*connection));
+  stragglers_.watch(*connection);
 
   while (ring_.size() - vague_ > fleet_exact_claims / backends_) {
     if (Connection* older = still_half_open(ring_[vague_++])) {
@@ -51,7 +52,8 @@ Connection* Handshakes::still_half_open(ConnectionRef ref) {
 }
 
 void Handshakes::forget_oldest() {
-  if (Connection* oldest = still_half_open(ring_.front())) table_.erase(*oldest);
+  Connection* oldest = still_half_open(ring_.front());
+  if (oldest != nullptr && !stragglers_.keeps(ring_.front())) table_.erase(*oldest);
   ring_.pop_front();
   if (vague_ > 0) --vague_;
 }

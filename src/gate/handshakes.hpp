@@ -2,11 +2,12 @@
 
 #include <deque>
 
-#include "gate/connection_table.hpp"
+#include "gate/stragglers.hpp"
 
 namespace hover {
 
 // A SYN-ACK can be answered for this long: Linux retransmits it for 63 s, and honours a cookie for two minutes.
+// Stragglers keeps a few for longer.
 inline constexpr Duration handshake_lifetime = 128s;
 
 // The ring of a gate's latest handshakes, which bounds what a SYN flood can cost.
@@ -18,7 +19,7 @@ class Handshakes {
  public:
   static constexpr size_t capacity = 131'072;
 
-  explicit Handshakes(ConnectionTable& table);
+  Handshakes(ConnectionTable& table, Stragglers& stragglers);
 
   // Records a half-open connection. Null if the table is full or the gate is closing.
   Connection* begin(Connection record);
@@ -33,6 +34,7 @@ class Handshakes {
   void forget_oldest();
 
   ConnectionTable& table_;
+  Stragglers& stragglers_;
   std::deque<ConnectionRef> ring_;
   size_t vague_ = 0;  // So many at the front of the ring have been made vague.
   uint32_t backends_ = 1;

@@ -26,7 +26,8 @@ Owner::Owner(const Service& service, const FlowKey& key, const GateState& state,
       host_(host),
       lender_(loans, service, key),
       table_(state, lender_, log_id),
-      handshakes_(table_),
+      stragglers_(service, table_, host),
+      handshakes_(table_, stragglers_),
       sweeper_(table_, host),
       adoption_(service, host) {}
 
@@ -167,9 +168,11 @@ LookupAnswer Owner::answer(const Lookup& lookup) {
 
 bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& probes) {
   lender_.tick(now);
-  handshakes_.tick(pace == Sweeper::Pace::closing, elapsed, now);
+  const bool closing = pace == Sweeper::Pace::closing;
+  const bool more_stragglers = stragglers_.tick(closing, elapsed, now, probes);
+  handshakes_.tick(closing, elapsed, now);
   const bool more_to_adopt = adoption_.tick(now, probes);
-  return sweeper_.tick(pace, elapsed, now) || more_to_adopt;
+  return sweeper_.tick(pace, elapsed, now) || more_to_adopt || more_stragglers;
 }
 
 }  // namespace hover

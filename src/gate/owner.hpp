@@ -29,6 +29,7 @@ class Owner {
   void stamp_with(StampChoice stamp);
   void trust(Ipv4 balancer) const { lender_.trust(balancer); }
   void set_fleet_size(uint32_t backends) { handshakes_.set_fleet_size(backends); }
+  [[nodiscard]] Stragglers& stragglers() { return stragglers_; }
   [[nodiscard]] Adoption& adoption() { return adoption_; }
   [[nodiscard]] const ConnectionTable& table() const { return table_; }
   // Sockets that have yet to be adopted count too, or a deploy would take the backend for empty.
@@ -50,6 +51,7 @@ class Owner {
   Host& host_;
   Lender lender_;
   ConnectionTable table_;
+  Stragglers stragglers_;
   Handshakes handshakes_;
   Sweeper sweeper_;
   Adoption adoption_;

@@ -60,7 +60,8 @@ void Sweeper::check(Connection& connection, Instant now) {
              socket != SocketState::handshake) {
     table_.erase(connection);
   } else if (connection.phase == Phase::open ||
-             (connection.phase == Phase::accepted && time_in_phase(connection, now) > handshake_lifetime)) {
+             (connection.phase == Phase::accepted && socket != SocketState::handshake &&
+              time_in_phase(connection, now) > handshake_lifetime)) {
     table_.enter(connection, Phase::closed, now);
   }
 }

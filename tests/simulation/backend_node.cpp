@@ -125,6 +125,10 @@ void BackendNode::tick_kernel() {
 void BackendNode::flush() {
   send(Port::control, gate_->take_datagrams());
   for (const Bytes& probe : gate_->take_probes()) kernel_->receive(probe);
+  for (Bytes& reminder : gate_->take_reminders()) {
+    ++world.tally["reminders of a cookie"];
+    world.network.send(address(), router_address, Port::data, std::move(reminder));
+  }
 }
 
 }  // namespace hover::sim

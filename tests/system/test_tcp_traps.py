@@ -123,6 +123,18 @@ def test_a_cookie_handshake_survives_losing_its_ack_and_first_segment(wire, cook
     assert phone.ask(via=1) == ("backend:0", "hello")
 
 
+@FAMILIES
+@TIMESTAMPS
+def test_a_silent_phone_whose_cookie_ack_was_lost_is_asked_for_it_again(wire, cookies, ipv6, timestamps):
+    wire.activate(0)
+    phone = wire.puppet(ipv6, timestamps)
+    phone.believe(phone.syn(via=0))
+    reminder = phone.until(lambda segment: segment[TCP].flags == "A")
+    assert (reminder[TCP].seq + 1) % 2**32 == phone.ack and reminder[TCP].ack == phone.seq
+    phone.send(via=1)
+    eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn state established dst [{phone.address}]"))
+
+
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_connections_outlive_their_gate(wire, disk):
     wire.activate(0)

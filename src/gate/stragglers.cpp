@@ -1,0 +1,108 @@
+#include "gate/stragglers.hpp"
+
+namespace hover {
+namespace {
+
+// Visits come at 2, 6, 18, 34 and 50 s, so a cookie draws no more packets than Linux sends for any other handshake.
+constexpr Duration first_visit = 2s;
+constexpr Duration longest_gap = 16s;
+constexpr Duration cookie_lifetime = 60s;  // At least.
+
+// Linux sends its last SYN-ACK at 31 s and then waits for 32 s. A repeated SYN starts that wait again.
+constexpr Duration last_syn_ack = 31s;
+
+// Each handshake that is kept takes a place in the listener's backlog.
+constexpr size_t least_kept = 32;
+constexpr size_t connections_for_each_kept = 64;
+
+constexpr int questions_per_tick = 128;  // Packets wait while the kernel is asked.
+
+// A keepalive, which any phone answers with an ACK. A second SYN-ACK would need the options that went into the cookie.
+Bytes build_reminder(const Service& service, const Connection& handshake) {
+  const Flow& flow = handshake.flow;
+  Segment reminder{.source = service.address_for(flow),
+                   .destination = flow.phone,
+                   .source_port = flow.service_port,
+                   .destination_port = flow.phone_port,
+                   .seq = handshake.position.sent_next - 1,
+                   .ack = handshake.position.received_next,
+                   .window = static_cast<uint16_t>(UINT16_MAX >> handshake.window_scale)};
+  if (handshake.sent_timestamp) reminder.timestamp = {handshake.timestamp_sent, 0};
+  return build_segment(reminder);
+}
+
+Bytes build_repeated_syn(const Service& service, const Connection& handshake) {
+  const Flow& flow = handshake.flow;
+  return build_segment({.source = flow.phone,
+                        .destination = service.address_for(flow),
+                        .source_port = flow.phone_port,
+                        .destination_port = flow.service_port,
+                        .seq = handshake.position.received_next - 1,
+                        .flags = tcp::syn});
+}
+
+}  // namespace
+
+Stragglers::Stragglers(const Service& service, ConnectionTable& table, Host& host)
+    : service_(service), table_(table), host_(host) {
+  for (const Connection& connection : table_.places()) {
+    if (connection.in_handshake()) watch(connection);
+  }
+}
+
+void Stragglers::watch(const Connection& handshake) {
+  const Instant began{std::chrono::seconds(handshake.phase_began_s)};
+  visits_.push({began + first_visit, began, table_.ref_to(handshake)});
+}
+
+bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& probes) {
+  credit_ =
+      std::min(reminders_per_second, credit_ + reminders_per_second * std::chrono::duration<double>(elapsed).count());
+  for (; closing && !visits_.empty(); visits_.pop()) let_go(visits_.top().ref);
+
+  for (questions_ = 0; !visits_.empty() && visits_.top().due <= now && questions_ < questions_per_tick;) {
+    const Visit visit = visits_.top();
+    visits_.pop();
+    const Connection* connection = table_.find(visit.ref);
+    const Duration age = now - visit.began;
+    const bool unfinished = connection != nullptr && connection->in_handshake() && !connection->phone_reset;
+    if (unfinished && age < patience && attend(*connection, age, probes)) {
+      visits_.push({now + std::min(2 * age, longest_gap), visit.began, visit.ref});
+    } else {
+      let_go(visit.ref);
+    }
+  }
+  return questions_ == questions_per_tick;
+}
+
+// Returns whether it needs another visit.
+bool Stragglers::attend(const Connection& handshake, Duration age, std::vector<Bytes>& probes) {
+  if (credit_ < 1 && age <= last_syn_ack) return true;
+  ++questions_;
+  const SocketState socket = host_.socket_state(handshake.flow);
+  if (socket == SocketState::handshake) {
+    if (age <= last_syn_ack) return true;
+    if (!keep(handshake)) return false;
+    probes.push_back(build_repeated_syn(service_, handshake));
+    return true;
+  }
+  if (socket != SocketState::listening || age > cookie_lifetime) return false;
+  if (credit_ >= 1) {
+    credit_ -= 1;
+    reminders_.push_back(build_reminder(service_, handshake));
+  }
+  return true;
+}
+
+bool Stragglers::keep(const Connection& handshake) {
+  if (kept_.size() < least_kept + table_.live() / connections_for_each_kept) kept_.insert(handshake.serial);
+  return kept_.contains(handshake.serial);
+}
+
+void Stragglers::let_go(ConnectionRef ref) {
+  if (kept_.erase(ref.serial) == 0) return;
+  Connection* connection = table_.find(ref);
+  if (connection != nullptr && connection->phase == Phase::half_open) table_.erase(*connection);
+}
+
+}  // namespace hover

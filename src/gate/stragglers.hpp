@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <queue>
+
+#include "fleet/build_packet.hpp"
+#include "gate/connection_table.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Sees to handshakes whose last ACK is overdue. Their phones may believe that they are connected, and Linux fails those
+// in two ways: it never repeats a SYN-ACK that was a cookie, and it gives up any other after 63 s and then resets the
+// phone. So the gate asks the first kind of phone for its ACK again, and keeps the kernel waiting for the second.
+//
+// Both are rationed, since most stragglers may be a flood's.
+class Stragglers {
+ public:
+  // About as long as TCP waits for the peer of an established connection.
+  static constexpr Duration patience = 15min;
+  static constexpr double reminders_per_second = 5'000;
+
+  Stragglers(const Service& service, ConnectionTable& table, Host& host);
+
+  void watch(const Connection& handshake);
+
+  // Whether the kernel is being kept waiting for this handshake. If so, its record is this class's to end.
+  [[nodiscard]] bool keeps(ConnectionRef ref) const { return kept_.contains(ref.serial); }
+
+  // Adds to `probes` packets for the kernel. Returns whether more work is due at once.
+  bool tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& probes);
+
+  // Packets for phones.
+  [[nodiscard]] std::vector<Bytes> take_reminders() { return std::exchange(reminders_, {}); }
+
+ private:
+  struct Visit {
+    Instant due;
+    Instant began;
+    ConnectionRef ref;
+
+    bool operator>(const Visit& other) const { return due > other.due; }
+  };
+
+  [[nodiscard]] bool attend(const Connection& handshake, Duration age, std::vector<Bytes>& probes);
+  [[nodiscard]] bool keep(const Connection& handshake);
+  void let_go(ConnectionRef ref);
+
+  const Service& service_;
+  ConnectionTable& table_;
+  Host& host_;
+  std::priority_queue<Visit, std::vector<Visit>, std::greater<>> visits_;
+  absl::flat_hash_set<uint32_t> kept_;  // Serials.
+  std::vector<Bytes> reminders_;
+  double credit_ = 0;
+  int questions_ = 0;  // To the kernel, in this tick.
+};
+
+}  // namespace hover

@@ -1,0 +1,85 @@
+// A phone that has had a SYN-ACK believes that it is connected, whatever became of its ACK.
+#include "unit/small_fleet.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct StragglerTest : ::testing::Test, SmallFleet {
+  StragglerTest() : SmallFleet(1, 1) {}
+
+  Call dial_with_socket(uint32_t number) {
+    const Call call = dial(Call(number));
+    backends[0].host.handshakes.push_back(call.flow);
+    return call;
+  }
+
+  // The SYNs that the gate makes for its kernel in that time.
+  size_t syns_within(Duration time) {
+    backends[0].delivered.clear();
+    run_for(time);
+    return std::ranges::count_if(backends[0].delivered, [](const Bytes& bytes) { return parsed(bytes).opens(); });
+  }
+
+  std::vector<Bytes> reminders_within(Duration time) {
+    run_for(time);
+    return backends[0].machine->take_reminders();
+  }
+};
+
+TEST_F(StragglerTest, ACookiesPhoneIsAskedForItsAckUntilTheKernelHasIt) {
+  const Call call = dial(Call(0));
+  const Bytes reminder = reminders_within(2s).at(0);
+  EXPECT_EQ(parsed(reminder).outbound_flow(), call.flow);
+  EXPECT_EQ(parsed(reminder).seq, call.server_seq - 1);
+  EXPECT_EQ(parsed(reminder).ack, call.phone_seq);
+  EXPECT_EQ(timestamp_of(reminder), call.echo);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(reminders_within(5s).size(), 1) << "the kernel had no room for the connection";
+  backends[0].host.sockets.push_back(call.flow);
+  EXPECT_EQ(reminders_within(2min).size(), 0);
+}
+
+TEST_F(StragglerTest, AFakeSynDrawsNoMorePacketsThanLinuxSends) {
+  dial(Call(0));
+  dial_with_socket(1);
+  EXPECT_EQ(reminders_within(3min).size(), 5);
+}
+
+TEST_F(StragglerTest, AFloodDrawsARationOfReminders) {
+  for (uint32_t i = 0; i < 50'000; ++i) {
+    Call fake(i);
+    reply(fake, tcp::syn | tcp::ack);
+  }
+  EXPECT_LE(reminders_within(3s).size(), 3 * Stragglers::reminders_per_second);
+}
+
+TEST_F(StragglerTest, TheKernelIsKeptWaitingThroughARestartOfTheGate) {
+  const Call call = dial_with_socket(0);
+  EXPECT_EQ(syns_within(30s), 0);
+  for (int wait = 0; wait < 20; ++wait) {
+    if (wait == 10) start_gate(0, true);
+    ASSERT_GE(syns_within(30s), 1);
+    EXPECT_EQ(parsed(backends[0].delivered.back()).seq, call.phone_seq - 1);
+  }
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+}
+
+TEST_F(StragglerTest, FewHandshakesAreKeptAndNoneForEver) {
+  for (uint32_t i = 0; i < 100; ++i) dial_with_socket(i);
+  run_for(3min);
+  EXPECT_EQ(status(0).handshakes, 32);
+  run_for(Stragglers::patience);
+  EXPECT_EQ(status(0).handshakes, 0);
+}
+
+TEST_F(StragglerTest, AKeptHandshakeEndsAtADrainsDeadline) {
+  dial_with_socket(0);
+  run_for(3min);
+  set_state(0, BackendState::draining);
+  run_for(6s);
+  EXPECT_EQ(status(0).handshakes, 0);
+  EXPECT_EQ(syns_within(1min), 0);
+}
+
+}  // namespace
+}  // namespace hover::testing
