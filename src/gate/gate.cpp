@@ -16,9 +16,11 @@ constexpr Duration listener_check_interval = 250ms;
 constexpr Duration catch_up_time = 600ms;
 constexpr Duration longest_unnoticed_pause = 2s;
 
-// A member that no balancer has polled for this long goes looking for one: they may all have lost their disks.
-constexpr Duration lonely_after = 1s;
+// A balancer with an empty disk knows no gate, and may be cut off from all else. So members greet the balancers in
+// turn: about `callers` of them in each interval, or all those that nobody is polling.
 constexpr Duration call_interval = 200ms;
+constexpr uint32_t callers = 20;
+constexpr Duration lonely_after = 1s;
 
 }  // namespace
 
@@ -114,6 +116,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
   std::visit(Match{
+                 [&](const Hello&) { channel_.reply(*received, greeting()); },
                  [&](const Poll& poll) { answer_poll(*received, poll, now); },
                  [&](const Lookup& lookup) {
                    ++stats_.lookups;
@@ -158,7 +161,8 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   PollAnswer answer{poll.serial, exchange_.version(), status(now)};
   if (poll.wants_claims) {
     balancers_.insert(message.from);
-    next_call_ = now + lonely_after;
+    lonely_at_ = now + lonely_after;
+    members_ = poll.members;
     owner_.set_fleet_size(poll.members);
     answer.claims = owner_.table().claims().page_after(poll.cursor);
   }
@@ -234,9 +238,11 @@ void Gate::check_listeners() {
 void Gate::call_balancers(Instant now) {
   if (now < next_call_ || !exchange_.set() || !membership_.standing().entry.is_member() || balancers_.empty()) return;
   next_call_ = now + call_interval;
-  // Twice each, because the first greeting to a restarted balancer only brings the link up.
-  const Ipv4 balancer = *std::next(balancers_.begin(), static_cast<ptrdiff_t>(calls_++ / 2 % balancers_.size()));
-  channel_.send(balancer, Greeting{.role = Role::gate, .version = exchange_.version()});
+  const uint32_t draw = scale(static_cast<uint32_t>(remix(++calls_)), members_);
+  if (now < lonely_at_ && draw >= callers) return;
+  channel_.send(*std::next(balancers_.begin(), static_cast<ptrdiff_t>(calls_ % balancers_.size())), greeting());
 }
+
+Greeting Gate::greeting() const { return {.role = Role::gate, .version = exchange_.version()}; }
 
 }  // namespace hover

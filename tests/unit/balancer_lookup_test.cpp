@@ -170,6 +170,15 @@ TEST_F(LookupTest, BalancersThatAllLostTheirDisksAreFoundByTheGates) {
   expect_all_arrive(calls, 2);
 }
 
+TEST_F(LookupTest, ABalancerWithAnEmptyDiskThatReachesOnlyGatesIsFoundByThem) {
+  const auto calls = connect_many(60);
+  for (const size_t peer : {1, 2}) cut(balancer_address(peer), balancer_address(0));
+  start_balancer(0, false);
+  run_for(1s);
+  EXPECT_TRUE(balancers[0].machine->ready());
+  expect_all_arrive(calls, 0);
+}
+
 // With no controller to vouch for the set, and a gate that is dead.
 TEST_F(LookupTest, ABalancerWaitsForLateNodesOnlyWhileOthersCarryTheTraffic) {
   auto calls = connect_many(60);
