@@ -13,9 +13,9 @@ std::string address_list(NodeKind kind, int count) {
   return fmt::format("{}", fmt::join(addresses, ","));
 }
 
-// One machine stands in for many. When it runs short of CPU, what gives way must be the load, and not the few routers
-// and balancers that all of it passes through: their queues would overflow, and TCP's retransmissions keep them full.
-// So backends and phones yield to them. The batch policy lets a process finish its turn.
+// One machine stands in for many. When it runs short of CPU, what gives way must be the load, and not the few routers,
+// balancers and dense gates that it passes through: their queues would overflow, and TCP's retransmissions keep them
+// full. So backends and phones yield to them. The batch policy lets a process finish its turn.
 Command yielding(Command command) {
   command.arguments.insert(command.arguments.begin(), {"nice", "-n", "8", "chrt", "--batch", "0"});
   return command;
@@ -51,7 +51,8 @@ void Programs::init(const FleetPlan& fleet) const {
 Command Programs::node(Node node, std::uint32_t address, bool first_start) const {
   Command command = program_of(node, address, first_start);
   command.own_session = !crowded;
-  return crowded && host_of(node).kind == NodeKind::backend ? yielding(command) : command;
+  const bool one_of_few = node.kind == NodeKind::gate && gate_threads > 1;
+  return crowded && host_of(node).kind == NodeKind::backend && !one_of_few ? yielding(command) : command;
 }
 
 Command Programs::program_of(Node node, std::uint32_t address, bool first_start) const {
