@@ -9,6 +9,8 @@ file(GLOB unit_sources CONFIGURE_DEPENDS unit/*.cpp)
 add_executable(unit-tests ${unit_sources})
 target_link_libraries(unit-tests PRIVATE hover_tests hover_cli hover_lab GTest::gmock GTest::gtest_main rapidcheck)
 embed_file(unit-tests maglev_vectors reference/maglev_vectors.txt)
+set_source_files_properties(unit/release_formats_test.cpp PROPERTIES COMPILE_DEFINITIONS
+                            HOVER_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/golden")
 add_test(NAME unit COMMAND unit-tests --gtest_brief=1)
 
 # With no arguments, hover-sim runs its quick fixed set of seeds.
