@@ -1,6 +1,7 @@
 // Joins a Balancer to its engine, its sockets and its state folder.
 #include "balancer/balancer.hpp"
 
+#include "daemon/beacon.hpp"
 #include "daemon/latest_worker.hpp"
 #include "daemon/node_loop.hpp"
 #include "daemon/plain_ip.hpp"

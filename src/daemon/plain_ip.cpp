@@ -1,8 +1,5 @@
 #include "daemon/plain_ip.hpp"
 
-#include <array>
-
-#include "balancer/bfd.hpp"
 #include "os/host_facts.hpp"
 #include "os/routing.hpp"
 #include "os/udp.hpp"
@@ -15,12 +12,6 @@ constexpr uint32_t service_queue_length = 4096;
 // Larger than any network's, so that this host never tells a phone that its packet is too big.
 constexpr uint32_t service_mtu = 9216;
 static_assert(service_mtu <= PacketBuffers::capacity);
-
-constexpr const char* beacon_device = "hover-bfd";
-constexpr std::array<uint8_t, 4> birds_end = {169, 254, 60, 80};
-constexpr std::array<uint8_t, 4> beacons_end = {169, 254, 60, 81};
-constexpr uint32_t beacon_mtu = 576;  // Too small for IPv6, which therefore stays off the link.
-constexpr uint32_t beacon_queue_length = 16;
 
 }  // namespace
 
@@ -44,21 +35,6 @@ std::vector<TunQueue> open_service_device(const Service& service, unsigned queue
     if (address) routing.capture_to(address);
   }
   return opened;
-}
-
-Beacon::Beacon() : link_(beacon_device, TunQueue::Lifetime::process) {
-  DeviceRouting routing(beacon_device);
-  routing.bring_up(beacon_mtu, beacon_queue_length);
-  routing.add_link(Address::from_ipv4(birds_end.data()), Address::from_ipv4(beacons_end.data()));
-}
-
-void Beacon::answer(bool ready) const {
-  std::array<uint8_t, beacon_mtu> buffer{};
-  for (uint32_t i = 0; i < beacon_queue_length; ++i) {
-    const auto packet = link_.read(buffer);
-    if (packet.empty()) return;
-    if (const auto reply = answer_bfd(packet, ready)) std::ignore = link_.write(*reply);  // BIRD asks again.
-  }
 }
 
 }  // namespace hover
