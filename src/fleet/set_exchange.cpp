@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t entries_per_part = 48;
 constexpr size_t parts_per_request = 32;  // Bounds the burst that one request draws.
-constexpr size_t max_lent = 8;
+constexpr size_t max_being_fetched = 8;
 constexpr Duration retry_interval = 100ms;
 constexpr int max_silent_tries = 5;
 
@@ -37,9 +37,9 @@ void SetExchange::push(Ipv4 to, const Version& theirs) {
 
 void SetExchange::serve(const Received& message, const SetRequest& request) {
   if (version() <= request.since) return;
-  const auto lent = std::ranges::find(lent_, request.target, &SignedSet::version);
-  if (lent != lent_.end() && !request.parts.empty()) {
-    send_parts(message.from, message.via, **lent, request.since, request.parts);
+  const auto target = std::ranges::find(being_fetched_, request.target, &SignedSet::version);
+  if (target != being_fetched_.end() && !request.parts.empty()) {
+    send_parts(message.from, message.via, **target, request.since, request.parts);
     return;
   }
   std::vector<uint16_t> first_parts(parts_per_request);
@@ -65,9 +65,9 @@ void SetExchange::send_parts(Ipv4 to, Ipv4 via, const SignedSet& set, const Vers
     channel_.send(to, part, via);
   }
 
-  if (part.parts > 1 && &set == set_.get() && (lent_.empty() || lent_.back() != set_)) {
-    lent_.push_back(set_);
-    if (lent_.size() > max_lent) lent_.pop_front();
+  if (part.parts > 1 && &set == set_.get() && (being_fetched_.empty() || being_fetched_.back() != set_)) {
+    being_fetched_.push_back(set_);
+    if (being_fetched_.size() > max_being_fetched) being_fetched_.pop_front();
   }
 }
 

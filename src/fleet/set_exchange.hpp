@@ -63,7 +63,7 @@ class SetExchange {
   Channel& channel_;
   std::vector<VerifyingKey> keys_;
   SharedSet set_;
-  std::deque<SharedSet> lent_;  // Recent sets that others are part of the way through fetching.
+  std::deque<SharedSet> being_fetched_;  // Recent sets that others are part of the way through fetching.
   std::optional<Fetch> fetch_;
   std::optional<Source> next_source_;  // The last other node heard to be ahead.
   bool want_whole_ = false;            // A delta did not lead to the signed content.
