@@ -1,27 +1,42 @@
-"""Checks that each folder of src/ includes only itself and the folders above it."""
+"""Checks that the folders of src/ and lab/ depend one way."""
 
 import re
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-LAYERS = ["packet", "fleet", "balancer", "gate", "control", "os", "daemon", "cli"]
+# A folder may include itself and the folders of earlier rows. Those that share a row know nothing of each other.
+LAYERS = [
+    ["packet"],
+    ["fleet"],
+    ["balancer", "gate", "control"],
+    ["os"],
+    ["daemon"],
+    ["cli"],
+    ["lab/scenario"],
+    ["lab/fleet"],
+    ["lab/check", "lab/rivals", "lab/bench"],
+    ["lab/traffic", "lab/wire"],
+    ["lab/run"],
+    ["lab"],
+]
+ROW_OF = {folder: row for row, folders in enumerate(LAYERS) for folder in folders}
 GENERATED = "embedded"
 PROJECT_INCLUDE = re.compile(r'\s*#\s*include\s*"([^"]+)"')
 
 
-def violations(src: Path) -> Iterator[str]:
-    for path in sorted(src.rglob("*.[ch]pp")):
-        layer = path.relative_to(src).parts[0]
-        if layer not in LAYERS:
+def violations(root: Path) -> Iterator[str]:
+    for path in sorted([*root.glob("src/**/*.[ch]pp"), *root.glob("lab/**/*.[ch]pp")]):
+        folder = str(path.parent.relative_to(root)).removeprefix("src/")
+        if folder not in ROW_OF:
             yield f"{path}: not in a known layer; move it, or add its folder to LAYERS"
             continue
-        allowed = LAYERS[:LAYERS.index(layer) + 1]
+        allowed = [*(other for other, row in ROW_OF.items() if row < ROW_OF[folder]), folder]
         for number, line in enumerate(path.read_text().splitlines(), start=1):
             include = PROJECT_INCLUDE.match(line)
-            if include and (".." in include[1] or include[1].split("/")[0] not in [*allowed, GENERATED]):
-                yield f'{path}:{number}: includes "{include[1]}", but {layer} may use only {", ".join(allowed)}'
+            if include and str(Path(include[1]).parent) not in [*allowed, GENERATED]:
+                yield f'{path}:{number}: includes "{include[1]}", but {folder} may use only {", ".join(allowed)}'
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(violations(Path(__file__).resolve().parents[1] / "src")) or None)
+    sys.exit("\n".join(violations(Path(__file__).resolve().parents[1])) or None)

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/fleet/layout.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace hover::lab {

@@ -28,9 +28,9 @@ void save_old_disk(const Folder& folder, Node node) {
   }
 }
 
-void change_disk(const Folder& folder, Node node, Disk disk) {
-  if (disk == Disk::empty) fs::remove_all(folder.disk(node));
-  if (disk == Disk::old) copy_folder(folder.old_disks() / name_of(node), folder.disk(node));
+void change_disk(const Folder& folder, Node node, DiskState disk) {
+  if (disk == DiskState::empty) fs::remove_all(folder.disk(node));
+  if (disk == DiskState::old) copy_folder(folder.old_disks() / name_of(node), folder.disk(node));
 }
 
 }  // namespace hover::lab

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/fleet/layout.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace hover::lab {
@@ -8,6 +9,6 @@ namespace hover::lab {
 void save_old_disk(const Folder& folder, Node node);
 
 // Leaves, empties or rolls back the state folder of a node that is down.
-void change_disk(const Folder& folder, Node node, Disk disk);
+void change_disk(const Folder& folder, Node node, DiskState disk);
 
 }  // namespace hover::lab

@@ -30,7 +30,7 @@ Nodes with_gates(const Nodes& nodes) {
 
 }  // namespace
 
-void Hosts::start(const Nodes& nodes, Disk disk) {
+void Hosts::start(const Nodes& nodes, DiskState disk) {
   const std::scoped_lock lock(mutex_);
   Nodes overtaken = nodes;
   std::erase_if(overtaken, [&](Node node) { return !units_[node].stopping; });
@@ -64,7 +64,7 @@ void Hosts::launch(const Nodes& nodes) {
   });
 }
 
-Hosts::Marks Hosts::kill(const Nodes& nodes, Disk disk) {
+Hosts::Marks Hosts::kill(const Nodes& nodes, DiskState disk) {
   const std::scoped_lock lock(mutex_);
   const Nodes victims = those_up(nodes);
   note(victims, FactKind::killed);
@@ -75,7 +75,7 @@ Hosts::Marks Hosts::kill(const Nodes& nodes, Disk disk) {
 
 // A backend's gate dies before its server, so no FIN or RST can leave the host.
 void Hosts::halt(const Nodes& nodes) {
-  const std::vector<Host> backends = backends_among(nodes);
+  const std::vector<FabricHost> backends = backends_among(nodes);
   network_.silence(backends);
   const Nodes all = those_up(with_gates(nodes));
   for (const bool servers : {false, true}) {
@@ -93,7 +93,7 @@ void Hosts::halt(const Nodes& nodes) {
   });
   network_.remove(backends);
   // A gate's state is tied to the boot, and namespaces share one.
-  for (const Host& backend : backends) change_disk(programs_.folder, gate_of(backend.node), Disk::empty);
+  for (const FabricHost& backend : backends) change_disk(programs_.folder, gate_of(backend.node), DiskState::empty);
   for (const Node node : all) units_[node] = {.generation = units_[node].generation, .mark = units_[node].mark + 1};
 }
 
@@ -121,7 +121,7 @@ Hosts::Marks Hosts::begin_stop(const Nodes& nodes, bool after_drain) {
   return mark_anew(nodes);
 }
 
-Hosts::Marks Hosts::complete_stop(const Marks& stopping, Disk disk) {
+Hosts::Marks Hosts::complete_stop(const Marks& stopping, DiskState disk) {
   await_exit(stopping, false, stop_patience);
   if (std::ranges::any_of(unchanged(stopping), is_backend)) {
     std::this_thread::sleep_for(last_words);
@@ -256,8 +256,8 @@ void Hosts::note(const Nodes& nodes, FactKind kind, Change change) {
   for (const Node node : nodes) facts_.note({.kind = kind, .node = node, .address = address(node), .change = change});
 }
 
-std::vector<Host> Hosts::backends_among(const Nodes& nodes) {
-  std::vector<Host> backends;
+std::vector<FabricHost> Hosts::backends_among(const Nodes& nodes) {
+  std::vector<FabricHost> backends;
   for (const Node node : nodes) {
     if (is_backend(node)) backends.push_back({node, address(node)});
   }

@@ -25,12 +25,12 @@ class Hosts {
   Hosts(Programs programs, Network& network, FactLog& facts)
       : programs_(std::move(programs)), network_(network), facts_(facts) {}
 
-  void start(const Nodes& nodes, Disk disk = Disk::kept);
-  Marks kill(const Nodes& nodes, Disk disk = Disk::kept);
+  void start(const Nodes& nodes, DiskState disk = DiskState::kept);
+  Marks kill(const Nodes& nodes, DiskState disk = DiskState::kept);
 
   // A graceful stop has two halves: the signal, and the wait for its effect.
   Marks begin_stop(const Nodes& nodes, bool after_drain = false);
-  Marks complete_stop(const Marks& stopping, Disk disk = Disk::kept);
+  Marks complete_stop(const Marks& stopping, DiskState disk = DiskState::kept);
 
   // A node that is paused twice must be resumed twice.
   Marks pause(const Nodes& nodes);
@@ -68,7 +68,7 @@ class Hosts {
   void await_exit(const Marks& marks, bool gates_of_backends, Duration patience);
   void note(const Nodes& nodes, FactKind kind, Change change = Change::none);
   [[nodiscard]] std::vector<pid_t> processes_of(const Nodes& nodes);
-  [[nodiscard]] std::vector<Host> backends_among(const Nodes& nodes);
+  [[nodiscard]] std::vector<FabricHost> backends_among(const Nodes& nodes);
   [[nodiscard]] Nodes those_up(Nodes nodes);
   [[nodiscard]] Marks marks_of(const Nodes& nodes);
   Marks mark_anew(const Nodes& nodes);

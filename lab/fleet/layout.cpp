@@ -2,54 +2,32 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "fleet/text.hpp"
 
 namespace hover::lab {
 namespace {
 
-// A kind's name, and the third bytes that its addresses use.
+// The third bytes that a kind's addresses use.
 struct KindInfo {
   NodeKind kind;
-  std::string_view name;
   std::uint32_t first_row;
   std::uint32_t rows;
 };
 
-constexpr std::array<KindInfo, 6> kinds{{{NodeKind::balancer, "balancer", 16, 4},
-                                         {NodeKind::backend, "backend", 0, 0},
-                                         {NodeKind::gate, "gate", 0, 0},
-                                         {NodeKind::control, "control", 1, 1},
-                                         {NodeKind::router, "router", 8, 4},
-                                         {NodeKind::operator_host, "operator", 4, 4}}};
+constexpr std::array<KindInfo, 6> kinds{{{NodeKind::balancer, 16, 4},
+                                         {NodeKind::backend, 0, 0},
+                                         {NodeKind::gate, 0, 0},
+                                         {NodeKind::control, 1, 1},
+                                         {NodeKind::router, 8, 4},
+                                         {NodeKind::operator_host, 4, 4}}};
 constexpr std::uint32_t hosts_per_row = 250;
 constexpr std::uint32_t generations = 128;
 
 const KindInfo& info_of(NodeKind kind) { return kinds.at(static_cast<std::size_t>(kind)); }
 
 }  // namespace
-
-std::string name_of(Node node) { return fmt::format("{}:{}", info_of(node.kind).name, node.index); }
-
-std::optional<Node> node_named(std::string_view name) {
-  const auto colon = name.find(':');
-  const auto* info = std::ranges::find(kinds, name.substr(0, colon), &KindInfo::name);
-  if (colon == std::string_view::npos || info == kinds.end()) return std::nullopt;
-  int index = 0;
-  const auto [end, error] = std::from_chars(name.data() + colon + 1, name.data() + name.size(), index);
-  if (error != std::errc{} || end != name.data() + name.size() || index < 0) return std::nullopt;
-  return Node{info->kind, index};
-}
-
-std::vector<Node> nodes_of(NodeKind kind, int count) {
-  std::vector<Node> nodes;
-  nodes.reserve(static_cast<std::size_t>(count));
-  for (int index = 0; index < count; ++index) nodes.push_back({kind, index});
-  return nodes;
-}
 
 std::string ipv4_text(std::uint32_t address) { return to_string(Ipv4{address}); }
 
@@ -76,6 +54,6 @@ std::optional<Node> host_at(std::uint32_t address) {
   return std::nullopt;
 }
 
-std::string fabric_device_of(Node node) { return fmt::format("{}{}", info_of(host_of(node).kind).name, node.index); }
+std::string fabric_device_of(Node node) { return fmt::format("{}{}", name_of(host_of(node).kind), node.index); }
 
 }  // namespace hover::lab

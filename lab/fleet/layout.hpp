@@ -1,6 +1,6 @@
 #pragma once
 
-// Where everything in a lab is: its nodes, their addresses and its files.
+// Where everything in a lab is: its nodes' addresses and its files.
 //
 //   phone namespaces =TUN= router:R --+                 +-- balancer:N
 //                                     +-- the fabric ---+-- backend:N (gate and server)
@@ -10,41 +10,15 @@
 // routes between them and has no route out. Routers alone live in the fabric itself.
 // On several machines, each has a fabric, and a UDP tunnel joins them.
 
-#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
+
+#include "lab/scenario/node.hpp"
 
 namespace hover::lab {
-
-// A gate shares its backend's host. There is one operator on each machine, numbered like the machine.
-enum class NodeKind : std::uint8_t { balancer, backend, gate, control, router, operator_host };
-
-// One of the things that an event can happen to.
-struct Node {
-  NodeKind kind = NodeKind::balancer;
-  int index = 0;
-
-  auto operator<=>(const Node&) const = default;
-};
-
-inline constexpr int controller_count = 3;
-inline constexpr int max_lab_balancers = 1000;
-inline constexpr int max_lab_backends = 16000;
-inline constexpr int max_lab_routers = 512;
-
-// Such as "backend:3".
-[[nodiscard]] std::string name_of(Node node);
-[[nodiscard]] std::optional<Node> node_named(std::string_view name);
-// Those numbered from 0 to `count` - 1.
-[[nodiscard]] std::vector<Node> nodes_of(NodeKind kind, int count);
-
-[[nodiscard]] constexpr Node host_of(Node node) {
-  return node.kind == NodeKind::gate ? Node{NodeKind::backend, node.index} : node;
-}
 
 // IPv4 addresses are numbers in host byte order.
 [[nodiscard]] constexpr std::uint32_t ipv4(std::uint32_t a, std::uint32_t b, std::uint32_t c, std::uint32_t d) {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "lab/fleet/child.hpp"
+#include "lab/fleet/return_path.hpp"
 #include "lab/fleet/tasks.hpp"
-#include "lab/wire/return_path.hpp"
 
 namespace hover::lab {
 namespace {
@@ -42,11 +42,11 @@ Network::Network(Plan plan) : plan_(std::move(plan)) {
   run_tool({"nft", "-f", "-"}, return_path_rules(plan_));
 }
 
-void Network::add(std::span<const Host> hosts) {
+void Network::add(std::span<const FabricHost> hosts) {
   if (hosts.empty()) return;
   fabric_.set("ipv4/tcp_child_ehash_entries", std::to_string(plan_.socket_buckets));
   std::string commands;
-  for (const Host& host : hosts) {
+  for (const FabricHost& host : hosts) {
     if (host.node.kind == NodeKind::router) {  // It is part of the fabric, which saves each packet two hops.
       hosts_.emplace(host.node, NetNamespace::current());
       commands += fmt::format("address add {}/32 dev lo\n", ipv4_text(host.address));
@@ -59,7 +59,7 @@ void Network::add(std::span<const Host> hosts) {
   in_parallel(hosts.size(), [&](std::size_t index) { configure(hosts[index]); });
 }
 
-std::string Network::plug_commands(const Host& host) const {
+std::string Network::plug_commands(const FabricHost& host) const {
   return fmt::format(
       "link add {device} up address {fabric_mac} mtu {mtu} numtxqueues 1 numrxqueues 1 type veth "
       "peer name eth0 address {host_mac} mtu {mtu} numtxqueues 1 numrxqueues 1 netns {space}\n"
@@ -70,7 +70,7 @@ std::string Network::plug_commands(const Host& host) const {
       fmt::arg("address", ipv4_text(host.address)));
 }
 
-void Network::configure(const Host& host) const {
+void Network::configure(const FabricHost& host) const {
   if (host.node.kind == NodeKind::router) return;
   const NetNamespace& space = space_of(host.node);
   accept_any_source(space);
@@ -93,21 +93,21 @@ void Network::configure(const Host& host) const {
   }
 }
 
-void Network::silence(std::span<const Host> hosts) {
+void Network::silence(std::span<const FabricHost> hosts) {
   std::string commands;
-  for (const Host& host : hosts) commands += fmt::format("route delete {}/32\n", ipv4_text(host.address));
+  for (const FabricHost& host : hosts) commands += fmt::format("route delete {}/32\n", ipv4_text(host.address));
   if (!hosts.empty()) fabric_.ip(commands);
 }
 
-void Network::remove(std::span<const Host> hosts) {
+void Network::remove(std::span<const FabricHost> hosts) {
   if (hosts.empty()) return;
   std::string commands;  // Deleting a device waits for the kernel's readers; a group waits once.
-  for (const Host& host : hosts) {
+  for (const FabricHost& host : hosts) {
     commands += fmt::format("link set {} group {}\n", fabric_device_of(host.node), doomed_group);
     space_of(host.node).set("ipv4/tcp_orphan_retries", "1");  // Its orphans keep the namespace's memory.
   }
   fabric_.ip(commands + fmt::format("link delete group {}\n", doomed_group));
-  for (const Host& host : hosts) hosts_.erase(host.node);
+  for (const FabricHost& host : hosts) hosts_.erase(host.node);
 }
 
 PhoneNetwork Network::make_phones(int router, bool timestamps) const {

@@ -11,7 +11,7 @@
 namespace hover::lab {
 
 // A host's place on the fabric.
-struct Host {
+struct FabricHost {
   Node node;
   std::uint32_t address = 0;
 };
@@ -28,10 +28,10 @@ class Network {
   explicit Network(Plan plan);
 
   // Makes each host a fresh namespace and plugs it in.
-  void add(std::span<const Host> hosts);
+  void add(std::span<const FabricHost> hosts);
   // At once, nothing reaches these hosts any more, and no error comes back.
-  void silence(std::span<const Host> hosts);
-  void remove(std::span<const Host> hosts);
+  void silence(std::span<const FabricHost> hosts);
+  void remove(std::span<const FabricHost> hosts);
 
   [[nodiscard]] bool has(Node host) const { return hosts_.contains(host); }
   [[nodiscard]] const NetNamespace& space_of(Node host) const { return hosts_.at(host); }
@@ -39,8 +39,8 @@ class Network {
   [[nodiscard]] PhoneNetwork make_phones(int router, bool timestamps) const;
 
  private:
-  [[nodiscard]] std::string plug_commands(const Host& host) const;
-  void configure(const Host& host) const;
+  [[nodiscard]] std::string plug_commands(const FabricHost& host) const;
+  void configure(const FabricHost& host) const;
 
   Plan plan_;
   NetNamespace fabric_ = NetNamespace::current();

@@ -76,12 +76,12 @@ bool Operator::is_idle() {
                              [](const auto& entry) { return entry.second.wait_for(0s) == std::future_status::ready; });
 }
 
-std::optional<std::map<std::uint32_t, Listing>> Operator::list(const std::vector<Host>& only) {
+std::optional<std::map<std::uint32_t, Listing>> Operator::list(const std::vector<FabricHost>& only) {
   std::map<std::string, std::string> query;
   if (!only.empty() && only.size() <= longest_filter) {
     std::vector<std::string> addresses;
     addresses.reserve(only.size());
-    for (const Host& host : only) addresses.push_back(ipv4_text(host.address));
+    for (const FabricHost& host : only) addresses.push_back(ipv4_text(host.address));
     query["address"] = fmt::format("{}", fmt::join(addresses, ","));
   }
   const auto answer = ask([&](ApiClient& client) { return client.get("/v1/backends", query); });

@@ -16,7 +16,7 @@ namespace hover::lab {
 
 // One backend in a change.
 struct Subject {
-  Host host;
+  FabricHost host;
   int weight = 0;  // For add and weight.
 };
 
@@ -44,7 +44,7 @@ class Operator {
   boost::json::object insist(boost::json::object request);
 
   // By address. Empty if no quorum of controllers answered.
-  [[nodiscard]] std::optional<std::map<std::uint32_t, Listing>> list(const std::vector<Host>& only = {});
+  [[nodiscard]] std::optional<std::map<std::uint32_t, Listing>> list(const std::vector<FabricHost>& only = {});
   // Without the list of backends.
   [[nodiscard]] std::optional<boost::json::object> status();
   [[nodiscard]] std::optional<Node> leader();

@@ -47,7 +47,8 @@ std::string amounts(const Event& event) {
 std::string describe(const Event& event) {
   std::string text = std::string(name_of(event.action)) + describe(event.targets) + amounts(event);
   if (event.for_s) text += fmt::format(" for {} s", *event.for_s);
-  if (event.disk != Disk::kept) text += event.disk == Disk::empty ? ", with an empty disk" : ", with an old disk";
+  if (event.disk != DiskState::kept)
+    text += event.disk == DiskState::empty ? ", with an empty disk" : ", with an old disk";
   return text;
 }
 

@@ -60,7 +60,7 @@ void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
 // Backends get their hosts when they start.
 void Lab::build_network(const Sandbox& sandbox, const LabOptions& options) {
   if (plan.machines > 1) link_.emplace(plan, sandbox.outside(), options.machines, options.tunnel_port);
-  std::vector<Host> lasting;
+  std::vector<FabricHost> lasting;
   for (const NodeKind kind : {NodeKind::operator_host, NodeKind::router, NodeKind::control, NodeKind::balancer}) {
     for (const Node node : local(kind)) lasting.push_back({node, address_of(node)});
   }
@@ -89,7 +89,7 @@ void Lab::start_roles() {
 void Lab::start_backends(const LabOptions& options) {
   hosts.start(local(NodeKind::backend));
   std::vector<Subject> members;
-  std::vector<Host> member_hosts;
+  std::vector<FabricHost> member_hosts;
   for (const Node backend : plan.local(nodes_of(NodeKind::backend, scenario.fleet.backends))) {
     member_hosts.push_back({backend, address_of(backend)});
     members.push_back({member_hosts.back(), scenario.fleet.weight_of(backend.index)});
@@ -107,7 +107,7 @@ void Lab::start_backends(const LabOptions& options) {
       [&]() -> std::optional<Node> {
         auto listed = api->list(member_hosts).value_or(std::map<std::uint32_t, Listing>());
         const auto laggard =
-            std::ranges::find_if(member_hosts, [&](Host host) { return !listed[host.address].healthy; });
+            std::ranges::find_if(member_hosts, [&](FabricHost host) { return !listed[host.address].healthy; });
         return laggard == member_hosts.end() ? std::nullopt : std::optional(laggard->node);
       },
       fmt::format("is not listening on port {} (HOVER_PORT)", vip_port));
@@ -165,7 +165,7 @@ void Lab::begin() {
 void Lab::save_old_disks() {
   std::set<Node> wanted;
   for (const Event& event : scenario.events) {
-    if (event.disk == Disk::old) wanted.insert(event.targets.begin(), event.targets.end());
+    if (event.disk == DiskState::old) wanted.insert(event.targets.begin(), event.targets.end());
   }
   Nodes nodes;
   for (const NodeKind kind : {NodeKind::control, NodeKind::balancer, NodeKind::gate}) {

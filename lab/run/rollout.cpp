@@ -7,7 +7,7 @@
 
 namespace hover::lab {
 
-Rollout::Rollout(Lab& lab) : lab_(lab), outside_(Roster(lab.scenario.fleet).outside) {
+Rollout::Rollout(Lab& lab) : lab_(lab), outside_(Lineup(lab.scenario.fleet).outside) {
   for (const Node backend : lab.local(NodeKind::backend))
     weights_[backend] = lab.scenario.fleet.weight_of(backend.index);
 }
@@ -64,9 +64,9 @@ void Rollout::step(const Nodes& backends, bool replace) {
 }
 
 // Those whose drain has been acknowledged. A deadline counts from then, so it never passes before the promised one.
-std::vector<Host> Rollout::draining() {
+std::vector<FabricHost> Rollout::draining() {
   const std::scoped_lock lock(mutex_);
-  std::vector<Host> hosts;
+  std::vector<FabricHost> hosts;
   for (auto& [backend, turn] : turns_) {
     if (turn.restarting || turn.drain.wait_for(0s) != std::future_status::ready) continue;
     if (!turn.deadline) turn.deadline = steady_now() + from_seconds(lab_.scenario.fleet.drain_deadline_s);
@@ -79,12 +79,12 @@ void Rollout::watch_drains() {
   // However many machines there are, the controllers get about twenty questions a second at most.
   const Duration pause = std::max<Duration>(200ms, lab_.plan.machines * 50ms);
   for (; !stopped_; std::this_thread::sleep_for(pause)) {
-    const std::vector<Host> hosts = draining();
+    const std::vector<FabricHost> hosts = draining();
     if (hosts.empty()) continue;
     auto listed = lab_.api->list(hosts).value_or(std::map<std::uint32_t, Listing>());
     const std::scoped_lock lock(mutex_);
     Nodes due;
-    for (const Host& host : hosts) {
+    for (const FabricHost& host : hosts) {
       const auto turn = turns_.find(host.node);
       if (stopped_ || turn == turns_.end() || !turn->second.deadline) continue;
       turn->second.restarting = listed[host.address].drained || steady_now() >= *turn->second.deadline;

@@ -38,7 +38,7 @@ class Rollout {
 
   void step(const Nodes& backends, bool replace);
   void watch_drains();
-  [[nodiscard]] std::vector<Host> draining();
+  [[nodiscard]] std::vector<FabricHost> draining();
   void restart(const Nodes& backends);
   [[nodiscard]] std::vector<Subject> subjects(const Nodes& backends);
 

@@ -19,7 +19,7 @@ namespace json = boost::json;
 // Answers `do`, `exec` and `down`.
 class Session {
  public:
-  explicit Session(Lab& lab) : lab_(lab), director_(lab), roster_(lab.scenario.fleet) {}
+  explicit Session(Lab& lab) : lab_(lab), director_(lab), lineup_(lab.scenario.fleet) {}
 
   void answer(Stream& client);
 
@@ -31,7 +31,7 @@ class Session {
   Lab& lab_;
   Director director_;
   std::mutex mutex_;
-  Roster roster_;
+  Lineup lineup_;
   std::uint64_t draws_ = 0;
 };
 
@@ -53,8 +53,8 @@ void Session::answer(Stream& client) {
 
 void Session::perform(const std::vector<std::string>& words) {
   std::unique_lock lock(mutex_);
-  const Event event = parse_event(words, roster_, ++draws_);
-  roster_.apply(event);
+  const Event event = parse_event(words, lineup_, ++draws_);
+  lineup_.apply(event);
   lock.unlock();
   lab_.look_for_crashes();
   director_.perform(event);
@@ -73,7 +73,7 @@ json::object Session::describe_node(const std::string& name) {
     environment["HOVER_ADDRESS"] = ipv4_text(lab_.hosts.address(*node));
   } else {
     throw Error("there is no node \"{:.64}\"; name phone, phone-no-timestamps, operator, or backend:0 to backend:{}",
-                name, roster_.backends - 1);
+                name, lineup_.backends - 1);
   }
   return {{"namespace", space}, {"environment", json::value_from(environment)}};
 }

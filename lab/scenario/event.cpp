@@ -77,13 +77,13 @@ Action read_action(const TomlTable& table) {
 }
 
 // One target or a list of them. `from` may also name the router.
-std::vector<Node> read_nodes(const std::vector<TomlValue>& values, Action action, bool router_too, const Roster& roster,
+std::vector<Node> read_nodes(const std::vector<TomlValue>& values, Action action, bool router_too, const Lineup& lineup,
                              Random& random) {
   std::set<Node> nodes;
   for (const TomlValue& value : values) {
     const auto named = value.parse([&](std::string_view text) {
       if (router_too && text == "router") return std::vector<Node>{{NodeKind::router, 0}};
-      return resolve_target(text, action, roster, random);
+      return resolve_target(text, action, lineup, random);
     });
     nodes.insert(named.begin(), named.end());
   }
@@ -93,7 +93,7 @@ std::vector<Node> read_nodes(const std::vector<TomlValue>& values, Action action
 void read_amounts(const TomlTable& table, Event& event) {
   constexpr double least = 0.001;
   if (auto value = table.find("for_s")) event.for_s = value->number(0, max_seconds);
-  if (auto value = table.find("disk")) event.disk = static_cast<Disk>(value->choice({"kept", "empty", "old"}));
+  if (auto value = table.find("disk")) event.disk = static_cast<DiskState>(value->choice({"kept", "empty", "old"}));
   if (auto value = table.find("one_way")) event.one_way = value->boolean();
   if (auto value = table.find("delay_s")) event.delay_s = value->number(0, max_seconds);
   if (auto value = table.find("weight")) event.weight = static_cast<int>(value->integer(1, max_weight));
@@ -136,11 +136,11 @@ TomlTable open_event(const TomlValue& value) {
   return value.table(keys);
 }
 
-Event read_event(const TomlTable& table, const Roster& roster, Random random) {
+Event read_event(const TomlTable& table, const Lineup& lineup, Random random) {
   Event event{.action = read_action(table)};
   read_amounts(table, event);
   if (const auto target = table.find("target")) {
-    event.targets = read_nodes({*target}, event.action, false, roster, random);
+    event.targets = read_nodes({*target}, event.action, false, lineup, random);
     const auto only_for = forms()[static_cast<size_t>(event.action)].only_for;
     if (only_for && !event.targets.empty() && event.targets.front().kind != *only_for) {
       target->refuse(fmt::format("{} needs a target such as {}", name_of(event.action), name_of(Node{*only_for, 0})));
@@ -148,12 +148,12 @@ Event read_event(const TomlTable& table, const Roster& roster, Random random) {
   }
   if (const auto from = table.find("from")) {
     if (from->list().empty()) from->refuse("must name at least one node");
-    event.from = read_nodes(from->list(), event.action, true, roster, random);
+    event.from = read_nodes(from->list(), event.action, true, lineup, random);
   }
   return event;
 }
 
-Event parse_event(const std::vector<std::string>& words, const Roster& roster, uint64_t seed) {
+Event parse_event(const std::vector<std::string>& words, const Lineup& lineup, uint64_t seed) {
   std::string text;
   for (size_t position = 0; position < words.size(); ++position) {
     const std::string& word = words[position];
@@ -168,7 +168,7 @@ Event parse_event(const std::vector<std::string>& words, const Roster& roster, u
   }
   const TomlTable table = open_event(parse_toml(text, "argument"));
   if (const auto time = table.find("at_s")) time->refuse("the event happens at once; remove this key");
-  return read_event(table, roster, Random(seed, 0));
+  return read_event(table, lineup, Random(seed, 0));
 }
 
 double deploy_offset_s(const Event& deploy, size_t position) {

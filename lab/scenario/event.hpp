@@ -13,6 +13,6 @@ inline constexpr int64_t max_count = 1'000'000'000;
 [[nodiscard]] TomlTable open_event(const TomlValue& value);
 
 // Reads all of an event but its time. A key that its action does not take is an error.
-[[nodiscard]] Event read_event(const TomlTable& table, const Roster& roster, Random random);
+[[nodiscard]] Event read_event(const TomlTable& table, const Lineup& lineup, Random random);
 
 }  // namespace hover::lab

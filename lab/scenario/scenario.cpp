@@ -87,14 +87,14 @@ std::vector<Event> read_events(const TomlValue& value, const Scenario& scenario,
   }
   std::ranges::stable_sort(tables, {}, [](const auto& timed) { return timed.first; });
 
-  Roster roster(scenario.fleet);
+  Lineup lineup(scenario.fleet);
   std::vector<Event> events;
   for (const auto& [at_s, table] : tables) {
-    Event event = read_event(table, roster, Random(scenario.seed, events.size()));
+    Event event = read_event(table, lineup, Random(scenario.seed, events.size()));
     event.at_s = at_s;
     event.flows = scaled(event.flows, scale);
     event.connections = scaled(event.connections, scale);
-    roster.apply(event);
+    lineup.apply(event);
     events.push_back(std::move(event));
   }
   return events;

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "lab/fleet/layout.hpp"
+#include "lab/scenario/node.hpp"
 
 namespace hover::lab {
 
@@ -33,7 +33,7 @@ enum class Action : uint8_t {
   flood,
   surge,
 };
-enum class Disk : uint8_t { kept, empty, old };
+enum class DiskState : uint8_t { kept, empty, old };
 enum class FloodKind : uint8_t { syn, ack, rst };
 enum class Ecmp : uint8_t { modulo, resilient };
 
@@ -43,7 +43,7 @@ struct Event {
   Action action = Action::rehash;
   std::vector<Node> targets;    // In index order.
   std::optional<double> for_s;  // Always set for a flood or a surge. Otherwise unset means until the end.
-  Disk disk = Disk::kept;
+  DiskState disk = DiskState::kept;
   std::vector<Node> from;
   bool one_way = false;
   double delay_s = 0;
@@ -105,8 +105,8 @@ struct Scenario {
 
 // What `all`, `any` and a percentage choose from: the nodes that are in service, or for `start` and `add` those that
 // are not.
-struct Roster {
-  explicit Roster(const FleetPlan& fleet);
+struct Lineup {
+  explicit Lineup(const FleetPlan& fleet);
 
   // Notes the lasting effect of an event. A node that comes back by itself stays in service.
   void apply(const Event& event);
@@ -121,7 +121,7 @@ struct Roster {
 [[nodiscard]] Scenario load_scenario(const std::filesystem::path& path, double scale = 1);
 
 // Reads `ACTION [TARGET] [KEY=VALUE...]`, the arguments of `hover-lab do`. Throws Error.
-[[nodiscard]] Event parse_event(const std::vector<std::string>& words, const Roster& roster, uint64_t seed);
+[[nodiscard]] Event parse_event(const std::vector<std::string>& words, const Lineup& lineup, uint64_t seed);
 
 // When a deploy drains the target at `position` in its list, in seconds after the deploy's own `at_s`.
 [[nodiscard]] double deploy_offset_s(const Event& deploy, size_t position);

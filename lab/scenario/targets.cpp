@@ -17,24 +17,24 @@ std::optional<Number> number_in(std::string_view text) {
   return value;
 }
 
-int count_of(NodeKind kind, const Roster& roster) {
+int count_of(NodeKind kind, const Lineup& lineup) {
   if (kind == NodeKind::control) return controller_count;
-  return kind == NodeKind::balancer ? roster.balancers : roster.backends;
+  return kind == NodeKind::balancer ? lineup.balancers : lineup.backends;
 }
 
-bool is_candidate(Node node, Action action, const Roster& roster) {
-  const bool down = roster.down.contains(node) || roster.down.contains(host_of(node));
-  const bool outside = roster.outside.contains(host_of(node));
+bool is_candidate(Node node, Action action, const Lineup& lineup) {
+  const bool down = lineup.down.contains(node) || lineup.down.contains(host_of(node));
+  const bool outside = lineup.outside.contains(host_of(node));
   if (action == Action::start) return down;
   if (action == Action::add) return outside;
   if (action == Action::remove) return !outside;
   return !down && !outside;
 }
 
-std::vector<Node> candidates_for(NodeKind kind, Action action, const Roster& roster) {
+std::vector<Node> candidates_for(NodeKind kind, Action action, const Lineup& lineup) {
   std::vector<Node> nodes;
-  for (int index = 0; index < count_of(kind, roster); ++index) {
-    if (is_candidate({kind, index}, action, roster)) nodes.push_back({kind, index});
+  for (int index = 0; index < count_of(kind, lineup); ++index) {
+    if (is_candidate({kind, index}, action, lineup)) nodes.push_back({kind, index});
   }
   return nodes;
 }
@@ -56,16 +56,16 @@ size_t count_for_percentage(std::string_view text, size_t total) {
   return std::max<size_t>(1, std::llround(static_cast<double>(total) * *percent / 100));
 }
 
-std::vector<Node> range_of(NodeKind kind, std::string_view text, const Roster& roster) {
+std::vector<Node> range_of(NodeKind kind, std::string_view text, const Lineup& lineup) {
   const size_t dash = text.find('-');
   const auto first = number_in<int>(text.substr(0, dash));
   const auto last = dash == std::string_view::npos ? first : number_in<int>(text.substr(dash + 1));
   if (!first || !last || *first > *last) {
     throw Error("cannot read \"{:.64}\"; write a number, a rising range such as 0-9, all, any or a percentage", text);
   }
-  if (*last >= count_of(kind, roster)) {
+  if (*last >= count_of(kind, lineup)) {
     throw Error("there is no {}; the last is {}", name_of(Node{kind, *last}),
-                name_of(Node{kind, count_of(kind, roster) - 1}));
+                name_of(Node{kind, count_of(kind, lineup) - 1}));
   }
   std::vector<Node> nodes;
   for (int index = *first; index <= *last; ++index) nodes.push_back({kind, index});
@@ -74,7 +74,7 @@ std::vector<Node> range_of(NodeKind kind, std::string_view text, const Roster& r
 
 }  // namespace
 
-std::vector<Node> resolve_target(std::string_view target, Action action, const Roster& roster, Random& random) {
+std::vector<Node> resolve_target(std::string_view target, Action action, const Lineup& lineup, Random& random) {
   const size_t colon = target.find(':');
   const auto first_of_kind = node_named(fmt::format("{}:0", target.substr(0, colon)));
   if (colon == std::string_view::npos || !first_of_kind || first_of_kind->kind > NodeKind::control) {
@@ -83,21 +83,21 @@ std::vector<Node> resolve_target(std::string_view target, Action action, const R
   const NodeKind kind = first_of_kind->kind;
   const std::string_view which = target.substr(colon + 1);
   if (kind == NodeKind::control && which == "leader") return {{kind, leader_index}};
-  if (which != "all" && which != "any" && !which.ends_with('%')) return range_of(kind, which, roster);
+  if (which != "all" && which != "any" && !which.ends_with('%')) return range_of(kind, which, lineup);
 
-  std::vector<Node> nodes = candidates_for(kind, action, roster);
+  std::vector<Node> nodes = candidates_for(kind, action, lineup);
   if (which == "all") return nodes;
   const size_t count = which == "any" ? 1 : count_for_percentage(which.substr(0, which.size() - 1), nodes.size());
   return draw(std::move(nodes), count, random);
 }
 
-Roster::Roster(const FleetPlan& fleet)
+Lineup::Lineup(const FleetPlan& fleet)
     : balancers(fleet.balancers + fleet.spare_balancers), backends(fleet.backends + fleet.spare_backends) {
   for (int index = fleet.balancers; index < balancers; ++index) down.insert({NodeKind::balancer, index});
   for (int index = fleet.backends; index < backends; ++index) outside.insert({NodeKind::backend, index});
 }
 
-void Roster::apply(const Event& event) {
+void Lineup::apply(const Event& event) {
   const bool ends = event.action == Action::kill || event.action == Action::stop;
   for (const Node node : event.targets) {
     if (ends && !event.for_s) down.insert(node);

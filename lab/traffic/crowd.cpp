@@ -47,13 +47,13 @@ Crowd::Crowd(const Role& role, const Scenario& scenario, const CrowdPlan& plan, 
 }
 
 void Crowd::run() {
-  for (phase_ = cues_.phase; phase_ != Phase::over; phase_ = cues_.phase) {
+  for (phase_ = cues_.phase; phase_ != RunPhase::over; phase_ = cues_.phase) {
     dial_newcomers();
-    if (phase_ == Phase::running) {
+    if (phase_ == RunPhase::running) {
       talk();
       hang_up_some();
     }
-    if (phase_ == Phase::final_check && !check_done_) check_some();
+    if (phase_ == RunPhase::final_check && !check_done_) check_some();
     sweep();
     for (const epoll_event& event : epoll_.wait(one_millisecond - (now() % one_millisecond))) {
       handle(phones_[event.data.u64], event.events);
@@ -65,7 +65,7 @@ void Crowd::run() {
 // The starting connections slow down when the fleet does. A surge does not.
 void Crowd::dial_newcomers() {
   const double most_in_flight = 16 + (plan_.dials_per_s * (0.1 + scenario_.traffic.rtt_ms.high / 1000));
-  while (dialed_ < phones_.size() && phase_ != Phase::final_check && dials_.take(now(), plan_.dials_per_s)) {
+  while (dialed_ < phones_.size() && phase_ != RunPhase::final_check && dials_.take(now(), plan_.dials_per_s)) {
     if (!plan_.surge_until && static_cast<double>(dialed_ - have_connected_) > most_in_flight) continue;
     Phone& phone = phones_[dialed_++];
     dial(phone);
@@ -144,7 +144,7 @@ void Crowd::inspect(Phone& phone) {
   const Micros present = now();
   const uint32_t unanswered = phone.conversation.unanswered();
   if (phone.state == State::off) {
-    if (phase_ != Phase::final_check) dial(phone);
+    if (phase_ != RunPhase::final_check) dial(phone);
   } else if (phone.state == State::connecting) {
     if (present - phone.call.at > phone_patience) end(phone, Ending::never_connected);
   } else if (phone.state == State::open && static_cast<size_t>(&phone - phones_.data()) < asked_) {
@@ -269,7 +269,7 @@ void Crowd::end(Phone& phone, Ending ending) {
   phone.line.socket = Fd();
   phone.state = State::off;
   // A phone that was refused tries again at the next sweep, so that it cannot spin.
-  if (phase_ != Phase::final_check && ending != Ending::never_connected) {
+  if (phase_ != RunPhase::final_check && ending != Ending::never_connected) {
     dial(phone, ending == Ending::vanished ? phone.call.flow : 0);
   }
 }

@@ -17,11 +17,11 @@
 
 namespace hover::lab {
 
-enum class Phase : uint8_t { opening, running, final_check, over };
+enum class RunPhase : uint8_t { opening, running, final_check, over };
 
 // The memory that one router's phone processes share with the process that leads them.
 struct Cues {
-  std::atomic<Phase> phase = Phase::opening;
+  std::atomic<RunPhase> phase = RunPhase::opening;
   std::atomic<Micros> began_at = 0;
   std::atomic<double> messages_per_talker_s = 0;
   std::atomic<double> check_round_s = 1;  // The final check's messages are spread over this time.
@@ -110,7 +110,7 @@ class Crowd {
   Random random_;
   Dialer dialer_;
   Epoll epoll_;
-  Phase phase_ = Phase::opening;
+  RunPhase phase_ = RunPhase::opening;
 
   std::vector<Phone> phones_;
   std::vector<Phone*> talkers_;     // The busiest first.

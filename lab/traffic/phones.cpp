@@ -55,7 +55,7 @@ class Conductor {
       keep_pace();
       report_progress();
     }
-    cues_.phase = Phase::over;
+    cues_.phase = RunPhase::over;
     for (int status = 0; wait(&status) > 0;) {
       if (status != 0) throw Error("a phone process has failed");
     }
@@ -106,7 +106,7 @@ class Conductor {
     share_out_messages();
     cues_.began_at = at;
     std::this_thread::sleep_until(role_.clock.instant_of(std::chrono::microseconds(at)));
-    cues_.phase = Phase::running;
+    cues_.phase = RunPhase::running;
   }
 
   // The pace leaves a little of the time for forking, and a surge in no time gets the least that can be measured.
@@ -121,7 +121,7 @@ class Conductor {
   void finish() {
     cues_.check_round_s =
         std::clamp(static_cast<double>(phones_) / comfortable_rate(), 0.1, longest_check_round_seconds);
-    cues_.phase = Phase::final_check;
+    cues_.phase = RunPhase::final_check;
     owes_done_ = true;
   }
 

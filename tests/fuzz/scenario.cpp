@@ -23,6 +23,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
        "deploy backend:all percent_per_min=5 step_s=1 replace=true", "flood kind=syn flows=10 for_s=1"});
   std::vector<std::string> words;
   boost::split(words, fuzz::edited(sample, input), boost::is_space());
-  fuzz::attempt([&] { return lab::parse_event(words, lab::Roster(lab::FleetPlan{.balancers = 4, .backends = 4}), 1); });
+  fuzz::attempt([&] { return lab::parse_event(words, lab::Lineup(lab::FleetPlan{.balancers = 4, .backends = 4}), 1); });
   return 0;
 }

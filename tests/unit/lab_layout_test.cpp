@@ -62,7 +62,7 @@ TEST(LabPlan, MachinesThatCannotMakeALabAreRefused) {
 }
 
 TEST(LabNarration, NamesTheNodesThatWereDrawn) {
-  Event event{.action = Action::kill, .for_s = 8, .disk = Disk::empty};
+  Event event{.action = Action::kill, .for_s = 8, .disk = DiskState::empty};
   for (const int index : {3, 7, 8, 9}) event.targets.push_back({NodeKind::backend, index});
   EXPECT_EQ(describe(event), "kill backend:3,7-9 for 8 s, with an empty disk");
 }

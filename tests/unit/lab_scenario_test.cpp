@@ -31,7 +31,7 @@ packets_per_s = 1000
   return load_scenario(path, scale);
 }
 
-Event command(const std::vector<std::string>& words) { return parse_event(words, Roster(load("").fleet), 1); }
+Event command(const std::vector<std::string>& words) { return parse_event(words, Lineup(load("").fleet), 1); }
 
 TEST(Scenario, MissingKeysTakeTheirDefaults) {
   const Scenario scenario = load("");

@@ -1,4 +1,4 @@
-#include "lab/wire/return_path.hpp"
+#include "lab/fleet/return_path.hpp"
 
 #include <fmt/format.h>
 
