@@ -12,12 +12,12 @@ namespace hover::lab {
 namespace {
 
 // What one thread carries with room to spare.
-constexpr double router_packets_per_s = 30'000;
+constexpr double router_packets_per_s = 12'500;  // It is preempted by whatever it wakes, so it queues at half a core.
 constexpr double router_flood_per_s = 100'000;
 constexpr double router_connections = 100'000;
 constexpr double daemon_packets_per_s = 60'000;
 constexpr double core_packets_per_s = 1'500;  // From phone to server and back.
-constexpr int most_routers_per_machine = 24;
+constexpr int most_routers_per_machine = 48;
 constexpr int most_balancer_threads = 4;
 constexpr int most_gate_threads = 8;
 constexpr int least_backend_connections = 4000;
@@ -79,7 +79,8 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
   plan.socket_buckets =
       std::max(plan.socket_buckets, enough_for(connections / scenario.fleet.backends, most_socket_buckets));
   const int shared = plan.machines - plan.balancer_machines;
-  plan.routers = shared * (options.routers > 0 ? options.routers : enough_for(need / shared, most_routers_per_machine));
+  const int most_routers = std::clamp(max_lab_routers / shared, 1, most_routers_per_machine);
+  plan.routers = shared * (options.routers > 0 ? options.routers : enough_for(need / shared, most_routers));
   if (plan.routers > max_lab_routers) throw Error("--routers: a lab has at most {} routers in all", max_lab_routers);
 
   const double threads = (traffic.packets_per_s + flood) / daemon_packets_per_s;
