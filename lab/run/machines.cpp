@@ -115,6 +115,8 @@ void Machines::follow() {
     ::send(socket_.get(), &beacon, sizeof beacon, MSG_DONTWAIT);
     wait_readable({socket_.get()}, beacon_every);
     while (::recv(socket_.get(), &beacon, sizeof beacon, MSG_DONTWAIT) == sizeof beacon) {
+      // An earlier lab on machine 0 still answers while it judges its run.
+      if (samples_ == 0 && beacon.stage != Stage::none) continue;
       heard = steady_now();
       lock.lock();
       adjust_clock(beacon);
