@@ -80,10 +80,12 @@ Effect Batch::restore(const Record* backup) {
   Source source = Source::store;
   if (backup != nullptr) {
     const auto& log = ledger_.log();
+    const bool newer = age_of(*backup) > age_of(roster_.set);
     recovered_log_.clear();
-    std::ranges::copy_if(backup->log, std::back_inserter(recovered_log_),
-                         [&](const LogEntry& entry) { return log.empty() || age_of(entry) < age_of(log.front()); });
-    if (age_of(*backup) > age_of(roster_.set)) {
+    std::ranges::copy_if(backup->log, std::back_inserter(recovered_log_), [&](const LogEntry& entry) {
+      return newer ? find(entry.request) == nullptr : log.empty() || age_of(entry) < age_of(log.front());
+    });
+    if (newer) {
       roster_ = {};
       replay(*backup, roster_);
       source = Source::backup;
@@ -112,8 +114,9 @@ StoreCall Batch::call() const {
   Record record = whole ? record_between({}, roster_) : record_between(ledger_.roster(), roster_);
   record.whole = whole;
   record.follows = ledger_.head();
-  record.log = recovered_log_;
-  if (whole) record.log.insert(record.log.end(), ledger_.log().begin(), ledger_.log().end());
+  if (whole)
+    std::ranges::merge(recovered_log_, ledger_.log(), std::back_inserter(record.log), {}, age_of<LogEntry>,
+                       age_of<LogEntry>);
   record.log.insert(record.log.end(), log_.begin(), log_.end());
   if (record.log.size() > Ledger::max_log) record.log.erase(record.log.begin(), record.log.end() - Ledger::max_log);
   return {.expected = ledger_.head(), .record = encode(record), .whole = whole};

@@ -269,6 +269,17 @@ TEST_F(Controllers, BackupIsUsedWhenNothingElseIsLeft) {
   EXPECT_EQ(entry(first).state, active);
 }
 
+TEST_F(Controllers, BackupBringsItsLogToAControlPlaneThatWasFoundedAfresh) {
+  commit(change(Op::drain, first, "id"));
+  const auto backup = std::make_shared<Record>(controller().ledger().whole());
+  store = {};
+  cut = {balancer_address};
+  restart_all(true);
+  run(2s);
+  EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.source, Source::backup);
+  EXPECT_TRUE(commit(change(Op::drain, first, "id")).replayed);
+}
+
 TEST_F(Controllers, StoreThatWentBackIsRepairedFromTheFleetBeforeAnyWrite) {
   const MemoryStore old = store;
   commit(change(Op::add, second));
