@@ -89,7 +89,7 @@ void add_backend_commands(CLI::App& app) {
   apply.app.add_flag("--force", apply.flags.force, "Even if it takes over half of the capacity out of service");
 
   const auto setting = std::make_shared<std::string>();
-  add_api_command(app, "stamps", "Switch stamps on or off for new connections", change_view,
+  add_api_command(app, "stamps", "Switch stamps on or off; neither disturbs a connection", change_view,
                   [setting](ApiClient& api) { return api.change({{"op", "stamps"}, {"enabled", *setting == "on"}}); })
       .add_option("SETTING", *setting)
       ->check(CLI::IsMember({"on", "off"}))

@@ -72,7 +72,10 @@ class Doctor {
     }
     check("routes", &Doctor::routes);
     check("reverse-path filter", &Doctor::reverse_path);
-    if (patient_.role == "gate") check("kernel", &Doctor::kernel);
+    if (patient_.role == "gate") {
+      check("kernel", &Doctor::kernel);
+      findings_.add("while the gate is down", no_way_round);
+    }
     if (plain_ip_as("gate") && config_.service.ipv4) check("ARP", &Doctor::arp);
     if (plain_ip_as("balancer")) {
       check("forwarding", &Doctor::forwarding);
@@ -237,6 +240,19 @@ class Doctor {
       throw Error("the data in a SYN that is sent twice could reach two servers. Run: sysctl net.ipv4.tcp_fastopen=1");
     }
     return "SYN cookies are on";
+  }
+
+  // The gate's device has no carrier while no process reads it.
+  static std::string no_way_round() {
+    for (const char* family : {"ipv4", "ipv6"}) {
+      for (const char* device : {"all", "default", "hover0"}) {
+        if (sysctl_value(fmt::format("net/{}/conf/{}/ignore_routes_with_linkdown", family, device)).value_or(0) == 0)
+          continue;
+        throw Error("the server's packets would go round it. Run: sysctl net.{}.conf.{}.ignore_routes_with_linkdown=0",
+                    family, device);
+      }
+    }
+    return "its route holds";
   }
 
   std::string reach() {

@@ -12,17 +12,15 @@ from hosts import BACKENDS, BALANCERS, CONTROLLERS, IPV4, IPV6, NEW_FLEET, PHONE
 site = hosts.site
 
 
-@pytest.mark.parametrize("engine", ["sockets", "xdp"])
+@pytest.mark.parametrize("engine", ["threads", "kernel"])
 def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, engine):
-    site.follow(*NEW_FLEET[:2])
-    if engine == "xdp":
-        site.imitate_network_cards()
-        for host in BALANCERS:
-            site.sh(host, "echo BALANCER_OPTIONS=--interface eth0 >> /etc/windhover/node.env")
-    site.follow(*NEW_FLEET[2:])
+    site.follow(*NEW_FLEET)
     eventually(lambda: site.next_hops() == [3, 3])
     phones = Phones(site)
     phones.ask("churn 30")
+    if engine == "kernel":
+        site.imitate_network_cards()
+        site.follow("Pass packets in the kernel")
     site.follow("Deploy the backends")
     assert phones.ask("check")["opened"] >= 30
 
@@ -40,7 +38,33 @@ def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, engi
     before, echoes = read_by_threads(), 0
     while echoes < 1000:
         echoes += phones.ask("check")["echoes"]
-    assert (read_by_threads() - before < echoes / 2) == (engine == "xdp")
+    assert (read_by_threads() - before < echoes / 2) == (engine == "kernel")
+
+
+@pytest.fixture
+def lent(site):
+    """Phones whose connections the gates have lent to their TC filters."""
+    site.follow(*NEW_FLEET)
+    site.imitate_network_cards()
+    site.follow("Pass packets in the kernel")
+    eventually(lambda: site.next_hops() == [3, 3])
+    phones = Phones(site)
+    phones.ask("talk 30")
+    phones.ask("check")
+    return phones
+
+
+def test_the_kernel_passes_both_families_while_every_gate_is_dead(site, lent):
+    for backend in BACKENDS:
+        site.sh(backend, "systemctl kill -s KILL windhover-gate")
+    lent.ask("check")
+    for backend in BACKENDS:
+        site.sh(backend, "systemctl restart windhover-gate")
+    lent.ask("check")
+
+    site.sh(ROUTER, "ip link set n198.51.100 mtu 1280")
+    lent.ask("talk 10")
+    lent.ask("check")
 
 
 def device_counts(site, balancer):
@@ -171,8 +195,10 @@ def test_the_daemons_need_each_capability_that_plain_ip_is_given(site):
     eventually(lambda: advice in site.sh(BALANCERS[1], "cat /run/windhover-balancer.log"))
     assert advice in site.sh(BALANCERS[1], "hover doctor", check=False)
     site.sh(BACKENDS[2], "sysctl net.ipv4.conf.all.arp_announce=0 net.ipv4.tcp_fastopen=0x203; ip -6 route del default")
+    site.sh(BACKENDS[2], "sysctl net.ipv6.conf.all.ignore_routes_with_linkdown=1")
     faults = site.sh(BACKENDS[2], "hover doctor", check=False)
-    assert "FAULT  ARP" in faults and "FAULT  routes: none to IPv6 phones" in faults and "tcp_fastopen=1" in faults
+    assert "FAULT  ARP" in faults and "FAULT  routes: none to IPv6 phones" in faults
+    assert "tcp_fastopen=1" in faults and "net.ipv6.conf.all.ignore_routes_with_linkdown=0" in faults
 
 
 def test_a_controller_gives_up_its_capability_once_it_has_its_buffers(site):
