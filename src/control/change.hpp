@@ -81,7 +81,7 @@ constexpr Source last_of(Source /*tag*/) { return Source::fleet; }
 
 // What a change did.
 struct Effect {
-  Ruling verdict = Ruling::done;
+  Ruling ruling = Ruling::done;
   std::string reason;  // Unless it is done.
   uint32_t count = 0;  // Of backends altered. The log keeps only the first few in `changed`.
   std::vector<Difference> changed;
@@ -97,7 +97,8 @@ struct Outcome {
   std::vector<Ipv4> unconfirmed;  // Gates that have not said that they refuse new connections.
 };
 
-// Chosen by the caller, to match an answer to its request. Zero asks for no answer.
+// Chosen by the caller, to match an answer to its request.
 using Ticket = uint64_t;
+inline constexpr Ticket no_answer = 0;
 
 }  // namespace hover

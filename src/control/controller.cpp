@@ -42,14 +42,14 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
   exchange_.set_keys(keys.set);
   signing_ = signing;
   const Bytes old = std::exchange(set_keys_, fingerprint(keys, signing));
-  if (old != set_keys_) submit(0, {.op = Op::rekey, .who = "controller"}, now);
+  if (old != set_keys_) submit(no_answer, {.op = Op::rekey, .who = "controller"}, now);
 }
 
 void Controller::submit(Ticket ticket, Change change, Instant now) {
   committer_.submit(ticket, std::move(change), now);
 }
 
-void Controller::catch_up(Ticket ticket, Instant now) { committer_.submit(ticket, std::nullopt, now); }
+void Controller::read(Ticket ticket, Instant now) { committer_.submit(ticket, std::nullopt, now); }
 
 void Controller::explain(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
   std::vector<Ipv4> balancers;
@@ -57,7 +57,7 @@ void Controller::explain(Ticket ticket, const std::vector<Flow>& flows, Instant 
   explainer_.start(ticket, flows, balancers, now);
 }
 
-void Controller::receive(Ipv4 source, ByteView datagram, Instant now) {
+void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const std::optional<Received> received = channel_.receive(source, datagram);
   if (!received) return;
   const Ipv4 from = received->from;
@@ -91,7 +91,7 @@ void Controller::tick(Instant now) {
     balancers_.tick(now);
   }
   if (has_quorum(now)) {
-    for (Change& change : gates_.take_changes()) submit(0, std::move(change), now);
+    for (Change& change : gates_.take_changes()) submit(no_answer, std::move(change), now);
   }
   collect_finished(now);
   confirm_drains(now);
@@ -138,8 +138,8 @@ void Controller::greet_controllers(Instant now) {
 
 void Controller::collect_finished(Instant now) {
   for (auto& [ticket, change, outcome] : committer_.take_finished(now)) {
-    if (ticket == 0) continue;
-    if (change && !change->dry_run && outcome.effect.verdict == Ruling::done) {
+    if (ticket == no_answer) continue;
+    if (change && !change->dry_run && outcome.effect.ruling == Ruling::done) {
       outcome.unconfirmed = stopped_by(*change);
       const Instant requested = now - change->waited;
       for (const Ipv4 gate : outcome.unconfirmed) gates_.backdate(gate, drain_id(outcome.version), requested);

@@ -14,7 +14,7 @@ namespace hover {
 // One controller, without sockets, clocks or disks. It keeps nothing that it cannot learn again.
 //
 // Give it requests, datagrams and the store's replies as they come. After each round of those, and at least every
-// `tick_interval`, call tick() and act on poll_store(), take_outgoing() and take_answers(). Every request is answered
+// `tick_interval`, call tick() and act on poll_store(), take_datagrams() and take_answers(). Every request is answered
 // once, within five seconds. Not thread-safe.
 class Controller {
  public:
@@ -41,18 +41,18 @@ class Controller {
   // Answered with an Outcome once it is committed and the gates that it drains have confirmed or had their time.
   void submit(Ticket ticket, Change change, Instant now);
   // Answered with an Outcome once view() and ledger() hold every change that any controller has acknowledged.
-  void catch_up(Ticket ticket, Instant now);
+  void read(Ticket ticket, Instant now);
   // Answered with a report for each flow.
   void explain(Ticket ticket, const std::vector<Flow>& flows, Instant now);
 
-  void receive(Ipv4 source, ByteView datagram, Instant now);
+  void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
 
   // One call at a time: each must get its reply, if only `unknown`. The date is only written in the log.
   [[nodiscard]] std::optional<StoreCall> poll_store(Instant now, uint64_t unix_seconds);
   void handle_store(const StoreReply& reply, Instant now);
 
-  [[nodiscard]] std::vector<Datagram> take_outgoing() { return channel_.take_outgoing(); }
+  [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }

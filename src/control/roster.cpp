@@ -180,9 +180,9 @@ Effect apply_change(Roster& roster, const Change& change, uint64_t counter) {
     roster = std::move(after);
     return effect;
   } catch (const UnknownBackend& error) {
-    return {.verdict = Ruling::unknown_backend, .reason = error.what()};
+    return {.ruling = Ruling::unknown_backend, .reason = error.what()};
   } catch (const Error& error) {
-    return {.verdict = Ruling::conflict, .reason = error.what()};
+    return {.ruling = Ruling::conflict, .reason = error.what()};
   }
 }
 

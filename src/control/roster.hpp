@@ -14,7 +14,7 @@ struct Roster {
 };
 
 // Applies any change but a restore. Whatever it alters, and then the set too, gets `counter`.
-// If the effect's verdict is not `done`, the roster is as it was.
+// If the effect's ruling is not `done`, the roster is as it was.
 Effect apply_change(Roster& roster, const Change& change, uint64_t counter);
 
 // How the members and settings of two sets differ.

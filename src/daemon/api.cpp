@@ -29,7 +29,7 @@ HttpResponse no_set() {
 
 HttpResponse refusal(const Effect& effect) {
   constexpr std::array statuses = {200U, 404U, 409U, 503U};
-  return error_response(statuses.at(static_cast<size_t>(effect.verdict)), effect.reason);
+  return error_response(statuses.at(static_cast<size_t>(effect.ruling)), effect.reason);
 }
 
 bool same_secret(std::string_view left, std::string_view right) {
@@ -192,7 +192,7 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   if (!token || !token->write) return respond(error_response(401, "token: it has just been withdrawn"));
   change.who = token->name;
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome) {
-    if (outcome.effect.verdict != Ruling::done) return refusal(outcome.effect);
+    if (outcome.effect.ruling != Ruling::done) return refusal(outcome.effect);
     return answer(op == Op::restore ? restore_json(outcome) : change_json(outcome, dry_run));
   };
   // Its patience runs from now, however long the controller's thread takes to get to it.
@@ -206,9 +206,9 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
 
 void Api::read(const Respond& respond, Copy copy) {
   loop_.ask(
-      [](Controller& controller, Ticket ticket, Instant time) { controller.catch_up(ticket, time); },
+      [](Controller& controller, Ticket ticket, Instant time) { controller.read(ticket, time); },
       [this, respond, copy = std::move(copy)](const Controller& controller, Controller::Answer done, Instant time) {
-        render(respond, copy(controller, std::get<Outcome>(done.result).effect.verdict != Ruling::done, time));
+        render(respond, copy(controller, std::get<Outcome>(done.result).effect.ruling != Ruling::done, time));
       });
 }
 

@@ -50,11 +50,11 @@ void ControllerLoop::turn() {
   const Instant time = now();
   for (const Job& job : jobs) job(controller_, time);
   const size_t count = incoming_.receive(socket_);
-  for (size_t i = 0; i < count; ++i) controller_.receive(incoming_.source(i), incoming_.bytes(i), time);
+  for (size_t i = 0; i < count; ++i) controller_.handle_message(incoming_.source(i), incoming_.bytes(i), time);
   controller_.tick(time);
 
   // The balancers' copy leaves before the acknowledgement does.
-  outgoing_.send(controller_.take_outgoing());
+  outgoing_.send(controller_.take_datagrams());
   for (Controller::Answer& answer : controller_.take_answers()) {
     const Reader reader = std::move(readers_.extract(answer.ticket).mapped());
     reader(controller_, std::move(answer), time);

@@ -34,8 +34,8 @@ class Rig {
   MemoryStore store_;
   Controller machine_{{controller, config, keys, signing, true, 1}, now_};
   Insider::Exchange exchange_ = [this](Ipv4 source, ByteView bytes) {
-    machine_.receive(source, bytes, now_);
-    return machine_.take_outgoing();
+    machine_.handle_message(source, bytes, now_);
+    return machine_.take_datagrams();
   };
   Insider gate_{backend, controller, exchange_};
   Insider balancer_{balancer, controller, exchange_};

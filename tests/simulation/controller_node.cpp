@@ -25,7 +25,7 @@ void ControllerNode::submit(const Change& change, Reader reader) {
 }
 
 void ControllerNode::receive(Port /*port*/, Ipv4 source, Bytes& bytes) {
-  controller_->receive(source, bytes, clock.now());
+  controller_->handle_message(source, bytes, clock.now());
   turn();
 }
 
@@ -36,7 +36,7 @@ void ControllerNode::tick() {
 
 void ControllerNode::turn() {
   controller_->tick(clock.now());
-  send(Port::control, controller_->take_outgoing());
+  send(Port::control, controller_->take_datagrams());
   for (const Controller::Answer& answer : controller_->take_answers()) {
     readers_.extract(answer.ticket).mapped()(std::get<Outcome>(answer.result));
   }

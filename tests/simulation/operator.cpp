@@ -30,8 +30,8 @@ void Operator::try_again(const std::shared_ptr<Request>& request) {
   if (request->answered) return;
   world_.time.after(world_.dice.between(300ms, 2s), [this, request] { try_again(request); });
   world_.dice.pick(fleet_.controllers).submit(request->change, [this, request](const Outcome& outcome) {
-    if (outcome.effect.verdict == Ruling::unavailable || std::exchange(request->answered, true)) return;
-    if (outcome.effect.verdict != Ruling::done) {
+    if (outcome.effect.ruling == Ruling::unavailable || std::exchange(request->answered, true)) return;
+    if (outcome.effect.ruling != Ruling::done) {
       throw Violation(4, "{} was refused: {}", to_string(request->change.op), outcome.effect.reason);
     }
     world_.time.trace("request {} is acknowledged as set {}, {} unconfirmed", request->change.request_id,

@@ -52,8 +52,8 @@ TEST_F(Controllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
 
 TEST_F(Controllers, NothingIsAcknowledgedWithoutAQuorum) {
   link = no_answer;
-  EXPECT_EQ(commit(change(Op::add, second)).effect.verdict, Ruling::unavailable);
-  EXPECT_EQ(commit(change(Op::add, first)).effect.verdict, Ruling::unavailable) << "even if it seems to alter nothing";
+  EXPECT_EQ(commit(change(Op::add, second)).effect.ruling, Ruling::unavailable);
+  EXPECT_EQ(commit(change(Op::add, first)).effect.ruling, Ruling::unavailable) << "even if it seems to alter nothing";
   EXPECT_EQ(balancer().set()->set.find(second), nullptr);
 }
 
@@ -62,9 +62,9 @@ TEST_F(Controllers, ChangesThatArriveTogetherShareACommitAndFailApart) {
   const Ticket good = submit(change(Op::add, second));
   const Ticket bad = submit({.op = Op::drain, .targets = {{first}, {Ipv4{999}}}});
   const Ticket later = submit({.op = Op::weight, .targets = {{second, 7}}});
-  EXPECT_EQ(wait(good).effect.verdict, Ruling::done);
-  EXPECT_EQ(wait(bad).effect.verdict, Ruling::unknown_backend);
-  EXPECT_EQ(wait(later).effect.verdict, Ruling::done);
+  EXPECT_EQ(wait(good).effect.ruling, Ruling::done);
+  EXPECT_EQ(wait(bad).effect.ruling, Ruling::unknown_backend);
+  EXPECT_EQ(wait(later).effect.ruling, Ruling::done);
   EXPECT_EQ(store.head().sequence, before + 1);
   EXPECT_EQ(entry(first).state, active);
   EXPECT_EQ(entry(second).weight, 7);
@@ -80,14 +80,14 @@ TEST_F(Controllers, DelayedRetryDoesNotUndoALaterChange) {
 
   EXPECT_TRUE(commit(change(Op::drain, first, "altered"), 2).replayed);
   EXPECT_TRUE(commit(change(Op::drain, first, "altered nothing"), 2).replayed);
-  EXPECT_EQ(commit(change(Op::drain, second, "refused"), 2).effect.verdict, Ruling::unknown_backend);
+  EXPECT_EQ(commit(change(Op::drain, second, "refused"), 2).effect.ruling, Ruling::unknown_backend);
   EXPECT_EQ(entry(first).state, active);
   EXPECT_EQ(entry(second).state, active);
 }
 
 TEST_F(Controllers, RequestIdCannotBeUsedForAnotherChange) {
   commit(change(Op::drain, first, "id"));
-  EXPECT_EQ(commit(change(Op::undrain, first, "id")).effect.verdict, Ruling::conflict);
+  EXPECT_EQ(commit(change(Op::undrain, first, "id")).effect.ruling, Ruling::conflict);
 }
 
 TEST_F(Controllers, WriteThatTimedOutCannotLandAfterALaterOne) {
@@ -158,7 +158,7 @@ TEST_F(Controllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
 TEST_F(Controllers, DrainOfASilentGateIsAcknowledgedAndSaysSo) {
   cut = {first};
   const Outcome outcome = commit(change(Op::drain, first));
-  EXPECT_EQ(outcome.effect.verdict, Ruling::done);
+  EXPECT_EQ(outcome.effect.ruling, Ruling::done);
   EXPECT_THAT(outcome.unconfirmed, ElementsAre(first));
 }
 

@@ -64,7 +64,7 @@ class ControlRig {
 
   // The entry as a quorum has it.
   Backend entry(Ipv4 address, size_t index = 0) {
-    controller(index).catch_up(++last_ticket_, now);
+    controller(index).read(++last_ticket_, now);
     wait(last_ticket_);
     const Backend* backend = controller(index).set()->set.find(address);
     return backend != nullptr ? *backend : Backend{.state = BackendState::removed};
@@ -82,7 +82,7 @@ class ControlRig {
         one.handle_store(link ? link(index, *call) : store.call(*call), now);
       one.tick(now);
       const Ipv4 address{static_cast<uint32_t>(index + 1)};
-      for (const Datagram& datagram : one.take_outgoing()) deliver(address, datagram);
+      for (const Datagram& datagram : one.take_datagrams()) deliver(address, datagram);
       for (const auto& answer : one.take_answers()) outcomes_.emplace(answer.ticket, std::get<Outcome>(answer.result));
       if (now.time_since_epoch() % 100ms == 0ms) channel_.send(address, Greeting{.version = exchange_.version()});
     }
@@ -97,7 +97,7 @@ class ControlRig {
   void deliver(Ipv4 from, const Datagram& datagram) {
     if (cut.contains(from) || cut.contains(datagram.to)) return;
     if (datagram.to.value <= controllers_.size()) {
-      controller(datagram.to.value - 1).receive(from, datagram.bytes, now);
+      controller(datagram.to.value - 1).handle_message(from, datagram.bytes, now);
     } else if (datagram.to == balancer_address) {
       if (const auto received = channel_.receive(from, datagram.bytes)) play_balancer(*received);
     } else if (const auto puppet = gates_.find(datagram.to); puppet != gates_.end()) {

@@ -74,10 +74,10 @@ TEST_F(Changes, ApplyLeavesADeployAloneAndRemovesGently) {
 TEST_F(Changes, TakingOutMoreThanHalfAtOnceIsRefusedUnlessForced) {
   make(Op::add, hosts(1, 11));
   const Roster before = roster;
-  EXPECT_EQ(make(Op::remove, hosts(1, 7)).verdict, Ruling::conflict);
-  EXPECT_EQ(make(Op::apply, hosts(1, 5)).verdict, Ruling::conflict);
-  EXPECT_EQ(make(Op::apply, hosts(101, 111)).verdict, Ruling::conflict) << "a list of wrong addresses";
-  EXPECT_EQ(make(Op::apply, {}).verdict, Ruling::conflict);
+  EXPECT_EQ(make(Op::remove, hosts(1, 7)).ruling, Ruling::conflict);
+  EXPECT_EQ(make(Op::apply, hosts(1, 5)).ruling, Ruling::conflict);
+  EXPECT_EQ(make(Op::apply, hosts(101, 111)).ruling, Ruling::conflict) << "a list of wrong addresses";
+  EXPECT_EQ(make(Op::apply, {}).ruling, Ruling::conflict);
   EXPECT_EQ(roster, before);
   EXPECT_EQ(make(Op::apply, hosts(1, 5), true).count, 6);
   EXPECT_EQ(at(10).state, leaving);
@@ -85,9 +85,9 @@ TEST_F(Changes, TakingOutMoreThanHalfAtOnceIsRefusedUnlessForced) {
 
 TEST_F(Changes, RollingDeployNeverTripsTheCapacityRule) {
   make(Op::add, hosts(1, 101));
-  EXPECT_EQ(make(Op::drain, hosts(1, 61)).verdict, Ruling::done);
-  EXPECT_EQ(make(Op::remove, hosts(1, 66)).verdict, Ruling::done);
-  EXPECT_EQ(make(Op::drain, hosts(66, 101)).verdict, Ruling::done);
+  EXPECT_EQ(make(Op::drain, hosts(1, 61)).ruling, Ruling::done);
+  EXPECT_EQ(make(Op::remove, hosts(1, 66)).ruling, Ruling::done);
+  EXPECT_EQ(make(Op::drain, hosts(66, 101)).ruling, Ruling::done);
 }
 
 TEST_F(Changes, WeightThatTheTableCannotHonourIsRefused) {
@@ -109,7 +109,7 @@ TEST_F(Changes, IdsGoOldAddressThenUnusedThenRemovedThenAbandoned) {
   ids.reserve(joining.size());
   for (const Target& target : joining) ids.push_back(index_of(at(target.address.value).id));
   EXPECT_THAT(ids, testing::ElementsAre(max_backends - 1, 4, 6, 0, 8));
-  EXPECT_EQ(make(Op::add, hosts(200'000, 200'001)).verdict, Ruling::conflict);
+  EXPECT_EQ(make(Op::add, hosts(200'000, 200'001)).ruling, Ruling::conflict);
 }
 
 // Each day replaces all 10,000 hosts, in four steps that add before they remove, and 20 of them have crashed.
