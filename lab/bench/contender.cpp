@@ -3,6 +3,7 @@
 #include <bpf/bpf.h>
 #include <sched.h>
 
+#include "balancer/allowances.hpp"
 #include "balancer/balancer.hpp"
 #include "fleet/text.hpp"
 #include "os/wait.hpp"

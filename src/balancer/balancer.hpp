@@ -1,5 +1,6 @@
 #pragma once
 
+#include "balancer/allowances.hpp"
 #include "balancer/catch_up.hpp"
 #include "balancer/fragments.hpp"
 #include "balancer/lookups.hpp"

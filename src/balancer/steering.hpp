@@ -15,7 +15,7 @@ struct TableLayout {
   [[nodiscard]] size_t filter_at() const { return tracking_at() + tracking_buckets * sizeof(TrackingBucket); }
   [[nodiscard]] size_t size() const { return filter_at() + (sizeof(uint64_t) << filter_bits); }
 
-  // `memory` has size() bytes, is aligned to 64, and is zeroed or as an earlier balancer with this layout left it.
+  // `memory` has size() bytes, is aligned to 64, and is zeroed or in use with this layout.
   [[nodiscard]] TableView view(std::span<uint8_t> memory) const;
 
   uint32_t tracking_buckets;
@@ -40,17 +40,5 @@ void install_table(Tables& tables, const BuiltTable& table);
 
 // Shares the standby slots among `accepting` by weight.
 void install_standby(Tables& tables, std::span<const Backend> accepting);
-
-// Tops up the allowances that bound what a flood can make a balancer do.
-class Allowances {
- public:
-  explicit Allowances(Tables& tables);
-
-  void tick(Duration elapsed, Instant now);
-
- private:
-  Tables& tables_;
-  Instant flooded_until_;
-};
 
 }  // namespace hover

@@ -110,7 +110,8 @@ class GateDaemon {
       if (time >= tick_at) tick_at = gate_.tick(now());
       control_.send(gate_);
       metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(time), options_.fleet); });
-      for (const Bytes& probe : gate_.take_probes()) std::ignore = queues_.front().write(probe);  // It is sent again.
+      for (const Bytes& packet : gate_.take_for_kernel())
+        std::ignore = queues_.front().write(packet);  // It is sent again.
       lanes_.front().send_to_phones(gate_.take_reminders());
     }
   }

@@ -30,7 +30,7 @@ bool Adoption::hear(const Packet& segment) {
   return true;
 }
 
-bool Adoption::tick(Instant now, std::vector<Bytes>& probes) {
+bool Adoption::tick(Instant now, std::vector<Bytes>& for_kernel) {
   if (round_.empty() && !unheard_.empty() && now >= next_round_) {
     for (const auto& [flow, probed] : unheard_) round_.push_back(flow);
     std::ranges::sort(round_, {}, [](const Flow& flow) {
@@ -52,11 +52,11 @@ bool Adoption::tick(Instant now, std::vector<Bytes>& probes) {
       continue;
     }
     unheard_[flow] = true;
-    probes.push_back(build_segment({.source = flow.phone,
-                                    .destination = service_.address_for(flow),
-                                    .source_port = flow.phone_port,
-                                    .destination_port = flow.service_port,
-                                    .flags = tcp::syn | tcp::ack}));
+    for_kernel.push_back(build_segment({.source = flow.phone,
+                                        .destination = service_.address_for(flow),
+                                        .source_port = flow.phone_port,
+                                        .destination_port = flow.service_port,
+                                        .flags = tcp::syn | tcp::ack}));
   }
   return !round_.empty();
 }

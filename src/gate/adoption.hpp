@@ -25,8 +25,8 @@ class Adoption {
   // Has this one probed next, if it is still awaited.
   void hasten(const Flow& flow);
 
-  // Adds a bounded number of probes for the kernel to `probes`. Returns whether more are due at once.
-  bool tick(Instant now, std::vector<Bytes>& probes);
+  // Adds a bounded number of probes to `for_kernel`. Returns whether more are due at once.
+  bool tick(Instant now, std::vector<Bytes>& for_kernel);
 
   [[nodiscard]] bool awaits(const Flow& flow) const { return !unheard_.empty() && unheard_.contains(flow); }
 

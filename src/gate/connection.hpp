@@ -25,7 +25,7 @@ struct Connection {
   uint8_t window_scale = 0;
   Phase phase = Phase::free;
   bool vague : 1 = false;  // Half-open, and claimed only by its bucket.
-  bool sent_timestamp : 1 = false;
+  bool has_timestamps : 1 = false;
   bool stamped : 1 = false;             // Now or earlier, so echoes are not the kernel's own.
   bool foreign_timestamps : 1 = false;  // The phone's echo may not name this backend.
   bool phone_finished : 1 = false;

@@ -147,7 +147,7 @@ LookupAnswer Gate::answer_lookup(const Lookup& lookup, Instant now) {
   Packet packet;
   if (parse(reset.data(), reset.data() + reset.size(), packet) == Drop::none &&
       owner_.admit(packet, reset, now) == Drop::none) {
-    probes_.push_back(std::move(reset));
+    for_kernel_.push_back(std::move(reset));
   }
   return {lookup.serial};
 }
@@ -182,7 +182,7 @@ Instant Gate::tick(Instant now) {
   if (awaits_id(now)) return now + id_check_interval;
   Sweeper::Pace pace = membership_.is_draining() ? Sweeper::Pace::draining : Sweeper::Pace::easy;
   if (membership_.must_close(now) && now >= caught_up_at_) pace = Sweeper::Pace::closing;
-  const bool busy = owner_.tick(pace, std::min(elapsed, longest_unnoticed_pause), now, probes_);
+  const bool busy = owner_.tick(pace, std::min(elapsed, longest_unnoticed_pause), now, for_kernel_);
   return now + (busy ? busy_tick_interval : tick_interval);
 }
 

@@ -28,7 +28,7 @@ struct GateStats {
 //
 // Give it each control datagram, and each packet from the data port or the TUN device that the shortcut has not passed
 // (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams(), hand the
-// kernel take_probes() and send phones take_reminders().
+// kernel take_for_kernel() and send phones take_reminders().
 class Gate {
  public:
   enum class Admission : uint8_t {
@@ -65,7 +65,7 @@ class Gate {
   Instant tick(Instant now);
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
-  [[nodiscard]] std::vector<Bytes> take_probes() { return std::exchange(probes_, {}); }
+  [[nodiscard]] std::vector<Bytes> take_for_kernel() { return std::exchange(for_kernel_, {}); }
   [[nodiscard]] std::vector<Bytes> take_reminders() { return owner_.stragglers().take_reminders(); }
 
   void set_keys(const NodeKeys& keys);
@@ -101,7 +101,7 @@ class Gate {
   Owner owner_;
   absl::btree_set<Ipv4> balancers_;
   std::vector<Listener> listeners_;
-  std::vector<Bytes> probes_;
+  std::vector<Bytes> for_kernel_;
   Instant caught_up_at_;
   Instant last_tick_;
   Instant next_listener_check_;

@@ -35,7 +35,7 @@ void Lender::lend(const Connection& connection, bool passes) {
   loan->note_timestamp({connection.timestamp_sent + connection.clock_lead, connection.timestamp_sent});
   const Terms terms{.stamp = {loans_.header().stamp.get()},
                     .passes = passes,
-                    .timestamps = connection.sent_timestamp,
+                    .timestamps = connection.has_timestamps,
                     .stamped = connection.stamped,
                     .foreign_timestamps = connection.foreign_timestamps};
   std::atomic_thread_fence(std::memory_order_release);

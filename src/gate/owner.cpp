@@ -48,7 +48,7 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
   connection->note_received(packet);
   const FlowHash hash = hash_flow(key_, connection->flow);
   table_.change(*connection, [&](Connection& changed) { stamper_.unstamp(changed, hash, packet, bytes); });
-  if (dragged_out) rewrite_word(packet, bytes, packet.timestamp_at + 4, 0);
+  if (dragged_out) rewrite_word(packet, bytes, packet.echo_at(), 0);
   if (connection->phone_knows_it_ended()) sweeper_.check_soon(*connection);
   lend(*connection, hash);
   return Drop::none;
@@ -166,12 +166,12 @@ LookupAnswer Owner::answer(const Lookup& lookup) {
           connection->stamped};
 }
 
-bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& probes) {
+bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
   lender_.tick(now);
   const bool closing = pace == Sweeper::Pace::closing;
-  const bool more_stragglers = stragglers_.tick(closing, elapsed, now, probes);
+  const bool more_stragglers = stragglers_.tick(closing, elapsed, now, for_kernel);
   handshakes_.tick(closing, elapsed, now);
-  const bool more_to_adopt = adoption_.tick(now, probes);
+  const bool more_to_adopt = adoption_.tick(now, for_kernel);
   return sweeper_.tick(pace, elapsed, now) || more_to_adopt || more_stragglers;
 }
 

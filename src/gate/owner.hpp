@@ -23,8 +23,8 @@ class Owner {
 
   [[nodiscard]] LookupAnswer answer(const Lookup& lookup);
 
-  // Adds to `probes` packets for the kernel. Returns whether more work is due at once.
-  bool tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& probes);
+  // Adds packets to `for_kernel`. Returns whether more work is due at once.
+  bool tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);
 
   void stamp_with(StampChoice stamp);
   void trust(Ipv4 balancer) const { lender_.trust(balancer); }

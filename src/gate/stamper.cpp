@@ -10,12 +10,12 @@ void Stamper::adopt(Connection& connection, FlowHash hash, const Packet& packet)
   if (packet.timestamp_at == 0) return;
   const uint32_t latest = stamp_ ? stamp_at_or_after(packet.timestamp, hash, stamp_.id()) : packet.timestamp;
   connection.timestamp_sent = no_earlier_than_last(connection, hash, latest);
-  connection.sent_timestamp = true;
+  connection.has_timestamps = true;
   connection.foreign_timestamps = true;  // Until an echo shows otherwise.
 }
 
 bool Stamper::is_steady(const Connection& connection, FlowHash hash) const {
-  if (!connection.sent_timestamp) return true;
+  if (!connection.has_timestamps) return true;
   if (connection.clock_lead < 0) return false;
   if (!stamp_) return connection.foreign_timestamps;
   return connection.stamped && read_stamp(connection.timestamp_sent, hash) == stamp_.id();
@@ -23,7 +23,7 @@ bool Stamper::is_steady(const Connection& connection, FlowHash hash) const {
 
 uint32_t Stamper::no_earlier_than_last(const Connection& connection, FlowHash hash, uint32_t timestamp) const {
   const uint32_t last = connection.timestamp_sent;
-  if (!connection.sent_timestamp || !between(timestamp + 1, last, timestamp + 2 * max_backends)) return timestamp;
+  if (!connection.has_timestamps || !between(timestamp + 1, last, timestamp + 2 * max_backends)) return timestamp;
   return stamp_ ? stamp_at_or_after(last, hash, stamp_.id()) : last;
 }
 
@@ -34,7 +34,7 @@ void Stamper::stamp(Connection& connection, FlowHash hash, const Packet& packet,
       no_earlier_than_last(connection, hash, stamp_ ? stamp_at_or_before(clock, hash, stamp_.id()) : clock);
 
   connection.timestamp_sent = sent;
-  connection.sent_timestamp = true;
+  connection.has_timestamps = true;
   connection.clock_lead = static_cast<int16_t>(clock - sent);
   connection.stamped = connection.stamped || stamp_ || sent != clock;
   connection.foreign_timestamps = connection.foreign_timestamps || !stamp_;
@@ -57,7 +57,7 @@ void Stamper::unstamp(Connection& connection, FlowHash hash, const Packet& packe
   }
   if (!connection.stamped) return;
   const uint32_t echo = connection.in_handshake() ? connection.timestamp_sent + connection.clock_lead : 0;
-  rewrite_word(packet, bytes, packet.timestamp_at + 4, echo);
+  rewrite_word(packet, bytes, packet.echo_at(), echo);
 }
 
 }  // namespace hover

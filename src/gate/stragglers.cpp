@@ -27,7 +27,7 @@ Bytes build_reminder(const Service& service, const Connection& handshake) {
                    .seq = handshake.position.sent_next - 1,
                    .ack = handshake.position.received_next,
                    .window = static_cast<uint16_t>(UINT16_MAX >> handshake.window_scale)};
-  if (handshake.sent_timestamp) reminder.timestamp = {handshake.timestamp_sent, 0};
+  if (handshake.has_timestamps) reminder.timestamp = {handshake.timestamp_sent, 0};
   return build_segment(reminder);
 }
 
@@ -55,7 +55,7 @@ void Stragglers::watch(const Connection& handshake) {
   visits_.push({began + first_visit, began, table_.ref_to(handshake)});
 }
 
-bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& probes) {
+bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
   credit_ =
       std::min(reminders_per_second, credit_ + reminders_per_second * std::chrono::duration<double>(elapsed).count());
   for (; closing && !visits_.empty(); visits_.pop()) let_go(visits_.top().ref);
@@ -66,7 +66,7 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
     const Connection* connection = table_.find(visit.ref);
     const Duration age = now - visit.began;
     const bool unfinished = connection != nullptr && connection->in_handshake() && !connection->phone_reset;
-    if (unfinished && age < patience && attend(*connection, age, probes)) {
+    if (unfinished && age < patience && attend(*connection, age, for_kernel)) {
       visits_.push({now + std::min(2 * age, longest_gap), visit.began, visit.ref});
     } else {
       let_go(visit.ref);
@@ -76,14 +76,14 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
 }
 
 // Returns whether it needs another visit.
-bool Stragglers::attend(const Connection& handshake, Duration age, std::vector<Bytes>& probes) {
+bool Stragglers::attend(const Connection& handshake, Duration age, std::vector<Bytes>& for_kernel) {
   if (credit_ < 1 && age <= last_syn_ack) return true;
   ++questions_;
   const SocketState socket = host_.socket_state(handshake.flow);
   if (socket == SocketState::handshake) {
     if (age <= last_syn_ack) return true;
     if (!keep(handshake)) return false;
-    probes.push_back(build_repeated_syn(service_, handshake));
+    for_kernel.push_back(build_repeated_syn(service_, handshake));
     return true;
   }
   if (socket != SocketState::listening || age > cookie_lifetime) return false;

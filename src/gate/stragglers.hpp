@@ -28,8 +28,8 @@ class Stragglers {
   // Whether the kernel is being kept waiting for this handshake. If so, its record is this class's to end.
   [[nodiscard]] bool keeps(ConnectionRef ref) const { return kept_.contains(ref.serial); }
 
-  // Adds to `probes` packets for the kernel. Returns whether more work is due at once.
-  bool tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& probes);
+  // Adds packets to `for_kernel`. Returns whether more work is due at once.
+  bool tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);
 
   // Packets for phones.
   [[nodiscard]] std::vector<Bytes> take_reminders() { return std::exchange(reminders_, {}); }
@@ -43,7 +43,7 @@ class Stragglers {
     bool operator>(const Visit& other) const { return due > other.due; }
   };
 
-  [[nodiscard]] bool attend(const Connection& handshake, Duration age, std::vector<Bytes>& probes);
+  [[nodiscard]] bool attend(const Connection& handshake, Duration age, std::vector<Bytes>& for_kernel);
   [[nodiscard]] bool keep(const Connection& handshake);
   void let_go(ConnectionRef ref);
 

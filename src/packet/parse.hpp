@@ -49,6 +49,7 @@ struct Packet {
   [[nodiscard]] HOVER_INLINE bool opens() const { return (flags & (tcp::syn | tcp::ack)) == tcp::syn; }
   [[nodiscard]] HOVER_INLINE Flow inbound_flow() const { return {source, source_port, destination_port}; }
   [[nodiscard]] HOVER_INLINE Flow outbound_flow() const { return {destination, destination_port, source_port}; }
+  [[nodiscard]] HOVER_INLINE uint32_t echo_at() const { return timestamp_at + 4U; }
   [[nodiscard]] HOVER_INLINE uint32_t payload_size() const { return length - payload_at; }
   [[nodiscard]] HOVER_INLINE uint32_t end_seq() const {
     return seq + payload_size() + (has(tcp::syn) ? 1 : 0) + (has(tcp::fin) ? 1 : 0);

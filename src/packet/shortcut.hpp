@@ -77,7 +77,7 @@ HOVER_INLINE bool is_expected_echo(const Loan& loan, const Terms& terms, uint32_
   }
   loan->sent_acked.set(packet.ack);
   if (echo == 0 || !terms.stamped) return {true, hash};
-  return {true, hash, packet.timestamp_at + 4U, echo, 0};
+  return {true, hash, packet.echo_at(), echo, 0};
 }
 
 // Judges a packet of `size` bytes from the kernel. If it passes, send it to the phone.

@@ -124,7 +124,7 @@ void BackendNode::tick_kernel() {
 
 void BackendNode::flush() {
   send(Port::control, gate_->take_datagrams());
-  for (const Bytes& probe : gate_->take_probes()) kernel_->receive(probe);
+  for (const Bytes& packet : gate_->take_for_kernel()) kernel_->receive(packet);
   for (Bytes& reminder : gate_->take_reminders()) {
     ++world.tally["reminders of a cookie"];
     world.network.send(address(), router_address, Port::data, std::move(reminder));

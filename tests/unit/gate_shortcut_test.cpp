@@ -143,7 +143,7 @@ TEST_F(Lent, ARestartedGateAsksFirstAboutAConnectionThatSpeaks) {
   EXPECT_NE(backend.pass_inbound(balancer, datagram, now), Gate::Admission::deliver);
 
   backend.machine->tick(now);
-  EXPECT_EQ(parsed(backend.machine->take_probes().at(0)).inbound_flow(), talker.flow);
+  EXPECT_EQ(parsed(backend.machine->take_for_kernel().at(0)).inbound_flow(), talker.flow);
 }
 
 TEST_F(Lent, NoTimestampGoesBackWhenStampsStartDuringARestart) {

@@ -256,7 +256,7 @@ class SmallFleet {
     for (size_t i = 0; i < backends.size(); ++i) {
       if (!backends[i].machine) continue;
       post(messages_, backend_address(i), backends[i].machine->take_datagrams());
-      std::ranges::move(backends[i].machine->take_probes(), std::back_inserter(backends[i].delivered));
+      std::ranges::move(backends[i].machine->take_for_kernel(), std::back_inserter(backends[i].delivered));
     }
     for (size_t i = 0; i < balancers.size(); ++i) {
       auto& machine = balancers[i].machine;

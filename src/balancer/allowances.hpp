@@ -1,0 +1,20 @@
+#pragma once
+
+#include "fleet/time.hpp"
+#include "packet/tables.hpp"
+
+namespace hover {
+
+// Tops up the allowances that bound what a flood can make a balancer do.
+class Allowances {
+ public:
+  explicit Allowances(Tables& tables);
+
+  void tick(Duration elapsed, Instant now);
+
+ private:
+  Tables& tables_;
+  Instant flooded_until_;
+};
+
+}  // namespace hover
