@@ -24,7 +24,7 @@ namespace hover::lab {
 namespace {
 
 // The processes that a lab starts for itself (role.hpp).
-constexpr std::pair<const char*, int (*)(const Role&)> roles[] = {
+constexpr std::pair<const char*, int (*)(const RoleSetup&)> roles[] = {
     {"router", run_router},
     {"observer", run_observer},
     {"phones", run_phones},

@@ -11,15 +11,13 @@
 namespace hover::lab {
 namespace {
 
-using Part = hover::Role;
-
 constexpr size_t thread_count = 4;
 constexpr uint64_t phone_prefix = 0xb80d0120;  // 2001:db8::/64, as an Address holds it.
 
 // What all the puppets share.
 struct Stage {
   ScaleFleet fleet;
-  Part real;
+  Role real;
   NodeKeys keys;
   SigningKey signing;
   SharedSet set;  // Null if the controller is real.
@@ -29,7 +27,7 @@ struct Stage {
 // One node, which speaks only with the real one.
 class Puppet {
  public:
-  Puppet(const Stage& stage, Part part, uint32_t index)
+  Puppet(const Stage& stage, Role part, uint32_t index)
       : stage_(stage),
         part_(part),
         index_(index),
@@ -38,7 +36,7 @@ class Puppet {
         exchange_(channel_, stage.keys.set),
         next_turn_(now() + remix(index) % 400 * 1ms) {
     exchange_.adopt(stage.set);
-    if (part != Part::gate || stage.real != Part::balancer) return;
+    if (part != Role::gate || stage.real != Role::balancer) return;
     snapshot_.resize(share_of(stage.fleet.connections));
     for (size_t number = 0; number < snapshot_.size(); ++number) snapshot_[number] = claim_of(number);
     std::ranges::sort(snapshot_, {}, &Claim::bits);
@@ -56,14 +54,14 @@ class Puppet {
 
   void tick(Instant time) {
     if (time < next_turn_) return;
-    if (part_ == Part::controller) {
+    if (part_ == Role::controller) {
       next_turn_ = time + std::chrono::duration_cast<Duration>(1s / stage_.fleet.changes_per_s());
       if (stage_.strings->deploying) commit_change();
-    } else if (stage_.real == Part::gate) {
+    } else if (stage_.real == Role::gate) {
       next_turn_ = time + 400ms;
       poll();
     } else {
-      next_turn_ = time + (stage_.real == Part::controller ? 100ms : 250ms);
+      next_turn_ = time + (stage_.real == Role::controller ? 100ms : 250ms);
       greet();
     }
     flush();
@@ -89,9 +87,9 @@ class Puppet {
   }
 
   void hear(const Received& received, const Greeting& greeting) {
-    if (part_ == Part::router) stage_.strings->ready = greeting.ready;
-    if (part_ == Part::balancer) pushed_ = std::max(pushed_, greeting.version);
-    if (part_ == Part::controller) channel_.reply(received, Greeting{part_, true, exchange_.version()});
+    if (part_ == Role::router) stage_.strings->ready = greeting.ready;
+    if (part_ == Role::balancer) pushed_ = std::max(pushed_, greeting.version);
+    if (part_ == Role::controller) channel_.reply(received, Greeting{part_, true, exchange_.version()});
   }
 
   void hear(const PollAnswer& answer) {
@@ -143,7 +141,7 @@ class Puppet {
 
   void greet() {
     channel_.send(real(), Greeting{.ready = true, .version = pushed_});
-    if (stage_.real != Part::balancer) return;
+    if (stage_.real != Role::balancer) return;
     for (uint32_t first = 0; first < stage_.fleet.backends; first += Reach::max_bits) {
       const uint32_t bits = std::min(Reach::max_bits, stage_.fleet.backends - first);
       channel_.send(real(), Reach{backend_id(first), Bytes(bits / 8, 0xff)});
@@ -167,7 +165,7 @@ class Puppet {
   void flush() { SendBatch(socket_).send(channel_.take_outgoing()); }
 
   const Stage& stage_;
-  Part part_;
+  Role part_;
   uint32_t index_;
   UdpSocket socket_;
   Channel channel_;
@@ -183,11 +181,11 @@ class Troupe {
  public:
   explicit Troupe(Stage stage) : stage_(std::move(stage)) {}
 
-  void add(Part part, uint32_t index) {
+  void add(Role part, uint32_t index) {
     Puppet& puppet = puppets_.emplace_back(stage_, part, index);
     epoll_event event{.events = EPOLLIN, .data = {.ptr = &puppet}};
     checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, puppet.fd(), &event), "watch a puppet's socket");
-    if (part == Part::balancer || part == Part::controller) talkers_.push_back(&puppet);
+    if (part == Role::balancer || part == Role::controller) talkers_.push_back(&puppet);
   }
 
   void run(const std::stop_token& stop) {
@@ -211,7 +209,7 @@ class Troupe {
 SharedSet first_set(const ScaleFleet& fleet, const SigningKey& signing) {
   BackendSet set{.counter = 1};
   for (uint32_t i = 0; i < fleet.backends; ++i) {
-    set.backends.push_back({.id = backend_id(i), .address = ScaleFleet::address(Part::gate, i), .changed_at = 1});
+    set.backends.push_back({.id = backend_id(i), .address = ScaleFleet::address(Role::gate, i), .changed_at = 1});
   }
   return sign_set(std::move(set), signing);
 }
@@ -224,28 +222,28 @@ Flow ScaleFleet::flow(uint32_t backend, uint32_t number) {
 
 FleetConfig ScaleFleet::config() const {
   FleetConfig config{.service = {.ipv6 = *parse_address("2001:db8:5::10"), .ports = {flow(0, 0).service_port}},
-                     .controllers = {address(Part::controller)},
-                     .routers = {address(Part::router)}};
+                     .controllers = {address(Role::controller)},
+                     .routers = {address(Role::router)}};
   config.fleet_connections = std::max(config.fleet_connections, connections);
-  for (uint32_t i = 0; i < balancers; ++i) config.balancers.push_back(address(Part::balancer, i));
+  for (uint32_t i = 0; i < balancers; ++i) config.balancers.push_back(address(Role::balancer, i));
   return config;
 }
 
-Puppets::Puppets(const ScaleFleet& fleet, Part real, const NodeKeys& keys, const SigningKey& signing) {
+Puppets::Puppets(const ScaleFleet& fleet, Role real, const NodeKeys& keys, const SigningKey& signing) {
   strings.opened = fleet.connections;
-  const Stage stage{fleet,   real, keys, signing, real == Part::controller ? nullptr : first_set(fleet, signing),
+  const Stage stage{fleet,   real, keys, signing, real == Role::controller ? nullptr : first_set(fleet, signing),
                     &strings};
   for (size_t thread = 0; thread < thread_count; ++thread) {
     auto troupe = std::make_unique<Troupe>(stage);
-    const auto cast = [&](Part part, uint32_t count) {
+    const auto cast = [&](Role part, uint32_t count) {
       for (uint32_t index = thread; index < count; index += thread_count) {
         if (part != real || index != 0) troupe->add(part, index);
       }
     };
-    cast(Part::balancer, fleet.balancers);
-    cast(Part::gate, real == Part::gate ? 0 : fleet.backends);
-    cast(Part::controller, real == Part::balancer ? 1 : 0);
-    cast(Part::router, 1);
+    cast(Role::balancer, fleet.balancers);
+    cast(Role::gate, real == Role::gate ? 0 : fleet.backends);
+    cast(Role::controller, real == Role::balancer ? 1 : 0);
+    cast(Role::router, 1);
     threads_.emplace_back([playing = std::move(troupe)](const std::stop_token& stop) { playing->run(stop); });
   }
 }

@@ -16,7 +16,7 @@ struct ScaleFleet {
   uint64_t connections = 0;
 
   // Every node has a loopback address. The process under test is the first of its role.
-  [[nodiscard]] static Ipv4 address(hover::Role role, uint32_t index = 0) {
+  [[nodiscard]] static Ipv4 address(Role role, uint32_t index = 0) {
     return {0x7f010001 + (static_cast<uint32_t>(role) << 16) + index};
   }
   // A backend's connections are numbered as they open.
@@ -46,7 +46,7 @@ struct PuppetStrings {
 // connections are only computed, so 100 million of them cost four bytes each.
 class Puppets {
  public:
-  Puppets(const ScaleFleet& fleet, hover::Role real, const NodeKeys& keys, const SigningKey& signing);
+  Puppets(const ScaleFleet& fleet, Role real, const NodeKeys& keys, const SigningKey& signing);
 
   PuppetStrings strings;
 

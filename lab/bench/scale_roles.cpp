@@ -13,8 +13,6 @@
 namespace hover::lab {
 namespace {
 
-using Part = hover::Role;
-
 constexpr double storm_per_s = 150'000;       // New connections.
 constexpr double overload_per_s = 5'000'000;  // More than a balancer can follow, to find how much it can.
 constexpr uint64_t flood_claims = 3'000'000;  // The gates' whole budget for handshakes, and one for each Maglev slot.
@@ -81,7 +79,7 @@ std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config) {
     Bytes datagram = build_segment(segment);
     datagram.insert(datagram.begin(), label_size, 0);
     write_label(datagram.data(), {}, false);
-    wire.send(ScaleFleet::address(Part::gate), data_port, {datagram});
+    wire.send(ScaleFleet::address(Role::gate), data_port, {datagram});
   };
   const auto acknowledge = [&](Ipv4 /*source*/, ByteView bytes) {
     Packet syn_ack;
@@ -109,7 +107,7 @@ std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config) {
 
 boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesystem::path& root) {
   const FleetConfig config = fleet.config();
-  Subject balancer(fleet, Part::balancer, root);
+  Subject balancer(fleet, Role::balancer, root);
   PuppetStrings& strings = balancer.strings();
   const auto claims = [&] { return strings.claims.load(); };
   balancer.figures["ready_s"] = balancer.await("the balancer to be ready", [&] { return strings.ready.load(); });
@@ -162,7 +160,7 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
 
 boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem::path& root) {
   const FleetConfig config = fleet.config();
-  Subject gate(fleet, Part::gate, root);
+  Subject gate(fleet, Role::gate, root);
   const std::vector<Fd> sockets = connect_phones(gate, config);
   gate.figures["connections"] = sockets.size() - 1;
   gate.await("the balancers to have its claims", [&] {
@@ -172,8 +170,8 @@ boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem:
   });
   gate.measure("idle", churn(gate.strings(), 0));
 
-  const Ipv4 asker = ScaleFleet::address(Part::balancer, fleet.balancers);
-  const Ipv4 address = ScaleFleet::address(Part::gate);
+  const Ipv4 asker = ScaleFleet::address(Role::balancer, fleet.balancers);
+  const Ipv4 address = ScaleFleet::address(Role::gate);
   Wire wire(asker, asker, control_port);
   Channel channel(asker, gate.keys.control, random_seed());
   uint32_t asked = 0;
@@ -194,11 +192,11 @@ boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem:
 }
 
 boost::json::object measure_controller(const ScaleFleet& fleet, const std::filesystem::path& root) {
-  Subject controller(fleet, Part::controller, root);
+  Subject controller(fleet, Role::controller, root);
   PuppetStrings& strings = controller.strings();
   ApiClient api(find_api(controller.config));
   boost::json::array backends;
-  for (uint32_t i = 0; i < fleet.backends; ++i) backends.emplace_back(to_string(ScaleFleet::address(Part::gate, i)));
+  for (uint32_t i = 0; i < fleet.backends; ++i) backends.emplace_back(to_string(ScaleFleet::address(Role::gate, i)));
   controller.await("the controller to take the backends", [&] {
     try {
       return !api.change({{"op", "add"}, {"backends", backends}}).empty();

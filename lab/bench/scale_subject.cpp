@@ -14,14 +14,12 @@ constexpr Duration measuring_time = 4s;
 
 double seconds_since(Instant then) { return to_seconds(now() - then); }
 
-std::string name_of(hover::Role role) {
-  return std::array{"balancer", "gate", "controller"}.at(static_cast<size_t>(role));
-}
+std::string name_of(Role role) { return std::array{"balancer", "gate", "controller"}.at(static_cast<size_t>(role)); }
 
-Command command_for(hover::Role role, const std::filesystem::path& root) {
+Command command_for(Role role, const std::filesystem::path& root) {
   Command command{{program_path("hover"), name_of(role), "--config", root / "fleet.toml", "--address",
                    to_string(ScaleFleet::address(role)), "--state-dir", root / name_of(role)}};
-  if (role == hover::Role::controller) {
+  if (role == Role::controller) {
     command.arguments.emplace_back("--bootstrap");
   } else {
     command.arguments.insert(command.arguments.end(), {"--threads", "1"});
@@ -31,7 +29,7 @@ Command command_for(hover::Role role, const std::filesystem::path& root) {
 
 }  // namespace
 
-Subject::Subject(const ScaleFleet& size, hover::Role role, const std::filesystem::path& root)
+Subject::Subject(const ScaleFleet& size, Role role, const std::filesystem::path& root)
     : fleet(size),
       config(root / "fleet.toml"),
       keys(load_node_keys(KeyFolder(config))),

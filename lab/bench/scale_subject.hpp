@@ -16,7 +16,7 @@ class Subject {
   using Load = std::function<void(double elapsed_s)>;
 
   // `root` holds the fleet's files.
-  Subject(const ScaleFleet& size, hover::Role role, const std::filesystem::path& root);
+  Subject(const ScaleFleet& size, Role role, const std::filesystem::path& root);
   ~Subject();
   Subject(const Subject&) = delete;
 

@@ -8,7 +8,7 @@
 namespace hover::lab {
 namespace {
 
-bool was_accepted_while_draining(const Connection& connection, const Run& run) {
+bool was_accepted_while_draining(const JoinedConnection& connection, const Run& run) {
   const BackendHistory& backend = run.history.backend(connection.backend);
   return std::ranges::any_of(backend.drains, [&](const Drain& drain) {
     if (connection.syn_ack->at < drain.acknowledged || connection.syn_ack->at >= drain.end_requested) return false;
@@ -56,7 +56,7 @@ Micros lag_behind(const Commit& commit, std::span<const TableUse> uses, const Ba
 }  // namespace
 
 void judge_new_on_draining(const Run& run, Report& report) {
-  for (const Connection& connection : run.connections) {
+  for (const JoinedConnection& connection : run.connections) {
     if (connection.syn_ack == nullptr || !was_accepted_while_draining(connection, run)) continue;
     if (++report.new_on_draining <= max_examples)
       report.examples.push_back("new on draining: " + run.describe(connection));
@@ -91,8 +91,8 @@ void judge_open_past_deadline(const Run& run, Report& report) {
 
 void judge_lost_changes(const Run& run, Report& report) {
   for (const auto& [address, backend] : run.history.backends) {
-    const auto is_listed = [&listed = backend.listed](const Standing& expected) {
-      return expected.state == Change::remove ? listed.state == Change::remove : listed == expected;
+    const auto is_listed = [&listed = backend.listed](const BackendStanding& expected) {
+      return expected.state == ChangeKind::remove ? listed.state == ChangeKind::remove : listed == expected;
     };
     if (is_listed(backend.acknowledged) || std::ranges::any_of(backend.possible, is_listed)) continue;
     if (++report.lost_changes <= max_examples) report.examples.push_back("lost change: " + ipv4_text(address));

@@ -25,7 +25,7 @@ void give_verdict(Report& report) {
 
 }  // namespace
 
-Run::Run(const Scenario& run_scenario, const Evidence& run_evidence)
+Run::Run(const Scenario& run_scenario, const RunEvidence& run_evidence)
     : scenario(run_scenario),
       evidence(run_evidence),
       history(evidence, micros(scenario.fleet.drain_deadline_s)),
@@ -37,7 +37,7 @@ std::string Run::when(Micros time) const {
   return fmt::format("{:.3f} s", static_cast<double>(time - history.began) / one_second);
 }
 
-std::string Run::describe(const Connection& connection) const {
+std::string Run::describe(const JoinedConnection& connection) const {
   const Call& call = *connection.call;
   const std::string tail = ipv4_text(address_tail_of(call.flow));
   return fmt::format("phone {}:{}, backend {}, from {} to {}, {} bytes sent",
@@ -46,7 +46,7 @@ std::string Run::describe(const Connection& connection) const {
                      when(call.ended_at()), call.bytes_sent);
 }
 
-Report judge(const Scenario& scenario, const Evidence& evidence) {
+Report judge(const Scenario& scenario, const RunEvidence& evidence) {
   const Run run(scenario, evidence);
   Report report{.name = scenario.name};
   for (const auto rule :
@@ -58,6 +58,6 @@ Report judge(const Scenario& scenario, const Evidence& evidence) {
   return report;
 }
 
-Report check(const Scenario& scenario, const Folder& folder) { return judge(scenario, Evidence::read(folder)); }
+Report check(const Scenario& scenario, const Folder& folder) { return judge(scenario, RunEvidence::read(folder)); }
 
 }  // namespace hover::lab

@@ -32,13 +32,13 @@ std::optional<std::string_view> cause_of(Ending ending) {
   }
 }
 
-bool is_excused(const Stall& stall, const Connection& connection, const Run& run) {
+bool is_excused(const Stall& stall, const JoinedConnection& connection, const Run& run) {
   return !run.evidence.losses.of(stall.flow, stall.at, stall.until).empty() ||
          run.history.backend(connection.backend).out.overlaps(stall.at, stall.until);
 }
 
 // When the server lost the connection, if it did. A quiet phone finds out much later, or never.
-std::optional<Micros> lost_by_server(const Connection& connection, const Run& run) {
+std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   const auto down = run.history.backend(connection.backend).down.first_within(connection.held_from(), call.ended_at());
   for (const ServerEvent& event :
@@ -48,7 +48,7 @@ std::optional<Micros> lost_by_server(const Connection& connection, const Run& ru
   return down ? std::optional(std::max(down->from, connection.held_from())) : std::nullopt;
 }
 
-std::optional<Mishap> first_mishap(const Connection& connection, const Run& run) {
+std::optional<Mishap> first_mishap(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   std::optional<Mishap> mishap;
   bool waited_with_excuse = false;
@@ -67,7 +67,7 @@ std::optional<Mishap> first_mishap(const Connection& connection, const Run& run)
 }
 
 // An undrain cancels a deadline that has not come, and needs time to stop one that has.
-bool is_past_deadline(const Connection& connection, const BackendHistory& backend, Micros time) {
+bool is_past_deadline(const JoinedConnection& connection, const BackendHistory& backend, Micros time) {
   return std::ranges::any_of(backend.drains, [&](const Drain& drain) {
     const bool came = drain.deadline < drain.end_acknowledged && connection.held_from() < drain.end_acknowledged;
     return came && drain.deadline <= time && time <= drain.end_acknowledged + settling_time;
@@ -84,10 +84,10 @@ Spans first_moments_out(const History& history) {
 }
 
 // A carrier's NAT reuses 5-tuples, so the sequence number says which of a flow's connections a packet belongs to.
-const Connection* connection_of(const Delivery& packet, const Run& run) {
-  const auto flow_of = [](const Connection& connection) { return connection.call->flow; };
-  const Connection* latest = nullptr;
-  for (const Connection& connection : std::ranges::equal_range(run.connections, packet.flow, {}, flow_of)) {
+const JoinedConnection* connection_of(const Delivery& packet, const Run& run) {
+  const auto flow_of = [](const JoinedConnection& connection) { return connection.call->flow; };
+  const JoinedConnection* latest = nullptr;
+  for (const JoinedConnection& connection : std::ranges::equal_range(run.connections, packet.flow, {}, flow_of)) {
     if (connection.syns.empty() || connection.call->at > packet.at) continue;
     // Its SYN and its FIN take a number each.
     if (packet.seq - connection.syns.back().seq <= connection.call->bytes_sent + 2) latest = &connection;
@@ -96,14 +96,14 @@ const Connection* connection_of(const Delivery& packet, const Run& run) {
 }
 
 // Whether its backend's crash or deadline allows for the mishap.
-bool is_allowed(const Connection& connection, Micros mishap_at, const Run& run) {
+bool is_allowed(const JoinedConnection& connection, Micros mishap_at, const Run& run) {
   const BackendHistory& backend = run.history.backend(connection.backend);
   return backend.crashed.overlaps(connection.held_from(), mishap_at) ||
          is_past_deadline(connection, backend, mishap_at);
 }
 
 // A reset is traced even if a long wait had broken the connection first. Each cause gets examples of its own.
-void count_broken(const Connection& connection, const Mishap& mishap, const Run& run, Report& report) {
+void count_broken(const JoinedConnection& connection, const Mishap& mishap, const Run& run, Report& report) {
   const Call& call = *connection.call;
   ++report.broken;
   int64_t alike = ++report.broken_by_cause[std::string(mishap.cause)];
@@ -122,7 +122,7 @@ void count_broken(const Connection& connection, const Mishap& mishap, const Run&
 }  // namespace
 
 void judge_endings(const Run& run, Report& report) {
-  for (const Connection& connection : run.connections) {
+  for (const JoinedConnection& connection : run.connections) {
     const auto mishap = connection.connected() ? first_mishap(connection, run) : std::nullopt;
     if (!mishap) continue;
     if (!is_allowed(connection, mishap->at, run)) {
@@ -139,7 +139,7 @@ void judge_connects(const Run& run, Report& report) {
   const Spans excusing = first_moments_out(run.history);
   int64_t succeeded = 0;
   int64_t failed = 0;
-  for (const Connection& connection : run.connections) {
+  for (const JoinedConnection& connection : run.connections) {
     const Call& call = *connection.call;
     if (connection.connected() && call.connect_took <= phone_patience) {
       ++succeeded;
@@ -156,7 +156,7 @@ void judge_connects(const Run& run, Report& report) {
 
 void judge_strays(const Run& run, Report& report) {
   for (const Delivery& packet : run.evidence.deliveries) {
-    const Connection* connection = connection_of(packet, run);
+    const JoinedConnection* connection = connection_of(packet, run);
     if (connection == nullptr || connection->backend == packet.backend) continue;
     if (!run.history.backend(connection->backend).crashed.overlaps(connection->held_from(), packet.at)) continue;
     if (++report.strays > max_examples) continue;

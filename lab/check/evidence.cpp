@@ -7,8 +7,8 @@
 namespace hover::lab {
 namespace {
 
-Connection join(const Call& call, const Evidence& evidence) {
-  Connection connection{.call = &call, .backend = call.backend};
+JoinedConnection join(const Call& call, const RunEvidence& evidence) {
+  JoinedConnection connection{.call = &call, .backend = call.backend};
   const Micros handshake_over = connection.connected() ? call.connected_at() : call.ended_at();
   // A router reads its clock once for a batch, so its times can be early. The sequence number tells this call's SYNs
   // from those of the 5-tuple's last phone.
@@ -32,14 +32,14 @@ Connection join(const Call& call, const Evidence& evidence) {
 
 }  // namespace
 
-Evidence Evidence::read(const Folder& folder) {
+RunEvidence RunEvidence::read(const Folder& folder) {
   const auto path = folder.records();
   std::vector<std::future<void>> loads;
   const auto load =
       [&]<template <typename...> typename Holder, typename Record, typename... Rest>(Holder<Record, Rest...>& holder) {
         loads.push_back(std::async(std::launch::async, [&] { holder = Holder<Record>(read_records<Record>(path)); }));
       };
-  Evidence evidence;
+  RunEvidence evidence;
   evidence.facts = read_facts(folder);
   std::apply(
       [&](auto&... holder) { (load(holder), ...); },
@@ -51,8 +51,8 @@ Evidence Evidence::read(const Folder& folder) {
   return evidence;
 }
 
-std::vector<Connection> join_connections(const Evidence& evidence) {
-  std::vector<Connection> connections;
+std::vector<JoinedConnection> join_connections(const RunEvidence& evidence) {
+  std::vector<JoinedConnection> connections;
   connections.reserve(evidence.calls.all().size());
   for (const Call& call : evidence.calls.all()) connections.push_back(join(call, evidence));
   return connections;

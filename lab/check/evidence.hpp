@@ -34,8 +34,8 @@ class ByFlow {
 };
 
 // Everything that was written down in one run, on all its machines.
-struct Evidence {
-  [[nodiscard]] static Evidence read(const Folder& folder);
+struct RunEvidence {
+  [[nodiscard]] static RunEvidence read(const Folder& folder);
 
   std::vector<Fact> facts;  // In order of time.
   ByFlow<Call> calls;
@@ -45,7 +45,7 @@ struct Evidence {
   ByFlow<Reset> resets;
   ByFlow<Move> moves;
   ByFlow<Loss> losses;
-  ByFlow<Lookup> lookups;
+  ByFlow<LookupSeen> lookups;
   ByFlow<ServerEvent> server_events;
   std::vector<Delivery> deliveries;
   std::vector<Wait> waits;
@@ -56,7 +56,7 @@ struct Evidence {
 };
 
 // A phone's call, joined with the handshake that the router saw.
-struct Connection {
+struct JoinedConnection {
   const Call* call = nullptr;
   std::span<const Syn> syns;        // Those that went on to a balancer.
   const SynAck* syn_ack = nullptr;  // The first from its backend, if it connected.
@@ -72,6 +72,6 @@ struct Connection {
 };
 
 // One for each call, in the same order. They point into the evidence.
-[[nodiscard]] std::vector<Connection> join_connections(const Evidence& evidence);
+[[nodiscard]] std::vector<JoinedConnection> join_connections(const RunEvidence& evidence);
 
 }  // namespace hover::lab

@@ -24,7 +24,7 @@ void Faults::note(const Fact& fact, Node node) {
     case FactKind::started:
     case FactKind::stopping:
       running_[node].set(time, fact.kind == FactKind::started);
-      crashed_[node].set(time, fact.kind != FactKind::started && fact.change != Change::drain);
+      crashed_[node].set(time, fact.kind != FactKind::started && fact.change != ChangeKind::drain);
       paused_[node].set(time, false);
       break;
     case FactKind::paused:

@@ -5,16 +5,16 @@
 namespace hover::lab {
 namespace {
 
-bool drains(Change change) { return change == Change::drain || change == Change::remove; }
-bool activates(Change change) { return change == Change::add || change == Change::undrain; }
+bool drains(ChangeKind change) { return change == ChangeKind::drain || change == ChangeKind::remove; }
+bool activates(ChangeKind change) { return change == ChangeKind::add || change == ChangeKind::undrain; }
 
-Standing after(Standing standing, const Fact& change) {
-  if (change.weight != 0 && (change.change == Change::add || change.change == Change::weight)) {
+BackendStanding after(BackendStanding standing, const Fact& change) {
+  if (change.weight != 0 && (change.change == ChangeKind::add || change.change == ChangeKind::weight)) {
     standing.weight = change.weight;
   }
-  if (activates(change.change)) standing.state = Change::add;
+  if (activates(change.change)) standing.state = ChangeKind::add;
   // Draining a backend that is leaving does not keep it.
-  if (drains(change.change) && standing.state != Change::remove) standing.state = change.change;
+  if (drains(change.change) && standing.state != ChangeKind::remove) standing.state = change.change;
   return standing;
 }
 
@@ -46,7 +46,7 @@ class ChangeReader {
     }
     backend_.acknowledged = after(backend_.acknowledged, fact);
     if (!backend_.stints.empty()) backend_.stints.back().span.to = std::min(backend_.stints.back().span.to, time);
-    if (backend_.acknowledged.state == Change::add) {
+    if (backend_.acknowledged.state == ChangeKind::add) {
       backend_.stints.push_back({{.from = time}, backend_.acknowledged.weight});
     }
   }
@@ -119,7 +119,7 @@ BalancerHistory read_balancer(Node node, const Spans& in_ecmp, const Faults& fau
 
 }  // namespace
 
-History::History(const Evidence& evidence, Micros drain_deadline)
+History::History(const RunEvidence& evidence, Micros drain_deadline)
     : began(time_of(evidence.facts, FactKind::begin)), finished(time_of(evidence.facts, FactKind::finish)) {
   std::map<uint32_t, std::vector<Fact>> facts_by_backend;
   for (const Fact& fact : evidence.facts) {

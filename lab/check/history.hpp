@@ -23,11 +23,11 @@ struct Drain {
 };
 
 // A backend's place in the set.
-struct Standing {
-  Change state = Change::remove;  // add if active, drain if draining, remove if leaving or absent.
+struct BackendStanding {
+  ChangeKind state = ChangeKind::remove;  // add if active, drain if draining, remove if leaving or absent.
   uint32_t weight = 0;
 
-  bool operator==(const Standing&) const = default;
+  bool operator==(const BackendStanding&) const = default;
 };
 
 // A time when a backend was active with one weight.
@@ -45,9 +45,9 @@ struct BackendHistory {
   Spans changing;      // From each request until settling_time after its acknowledgement.
   std::vector<Drain> drains;
   std::vector<Stint> stints;
-  Standing acknowledged;           // After all acknowledged changes.
-  std::vector<Standing> possible;  // What it becomes if a change that was never acknowledged took effect.
-  Standing listed;                 // At the end of the run.
+  BackendStanding acknowledged;           // After all acknowledged changes.
+  std::vector<BackendStanding> possible;  // What it becomes if a change that was never acknowledged took effect.
+  BackendStanding listed;                 // At the end of the run.
 };
 
 // What happened to one balancer.
@@ -64,7 +64,7 @@ struct Commit {
 
 // The facts of a run, arranged as the states that the report's rules speak of. Nodes are keyed by address.
 struct History {
-  History(const Evidence& evidence, Micros drain_deadline);
+  History(const RunEvidence& evidence, Micros drain_deadline);
 
   // An empty history for an address that no backend had.
   [[nodiscard]] const BackendHistory& backend(uint32_t address) const;

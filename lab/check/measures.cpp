@@ -8,10 +8,10 @@
 namespace hover::lab {
 namespace {
 
-int64_t most_open_at_once(const std::vector<Connection>& connections) {
+int64_t most_open_at_once(const std::vector<JoinedConnection>& connections) {
   std::vector<Micros> opened;
   std::vector<Micros> ended;
-  for (const Connection& connection : connections) {
+  for (const JoinedConnection& connection : connections) {
     if (!connection.connected()) continue;
     opened.push_back(connection.call->connected_at());
     ended.push_back(connection.call->ended_at());
@@ -39,7 +39,7 @@ double asked_of(const Scenario& scenario, int64_t Event::* amount) {
 }
 
 // The balancer that the flow's last packet before `time` went to, or 0.
-uint32_t balancer_before(const Evidence& evidence, FlowId flow, Micros time) {
+uint32_t balancer_before(const RunEvidence& evidence, FlowId flow, Micros time) {
   const auto syns = evidence.syns.of(flow, start_of_time, time);
   if (syns.empty()) return 0;
   const auto moves = evidence.moves.of(flow, syns.back().at, time);
@@ -72,7 +72,7 @@ void measure_load(const Run& run, Report& report) {
 }
 
 void measure_moves(const Run& run, Report& report) {
-  for (const Connection& connection : run.connections) {
+  for (const JoinedConnection& connection : run.connections) {
     const Call& call = *connection.call;
     if (!connection.connected() || run.evidence.moves.of(call.flow, call.connected_at(), call.ended_at()).empty())
       continue;

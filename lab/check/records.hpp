@@ -110,7 +110,7 @@ struct Delivery {
 };
 
 // A lookup for a phone's flow. One of a fan-out is enough.
-struct Lookup {
+struct LookupSeen {
   static constexpr std::string_view record_name = "lookup";
   Micros at;
   FlowId flow;

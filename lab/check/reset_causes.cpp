@@ -14,7 +14,7 @@ const Record* last_of(std::span<const Record> records, Wanted wanted) {
 }
 
 // The reason for a RST from the connection's own backend.
-ResetCause ask_server(const Connection& connection, const Run& run) {
+ResetCause ask_server(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   const auto events = run.evidence.server_events.of(call.flow, connection.held_from(), call.ended_at());
   const auto* last = last_of(events, [&](const ServerEvent& event) { return event.backend == connection.backend; });
@@ -36,7 +36,7 @@ ResetCause ask_server(const Connection& connection, const Run& run) {
 
 }  // namespace
 
-ResetCause trace_reset(const Connection& connection, const Run& run) {
+ResetCause trace_reset(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   const Reset* fatal = last_of(run.evidence.resets.of(call.flow, call.at, call.ended_at()),
                                [](const Reset& reset) { return reset.backend != 0; });

@@ -14,18 +14,18 @@ namespace hover::lab {
 
 // A run, ready to be judged.
 struct Run {
-  Run(const Scenario& run_scenario, const Evidence& run_evidence);
+  Run(const Scenario& run_scenario, const RunEvidence& run_evidence);
 
   [[nodiscard]] Micros round_trip(FlowId flow) const;
   // Such as "12.345 s", counted from the scenario's time 0.
   [[nodiscard]] std::string when(Micros time) const;
   // Its phone, its backend and its life, for an example.
-  [[nodiscard]] std::string describe(const Connection& connection) const;
+  [[nodiscard]] std::string describe(const JoinedConnection& connection) const;
 
   const Scenario& scenario;
-  const Evidence& evidence;
+  const RunEvidence& evidence;
   History history;
-  std::vector<Connection> connections;  // In order of flow, and then of time.
+  std::vector<JoinedConnection> connections;  // In order of flow, and then of time.
 };
 
 // The first few offenders of a kind are worth an example.
@@ -45,7 +45,7 @@ struct ResetCause {
   std::string_view name;
   std::string story;
 };
-[[nodiscard]] ResetCause trace_reset(const Connection& connection, const Run& run);
+[[nodiscard]] ResetCause trace_reset(const JoinedConnection& connection, const Run& run);
 
 // change_rules.cpp
 void judge_new_on_draining(const Run& run, Report& report);
@@ -62,6 +62,6 @@ void measure_moves(const Run& run, Report& report);
 void measure_waits(const Run& run, Report& report);
 
 // Applies them all.
-[[nodiscard]] Report judge(const Scenario& scenario, const Evidence& evidence);
+[[nodiscard]] Report judge(const Scenario& scenario, const RunEvidence& evidence);
 
 }  // namespace hover::lab

@@ -78,7 +78,7 @@ Accounts settle_accounts(const Run& run) {
 
   Accounts accounts;
   const auto went_by_reachable = [&](const Syn& syn) { return run.history.was_reachable(syn.balancer, syn.at); };
-  for (const Connection& connection : run.connections) {
+  for (const JoinedConnection& connection : run.connections) {
     if (connection.syn_ack == nullptr || !std::ranges::all_of(connection.syns, went_by_reachable)) continue;
     const Micros time = connection.syn_ack->at;
     for (const Stint& stint : stints[connection.backend]) {

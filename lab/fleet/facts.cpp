@@ -36,14 +36,14 @@ Fact parse_fact(const std::string& line) {
   fact.time = LabTime(time);
   fact.kind = named<FactKind>(kind_names, kind);
   fact.node = node_named(node).value();
-  fact.change = named<Change>(change_names, change);
+  fact.change = named<ChangeKind>(change_names, change);
   while (words >> node) fact.peers.push_back(node_named(node).value());
   return fact;
 }
 
 }  // namespace
 
-std::string_view name_of(Change change) { return change_names.at(static_cast<std::size_t>(change)); }
+std::string_view name_of(ChangeKind change) { return change_names.at(static_cast<std::size_t>(change)); }
 
 FactLog::FactLog(const Folder& folder, int machine)
     : clock_(folder), file_(folder.records() / fmt::format("{}{}.txt", file_prefix, machine)) {}

@@ -30,10 +30,10 @@ enum class FactKind : std::uint8_t {
                  // leads to (add: active; drain: draining or drained; remove: leaving), with `weight`
 };
 
-enum class Change : std::uint8_t { none, add, drain, undrain, remove, weight };
+enum class ChangeKind : std::uint8_t { none, add, drain, undrain, remove, weight };
 
 // As the API names it.
-[[nodiscard]] std::string_view name_of(Change change);
+[[nodiscard]] std::string_view name_of(ChangeKind change);
 
 // Something that the lab did, or that the operator sent or got back. Each machine notes those of its own nodes.
 struct Fact {
@@ -41,7 +41,7 @@ struct Fact {
   FactKind kind = FactKind::begin;
   Node node{};
   std::uint32_t address = 0;
-  Change change = Change::none;
+  ChangeKind change = ChangeKind::none;
   std::uint32_t weight = 0;
   std::uint64_t value = 0;
   bool one_way = false;

@@ -100,7 +100,7 @@ void Hosts::halt(const Nodes& nodes) {
 Hosts::Marks Hosts::begin_stop(const Nodes& nodes, bool after_drain) {
   const std::scoped_lock lock(mutex_);
   const Nodes running = those_up(nodes);
-  note(running, FactKind::stopping, after_drain ? Change::drain : Change::none);
+  note(running, FactKind::stopping, after_drain ? ChangeKind::drain : ChangeKind::none);
   Nodes daemons;
   Nodes backends;
   for (const Node node : running) {
@@ -252,7 +252,7 @@ std::string Hosts::namespace_path(Node host) {
   return network_.space_of(host).path();
 }
 
-void Hosts::note(const Nodes& nodes, FactKind kind, Change change) {
+void Hosts::note(const Nodes& nodes, FactKind kind, ChangeKind change) {
   for (const Node node : nodes) facts_.note({.kind = kind, .node = node, .address = address(node), .change = change});
 }
 

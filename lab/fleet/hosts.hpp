@@ -66,7 +66,7 @@ class Hosts {
   void halt(const Nodes& nodes);
   void signal(const Nodes& nodes, int number);
   void await_exit(const Marks& marks, bool gates_of_backends, Duration patience);
-  void note(const Nodes& nodes, FactKind kind, Change change = Change::none);
+  void note(const Nodes& nodes, FactKind kind, ChangeKind change = ChangeKind::none);
   [[nodiscard]] std::vector<pid_t> processes_of(const Nodes& nodes);
   [[nodiscard]] std::vector<FabricHost> backends_among(const Nodes& nodes);
   [[nodiscard]] Nodes those_up(Nodes nodes);

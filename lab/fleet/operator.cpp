@@ -20,7 +20,7 @@ std::uint32_t address_in(const json::value& text) { return parse_ipv4(text.as_st
 Operator::Operator(const Folder& folder, const NetNamespace& space, FactLog& facts)
     : access_(find_api(folder.fleet_config())), space_(space), facts_(facts) {}
 
-std::shared_future<void> Operator::submit(Change change, std::vector<Subject> subjects, bool force) {
+std::shared_future<void> Operator::submit(ChangeKind change, std::vector<Subject> subjects, bool force) {
   const auto answer = std::make_shared<std::promise<void>>();
   std::shared_future<void> future = answer->get_future();
   std::vector<std::shared_future<void>> earlier;
@@ -41,7 +41,7 @@ std::shared_future<void> Operator::submit(Change change, std::vector<Subject> su
   return future;
 }
 
-void Operator::send(Change change, const std::vector<Subject>& subjects, bool force) {
+void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, bool force) {
   const auto note = [&](FactKind kind, std::uint64_t counter) {
     const LabTime time = facts_.now();
     for (const auto& [host, weight] : subjects) {
@@ -51,7 +51,7 @@ void Operator::send(Change change, const std::vector<Subject>& subjects, bool fo
   json::array backends;
   for (const auto& [host, weight] : subjects) {
     json::object backend{{"address", ipv4_text(host.address)}};
-    if (change == Change::add || change == Change::weight) backend["weight"] = weight;
+    if (change == ChangeKind::add || change == ChangeKind::weight) backend["weight"] = weight;
     backends.push_back(std::move(backend));
   }
   json::object request{{"op", name_of(change)}, {"backends", std::move(backends)}};

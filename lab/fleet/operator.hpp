@@ -36,7 +36,7 @@ class Operator {
 
   // Sends the change until it is acknowledged or refused, after any earlier change to the same backends. A refusal is
   // an Error in the future.
-  std::shared_future<void> submit(Change change, std::vector<Subject> subjects, bool force = false);
+  std::shared_future<void> submit(ChangeKind change, std::vector<Subject> subjects, bool force = false);
   // Whether every change so far has had its answer.
   [[nodiscard]] bool is_idle();
 
@@ -50,7 +50,7 @@ class Operator {
   [[nodiscard]] std::optional<Node> leader();
 
  private:
-  void send(Change change, const std::vector<Subject>& subjects, bool force);
+  void send(ChangeKind change, const std::vector<Subject>& subjects, bool force);
   std::optional<boost::json::object> ask(const std::function<boost::json::object(ApiClient&)>& call);
 
   ApiAccess access_;

@@ -29,7 +29,7 @@
 namespace hover::lab {
 
 // What a role's entry point is given.
-struct Role {
+struct RoleSetup {
   Folder folder;
   int index = 0;
   Plan plan;

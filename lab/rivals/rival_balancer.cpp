@@ -10,7 +10,7 @@ namespace {
 // The balancer of either rival, on one thread.
 class RivalBalancer {
  public:
-  explicit RivalBalancer(const Role& role) : node_(role) {
+  explicit RivalBalancer(const RoleSetup& role) : node_(role) {
     if (role.plan.rival == maglev_rival) tracking_.emplace(node_.config.tracked_connections);
   }
 
@@ -104,7 +104,7 @@ class RivalBalancer {
 
 }  // namespace
 
-int run_rival_balancer(const Role& role) {
+int run_rival_balancer(const RoleSetup& role) {
   RivalBalancer(role).run();
   return 0;
 }

@@ -52,7 +52,7 @@ class KernelSockets {
 // The backend's end of either rival: it unwraps packets, returns the server's, and answers health checks.
 class RivalGate {
  public:
-  explicit RivalGate(const Role& role) : node_(role), second_hops_(role.plan.rival == previous_owner_rival) {
+  explicit RivalGate(const RoleSetup& role) : node_(role), second_hops_(role.plan.rival == previous_owner_rival) {
     constexpr uint32_t queue_length = 10'000;
     DeviceRouting device(device_name);
     device.bring_up(node_.config.mtu - tunnel_overhead, queue_length);
@@ -150,7 +150,7 @@ class RivalGate {
 
 }  // namespace
 
-int run_rival_gate(const Role& role) {
+int run_rival_gate(const RoleSetup& role) {
   RivalGate(role).run();
   return 0;
 }

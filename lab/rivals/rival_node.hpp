@@ -12,7 +12,7 @@ namespace hover::lab {
 
 // What a rival's balancer and gate both have: the fleet's configuration, its two ports and the control channel.
 struct RivalNode {
-  explicit RivalNode(const Role& role)
+  explicit RivalNode(const RoleSetup& role)
       : config(load_config(role.folder.fleet_config())),
         keys(load_node_keys(KeyFolder(role.folder.fleet_config()))),
         address(node_address(std::getenv("HOVER_ADDRESS"))) {}

@@ -15,7 +15,7 @@ namespace hover::lab {
 inline constexpr std::string_view maglev_rival = "maglev";
 inline constexpr std::string_view previous_owner_rival = "previous-owner";
 
-int run_rival_balancer(const Role& role);
-int run_rival_gate(const Role& role);
+int run_rival_balancer(const RoleSetup& role);
+int run_rival_gate(const RoleSetup& role);
 
 }  // namespace hover::lab

@@ -34,12 +34,12 @@ Nodes hosts_of(const Nodes& nodes, const Plan& plan) {
   return {hosts.begin(), hosts.end()};
 }
 
-Change change_for(Action action) {
-  static const std::map<Action, Change> changes{{Action::add, Change::add},
-                                                {Action::drain, Change::drain},
-                                                {Action::undrain, Change::undrain},
-                                                {Action::remove, Change::remove},
-                                                {Action::weight, Change::weight}};
+ChangeKind change_for(Action action) {
+  static const std::map<Action, ChangeKind> changes{{Action::add, ChangeKind::add},
+                                                    {Action::drain, ChangeKind::drain},
+                                                    {Action::undrain, ChangeKind::undrain},
+                                                    {Action::remove, ChangeKind::remove},
+                                                    {Action::weight, ChangeKind::weight}};
   return changes.at(action);
 }
 

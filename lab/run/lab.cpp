@@ -94,7 +94,7 @@ void Lab::start_backends(const LabOptions& options) {
     member_hosts.push_back({backend, address_of(backend)});
     members.push_back({member_hosts.back(), scenario.fleet.weight_of(backend.index)});
   }
-  const auto added = api->submit(Change::add, members);
+  const auto added = api->submit(ChangeKind::add, members);
   await_or_explain([&] { return api->is_idle() ? std::nullopt : std::optional(Node{NodeKind::control, 0}); },
                    "did not acknowledge the first backends");
   added.get();

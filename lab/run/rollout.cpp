@@ -12,20 +12,20 @@ Rollout::Rollout(Lab& lab) : lab_(lab), outside_(Lineup(lab.scenario.fleet).outs
     weights_[backend] = lab.scenario.fleet.weight_of(backend.index);
 }
 
-std::shared_future<void> Rollout::change(Change change, const Nodes& backends, int weight) {
+std::shared_future<void> Rollout::change(ChangeKind change, const Nodes& backends, int weight) {
   const std::scoped_lock lock(mutex_);
   const Nodes serving = members(backends);
   for (const Node backend : backends) {
-    if (change == Change::weight) weights_[backend] = weight;
-    if (change == Change::add) outside_.erase(backend);
-    if (change == Change::remove) outside_.insert(backend);
+    if (change == ChangeKind::weight) weights_[backend] = weight;
+    if (change == ChangeKind::add) outside_.erase(backend);
+    if (change == ChangeKind::remove) outside_.insert(backend);
     // The operator has overruled the deploy.
     const auto turn = turns_.find(backend);
-    const bool ends_drain = change != Change::drain && change != Change::weight;
+    const bool ends_drain = change != ChangeKind::drain && change != ChangeKind::weight;
     if (ends_drain && turn != turns_.end() && !turn->second.restarting) turns_.erase(turn);
   }
   // The control plane refuses to remove most of its capacity at once, unless that is draining already.
-  if (change == Change::remove && serving.size() > 1) lab_.api->submit(Change::drain, subjects(serving));
+  if (change == ChangeKind::remove && serving.size() > 1) lab_.api->submit(ChangeKind::drain, subjects(serving));
   return lab_.api->submit(change, subjects(backends));
 }
 
@@ -59,7 +59,7 @@ void Rollout::step(const Nodes& backends, bool replace) {
   if (stopped_) return;
   Nodes due = members(backends);
   std::erase_if(due, [&](Node backend) { return turns_.contains(backend); });
-  const std::shared_future<void> drain = change(Change::drain, due);
+  const std::shared_future<void> drain = change(ChangeKind::drain, due);
   for (const Node backend : due) turns_[backend] = {drain, replace};
 }
 
@@ -103,11 +103,11 @@ void Rollout::restart(const Nodes& backends) {
   for (const Node backend : backends) turns_.erase(backend);
 
   // The old host has gone, so there is no gate left to report that it is empty.
-  lab_.api->submit(Change::remove, subjects(replaced), true);
+  lab_.api->submit(ChangeKind::remove, subjects(replaced), true);
   for (const Node backend : replaced) lab_.hosts.replace(backend);
   lab_.hosts.start(backends);
-  change(Change::add, replaced);
-  change(Change::undrain, kept);
+  change(ChangeKind::add, replaced);
+  change(ChangeKind::undrain, kept);
 }
 
 void Rollout::settle() {

@@ -16,7 +16,7 @@ class Rollout {
   explicit Rollout(Lab& lab);
 
   // `weight` is for weight.
-  std::shared_future<void> change(Change change, const Nodes& backends, int weight = 0);
+  std::shared_future<void> change(ChangeKind change, const Nodes& backends, int weight = 0);
   // Takes the steps of a deploy that began at `start`, and returns after the last. The restarts follow by themselves.
   void deploy(const Event& event, Instant start);
   // No further step or restart begins.

@@ -128,9 +128,9 @@ void Run::list_backends() {
       lab_.say("the control plane does not answer, so it has lost every change");
     }
     for (const auto& [address, listing] : listed.value_or(std::map<std::uint32_t, Listing>())) {
-      const Change change = listing.state == "active"    ? Change::add
-                            : listing.state == "leaving" ? Change::remove
-                                                         : Change::drain;
+      const ChangeKind change = listing.state == "active"    ? ChangeKind::add
+                                : listing.state == "leaving" ? ChangeKind::remove
+                                                             : ChangeKind::drain;
       lab_.facts.note({.kind = FactKind::listed,
                        .node = host_at(address).value(),
                        .address = address,

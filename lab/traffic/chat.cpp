@@ -43,7 +43,7 @@ Fd listen_on_both_families() {
 // One of a chat server's processes. They share the listener.
 class ChatProcess {
  public:
-  ChatProcess(const Role& role, const Fd& listener)
+  ChatProcess(const RoleSetup& role, const Fd& listener)
       : role_(role), listener_(listener), address_(own_address()), signature_(signature_of(role.index, address_)) {
     if (role.plan.checked) records_.emplace(role.folder.records());
     epoll_.add(listener_, EPOLLIN, listener_.get());
@@ -115,7 +115,7 @@ class ChatProcess {
     if (records_) records_->write({micros(role_.clock.now()), client.flow, address_, kind});
   }
 
-  const Role& role_;
+  const RoleSetup& role_;
   const Fd& listener_;
   uint32_t address_;
   std::string signature_;
@@ -129,7 +129,7 @@ class ChatProcess {
 
 }  // namespace
 
-int run_chat(const Role& role) {
+int run_chat(const RoleSetup& role) {
   const Fd listener = listen_on_both_families();
   std::cout << "ready\n" << std::flush;
   for (;;) {

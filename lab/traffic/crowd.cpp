@@ -21,7 +21,7 @@ std::optional<Micros> Metronome::take(Micros now, double per_second) {
   return tick_ * one_millisecond;
 }
 
-Crowd::Crowd(const Role& role, const Scenario& scenario, const CrowdPlan& plan, Cues& cues)
+Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& plan, Cues& cues)
     : role_(role),
       scenario_(scenario),
       plan_(plan),

@@ -55,7 +55,7 @@ class Metronome {
 // each connection went.
 class Crowd {
  public:
-  Crowd(const Role& role, const Scenario& scenario, const CrowdPlan& plan, Cues& cues);
+  Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& plan, Cues& cues);
 
   void run();
 
@@ -102,7 +102,7 @@ class Crowd {
   void settle(Phone& phone);
   void end(Phone& phone, Ending ending);
 
-  const Role& role_;
+  const RoleSetup& role_;
   const Scenario& scenario_;
   const CrowdPlan plan_;
   Cues& cues_;

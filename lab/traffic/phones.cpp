@@ -43,7 +43,7 @@ Cues& make_shared_cues() {
 // The process that hears the lab's lines, forks the crowds and sets their pace.
 class Conductor {
  public:
-  explicit Conductor(const Role& role)
+  explicit Conductor(const RoleSetup& role)
       : role_(role), scenario_(load_scenario(role.folder.scenario(), role.plan.scale)), cues_(make_shared_cues()) {
     checked(sched_getaffinity(0, sizeof cores_, &cores_), "count the cores");
   }
@@ -187,7 +187,7 @@ class Conductor {
 
   [[nodiscard]] double packets_per_s() const { return scenario_.traffic.packets_per_s / role_.plan.routers; }
 
-  const Role& role_;
+  const RoleSetup& role_;
   const Scenario scenario_;
   Cues& cues_;
   PacketMeter meter_;
@@ -203,7 +203,7 @@ class Conductor {
 
 }  // namespace
 
-int run_phones(const Role& role) {
+int run_phones(const RoleSetup& role) {
   Conductor(role).run();
   return 0;
 }

@@ -5,6 +5,6 @@
 namespace hover::lab {
 
 // The phones behind one router. It forks workers, so the process must have one thread.
-int run_phones(const Role& role);
+int run_phones(const RoleSetup& role);
 
 }  // namespace hover::lab

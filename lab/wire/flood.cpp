@@ -29,7 +29,7 @@ Bytes build_flood_packet(FloodKind kind, Random& random) {
   return build_segment(segment);
 }
 
-void send_flood(const Role& role, Flood flood, const SharedEcmp& ecmp, const std::stop_token& stop) {
+void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, const std::stop_token& stop) {
   constexpr int64_t burst_size = 256;
   constexpr Duration grace_time = 100ms;
   Uplink uplink(address_of({NodeKind::router, role.index}));

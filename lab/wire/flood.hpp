@@ -26,6 +26,6 @@ using SharedEcmp = std::atomic<std::shared_ptr<const EcmpGroup>>;
 [[nodiscard]] Bytes build_flood_packet(FloodKind kind, Random& random);
 
 // Spreads the flood evenly over its span and records how much went out. It does not run late to make up a shortfall.
-void send_flood(const Role& role, Flood flood, const SharedEcmp& ecmp, const std::stop_token& stop);
+void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, const std::stop_token& stop);
 
 }  // namespace hover::lab

@@ -37,7 +37,7 @@ bool due(Instant& next, Duration period, Instant now) {
 
 }  // namespace
 
-Forwarder::Forwarder(const Role& role, const Scenario& scenario)
+Forwarder::Forwarder(const RoleSetup& role, const Scenario& scenario)
     : role_(role),
       scenario_(scenario),
       address_(address_of({NodeKind::router, role.index})),
@@ -112,7 +112,7 @@ void Forwarder::hear_greetings() {
     for (size_t i = 0; i < count; ++i) {
       const auto received = peek(received_.bytes(i));
       const auto* greeting = received ? std::get_if<Greeting>(&received->message) : nullptr;
-      if (greeting != nullptr && greeting->role == hover::Role::balancer) {
+      if (greeting != nullptr && greeting->role == Role::balancer) {
         neighbours_.heard(received_.source(i).value, greeting->ready);
       }
     }

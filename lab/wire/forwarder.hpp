@@ -20,7 +20,7 @@ namespace hover::lab {
 // run() takes one thread. The other methods may be called from any.
 class Forwarder {
  public:
-  Forwarder(const Role& role, const Scenario& scenario);
+  Forwarder(const RoleSetup& role, const Scenario& scenario);
 
   void run(const std::stop_token& stop);
 
@@ -56,7 +56,7 @@ class Forwarder {
   [[nodiscard]] bool lose(FlowId flow);
   [[nodiscard]] Duration one_way(FlowId flow) const;
 
-  const Role& role_;
+  const RoleSetup& role_;
   const Scenario& scenario_;
   uint32_t address_;
   Random random_;

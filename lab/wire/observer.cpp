@@ -31,13 +31,13 @@ std::string marked_packets(uint8_t family, const MarkOffsets& marks) {
 std::string packets_of_interest() {
   return fmt::format("(udp dst port {} and udp[8] < 0x40 and ({} or {})) or (udp dst port {} and udp[9] = {})",
                      data_port, marked_packets(protocol::ipv4, marks4), marked_packets(protocol::ipv6, marks6),
-                     control_port, Message(hover::Lookup{}).index());
+                     control_port, Message(Lookup{}).index());
 }
 
 // Turns what the filter lets through into records.
 class Observer {
  public:
-  explicit Observer(const Role& role)
+  explicit Observer(const RoleSetup& role)
       : clock_(role.clock),
         deliveries_(role.folder.records()),
         lookups_(role.folder.records()),
@@ -62,10 +62,10 @@ class Observer {
 
   void see_lookup(ByteView datagram, Micros at) {
     const auto received = peek(datagram);
-    const auto* lookup = received ? std::get_if<hover::Lookup>(&received->message) : nullptr;
+    const auto* lookup = received ? std::get_if<Lookup>(&received->message) : nullptr;
     const auto flow = lookup != nullptr && lookup->proof != Proof::none ? id_of(lookup->flow) : std::nullopt;
     if (!flow) return;
-    Lookup& recent = recent_lookups_[remix(*flow) % recent_lookups_.size()];
+    LookupSeen& recent = recent_lookups_[remix(*flow) % recent_lookups_.size()];
     if (recent.flow == *flow && at - recent.at < fan_out) return;
     recent = {at, *flow};
     lookups_.write(recent);
@@ -90,15 +90,15 @@ class Observer {
   LabClock clock_;
   int tunnel_device_ = static_cast<int>(if_nametoindex("tunnel"));
   Bytes whole_ = Bytes(0x10000);
-  std::vector<Lookup> recent_lookups_ = std::vector<Lookup>(4096);
+  std::vector<LookupSeen> recent_lookups_ = std::vector<LookupSeen>(4096);
   RecordWriter<Delivery> deliveries_;
-  RecordWriter<Lookup> lookups_;
+  RecordWriter<LookupSeen> lookups_;
   RecordWriter<TableUse> table_uses_;
 };
 
 }  // namespace
 
-int run_observer(const Role& role) {
+int run_observer(const RoleSetup& role) {
   Capture capture(packets_of_interest());
   Observer observer(role);
   {

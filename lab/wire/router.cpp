@@ -10,7 +10,7 @@ namespace hover::lab {
 namespace {
 
 // Reads "KIND FLOWS SECONDS", and takes this router's share.
-Flood read_flood(std::istream& words, const Role& role, Random random) {
+Flood read_flood(std::istream& words, const RoleSetup& role, Random random) {
   std::string kind;
   int64_t flows = 0;
   double seconds = 0;
@@ -23,7 +23,7 @@ Flood read_flood(std::istream& words, const Role& role, Random random) {
 
 }  // namespace
 
-int run_router(const Role& role) {
+int run_router(const RoleSetup& role) {
   const Scenario scenario = load_scenario(role.folder.scenario(), role.plan.scale);
   Forwarder forwarder(role, scenario);
   const std::jthread forwarding([&](const std::stop_token& stop) { forwarder.run(stop); });

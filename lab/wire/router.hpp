@@ -5,6 +5,6 @@
 namespace hover::lab {
 
 // The simulated router in front of one block of phones. Floods start here too.
-int run_router(const Role& role);
+int run_router(const RoleSetup& role);
 
 }  // namespace hover::lab

@@ -29,8 +29,8 @@ class Checker : public testing::Test {
     for (int index = 0; index < 3; ++index) {
       fact(-9, FactKind::started, backend(index));
       fact(-9, FactKind::started, control(index));
-      change(-8, Change::add, index);
-      listed[index] = {Change::add, 1};
+      change(-8, ChangeKind::add, index);
+      listed[index] = {ChangeKind::add, 1};
     }
     for (int index = 0; index < 2; ++index) {
       fact(-9, FactKind::started, balancer(index));
@@ -40,19 +40,19 @@ class Checker : public testing::Test {
     fact(duration_s, FactKind::finish, {});
   }
 
-  Fact& fact(double at_s, FactKind kind, Node node, Change what = Change::none) {
+  Fact& fact(double at_s, FactKind kind, Node node, ChangeKind what = ChangeKind::none) {
     return evidence.facts.emplace_back(
         Fact{std::chrono::microseconds(micros(at_s)), kind, node, address_of(node), what});
   }
 
   // It is acknowledged 0.1 s later, as the next counter.
-  void change(double at_s, Change what, int index, uint32_t weight = 1) {
+  void change(double at_s, ChangeKind what, int index, uint32_t weight = 1) {
     fact(at_s, FactKind::requested, backend(index), what).weight = weight;
     Fact& acknowledged = fact(at_s + 0.1, FactKind::acknowledged, backend(index), what);
     acknowledged.weight = weight;
     acknowledged.value = ++counter;
-    if (what == Change::weight) listed[index].weight = weight;
-    if (what != Change::weight) listed[index].state = what == Change::undrain ? Change::add : what;
+    if (what == ChangeKind::weight) listed[index].weight = weight;
+    if (what != ChangeKind::weight) listed[index].state = what == ChangeKind::undrain ? ChangeKind::add : what;
   }
 
   void cut(double at_s, Node node, const std::vector<Node>& peers) { fact(at_s, FactKind::cut, node).peers = peers; }
@@ -87,7 +87,7 @@ class Checker : public testing::Test {
   }
 
   Report report() {
-    Evidence whole = evidence;
+    RunEvidence whole = evidence;
     for (const auto& [index, standing] : listed) {
       whole.facts.push_back({std::chrono::seconds(200), FactKind::listed, backend(index), address_of(backend(index)),
                              standing.state, standing.weight});
@@ -113,9 +113,9 @@ class Checker : public testing::Test {
   }
 
   Scenario scenario;
-  Evidence evidence;
+  RunEvidence evidence;
   uint64_t counter = 0;
-  std::map<int, Standing> listed;
+  std::map<int, BackendStanding> listed;
   std::vector<Call> calls;
   std::vector<Stall> stalls;
   std::vector<Syn> syns;
@@ -123,7 +123,7 @@ class Checker : public testing::Test {
   std::vector<Reset> resets;
   std::vector<Move> moves;
   std::vector<Loss> losses;
-  std::vector<Lookup> lookups;
+  std::vector<LookupSeen> lookups;
   std::vector<ServerEvent> server_events;
 };
 
@@ -159,8 +159,8 @@ TEST_F(Checker, ACrashExcusesOnlyWhatItCaused) {
 }
 
 TEST_F(Checker, ADeploysRestartBeforeTheDeadlineExcusesNothing) {
-  change(5, Change::drain, 0);
-  fact(10, FactKind::stopping, backend(0), Change::drain);
+  change(5, ChangeKind::drain, 0);
+  fact(10, FactKind::stopping, backend(0), ChangeKind::drain);
   call(1, 60, 0, Ending::gave_up);
   expect_failure("broken");
 }
@@ -186,8 +186,8 @@ TEST_F(Checker, AWaitIsExcusedOnlyByLossOrABackendOutSinceItWasLastQuiet) {
 }
 
 TEST_F(Checker, ADeadlineCountsFromTheFirstRequest) {
-  change(10, Change::drain, 0);
-  change(20, Change::drain, 0);
+  change(10, ChangeKind::drain, 0);
+  change(20, ChangeKind::drain, 0);
   server_resets(30.5, call(1, 31, 0, Ending::reset), 0);
   EXPECT_EQ(report().closed_at_deadline, 1);
   EXPECT_TRUE(report().ok());
@@ -196,8 +196,8 @@ TEST_F(Checker, ADeadlineCountsFromTheFirstRequest) {
 }
 
 TEST_F(Checker, UndrainCancelsTheDeadline) {
-  change(10, Change::drain, 0);
-  change(20, Change::undrain, 0);
+  change(10, ChangeKind::drain, 0);
+  change(20, ChangeKind::undrain, 0);
   call(1, 100, 0);
   EXPECT_TRUE(report().ok());
   call(1, 31, 0, Ending::reset);
@@ -224,8 +224,8 @@ TEST_F(Checker, TheRefusalOfASecondHandshakeIsAStrayToo) {
 }
 
 TEST_F(Checker, ADrainingBackendMayNotAcceptALaterSyn) {
-  change(10, Change::drain, 0);
-  change(20, Change::undrain, 0);
+  change(10, ChangeKind::drain, 0);
+  change(20, ChangeKind::undrain, 0);
   call(10.05, 100, 0);
   call(20.05, 100, 0);
   EXPECT_EQ(report().new_on_draining, 0);
@@ -234,7 +234,7 @@ TEST_F(Checker, ADrainingBackendMayNotAcceptALaterSyn) {
 }
 
 TEST_F(Checker, OfARepeatedSynTheOneThatTheBackendTookIsJudged) {
-  change(10, Change::drain, 0);
+  change(10, ChangeKind::drain, 0);
   const FlowId flow = call(9.5, 100, 0);
   syns.push_back({micros(10.5), flow, first_seq, address_of(balancer(0))});
   syn_acks.back().at = micros(10.6);
@@ -268,7 +268,7 @@ TEST_F(Checker, EachResetIsTracedToItsSenderAndItsCause) {
 
 TEST_F(Checker, AGateOutOfTheControlPlanesReachGetsThreeSeconds) {
   cut(5, gate(0), {control(0), control(1), control(2)});
-  change(10, Change::drain, 0);
+  change(10, ChangeKind::drain, 0);
   call(13, 14, 0, Ending::hung_up);
   EXPECT_EQ(report().new_on_draining, 0);
   call(13.2, 14, 0, Ending::hung_up);
@@ -276,7 +276,7 @@ TEST_F(Checker, AGateOutOfTheControlPlanesReachGetsThreeSeconds) {
 }
 
 TEST_F(Checker, ABackendHasFifteenSecondsInServiceToCloseAfterItsDeadline) {
-  change(10, Change::drain, 0);
+  change(10, ChangeKind::drain, 0);
   fact(31, FactKind::paused, backend(0));
   fact(41, FactKind::resumed, backend(0));
   server_resets(54, call(1, 2, 0, Ending::vanished), 0);
@@ -286,19 +286,19 @@ TEST_F(Checker, ABackendHasFifteenSecondsInServiceToCloseAfterItsDeadline) {
 }
 
 TEST_F(Checker, AnAcknowledgedChangeMustBeListed) {
-  change(10, Change::weight, 0, 5);
-  change(10, Change::drain, 1);
-  change(10, Change::remove, 2);
+  change(10, ChangeKind::weight, 0, 5);
+  change(10, ChangeKind::drain, 1);
+  change(10, ChangeKind::remove, 2);
   listed.erase(2);
-  fact(99, FactKind::requested, backend(1), Change::undrain);
+  fact(99, FactKind::requested, backend(1), ChangeKind::undrain);
   EXPECT_EQ(report().lost_changes, 0);
-  listed = {{0, {Change::add, 1}}, {2, {Change::add, 1}}};
+  listed = {{0, {ChangeKind::add, 1}}, {2, {ChangeKind::add, 1}}};
   EXPECT_EQ(report().lost_changes, 3);
   expect_failure("lost_changes");
 }
 
 TEST_F(Checker, PropagationIsJudgedOnBalancersThatStayedReachable) {
-  change(10, Change::weight, 0, 2);
+  change(10, ChangeKind::weight, 0, 2);
   forwards_by(0, counter - 1, 10.6);
   forwards_by(0, counter, 100);
   forwards_by(1, counter - 1, 14);
@@ -311,7 +311,7 @@ TEST_F(Checker, PropagationIsJudgedOnBalancersThatStayedReachable) {
 
 TEST_F(Checker, SharesFollowTheWeightsOverTime) {
   land(-1, {3000, 3000, 3000});
-  change(10, Change::weight, 0, 2);
+  change(10, ChangeKind::weight, 0, 2);
   land(12, {0, 900, 0});
   land(12, {5000, 0, 900});
   land(20, {6000, 3000, 3000});
