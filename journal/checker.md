@@ -27,9 +27,18 @@ decides when a phone gives up: the verdict comes from the facts.
 The first rule took the last SYN that had had time to reach the backend. In an overloaded run of a million connections it
 reported 7 connections as new on a draining backend. We traced two. In each, the backend had answered an earlier SYN that
 had sat in a queue for over a second, and the SYN that the rule blamed had gone, correctly, to another backend. A SYN-ACK
-does not say which retransmission it answers, so the rule now judges a phone's first SYN. A gate that ignores its drain
-still shows up, in every connection that begins after it. A retransmission that it takes does not; the independent check
-sees those, with a tap on the backend.
+does not say which retransmission it answers, so the second rule judged a phone's first SYN. That was too lenient: it could
+not see a gate that takes a retransmission.
+
+| Way to know | Why not, or why |
+| --- | --- |
+| The observer records every SYN on its way to a backend | A copy of each real SYN, 150,000 a second in a storm, and it does not show which the gate refused |
+| The SYN-ACK's timestamp echo | Some phones have no timestamps |
+| The router numbers a phone's tries in the DSCP, and backends set `tcp_reflect_tos` | Chosen. The kernel itself then says which SYN made the handshake, in every repeat of its SYN-ACK, at no cost |
+
+The checker also used to excuse a connection that no server had accepted because `loss` took its ACK, on the grounds that
+Linux alone does no better. The phone was connected as far as it knew, so that excuse has gone, and the gate now
+[asks for the ACK again](overload.md).
 
 The same run reported 4 strays. The two that we traced had the same story: a retransmitted SYN reached a second backend,
 the first crashed, the phone gave up, and 10 s or more later its kernel answered the second backend's SYN-ACK with a RST.

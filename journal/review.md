@@ -68,12 +68,8 @@ We expected zeroed echoes to slow uploads, since Linux sizes its receive buffer 
 
 ## Left
 
-- A silent phone whose cookie's ACK is lost is still never accepted, as with no balancer at all. Once the gate has forgotten
-  the handshake it gets no reset either. Sending the SYN-ACK again would make a flood's reflection larger.
 - A ghost is still possible if the server resets a connection before the phone has acknowledged any data: the late ACK is
   then the same as the packet that should draw a reset.
-- An upload without timestamps causes a lookup when it retransmits from over 256 KiB back, and a lookup holds 32 packets.
-  In the lossy runs above one balancer dropped up to 1,919 packets that way.
 - `hover backend drain` gives up after seconds without a quorum, and running it again starts a new deadline.
 - A controller, or a lab without root, has no capability with which to pass the cap on socket buffers.
 - XDP is not the default, since attaching it resets some network cards. It has run only on veth.
