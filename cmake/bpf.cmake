@@ -21,6 +21,9 @@ function(embed_bpf library source)
     DEPENDS ${source}
     DEPFILE ${object}.d
     VERBATIM)
+  # Without a target of its own it would wait for all that LIBRARY links to, and LIBRARY's sources would wait for it.
+  add_custom_target(${name}_bpf_object DEPENDS ${object})
+  add_dependencies(${library} ${name}_bpf_object)
   embed_file(${library} ${name}_bpf ${object})
 
   # Never built: it only puts the source in compile_commands.json, for clang-tidy and editors.
