@@ -1,24 +1,28 @@
 """Runs clang-tidy on every source in a build folder's compile_commands.json.
 
-Most of clang-tidy's time goes on library headers, so each folder's sources are first checked as one joined file. If
-that finds anything, even two files' private names clashing, they are checked one by one, and that result stands.
+Most of clang-tidy's time goes on library headers, so a folder's sources are checked as one joined file. A source that
+this blames for anything, even a private name that clashes with another's, is checked by itself, and that result
+stands. The rest are joined and checked again, since a clash can hide other findings.
 """
 
 import argparse
 import json
+import re
 import shlex
 import subprocess
 import sys
 import tempfile
+from bisect import bisect_left
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from dataclasses import dataclass
-from itertools import chain
+from itertools import accumulate
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-# Each file here makes its own fixtures or main(), under the same names as the others.
-NEVER_JOINED = {ROOT / folder for folder in ("tests/unit", "tests/fuzz", "journal/experiments")}
+# Each file here has its own entry point, under the same name as the others.
+NEVER_JOINED = {ROOT / folder for folder in ("tests/fuzz", "journal/experiments")}
+MOST_JOINED = 20
 
 
 @dataclass
@@ -30,6 +34,7 @@ class Batch:
 
 
 def read_batches(build: Path) -> list[Batch]:
+    """The largest come first, so that none is left to run alone at the end."""
     groups = defaultdict(list)
     for entry in json.loads((build / "compile_commands.json").read_text()):
         source = Path(entry["file"]).resolve()
@@ -37,25 +42,44 @@ def read_batches(build: Path) -> list[Batch]:
             words = shlex.split(entry["command"])
             place = source if source.parent in NEVER_JOINED else source.parent
             groups[place, tuple(words[1:words.index("-o")])].append(source)
-    return [Batch(sources, flags) for (_, flags), sources in groups.items()]
+    batches = [Batch(sources[first:first + MOST_JOINED], flags)
+               for (_, flags), sources in groups.items() for first in range(0, len(sources), MOST_JOINED)]
+    return sorted(batches, key=lambda batch: -len(batch.sources))
 
 
 def findings(source: Path | str, flags: tuple[str, ...]) -> str:
-    run = subprocess.run(["clang-tidy-19", "--quiet", source, "--", *flags], capture_output=True, text=True)
+    run = subprocess.run(["clang-tidy-19", "--quiet", source, "--", *flags, "-ferror-limit=0"],
+                         capture_output=True, text=True)
     return f"{run.stdout}{run.stderr}{source} failed\n" if run.returncode else ""
 
 
-def suspects(batch: Batch, build: Path) -> list[tuple[Path, tuple[str, ...]]]:
-    """The sources that need a check of their own."""
-    if len(batch.sources) > 1:
-        with tempfile.NamedTemporaryFile("w", suffix=".cpp", dir=build) as joined:
-            # A macro directive makes readability-duplicate-include forget what the files before it included.
-            joined.write("#undef HOVER_NEXT_FILE\n".join(source.read_text() for source in batch.sources))
-            joined.flush()
-            if not findings(joined.name, batch.flags):
-                return []
-        print(f"checking {batch.sources[0].parent.relative_to(ROOT)} file by file", flush=True)
-    return [(source, batch.flags) for source in batch.sources]
+def joinable(source: Path) -> str:
+    text = source.read_text()
+    if source.stem.endswith("_test"):  # Tests name their fixtures alike and export nothing, so each gets a namespace.
+        text = re.sub(r"^namespace (hover\S*) \{$", rf"namespace \1::{source.stem} {{", text, flags=re.M)
+        text = re.sub(r"^\}  // namespace hover.*", "}", text, flags=re.M)
+    # A macro directive makes readability-duplicate-include forget what the files before it included.
+    return text + "#undef HOVER_NEXT_FILE\n"
+
+
+def check(batch: Batch, build: Path) -> tuple[str, list[Batch]]:
+    """Returns a lone source's findings, or the smaller batches that must be checked instead."""
+    if len(batch.sources) == 1:
+        return findings(batch.sources[0], batch.flags), []
+    texts = [joinable(source) for source in batch.sources]
+    with tempfile.NamedTemporaryFile("w", suffix=".cpp", dir=build) as joined:
+        joined.write("".join(texts))
+        joined.flush()
+        found = findings(joined.name, batch.flags)
+    if not found:
+        return "", []
+    last_lines = list(accumulate(text.count("\n") for text in texts))
+    lines = re.findall(rf"{re.escape(joined.name)}:(\d+):\d+: error", found)
+    # A finding in a header blames no source, and so all of them.
+    blamed = {batch.sources[bisect_left(last_lines, int(line))] for line in lines} or set(batch.sources)
+    print("checking alone:", *sorted(source.relative_to(ROOT) for source in blamed), flush=True)
+    parts = [[source for source in batch.sources if source not in blamed], *([source] for source in blamed)]
+    return "", [Batch(part, batch.flags) for part in parts if part]
 
 
 def main() -> int:
@@ -66,10 +90,15 @@ def main() -> int:
     build = options.build.resolve()
 
     batches = read_batches(build)
+    failures = []
     with ThreadPoolExecutor(options.jobs) as pool:
-        left = chain.from_iterable(pool.map(lambda batch: suspects(batch, build), batches))
-        failures = [text for text in pool.map(lambda job: findings(*job), left) if text]
-    print(*failures, sep="", end="")
+        running = {pool.submit(check, batch, build) for batch in batches}
+        while running:
+            done, running = wait(running, return_when=FIRST_COMPLETED)
+            for found, smaller in (job.result() for job in done):
+                failures += [found] if found else []
+                running |= {pool.submit(check, batch, build) for batch in smaller}
+    print(*sorted(failures), sep="", end="")
     print(f"clang-tidy: {len(failures)} of {sum(len(batch.sources) for batch in batches)} sources have findings")
     return 1 if failures else 0
 
