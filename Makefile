@@ -35,7 +35,7 @@ test: configure
 	@tools/install-packages test package
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --verbose --no-tests=error
-	$(PYTHON) -m pytest -n $(FLEETS) tests
+	$(PYTHON) -m pytest -n $(FLEETS) --dist loadgroup tests
 
 lint: configure-sanitize
 	$(PYTHON) tools/check_layers.py

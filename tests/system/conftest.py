@@ -29,6 +29,15 @@ def eventually(condition, patience_s=20):
     return value
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """`--dist loadgroup` deals tests out one at a time. Those that share a module's fleet stay together."""
+    for item in items:
+        if "wire" in item.fixturenames:
+            engine = item.callspec.params.get("wire", "") if hasattr(item, "callspec") else ""
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.stem}-{engine}"))
+
+
 class Lab:
     """A lab that is up. Nodes are named as `hover-lab exec` names them."""
 
