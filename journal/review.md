@@ -17,6 +17,7 @@ not been run. The machine was shared and overloaded, so the times here show only
 | Options, warnings, the manual's caveats | "A default must be right" | Faults 3, 7, 8 and 10 |
 
 Only the two sources of code were read afresh. The RFCs and etcd's API were compared from memory, which is a weaker check.
+[against-the-sources.md](against-the-sources.md) repeats it with the texts.
 
 ## Faults found and fixed
 
@@ -71,6 +72,6 @@ We expected zeroed echoes to slow uploads, since Linux sizes its receive buffer 
 - A ghost is still possible if the server resets a connection before the phone has acknowledged any data: the late ACK is
   then the same as the packet that should draw a reset.
 - `hover backend drain` gives up after seconds without a quorum, and running it again starts a new deadline.
-- A controller, or a lab without root, has no capability with which to pass the cap on socket buffers.
+- A lab without root has no capability with which to pass the cap on socket buffers.
 - XDP is not the default, since attaching it resets some network cards. It has run only on veth.
 - A gate counts its kernel's IPv6 router solicitations as `truncated`.
