@@ -17,7 +17,7 @@ PYTHON := /usr/bin/python3
 sources = $(shell find src lab tests tools journal -name '*.$(1)')
 CXX_FILES = $(call sources,[ch]pp)
 
-.PHONY: all demo package test lint sanitize format clean configure configure-sanitize
+.PHONY: all demo package test lint sanitize format clean root configure configure-sanitize
 .NOTPARALLEL:
 
 all: configure
@@ -31,7 +31,7 @@ package: configure
 	cmake --build build -j $(JOBS) --target hover
 	cd build && cpack
 
-test: configure
+test: root configure
 	@tools/install-packages test package
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --verbose --no-tests=error
@@ -45,7 +45,7 @@ lint: configure-sanitize
 	shellcheck .ci/run packaging/debian/* tools/install-packages $(call sources,sh)
 	$(PYTHON) tools/tidy.py build/sanitize --jobs $(JOBS)
 
-sanitize: configure-sanitize
+sanitize: root configure-sanitize
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --no-tests=error
 
@@ -55,6 +55,9 @@ format:
 
 clean:
 	rm -rf build
+
+root:
+	@[ $$(id -u) = 0 ] || { echo "error: the tests load BPF programs, which takes root. Run: sudo make $(MAKECMDGOALS)" >&2; exit 1; }
 
 configure:
 	@tools/install-packages
