@@ -88,7 +88,7 @@ Checksums in all three of the kernel's states, the offsets of unwrapping, segmen
 | --- | --- | --- |
 | XDP and the TC filters behind BIRD, as plain IP | `tests/system/test_deploy.py` | Passed at once, over veth |
 | The units under real systemd, on Linux 6.1 | `tests/system/under_systemd.sh`, under emulation | Reload, kill, restart and a drain's deadline passed. The shutdown was fault 2 |
-| An upgrade between two versions | `journal/experiments/upgrade_from_release.py` | From 0.1.0 and back, node by node, with sockets and XDP: no connection failed |
+| An upgrade between two versions | `tests/system/upgrade_from_release.py` | From 0.1.0 and back, node by node, with sockets and XDP: no connection failed |
 | 0.1.0's stored data and messages | `tests/golden` | All open whole, but for fault 4 |
 | 107 variants of the five kinds of file that users handle | once | None misread, no crash. The 42 that were refused are not valid |
 

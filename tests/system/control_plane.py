@@ -18,6 +18,8 @@ from contextlib import contextmanager
 from ipaddress import IPv4Address
 from pathlib import Path
 
+import pytest
+
 HOVER = Path(os.environ.get("HOVER_BIN", Path(__file__).resolve().parents[2] / "build/bin")) / "hover"
 PATIENCE_S = 60
 
@@ -168,6 +170,13 @@ class ControlPlane:
                        and self.ask(node, "/v1/status?backends=false")[1].get("etcd_leader")):
                 assert time.monotonic() < deadline, f"controller {node} did not become a voter"
                 time.sleep(0.1)
+
+
+@pytest.fixture
+def founded(tmp_path):
+    with ControlPlane(tmp_path) as plane:
+        plane.bootstrap()
+        yield plane
 
 
 @contextmanager

@@ -5,17 +5,11 @@ import os
 import signal
 import subprocess
 
-import pytest
-
+import control_plane
 from conftest import ROOT, eventually
-from control_plane import HOVER, ControlPlane, backend
+from control_plane import HOVER, backend
 
-
-@pytest.fixture
-def fleet(tmp_path):
-    with ControlPlane(tmp_path) as plane:
-        plane.bootstrap()
-        yield plane
+fleet = control_plane.founded
 
 
 def attempt(fleet, *arguments, **environment):

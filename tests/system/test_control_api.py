@@ -8,17 +8,12 @@ import urllib.error
 import urllib.request
 
 import pytest
+import control_plane
 from conftest import eventually
 from control_plane import HOVER, ControlPlane, backend
 
+plane = control_plane.founded
 A, B = backend(0), backend(1)
-
-
-@pytest.fixture
-def plane(tmp_path):
-    with ControlPlane(tmp_path) as started:
-        started.bootstrap()
-        yield started
 
 
 def test_bad_requests_name_the_field_and_change_nothing(plane):

@@ -4,14 +4,10 @@ import signal
 import time
 
 import pytest
-from control_plane import ControlPlane, backend, wait_for_more, writing
+import control_plane
+from control_plane import backend, wait_for_more, writing
 
-
-@pytest.fixture
-def plane(tmp_path):
-    with ControlPlane(tmp_path) as started:
-        started.bootstrap()
-        yield started
+plane = control_plane.founded
 
 
 def assert_all_hold(plane, addresses):

@@ -4,11 +4,11 @@ import base64
 import json
 import tempfile
 
-import pytest
-
+import control_plane
 from conftest import ROOT
 from control_plane import ControlPlane, backend
 
+fleet = control_plane.founded
 GOLDEN = ROOT / "tests/golden/0.1.0"
 OUR_KEYS = {"key": base64.b64encode(b"windhover/").decode(), "range_end": base64.b64encode(b"windhover0").decode()}
 CHANGES = [
@@ -36,13 +36,6 @@ def contents(fleet):
 
 def golden(name):
     return json.loads((GOLDEN / f"{name}.json").read_text())
-
-
-@pytest.fixture
-def fleet(tmp_path):
-    with ControlPlane(tmp_path) as plane:
-        plane.bootstrap()
-        yield plane
 
 
 def test_its_records_in_etcd_open_whole_and_its_requests_are_remembered(fleet):

@@ -76,7 +76,7 @@ start_fleet() {
 }
 
 # The phone speaks MQTT on descriptor 3.
-exchange() { printf "$1" >&3 && [ "$(timeout 60 head -c $((${#2} / 2)) <&3 | od -An -tx1 | tr -d ' ')" = "$2" ]; }
+exchange() { printf %b "$1" >&3 && [ "$(timeout 60 head -c $((${#2} / 2)) <&3 | od -An -tx1 | tr -d ' ')" = "$2" ]; }
 dial() { exec 3<> /dev/tcp/$SERVICE/1883 && exchange '\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00' 20020000; }
 ping_server() { exchange '\xc0\x00' d000; }
 hears_the_end() { local status=0; timeout 60 cat <&3 || status=$?; [ $status != 124 ]; }

@@ -1,6 +1,6 @@
 """Upgrades docs/deploy.md's fleet from an older package to this build's, node by node, and then takes it back.
 
-    OLD_PACKAGE=windhover_0.1.0_amd64.deb PYTHONPATH=tests/system pytest journal/experiments/upgrade_from_release.py
+    OLD_PACKAGE=windhover_0.1.0_amd64.deb pytest tests/system/upgrade_from_release.py
 """
 
 import os
