@@ -1,5 +1,6 @@
 #include "os/capabilities.hpp"
 
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -28,6 +29,8 @@ void drop_capability(int capability) {
   auto& [effective, permitted, inheritable] = own.words[CAP_TO_INDEX(capability)];
   for (uint32_t* set : {&effective, &permitted, &inheritable}) *set &= ~CAP_TO_MASK(capability);
   checked(syscall(SYS_capset, &own.header, own.words.data()), "give up a capability");
+  // Otherwise root's programs get it back as they start, and that gain cancels their signal at the parent's death.
+  checked(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges");
 }
 
 }  // namespace hover

@@ -7,7 +7,7 @@ namespace hover {
 
 [[nodiscard]] bool has_capability(int capability);
 
-// Gives it up for good, as do the threads and unprivileged programs that this thread starts afterwards.
+// Gives it up for good, as do the threads and programs that this thread starts afterwards.
 void drop_capability(int capability);
 
 }  // namespace hover
