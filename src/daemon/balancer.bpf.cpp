@@ -54,55 +54,95 @@ HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict&
   return XDP_TX;
 }
 
-HOVER_INLINE int balance_frame(xdp_md* context, Tables& tables, PacketCounts& counts) {
-  const Frame frame(context);
+// A frame, and how far it has been read.
+struct Job {
+  xdp_md* context;
+  Tables& tables;
+  PacketCounts& counts;
+  Frame frame{context};
+  uint32_t packet_at = ethernet_size;  // Where the phone's packet starts.
+
+  [[nodiscard]] HOVER_INLINE const uint8_t* packet() const { return frame.begin + packet_at; }
+
+  // Only the first buffer of a jumbo frame is in reach, so its packet looks cut short.
+  [[nodiscard]] HOVER_INLINE int drop(Drop reason) const {
+    if (reason == Drop::truncated && call<long>(BPF_FUNC_xdp_get_buff_len, context) > frame.end - frame.begin) {
+      return XDP_PASS;
+    }
+    counts.drops.count(reason);
+    return XDP_DROP;
+  }
+};
+
+HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& label = {}) {
+  Tables& tables = job.tables;
+  const Verdict verdict = decide_packet(XdpView{&tables}, job.packet(), job.frame.end, arrival, label);
+  if (verdict.reason != Drop::none) [[unlikely]] {
+    const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
+    return for_the_host ? XDP_PASS : job.drop(verdict.reason);
+  }
+  // Only the kernel's stack can fragment.
+  if (verdict.errand != Errand::none || tunnel_overhead + arrival.packet.length > tables.mtu) [[unlikely]] {
+    return XDP_PASS;
+  }
+  // A peer or gate on this link would be sent the frame back, and is no router.
+  if (label.leg != Leg::to_gate) return XDP_PASS;
+  const int action = send_back(job.context, tables, verdict, arrival, job.packet_at);
+  if (action == XDP_TX) ++job.counts.forwarded;
+  return action;
+}
+
+// Whether a TCP header is a mid-stream segment's, with a timestamp in the usual place or with no options.
+HOVER_INLINE bool is_usual_tcp(const uint8_t* tcp, const uint8_t* end) {
+  return tcp + 32 <= end && tcp[12] == 0x80 && (tcp[13] & tcp::syn) == 0 && load32(tcp + 20) == 0x0101080a;
+}
+
+HOVER_INLINE bool is_usual_ipv4(const uint8_t* ip, const uint8_t* end) {
+  return is_usual_tcp(ip + 20, end) && ip[0] == 0x45 && ip[9] == protocol::tcp && (load16(ip + 6) & 0x3fff) == 0;
+}
+
+HOVER_INLINE bool is_usual_ipv6(const uint8_t* ip, const uint8_t* end) {
+  return is_usual_tcp(ip + 40, end) && ip[0] >> 4 == 6 && ip[6] == protocol::tcp;
+}
+
+HOVER_INLINE int balance_frame(Job job) {
+  const Frame& frame = job.frame;
   const uint8_t* ip = frame.begin + ethernet_size;
   if (ip + outer_size > frame.end) return XDP_PASS;
   const uint16_t ethertype = load16(frame.begin + 12);
   if (ethertype != ethertype_ipv4 && ethertype != ethertype_ipv6) return XDP_PASS;
 
-  const auto drop = [&](Drop reason) {
-    counts.drops.count(reason);
-    return XDP_DROP;
-  };
   Label label;
-  uint32_t packet_at = ethernet_size;
-  const bool tunnelled = ethertype == ethertype_ipv4 && is_tunnelled(ip, tables.self);
-  if (tunnelled) {
-    packet_at += outer_size;
-    const Drop fault = open_datagram(tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, packet_at);
-    if (fault != Drop::none) return drop(fault);
+  if (ethertype == ethertype_ipv4 && is_tunnelled(ip, job.tables.self)) {
+    job.packet_at += outer_size;
+    const Drop fault = open_datagram(job.tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, job.packet_at);
+    if (fault != Drop::none) return job.drop(fault);
   }
 
+  if (label.leg == Leg::to_gate) {
+    Arrival arrival;
+    if (is_usual_ipv4(job.packet(), frame.end)) [[likely]] return balance_packet(job, arrival);
+    if (is_usual_ipv6(job.packet(), frame.end)) [[likely]] return balance_packet(job, arrival);
+  }
   // Keeps `arrival` in memory. Split into registers, its fields would all be spilled again at each of the parser's
   // exits.
   Arrival arrival;
   asm volatile("" : : "r"(&arrival) : "memory");
-  const Verdict verdict = decide_packet(XdpView{&tables}, frame.begin + packet_at, frame.end, arrival, label);
-  if (verdict.reason != Drop::none) {
-    const bool for_the_host = !tunnelled && !tables.service.has_address(arrival.packet.destination);
-    return for_the_host ? XDP_PASS : drop(verdict.reason);
-  }
-  // Only the kernel's stack can fragment.
-  if (verdict.errand != Errand::none || tunnel_overhead + arrival.packet.length > tables.mtu) return XDP_PASS;
-  // A peer or gate on this link would be sent the frame back, and is no router.
-  if (label.leg != Leg::to_gate) return XDP_PASS;
-  const int action = send_back(context, tables, verdict, arrival, packet_at);
-  if (action == XDP_TX) ++counts.forwarded;
-  return action;
+  return balance_packet(job, arrival, label);
 }
 
 }  // namespace
 }  // namespace hover
 
-extern "C" [[gnu::section("xdp")]] int hover_balance(xdp_md* context) {
+extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
-  auto* counts = only_value<PacketCounts>(&counts_map);
+  auto* counts = only_value<XdpCounts>(&counts_map);
   if (tables == nullptr || counts == nullptr) return XDP_ABORTED;
-  // The clock is too dear to read for every packet. Once the lease has ended the count stands still, and so does this.
-  if (counts->forwarded % 256 == 0 && call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) {
+  // The clock is too dear to read for every frame. Once the lease has ended the count stands still, and so does this.
+  if (counts->frames % 256 == 0 && call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) [[unlikely]] {
     return XDP_PASS;
   }
-  return balance_frame(context, *tables, *counts);
+  ++counts->frames;
+  return balance_frame({context, *tables, *counts});
 }

@@ -18,7 +18,7 @@ BpfObject load_program(const TableLayout& layout) {
   const XdpSizes sizes{layout.tracking_buckets, 1U << layout.filter_bits};
   BpfObject object(embedded::balancer_bpf());
   object.set_value_size("tables_map", layout.size());
-  object.set_value_size("counts_map", sizeof(PacketCounts));
+  object.set_value_size("counts_map", sizeof(XdpCounts));
   object.set_constants({reinterpret_cast<const uint8_t*>(&sizes), sizeof sizes});
   object.load();
   return object;
@@ -32,7 +32,7 @@ Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), ta
 
 int XdpEngine::program_fd() const { return object_.program_fd("hover_balance"); }
 
-PacketCounts XdpEngine::counts() const { return sum_per_cpu<PacketCounts>(object_.map_fd("counts_map")); }
+PacketCounts XdpEngine::counts() const { return sum_per_cpu<XdpCounts>(object_.map_fd("counts_map")); }
 
 void renew_lease(Tables& tables) {
   const std::chrono::nanoseconds end = std::chrono::steady_clock::now().time_since_epoch() + lease;

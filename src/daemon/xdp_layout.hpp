@@ -1,6 +1,7 @@
 // What the XDP program and its loader agree on, beyond the tables.
 #pragma once
 
+#include "packet/drop.hpp"
 #include "packet/tables.hpp"
 
 namespace hover {
@@ -10,6 +11,11 @@ namespace hover {
 struct XdpSizes {
   uint32_t tracking_buckets;
   uint32_t filter_words;
+};
+
+// What the program counts on each CPU.
+struct XdpCounts : PacketCounts {
+  uint64_t frames = 0;  // That came while the lease held.
 };
 
 }  // namespace hover

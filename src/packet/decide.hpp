@@ -36,9 +36,12 @@ struct Arrival {
   bool bounced = false;
 };
 
+HOVER_INLINE Verdict forward(LiveTable live, BackendId backend, Route route, Evidence evidence) {
+  return {route.next_hop, {backend, route.detour ? Leg::detour : Leg::to_gate, evidence, 0, live.counter}};
+}
+
 HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route route, Evidence evidence) {
-  const Leg leg = route.detour ? Leg::detour : Leg::to_gate;
-  return {route.next_hop, {backend, leg, evidence, 0, LiveTable::unpack(tables.live_table.get()).counter}};
+  return forward(LiveTable::unpack(tables.live_table.get()), backend, route, evidence);
 }
 
 // A SYN gets `syn_rounds` gates at most. Each round hashes into the table until it finds one that accepts, and ends
@@ -58,8 +61,9 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, const Label&
                                    : tables.maglev[live.buffer][scale(bits, live.size) % Tables::max_slots].get();
     if (round != 0 && backend == bounce.backend && !last) continue;
     if (const Route route = tables.route(backend); route.accepting) {
-      const Leg leg = route.detour ? Leg::detour : Leg::to_gate;
-      return {route.next_hop, {backend, leg, Evidence::table, static_cast<uint8_t>(attempt), live.counter}};
+      Verdict verdict = forward(live, backend, route, Evidence::table);
+      verdict.label.attempt = attempt;
+      return verdict;
     }
   }
   return Verdict::drop(Drop::no_backend);
@@ -81,17 +85,18 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, uint32_t seq)
   constexpr int max_steps = 4;
   TrackingBucket& bucket = bucket_of(view, hash);
   Tracked found;
-  uint32_t way = 0;
-  // No early exit: a mispredicted branch would wait for the cache miss before anything else could start.
-  for (uint32_t i = 0; i < TrackingBucket::ways; ++i) {
-    const Tracked entry{bucket.entries[i].get()};
-    const bool matches = entry.hash_high() == hash.high();
-    found.word = matches ? entry.word : found.word;
-    way = matches ? i : way;
+  // No branch: a mispredicted one would wait for the cache miss before anything else could start.
+  for (const auto& cell : bucket.entries) {
+    const Tracked entry{cell.get()};
+    found.word ^= (found.word ^ entry.word) & -uint64_t{detail::is_zero(entry.hash_high() ^ hash.high())};
   }
   const int steps = found.steps_to(seq);
   if (!found || steps < -max_steps || steps > max_steps) return {};
-  if (steps > 0) bucket.entries[way % TrackingBucket::ways].set(Tracked::make(hash, seq, found.backend()).word);
+  if (steps > 0) [[unlikely]] {
+    for (auto& cell : bucket.entries) {
+      if (cell.get() == found.word) cell.set(Tracked::make(hash, seq, found.backend()).word);
+    }
+  }
   return found;
 }
 
