@@ -81,7 +81,8 @@ HOVER_INLINE bool wrap_for_router(__sk_buff* buffer, const Packet& packet, FlowH
 
 HOVER_INLINE int pass_inbound(__sk_buff* buffer, const LoanTable& loans, ShortcutCounts& counts) {
   constexpr uint32_t datagram_at = ethernet_size + outer_size;
-  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST || buffer->gso_size != 0)
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
+      buffer->vlan_present != 0 || buffer->gso_size != 0)
     return long_way;
   const Frame start = reach(buffer, datagram_at);
   if (start.begin + datagram_at > start.end || !is_tunnelled(start.begin + ethernet_size, {constants.self}))
@@ -96,6 +97,7 @@ HOVER_INLINE int pass_inbound(__sk_buff* buffer, const LoanTable& loans, Shortcu
   if (!rewrite_inbound(buffer, datagram_at + label_size, packet, passage)) return TC_ACT_SHOT;
   if (!(packet.source.is_ipv4() ? unwrap<20>(buffer) : unwrap<40>(buffer))) return TC_ACT_SHOT;
   ++counts.delivered;
+  buffer->queue_mapping = 0;  // It names a queue of the card, which the TUN device may not have.
   // It arrives on the TUN device, as it would the long way, so the same routes and firewall rules apply.
   return call<int>(BPF_FUNC_redirect, constants.tun, uint64_t{BPF_F_INGRESS});
 }
@@ -106,11 +108,11 @@ HOVER_INLINE int pass_outbound(__sk_buff* buffer, const LoanTable& loans, Shortc
   Packet packet;
   const Passage passage = shortcut_outbound(loans, frame.begin, frame.end, buffer->len, packet);
   if (!passage.passes) return long_way;
+  counts.returned += buffer->gso_segs > 1 ? buffer->gso_segs : 1;
   if (!rewrite_outbound(buffer, packet, passage)) return TC_ACT_SHOT;
   if (constants.router_count != 0 && !wrap_for_router(buffer, packet, passage.hash)) return TC_ACT_SHOT;
   // The kernel routes the packet and fills in this blank Ethernet header.
   if (call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) != 0) return TC_ACT_SHOT;
-  counts.returned += buffer->gso_segs > 1 ? buffer->gso_segs : 1;
   return call<int>(BPF_FUNC_redirect_neigh, constants.interface, nullptr, 0, 0ULL);
 }
 

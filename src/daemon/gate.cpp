@@ -43,13 +43,6 @@ void adopt_sockets(const Service& service, SharedGate& shared) {
   shared.gate.adopt(flows);
 }
 
-// The shortcut names the interface for its replies. IPv4 then skips the route into the device; IPv6 must be told to.
-void attach(const KernelShortcut& shortcut, const NodeOptions& options) {
-  const Address& ipv6 = options.fleet.service.ipv6;
-  if (ipv6 && options.fleet.routers.empty()) DeviceRouting(options.interface).exempt_from(ipv6, routing_table);
-  shortcut.attach();
-}
-
 std::vector<TunQueue> open_queues(unsigned count) {
   std::vector<TunQueue> queues;
   while (queues.size() < count) queues.emplace_back(device, TunQueue::Lifetime::persistent);
@@ -58,9 +51,10 @@ std::vector<TunQueue> open_queues(unsigned count) {
 
 std::optional<KernelShortcut> load_kernel_shortcut(const NodeOptions& options) {
   if (options.interface.empty()) return std::nullopt;
-  const KernelShortcut::Devices devices{device_index(options.interface), device_index(device)};
-  require_way_out(options.fleet, options.interface);
-  return KernelShortcut(options.fleet, options.address, devices);
+  // The shortcut names the interface for its replies. IPv4 then skips the route into the device; IPv6 must be told to.
+  const Address& ipv6 = options.fleet.service.ipv6;
+  if (ipv6 && options.fleet.routers.empty()) DeviceRouting(options.interface).exempt_from(ipv6, routing_table);
+  return KernelShortcut(options.fleet, options.address, {device_index(options.interface), device_index(device)});
 }
 
 class GateDaemon {
@@ -83,7 +77,7 @@ class GateDaemon {
 
   void run() {
     KernelShortcut::detach();
-    if (kernel_) attach(*kernel_, options_);
+    if (kernel_) kernel_->follow_routes(options_.fleet);
     // Last of all that can fail, since it takes a live server's packets away from the network.
     const bool first_time = route_service_through_device(options_.fleet);
     if (first_time) gate_.join_running_server();
@@ -95,6 +89,8 @@ class GateDaemon {
     }
     if (first_time) threads.emplace_back(adopt_sockets, std::cref(options_.fleet.service), std::ref(shared_));
     run_first_lane();
+    threads.clear();
+    gate_.refresh_records();
   }
 
  private:
@@ -104,14 +100,15 @@ class GateDaemon {
       const Instant time = now();
       if (readable == 0 && time < tick_at) continue;
 
+      if (kernel_ && time >= tick_at) kernel_->follow_routes(options_.fleet);
       const std::scoped_lock lock(shared_.mutex);
       if ((readable & 1) != 0) control_.receive(gate_);
       if ((readable & 2) != 0 && handle_signal(signals_, options_, gate_, metrics_)) return;
       if (time >= tick_at) tick_at = gate_.tick(now());
       control_.send(gate_);
       metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(time), options_.fleet); });
-      for (const Bytes& packet : gate_.take_for_kernel())
-        std::ignore = queues_.front().write(packet);  // It is sent again.
+      // One that is lost is sent again.
+      for (const Bytes& packet : gate_.take_for_kernel()) std::ignore = queues_.front().write(packet);
       lanes_.front().send_to_phones(gate_.take_reminders());
     }
   }

@@ -1,8 +1,10 @@
 #include "daemon/kernel_shortcut.hpp"
 
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+
 #include "daemon/gate_layout.hpp"
 #include "embedded/gate_bpf.hpp"
-#include "fleet/error.hpp"
 #include "fleet/text.hpp"
 #include "os/host_facts.hpp"
 
@@ -12,18 +14,20 @@ namespace {
 constexpr uint16_t filter_priority = 6080;
 static_assert(max_gate_routers >= FleetConfig::max_routers);
 
-}  // namespace
-
-void require_way_out(const FleetConfig& fleet, const std::string& interface) {
-  const auto require = [&](const std::optional<RouteFacts>& route, std::string_view whom) {
-    if (route && route->device == interface) return;
-    throw Error("--interface: this host does not reach {} by {}; name the device that it does, or leave the option out",
-                whom, interface);
+// Those whom the host's routes reach by another device than this, or not at all.
+std::optional<std::string> reached_otherwise(const FleetConfig& fleet, unsigned device) {
+  const auto differs = [&](const std::optional<RouteFacts>& route) {
+    return !route || if_nametoindex(route->device.c_str()) != device;
   };
-  for (const Ipv4 router : fleet.routers) require(route_to(router), fmt::format("router {}", router));
-  if (fleet.routers.empty() && fleet.service.ipv4) require(route_to(any_phone), "IPv4 phones");
-  if (fleet.routers.empty() && fleet.service.ipv6) require(route_to_ipv6_phones(), "IPv6 phones");
+  for (const Ipv4 router : fleet.routers) {
+    if (differs(route_to(router))) return fmt::format("router {}", router);
+  }
+  if (fleet.routers.empty() && fleet.service.ipv4 && differs(route_to(any_phone))) return "IPv4 phones";
+  if (fleet.routers.empty() && fleet.service.ipv6 && differs(route_to_ipv6_phones())) return "IPv6 phones";
+  return std::nullopt;
 }
+
+}  // namespace
 
 KernelShortcut::KernelShortcut(const FleetConfig& fleet, Ipv4 self, Devices devices)
     : devices_(devices), loans_size_(LoanTable::size_for(fleet.backend_connections)), object_(embedded::gate_bpf()) {
@@ -41,9 +45,17 @@ int KernelShortcut::program_fd(Side side) const {
   return object_.program_fd(side == Side::ingress ? "hover_gate_in" : "hover_gate_out");
 }
 
-void KernelShortcut::attach() const {
+void KernelShortcut::follow_routes(const FleetConfig& fleet) {
+  if (!routes_.changed()) return;
+  const auto astray = reached_otherwise(fleet, devices_.interface);
+  if (std::exchange(attached_, !astray) == !astray) return;
+  if (astray) {
+    spdlog::warn("the route to {} is not by --interface, so threads pass all packets until it is", *astray);
+    return detach();
+  }
   attach_filter(devices_.interface, Side::ingress, filter_priority, program_fd(Side::ingress));
   attach_filter(devices_.tun, Side::egress, filter_priority, program_fd(Side::egress));
+  spdlog::info("established connections pass in the kernel");
 }
 
 ShortcutCounts KernelShortcut::counts() const { return sum_per_cpu<ShortcutCounts>(object_.map_fd("counts_map")); }

@@ -3,6 +3,7 @@
 #include "fleet/fleet_config.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
+#include "os/route_watch.hpp"
 #include "os/traffic_control.hpp"
 #include "packet/shortcut.hpp"
 
@@ -23,19 +24,21 @@ class KernelShortcut {
 
   [[nodiscard]] Mapping map_loans() const;
   [[nodiscard]] int program_fd(Side side) const;
-  void attach() const;
   [[nodiscard]] ShortcutCounts counts() const;
 
-  // Removes an earlier process's programs from every device.
+  // The programs send by one device, so they are attached only while the host's routes choose it too. The gate's
+  // threads use the same loans meanwhile. Call this often; it does nothing unless a route has changed.
+  void follow_routes(const FleetConfig& fleet);
+
+  // Removes this or an earlier process's programs from every device.
   static void detach();
 
  private:
   Devices devices_;
   size_t loans_size_;
   BpfObject object_;
+  RouteWatch routes_;
+  std::optional<bool> attached_;
 };
-
-// The programs send by one device, whatever the routes say. Throws Error unless the routes choose it too.
-void require_way_out(const FleetConfig& fleet, const std::string& interface);
 
 }  // namespace hover

@@ -186,6 +186,12 @@ Instant Gate::tick(Instant now) {
   return now + (busy ? busy_tick_interval : tick_interval);
 }
 
+void Gate::refresh_records() const {
+  for (Connection& connection : owner_.table().places()) {
+    if (connection.phase != Phase::free) owner_.table().refresh(connection);
+  }
+}
+
 void Gate::set_keys(const NodeKeys& keys) {
   channel_.set_keys(keys.control);
   exchange_.set_keys(keys.set);

@@ -68,6 +68,9 @@ class Gate {
   [[nodiscard]] std::vector<Bytes> take_for_kernel() { return std::exchange(for_kernel_, {}); }
   [[nodiscard]] std::vector<Bytes> take_reminders() { return owner_.stragglers().take_reminders(); }
 
+  // Call before stopping, so that the next process finds the records as the shortcut left them.
+  void refresh_records() const;
+
   void set_keys(const NodeKeys& keys);
   void count_drops(Drop reason, uint64_t packets) { stats_.drops.count(reason, packets); }
   [[nodiscard]] GateStats stats(Instant now) const;

@@ -28,7 +28,7 @@ Owner::Owner(const Service& service, const FlowKey& key, const GateState& state,
       table_(state, lender_, log_id),
       stragglers_(service, table_, host),
       handshakes_(table_, stragglers_),
-      sweeper_(table_, host),
+      sweeper_(table_, host, [this](const Connection& opened) { lend(opened, hash_flow(key_, opened.flow)); }),
       adoption_(service, host) {}
 
 Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
@@ -90,6 +90,7 @@ Drop Owner::finish_handshake(Connection& connection, const Packet& packet, Insta
     connection.position.sent_next = connection.position.sent_acked = packet.ack;
     if (connection.phase == Phase::half_open) {
       table_.enter(connection, Phase::accepted, now);
+      sweeper_.check_soon(connection);
       ++opened_;
     }
     return Drop::none;
@@ -115,8 +116,12 @@ Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> byte
     connection = note_syn_ack(connection, packet, hash, bytes, now);
   } else if (connection == nullptr || (unproven && !connection->resembles(packet))) {
     connection = adopt(packet, hash, now);
-  } else if (unproven && !stamper_.is_steady(*connection, hash)) {
-    table_.change(*connection, [&](Connection& changed) { stamper_.adopt(changed, hash, packet); });
+  } else if (unproven) {
+    // An earlier process's shortcut may have offered wider windows, and sent later timestamps, than the record shows.
+    connection->adopted = true;
+    if (!stamper_.is_steady(*connection, hash)) {
+      table_.change(*connection, [&](Connection& changed) { stamper_.adopt(changed, hash, packet); });
+    }
   }
   if (connection == nullptr) return Drop::table_full;
   if (!packet.has(tcp::syn)) note_segment(*connection, packet, now);

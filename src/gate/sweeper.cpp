@@ -55,7 +55,10 @@ bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
 void Sweeper::check(Connection& connection, Instant now) {
   const SocketState socket = host_.socket_state(connection.flow);
   if (socket == SocketState::open) {
-    if (connection.phase != Phase::open) table_.enter(connection, Phase::open, now);
+    if (connection.phase == Phase::open) return;
+    table_.enter(connection, Phase::open, now);
+    table_.refresh(connection);
+    on_open_(connection);
   } else if (connection.phone_knows_it_ended() && socket != SocketState::time_wait &&
              socket != SocketState::handshake) {
     table_.erase(connection);

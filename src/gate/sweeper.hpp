@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gate/connection_table.hpp"
 #include "gate/host.hpp"
 
@@ -15,7 +17,11 @@ class Sweeper {
     closing,   // The drain's deadline has passed: destroy what is left, over a few seconds.
   };
 
-  Sweeper(ConnectionTable& table, Host& host) : table_(table), host_(host) {}
+  using Notice = std::function<void(const Connection&)>;
+
+  // `on_open` hears of each connection that turns out to be open before the kernel has spoken on it.
+  Sweeper(ConnectionTable& table, Host& host, Notice on_open)
+      : table_(table), host_(host), on_open_(std::move(on_open)) {}
 
   // Asks about this one at the next tick, when the kernel will have seen the packet in hand.
   void check_soon(const Connection& connection) { soon_.push_back(table_.ref_to(connection)); }
@@ -31,6 +37,7 @@ class Sweeper {
 
   ConnectionTable& table_;
   Host& host_;
+  Notice on_open_;
   std::vector<ConnectionRef> soon_;
   size_t cursor_ = 0;
   double due_ = 0;  // Places that the sweep is behind by.

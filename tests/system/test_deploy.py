@@ -134,6 +134,18 @@ def test_a_router_without_bfd_is_named_and_still_notices_a_lost_host(site):
     eventually(lambda: site.next_hops() == [2, 2])
 
 
+def test_replies_follow_a_default_route_that_moves_to_another_link(site, lent):
+    for number, backend in enumerate(BACKENDS):
+        near, far = f"10.2.{number}.1", f"10.2.{number}.254"
+        site.sh(ROUTER, f"""ip link add spare{number} up type veth peer eth1 netns $(cat /mnt/{backend}/process)
+            ip address add {far}/24 dev spare{number}; ip address add {ipv6_of(far)}/64 dev spare{number} nodad""")
+        site.sh(backend, f"""ip link set eth1 up; ethtool -K eth1 tx off
+            ip address add {near}/24 dev eth1; ip address add {ipv6_of(near)}/64 dev eth1 nodad
+            ip route add 10.0.0.0/8 via 10.1.0.254
+            ip route replace default via {far}; ip route replace default via {ipv6_of(far)}""")
+    lent.ask("check")
+
+
 def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     site.follow("Start the servers")
     for backend in BACKENDS:

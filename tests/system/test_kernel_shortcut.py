@@ -2,7 +2,7 @@
 
 import pytest
 
-from conftest import BIN, eventually
+from conftest import eventually
 from wire import BACKENDS, FAMILIES, TIMESTAMPS, wired_lab
 
 MEGABYTE = "y" * 1_000_000
@@ -59,10 +59,3 @@ def test_switching_stamps_makes_no_phone_drop_a_segment(wire):
         for _ in range(20):
             assert all(call.works() for call in calls)
     assert wire.lab.sh("phone", "nstat -asz TcpExtPAWSEstab | awk 'NR > 1 { print $2 }'") == "0"
-
-
-def test_a_gate_names_an_interface_that_replies_do_not_leave_by(wire):
-    done = wire.lab.exec("backend:0", "sh", "-c", f"""{BIN}/hover gate --config {wire.lab.dir}/fleet/fleet.toml \
-        --address $HOVER_ADDRESS --state-dir {wire.lab.dir}/second-gate --interface lo""", check=False)
-    assert done.returncode != 0 and "does not reach router" in done.stderr
-    assert all(call.works() for call in wire.mixed_calls(3))

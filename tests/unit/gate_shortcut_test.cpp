@@ -118,6 +118,24 @@ TEST_F(Lent, ANewUserOfTheTupleIsNotPassedOnTheOldLoan) {
   EXPECT_EQ(talk(next), 2);
 }
 
+TEST_F(Lent, APhonesFirstMessageTakesItOnceTheKernelHasASocket) {
+  Call taken = dial(Call(1));
+  Call overflowed = dial(Call(2));
+  for (const Call& caller : {taken, overflowed}) ASSERT_EQ(send(0, caller.from_phone()), 0);
+  backend.host.sockets.push_back(taken.flow);
+  run_for(200ms);
+  EXPECT_EQ(talk(taken), 2);
+  EXPECT_EQ(talk(overflowed), 0);
+}
+
+TEST_F(Lent, AGateThatStoppedGracefullyProvesAResetAtOnce) {
+  for (int i = 0; i < 10; ++i) ASSERT_EQ(talk(call), 2);
+  backend.machine->refresh_records();
+  backend.host.sockets.clear();
+  start_gate(0, true);
+  EXPECT_TRUE(reply(call, tcp::rst));
+}
+
 TEST_F(Lent, OnlyABalancerMayUseIt) {
   Bytes datagram = labelled({}, build_segment(call.from_phone()));
   EXPECT_FALSE(take_shortcut_in(backend.loans(), Ipv4{77}, datagram));

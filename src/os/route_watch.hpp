@@ -1,0 +1,20 @@
+#pragma once
+
+#include "os/fd.hpp"
+
+namespace hover {
+
+// Hears from the kernel of whatever can change a route: links, addresses, rules, next hops and routes themselves.
+class RouteWatch {
+ public:
+  RouteWatch();
+
+  // Whether anything has changed since the last call. True at the first. Never blocks.
+  [[nodiscard]] bool changed();
+
+ private:
+  Fd socket_;
+  bool asked_ = false;
+};
+
+}  // namespace hover
