@@ -135,8 +135,9 @@ void Forwarder::regroup() {
   write_ecmp(role_.folder, role_.index, group_.members);
 }
 
+// With no events there is no change to time, and the probes would be most of what a lone gate is sent.
 void Forwarder::send_probes() {
-  if (role_.index != 0 || !role_.plan.checked) return;
+  if (role_.index != 0 || !role_.plan.checked || scenario_.events.empty()) return;
   probe_serial_ = (probe_serial_ + 1) % probe_flows;
   for (const uint32_t balancer : group_.members) {
     const Bytes probe = build_probe(balancer, probe_serial_);
