@@ -1,13 +1,12 @@
 // One packet of a benchmark's traffic. This is shared with the reflector, which runs in XDP.
 #pragma once
 
-#include "packet/address.hpp"
+#include "daemon/bpf_frame.hpp"
 
 namespace hover::lab {
 
 // Every frame is 100 bytes: Ethernet, IPv4, TCP with a timestamp, and a payload.
 inline constexpr uint32_t frame_size = 100;
-inline constexpr uint32_t ethernet_size = 14;
 inline constexpr Ipv4 service_address{0xcb00'7101};  // 203.0.113.1
 
 // What differs between frames.

@@ -1,6 +1,6 @@
 // The far end of a veth. It checks where a balancer sent each frame, turns it into the next flow's, and sends it back,
 // so that frames circulate as fast as the core can take them.
-#include "daemon/bpf_interface.hpp"
+#include "daemon/bpf_frame.hpp"
 #include "lab/bench/draw.hpp"
 #include "packet/checksum.hpp"
 #include "packet/tunnel.hpp"
@@ -15,14 +15,14 @@ extern "C" {
 [[gnu::section("xdp")]] int reflect(xdp_md* context) {
   auto* loop = only_value<Loop>(&loop_map);
   const Frame sent(context);
-  const uint8_t* outer = sent.begin + lab::ethernet_size;
+  const uint8_t* outer = sent.begin + ethernet_size;
   if (loop == nullptr || loop->running == 0 || outer + 29 > sent.end) return XDP_DROP;
   const uint32_t destination = load32(outer + 16);
-  if (call<long>(BPF_FUNC_xdp_adjust_head, context, is_labelled(outer[28]) ? tunnel_overhead : 28) != 0)
+  if (call<long>(BPF_FUNC_xdp_adjust_head, context, is_labelled(outer[28]) ? tunnel_overhead : outer_size) != 0)
     return XDP_DROP;
 
   const Frame frame(context);
-  uint8_t* ip = frame.begin + lab::ethernet_size;
+  uint8_t* ip = frame.begin + ethernet_size;
   if (frame.begin + frame_size > frame.end) return XDP_DROP;
   store16(frame.begin + 12, 0x0800);
   loop->misplaced += destination == load32(ip + Draw::backend_at) ? 0 : 1;
@@ -35,7 +35,7 @@ extern "C" {
 [[gnu::section("xdp")]] int reflect_nat(xdp_md* context) {
   auto* loop = only_value<Loop>(&loop_map);
   const Frame frame(context);
-  uint8_t* ip = frame.begin + lab::ethernet_size;
+  uint8_t* ip = frame.begin + ethernet_size;
   if (loop == nullptr || loop->running == 0 || frame.begin + frame_size > frame.end) return XDP_DROP;
   loop->misplaced += load32(ip + 16) == service_address.value ? 1 : 0;
   store32(frame.begin + 2, load32(frame.begin + 8));
@@ -43,6 +43,17 @@ extern "C" {
   store32(ip + 16, service_address.value);
   ip[8] = 64;
   seal_ipv4_header(ip, 20);
+  return XDP_TX;
+}
+
+// The floor: it encapsulates as a balancer must, but decides nothing and reads the answer from the payload.
+[[gnu::section("xdp")]] int forward_barely(xdp_md* context) {
+  if (call<long>(BPF_FUNC_xdp_adjust_head, context, -outer_size) != 0) return XDP_DROP;
+  const Frame frame(context);
+  uint8_t* outer = frame.begin + ethernet_size;
+  if (frame.begin + outer_size + frame_size > frame.end) return XDP_DROP;
+  store16(frame.begin + 12, ethertype_ipv4);
+  write_outer_headers(outer, {}, {load32(outer + outer_size + Draw::backend_at)}, {}, frame_size - ethernet_size);
   return XDP_TX;
 }
 

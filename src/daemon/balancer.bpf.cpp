@@ -92,7 +92,7 @@ HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& l
   return action;
 }
 
-// Whether a TCP header is a mid-stream segment's, with a timestamp in the usual place or with no options.
+// Whether a TCP header is a mid-stream segment's, with a timestamp in the usual place.
 HOVER_INLINE bool is_usual_tcp(const uint8_t* tcp, const uint8_t* end) {
   return tcp + 32 <= end && tcp[12] == 0x80 && (tcp[13] & tcp::syn) == 0 && load32(tcp + 20) == 0x0101080a;
 }
@@ -119,6 +119,7 @@ HOVER_INLINE int balance_frame(Job job) {
     if (fault != Drop::none) return job.drop(fault);
   }
 
+  // All three calls do the same. The first two are compiled knowing the layout, and lose most of the parser.
   if (label.leg == Leg::to_gate) {
     Arrival arrival;
     if (is_usual_ipv4(job.packet(), frame.end)) [[likely]] return balance_packet(job, arrival);

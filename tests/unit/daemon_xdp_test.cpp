@@ -135,6 +135,25 @@ TEST_F(Xdp, TheHostsOwnTrafficAndOversizedPacketsPassUp) {
   }
 }
 
+TEST_F(Xdp, AJumboFrameInSeveralBuffersPassesUp) {
+  Segment jumbo = calls[50].from_phone();
+  jumbo.payload.resize(8'000);
+  Bytes frame = in_ethernet(build_segment(jumbo));
+  EXPECT_EQ(run(frame), XDP_PASS);
+}
+
+TEST_F(Xdp, AProgramThatOnlyDropsStillNoticesThatItsLeaseHasEnded) {
+  Bytes forwarded = in_ethernet(build_segment(calls[0].from_phone(tcp::syn)));
+  ASSERT_EQ(run(forwarded), XDP_TX);
+  tables.lease_ns.set(1);
+  size_t dropped = 0;
+  for (int i = 0; i < 10'000; ++i) {
+    Bytes untrusted = in_ethernet(in_udp(Ipv4{77}, balancer_address(0), build_segment(calls[0].from_phone())));
+    dropped += run(untrusted) == XDP_DROP ? 1 : 0;
+  }
+  EXPECT_LT(dropped, 256);
+}
+
 TEST_F(Xdp, AProgramWhoseLeaseHasEndedStandsAside) {
   Bytes frame = in_ethernet(build_segment(calls[0].from_phone(tcp::syn)));
   tables.lease_ns.set(1);
