@@ -11,6 +11,9 @@ constexpr Duration cookie_lifetime = 60s;  // At least.
 // Linux sends its last SYN-ACK at 31 s and then waits for 32 s. A repeated SYN starts that wait again.
 constexpr Duration last_syn_ack = 31s;
 
+// With half of the listener's backlog in use, as in a flood, it sends three SYN-ACKs and gives up this early.
+constexpr Duration earliest_surrender = 7s;
+
 // Each handshake that is kept takes a place in the listener's backlog.
 constexpr size_t least_kept = 32;
 constexpr size_t connections_for_each_kept = 64;
@@ -81,17 +84,21 @@ bool Stragglers::attend(const Connection& handshake, Duration age, std::vector<B
   ++questions_;
   const SocketState socket = host_.socket_state(handshake.flow);
   if (socket == SocketState::handshake) {
+    if (age < earliest_surrender) remind(handshake);
     if (age <= last_syn_ack) return true;
     if (!keep(handshake)) return false;
     for_kernel.push_back(build_repeated_syn(service_, handshake));
     return true;
   }
   if (socket != SocketState::listening || age > cookie_lifetime) return false;
-  if (credit_ >= 1) {
-    credit_ -= 1;
-    reminders_.push_back(build_reminder(service_, handshake));
-  }
+  remind(handshake);
   return true;
+}
+
+void Stragglers::remind(const Connection& handshake) {
+  if (credit_ < 1) return;
+  credit_ -= 1;
+  reminders_.push_back(build_reminder(service_, handshake));
 }
 
 bool Stragglers::keep(const Connection& handshake) {

@@ -44,6 +44,7 @@ class Stragglers {
   };
 
   [[nodiscard]] bool attend(const Connection& handshake, Duration age, std::vector<Bytes>& for_kernel);
+  void remind(const Connection& handshake);
   [[nodiscard]] bool keep(const Connection& handshake);
   void let_go(ConnectionRef ref);
 

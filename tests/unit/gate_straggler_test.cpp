@@ -39,10 +39,15 @@ TEST_F(StragglerTest, ACookiesPhoneIsAskedForItsAckUntilTheKernelHasIt) {
   EXPECT_EQ(reminders_within(2min).size(), 0);
 }
 
-TEST_F(StragglerTest, AFakeSynDrawsNoMorePacketsThanLinuxSends) {
+TEST_F(StragglerTest, AFakeSynsCookieDrawsNoMorePacketsThanLinuxSendsWithoutOne) {
   dial(Call(0));
-  dial_with_socket(1);
   EXPECT_EQ(reminders_within(3min).size(), 5);
+}
+
+TEST_F(StragglerTest, APhoneIsAskedTwiceMoreBeforeAFloodedKernelGivesUp) {
+  dial_with_socket(0);
+  EXPECT_EQ(reminders_within(6500ms).size(), 2);
+  EXPECT_EQ(reminders_within(3min).size(), 0);
 }
 
 TEST_F(StragglerTest, AFloodDrawsARationOfReminders) {
