@@ -1,7 +1,7 @@
 # The gate's cost
 
 The gates were the largest cost in every lab run, at about 40 µs for each packet from a phone. The targets were 5% of a core
-at Kestrel's load, which is 15 µs a packet (calculated), and 500,000 packets/s on a dense backend. We reached neither.
+at Kestrel's load, which is 15 µs a packet (calculated), and 500,000 packets/s on a dense backend. These steps reached neither.
 Today's figures are in [docs/performance.md](../docs/performance.md).
 
 ## Where the time went
@@ -68,7 +68,7 @@ We did not find out why. The suspects are the one lock, which the sweeper holds 
 20,000 sockets a second; a turn that reads no more replies than requests, though a request can cause two; and the
 lab's lower priority for backends. Nor did we find the cause of that run's six resets.
 
-## What is left
+## What came next
 
-Not built: a state machine for each thread, split by flow hash, for the dense backend; and, for the 5%, passing
-established connections in the kernel with BPF, so that the process wakes only for handshakes and polls.
+[The shortcut](gate-shortcut.md) took established connections out of the lock, and out of the process. It also showed that
+the figures for Kestrel's load on this page include 2,400 SYNs a second of the lab's own.
