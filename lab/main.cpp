@@ -148,11 +148,14 @@ void add_run(CLI::App& app, Arguments& given) {
 }
 
 void add_bench(CLI::App& app, BenchOptions& options) {
-  CLI::App* bench = app.add_subcommand("bench", "Time the XDP and socket engines, checking where each packet goes");
+  CLI::App* bench = app.add_subcommand("bench", "Measure both engines, the gate and the waits, checking every answer");
   bench->add_option("--report", options.report, "Write the figures here, as JSON");
   bench->add_option("--rounds", options.rounds, "Each figure is the median of so many (default 9)")
       ->transform(between(1, 99));
-  bench->add_flag("--quick", options.quick, "Only 187,500 flows, even traffic and one core");
+  bench->add_flag("--quick", options.quick, "Only 187,500 flows, even traffic and one core, and no whole fleet");
+  bench->add_option("--only", options.only, "Only these groups of rows")
+      ->delimiter(',')
+      ->check(CLI::IsMember(bench_groups()));
   CLI::Option* beside =
       bench->add_option("--beside", options.beside, "Another balancer's pinned XDP program, to time in turn with ours");
   bench->add_option("--beside-in-floods", options.beside_in_floods, "Its program for the floods, if that differs")

@@ -7,7 +7,12 @@
 #include <fstream>
 #include <future>
 
+#include "embedded/balancer_loss_toml.hpp"
+#include "embedded/gate_dense_toml.hpp"
+#include "embedded/gate_kestrel_toml.hpp"
+#include "embedded/graceful_patch_toml.hpp"
 #include "embedded/reflector_bpf.hpp"
+#include "lab/bench/fleet_runs.hpp"
 #include "lab/bench/socket_bench.hpp"
 #include "lab/bench/veth_loop.hpp"
 
@@ -19,6 +24,7 @@ constexpr uint32_t fleets_flows = 9'000'000;
 constexpr double uneven = 0.8;
 constexpr uint32_t packets_per_round = 400'000;
 constexpr Duration time_per_round = 400ms;
+constexpr unsigned fleet_rounds = 3;  // Each takes a minute or so.
 
 struct Entrant {
   std::string name;
@@ -41,6 +47,21 @@ Fd open_pinned(const std::filesystem::path& path) {
   return Fd(checked(bpf_obj_get(path.c_str()), fmt::format("open the pinned XDP program {}", path.string())));
 }
 
+using Figure = double (*)(const boost::json::value& report);
+
+double number_at(const boost::json::value& report, const char* pointer) {
+  return report.at_pointer(pointer).to_number<double>();
+}
+
+double moved_wait(const boost::json::value& report) { return number_at(report, "/moved_wait_ms/p999"); }
+double packet_rate(const boost::json::value& report) { return number_at(report, "/packets_per_s"); }
+
+// The process, and its BPF programs if it has any.
+double gate_cores(const boost::json::value& report) {
+  const bool has_programs = report.at("costs").as_object().contains("gate_bpf_cores");
+  return number_at(report, "/costs/gate_cores") + (has_programs ? number_at(report, "/costs/gate_bpf_cores") : 0);
+}
+
 class Bench {
  public:
   explicit Bench(const BenchOptions& options)
@@ -51,31 +72,30 @@ class Bench {
     harness_.load();
   }
 
+  using Group = std::pair<const char*, void (Bench::*)()>;
+
+  static std::vector<Group> groups() {
+    return {{"xdp", &Bench::time_xdp_rows},     {"veth", &Bench::time_veth},      {"sockets", &Bench::time_sockets},
+            {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits}, {"gate", &Bench::measure_gate}};
+  }
+
   boost::json::object run() {
-    time_xdp("stamped", {Work::stamped, one_balancers_flows, 0});
-    time_xdp("tracked", {Work::tracked, one_balancers_flows, 0});
-    time_xdp("syn_flood", {Work::syn_flood, 0, 0});
-    time_xdp("ack_flood", {Work::ack_flood, 0, 0});
-    time_veth();
-    time_sockets();
-    if (!options_.quick) {
-      for (const auto& [name, work] : {std::pair{"stamped", Work::stamped}, {"tracked", Work::tracked}}) {
-        time_xdp(fmt::format("{}_uneven", name), {work, one_balancers_flows, uneven});
-        time_xdp(fmt::format("{}_9m", name), {work, fleets_flows, 0});
-        time_xdp(fmt::format("{}_9m_uneven", name), {work, fleets_flows, uneven});
-      }
+    for (const auto& [name, measure] : groups()) {
+      if (options_.only.empty() || std::ranges::count(options_.only, name) != 0) (this->*measure)();
     }
     report_["ns_per_packet"] = ns_per_packet_;
     report_["rows"] = rows_;
+    report_["failed_runs"] = fleets_.failures();
     return report_;
   }
 
  private:
   // Measures the entrants in turn, round after round, since only interleaved figures can be compared on a shared
   // machine. Returns their medians.
-  std::vector<double> race(const std::string& row, const char* unit, const std::vector<Entrant>& entrants) {
+  std::vector<double> race(const std::string& row, const char* unit, const std::vector<Entrant>& entrants,
+                           unsigned most_rounds = UINT_MAX) {
     std::vector<std::vector<double>> samples(entrants.size());
-    for (unsigned round = 0; round < options_.rounds; ++round) {
+    for (unsigned round = 0; round < std::min(options_.rounds, most_rounds); ++round) {
       for (size_t i = 0; i < entrants.size(); ++i) samples[i].push_back(entrants[i].measure());
     }
     std::vector<double> medians;
@@ -109,6 +129,19 @@ class Bench {
     return on_first_cpu([&] { return Contender(Contender::Kind::other, program.get(), workload); });
   }
 
+  void time_xdp_rows() {
+    time_xdp("stamped", {Work::stamped, one_balancers_flows, 0});
+    time_xdp("tracked", {Work::tracked, one_balancers_flows, 0});
+    time_xdp("syn_flood", {Work::syn_flood, 0, 0});
+    time_xdp("ack_flood", {Work::ack_flood, 0, 0});
+    if (options_.quick) return;
+    for (const auto& [name, work] : {std::pair{"stamped", Work::stamped}, {"tracked", Work::tracked}}) {
+      time_xdp(fmt::format("{}_uneven", name), {work, one_balancers_flows, uneven});
+      time_xdp(fmt::format("{}_9m", name), {work, fleets_flows, 0});
+      time_xdp(fmt::format("{}_9m_uneven", name), {work, fleets_flows, uneven});
+    }
+  }
+
   void time_xdp(const std::string& row, Workload workload) {
     const ShippedProgram shipped(workload);
     Contender ours(Contender::Kind::windhover, shipped.program_fd(), workload);
@@ -135,12 +168,13 @@ class Bench {
         return forward_over_veth(contender, workload, std::span(cpus_).first(cores), time_per_round) / 1e6;
       };
     };
-    std::vector<Entrant> entrants = {{"windhover", timer(ours, 1)}};
+    Contender bare(Contender::Kind::bare, harness_.program_fd("forward_barely"), workload);
+    std::vector<Entrant> entrants = {{"windhover", timer(ours, 1)}, {"bare", timer(bare, 1)}};
     if (other) entrants.push_back({"beside", timer(*other, 1)});
     Contender nftables(Contender::Kind::nftables, -1, workload);
     if (!options_.quick) entrants.push_back({"nftables", timer(nftables, 1)});
     report_["veth_mpps_per_core"] = race("veth", "M packets/s", entrants)[0];
-    for (size_t cores = 2; !options_.quick && cores <= 8 && cores < cpus_.size(); cores *= 2) {
+    for (size_t cores = 2; !options_.quick && cores <= 8 && cores <= cpus_.size(); cores *= 2) {
       race(fmt::format("veth_{}_cores", cores), "M packets/s", {{"windhover", timer(ours, cores)}});
     }
   }
@@ -151,7 +185,7 @@ class Bench {
     const Mapping memory(layout.size());
     const TableView view = layout.view(memory.bytes());
     workload.fill(view);
-    const size_t most_threads = options_.quick ? 1 : std::clamp<size_t>(cpus_.size() / 4, 1, 4);
+    const size_t most_threads = options_.quick ? 1 : std::clamp<size_t>(cpus_.size() / 4, 1, 8);
     for (unsigned threads = 1; threads <= most_threads; threads *= 2) {
       const auto timer = [&](Forwarder forwarder) {
         return [&, forwarder] { return forward_by_sockets(forwarder, workload, view, threads, time_per_round) / 1e6; };
@@ -161,7 +195,38 @@ class Bench {
     }
   }
 
+  // Runs a scenario on each engine in turn.
+  void race_engines(const std::string& row, const char* unit, std::string_view toml, Figure figure) {
+    const auto on = [&](const std::string& engine) {
+      return Entrant{engine, [&, engine] { return figure(fleets_.scenario(toml, engine)); }};
+    };
+    race(row, unit, {on("xdp"), on("udp")}, fleet_rounds);
+  }
+
+  void measure_memory() {
+    if (options_.quick) return;
+    const auto peak = [&] { return number_at(fleets_.balancer_among_puppets(), "/balancer/most_mb"); };
+    race("balancer_memory", "MB", {{"windhover", peak}}, fleet_rounds);
+  }
+
+  void measure_waits() {
+    if (options_.quick) return;
+    race_engines("crash_wait", "ms at p99.9", embedded::balancer_loss_toml(), moved_wait);
+    race_engines("stop_wait", "ms at p99.9", embedded::graceful_patch_toml(), moved_wait);
+  }
+
+  void measure_gate() {
+    if (options_.quick) return;
+    {
+      // The kernel times every BPF program on the machine while this is open, which slows them.
+      const Fd timing(checked(bpf_enable_stats(BPF_STATS_RUN_TIME), "have the kernel time BPF programs"));
+      race_engines("gate_kestrel", "cores", embedded::gate_kestrel_toml(), gate_cores);
+    }
+    race_engines("gate_dense", "packets/s", embedded::gate_dense_toml(), packet_rate);
+  }
+
   const BenchOptions& options_;
+  FleetRuns fleets_;
   std::vector<unsigned> cpus_ = usable_cpus();
   Fd beside_;
   Fd beside_in_floods_;
@@ -172,6 +237,12 @@ class Bench {
 };
 
 }  // namespace
+
+std::vector<std::string> bench_groups() {
+  std::vector<std::string> names;
+  std::ranges::transform(Bench::groups(), std::back_inserter(names), &Bench::Group::first);
+  return names;
+}
 
 void run_bench(const BenchOptions& options) {
   std::ofstream report;

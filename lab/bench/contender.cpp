@@ -30,7 +30,7 @@ double Contender::time_packets(uint32_t packets) {
   std::vector<Draw> draws(packets);
   std::ranges::generate(draws, [&] { return next(); });
   Bytes frame = workload_.frame(workload_.work() == Work::syn_flood ? tcp::syn : tcp::ack);
-  const bool answer_is_known = kind_ == Kind::windhover || !chosen_.empty();
+  const bool answer_is_known = kind_ == Kind::windhover || kind_ == Kind::bare || !chosen_.empty();
 
   double total = 0;
   for (const Draw& draw : draws) {

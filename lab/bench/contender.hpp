@@ -13,6 +13,7 @@ class Contender {
   enum class Kind : uint8_t {
     windhover,  // Must send each packet to the backend that holds its connection.
     other,      // Another balancer, which must send it where it sent the connection's SYN.
+    bare,       // Reads the right answer from the payload.
     noop,
     nftables,  // No program, but the kernel's own hashing and DNAT. Only over veth.
   };
