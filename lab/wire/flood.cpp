@@ -5,7 +5,8 @@
 #include "lab/check/record_file.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "lab/wire/marks.hpp"
-#include "lab/wire/uplink.hpp"
+#include "os/spread_sender.hpp"
+#include "packet/tunnel.hpp"
 
 namespace hover::lab {
 
@@ -32,7 +33,7 @@ Bytes build_flood_packet(FloodKind kind, Random& random) {
 void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, const std::stop_token& stop) {
   constexpr int64_t burst_size = 256;
   constexpr Duration grace_time = 100ms;
-  Uplink uplink(address_of({NodeKind::router, role.index}));
+  SpreadSender uplink(Ipv4{address_of({NodeKind::router, role.index})}, data_port);
   RecordWriter<RouterTally> tallies(role.folder.records());
   std::vector<Bytes> packets;
 
@@ -48,7 +49,7 @@ void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, cons
     for (Bytes& packet : packets) {
       packet = build_flood_packet(flood.kind, flood.random);
       const FlowId flow = flood.random.next();
-      if (const uint32_t balancer = group->pick(flow); balancer != 0) uplink.send(balancer, flow, packet);
+      if (const uint32_t balancer = group->pick(flow); balancer != 0) uplink.add(Ipv4{balancer}, remix(flow), packet);
     }
     uplink.flush();
     sent += std::ssize(packets);

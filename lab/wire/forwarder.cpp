@@ -10,6 +10,8 @@
 #include "lab/wire/marks.hpp"
 #include "os/socket.hpp"
 #include "os/wait.hpp"
+#include "packet/hash.hpp"
+#include "packet/tunnel.hpp"
 
 namespace hover::lab {
 namespace {
@@ -45,7 +47,7 @@ Forwarder::Forwarder(const RoleSetup& role, const Scenario& scenario)
       loss_(scenario.traffic.loss),
       data_socket_(Ipv4{address_}, data_port),
       control_socket_(Ipv4{address_}, control_port),
-      uplink_(address_),
+      uplink_(Ipv4{address_}, data_port),
       now_(steady_now()),
       upward_(longest_delay(scenario), now_),
       downward_(longest_delay(scenario), now_),
@@ -141,7 +143,7 @@ void Forwarder::send_probes() {
   probe_serial_ = (probe_serial_ + 1) % probe_flows;
   for (const uint32_t balancer : group_.members) {
     const Bytes probe = build_probe(balancer, probe_serial_);
-    uplink_.send(balancer, probe_serial_, probe);
+    uplink_.add(Ipv4{balancer}, remix(probe_serial_), probe);
     uplink_.flush();
   }
 }
@@ -202,7 +204,7 @@ void Forwarder::send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed)
     const Micros sent_at = micros(role_.clock.at(now_ - one_way(parsed.flow)));
     watch_.from_phone(bytes.data(), parsed.packet, parsed.flow, balancer, sent_at, micros(role_.clock.at(now_)));
   }
-  if (balancer != 0) uplink_.send(balancer, parsed.flow, bytes);
+  if (balancer != 0) uplink_.add(Ipv4{balancer}, remix(parsed.flow), bytes);
 }
 
 void Forwarder::send_to_phone(ByteView bytes, FlowId flow) {

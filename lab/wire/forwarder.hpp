@@ -8,7 +8,7 @@
 #include "lab/wire/delay_line.hpp"
 #include "lab/wire/flood.hpp"
 #include "lab/wire/flow_watch.hpp"
-#include "lab/wire/uplink.hpp"
+#include "os/spread_sender.hpp"
 
 namespace hover::lab {
 
@@ -67,7 +67,7 @@ class Forwarder {
   UdpSocket control_socket_;
   ReceiveBatch received_;
   PacketBuffers tun_buffers_;
-  Uplink uplink_;
+  SpreadSender uplink_;
 
   Instant now_;  // When this round began.
   Neighbours neighbours_;

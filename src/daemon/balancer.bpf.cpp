@@ -122,8 +122,10 @@ HOVER_INLINE int balance_frame(Job job) {
   // All three calls do the same. The first two are compiled knowing the layout, and lose most of the parser.
   if (label.leg == Leg::to_gate) {
     Arrival arrival;
-    if (is_usual_ipv4(job.packet(), frame.end)) [[likely]] return balance_packet(job, arrival);
-    if (is_usual_ipv6(job.packet(), frame.end)) [[likely]] return balance_packet(job, arrival);
+    if (is_usual_ipv4(job.packet(), frame.end)) [[likely]]
+      return balance_packet(job, arrival);
+    if (is_usual_ipv6(job.packet(), frame.end)) [[likely]]
+      return balance_packet(job, arrival);
   }
   // Keeps `arrival` in memory. Split into registers, its fields would all be spilled again at each of the parser's
   // exits.

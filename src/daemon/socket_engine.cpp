@@ -20,8 +20,7 @@ SocketEngine::Worker::Worker(Ipv4 address, const TunQueue* plain, const TableVie
       queue_(queue),
       plain_(plain),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
-      sender_(address, 0),
-      out_(sender_),
+      out_(address, data_port),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 PacketCounts SocketEngine::Worker::counts() {
@@ -77,13 +76,12 @@ void SocketEngine::Worker::act(const Verdict& verdict, const Arrival& arrival, s
   static_assert(PacketBuffers::headroom >= label_size);
   uint8_t* label = packet.data() - label_size;
   write_label(label, verdict.label, arrival.packet.destination.is_ipv4());
-  out_.add(verdict.next_hop, data_port, {label, label_size + packet.size()});
+  out_.add(verdict.next_hop, arrival.hash.low(), {label, label_size + packet.size()});
   ++counts_.forwarded;
 }
 
 void SocketEngine::Worker::end_batch() {
-  out_.flush();
-  counts_.drops.count(Drop::send_failed, out_.take_failures());
+  counts_.drops.count(Drop::send_failed, out_.flush());
   if (!referrals_.empty()) counts_.drops.count(Drop::queue_full, queue_.push(referrals_));
   const std::scoped_lock lock(published_mutex_);
   published_ = counts_;

@@ -5,8 +5,8 @@
 
 #include "daemon/referral_queue.hpp"
 #include "daemon/syn_shedder.hpp"
+#include "os/spread_sender.hpp"
 #include "os/tun.hpp"
-#include "os/udp.hpp"
 
 namespace hover {
 
@@ -39,9 +39,8 @@ class SocketEngine {
     const TunQueue* plain_;
     PacketBuffers plain_packets_;
     UdpSocket listener_;
-    UdpSocket sender_;  // Has a port of its own, so that a gate's queues share the fleet's threads among them.
     ReceiveBatch in_;
-    SendBatch out_;
+    SpreadSender out_;
     SynShedder shedder_;
     std::vector<Referral> referrals_;
     PacketCounts counts_;
