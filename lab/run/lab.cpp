@@ -141,11 +141,12 @@ void Lab::await_or_explain(const std::function<std::optional<Node>()>& laggard, 
     return !last;
   };
   // A large fleet takes long, so patience runs out only if it is spent on one node.
-  for (std::optional<Node> before; !done() && before != last;) {
+  const Duration pause = plan.machines > 1 || scenario.fleet.backends > 100 ? 500ms : 50ms;
+  if (done()) return;
+  for (std::optional<Node> before; before != last;) {
     before = last;
-    await(start_patience, done, plan.machines > 1 || scenario.fleet.backends > 100 ? 500ms : 50ms);
+    if (await(start_patience, done, pause)) return;
   }
-  if (!last) return;
   throw Error("after {} s, {} {}:{}", start_patience / 1s, name_of(*last), what, tail_of(folder.log(*last)));
 }
 
