@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
-#include <thread>
 
 #include "fleet/error.hpp"
 #include "fleet/text.hpp"
+#include "os/host_facts.hpp"
 
 namespace hover::lab {
 namespace {
@@ -95,8 +95,7 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
       .gate_threads = enough_for(threads / scenario.fleet.backends, most_gate_threads),
       .backend_connections = std::max(least_backend_connections,
                                       enough_for(4 * connections / scenario.fleet.backends, most_backend_connections)),
-      .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared >
-                 core_packets_per_s * std::thread::hardware_concurrency()};
+      .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores()};
 }
 
 }  // namespace hover::lab
