@@ -36,6 +36,8 @@ Each fix has a test. Those of 1, 2, 4, 6, 7 and 8 were seen to fail without it.
    one for a live host. About 40 are enough (calculated), so a lost rack would have cut off the surviving backends. The
    limit now covers every neighbour that Linux keeps. A controller could not pass the host's cap at all; its unit now has the
    capability, which it drops once its socket is open. A file of sysctls was not tried: it would change the whole host.
+   Dropping the capability had a trap of its own: root's child regains it at `exec`, which cancels the signal at its parent's
+   death, so a killed controller left etcd running. An existing test caught that, and `no_new_privs` prevents it.
 2. **A clean shutdown told the phones nothing.** systemd stopped the gate and the server at once, so the server's FINs found
    no gate. The gate cannot name the server's unit, but servers start after `network.target`, so it now comes before that.
 3. **A router without BFD kept a dead balancer for 240 s.** BIRD brings BGP up whether or not BFD answers. The hold time is
@@ -60,10 +62,12 @@ the drain, nothing is left to wait for, and the answer comes after 0.4 s. While 
 
 ## The gate's shortcut
 
-Checksums in all three of the kernel's states, the offsets of unwrapping, segmentation and the loans' races held. These did not:
+Checksums in all three of the kernel's states, the offsets of unwrapping, segmentation and the loans' races held. These did
+not, and are mended; only the first has a test of its own:
 
 1. `bpf_redirect_neigh` looks a route up for one device, and with none there assumes that the phone is on the link. When a
-   test moved the default route to a second link, lent connections timed out.
+   test moved the default route to a second link, lent connections timed out. The filters now come off while the routes
+   choose another device.
 2. After a restart a record lags behind what the filters passed, its widest window too. An upload could then stall as in
    [review.md](review.md)'s fault 4. By reading.
 3. A frame with a VLAN tag reaches the parent device's filter first, and is discarded if it is redirected with the tag.
