@@ -12,6 +12,7 @@ LAYERS = [
     ["balancer", "gate", "control"],
     ["os"],
     ["daemon"],
+    ["daemon/balancer", "daemon/gate", "daemon/controller"],
     ["cli"],
     ["lab/scenario"],
     ["lab/fleet"],

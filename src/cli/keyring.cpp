@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "cli/certificates.hpp"
-#include "daemon/tokens.hpp"
+#include "daemon/controller/tokens.hpp"
 #include "fleet/text.hpp"
 #include "os/text_file.hpp"
 

@@ -1,6 +1,6 @@
 #include "cli/commands.hpp"
 #include "daemon/config.hpp"
-#include "daemon/controller.hpp"
+#include "daemon/controller/controller.hpp"
 #include "daemon/node.hpp"
 #include "os/host_facts.hpp"
 

@@ -5,7 +5,7 @@
 #include "cli/doctor.hpp"
 #include "cli/keyring.hpp"
 #include "cli/text_table.hpp"
-#include "daemon/tokens.hpp"
+#include "daemon/controller/tokens.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {

@@ -1,5 +1,5 @@
 // Any request is either refused with an Error, or applied and stored without harm.
-#include "daemon/api_requests.hpp"
+#include "daemon/controller/api_requests.hpp"
 
 #include <string>
 

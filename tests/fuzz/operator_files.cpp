@@ -2,7 +2,7 @@
 #include <fstream>
 
 #include "cli/backend_list.hpp"
-#include "daemon/tokens.hpp"
+#include "daemon/controller/tokens.hpp"
 #include "fuzz/input.hpp"
 #include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"

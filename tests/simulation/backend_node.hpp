@@ -6,7 +6,7 @@
 
 namespace hover::sim {
 
-// A backend's host. The process is its gate, the real one, driven as daemon/gate.cpp drives it. The kernel and the
+// A backend's host. The process is its gate, the real one, driven as daemon/gate/gate.cpp drives it. The kernel and the
 // server run on while the gate is dead or paused, and so does the shortcut if it is in the kernel.
 class BackendNode : public Process {
  public:

@@ -6,7 +6,7 @@
 
 namespace hover::sim {
 
-// The real Balancer and the real decision, driven as daemon/balancer.cpp drives them.
+// The real Balancer and the real decision, driven as daemon/balancer/balancer.cpp drives them.
 class BalancerNode : public Process {
  public:
   using Process::Process;

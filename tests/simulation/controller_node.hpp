@@ -12,7 +12,7 @@ struct Store {
   bool flaky = false;  // Many calls time out, and take effect before that, long after it, or never.
 };
 
-// The real Controller, driven as daemon/controller_loop.cpp drives it. It has no disk of its own.
+// The real Controller, driven as daemon/controller/controller_loop.cpp drives it. It has no disk of its own.
 class ControllerNode : public Process {
  public:
   using Reader = std::function<void(const Outcome& outcome)>;

@@ -3,7 +3,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "cli/certificates.hpp"
-#include "daemon/tokens.hpp"
+#include "daemon/controller/tokens.hpp"
 #include "fleet/backend_set.hpp"
 #include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"

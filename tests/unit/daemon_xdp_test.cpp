@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "daemon/xdp_engine.hpp"
+#include "daemon/balancer/xdp_engine.hpp"
 #include "packet/checksum.hpp"
 #include "unit/frames.hpp"
 #include "unit/small_fleet.hpp"

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "daemon/kernel_shortcut.hpp"
+#include "daemon/gate/kernel_shortcut.hpp"
 #include "unit/frames.hpp"
 #include "unit/small_fleet.hpp"
 

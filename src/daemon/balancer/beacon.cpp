@@ -1,4 +1,4 @@
-#include "daemon/beacon.hpp"
+#include "daemon/balancer/beacon.hpp"
 
 #include <array>
 

@@ -1,6 +1,6 @@
-#include "daemon/xdp_engine.hpp"
+#include "daemon/balancer/xdp_engine.hpp"
 
-#include "daemon/xdp_layout.hpp"
+#include "daemon/balancer/xdp_layout.hpp"
 #include "embedded/balancer_bpf.hpp"
 #include "fleet/error.hpp"
 

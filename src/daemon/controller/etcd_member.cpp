@@ -1,4 +1,4 @@
-#include "daemon/etcd_member.hpp"
+#include "daemon/controller/etcd_member.hpp"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>

@@ -1,12 +1,12 @@
 // Joins a Balancer to its engine, its sockets and its state folder.
 #include "balancer/balancer.hpp"
 
-#include "daemon/beacon.hpp"
-#include "daemon/latest_worker.hpp"
+#include "daemon/balancer/beacon.hpp"
+#include "daemon/balancer/latest_worker.hpp"
+#include "daemon/balancer/plain_ip.hpp"
+#include "daemon/balancer/socket_engine.hpp"
+#include "daemon/balancer/xdp_engine.hpp"
 #include "daemon/node_loop.hpp"
-#include "daemon/plain_ip.hpp"
-#include "daemon/socket_engine.hpp"
-#include "daemon/xdp_engine.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
 #include "os/routing.hpp"

@@ -1,4 +1,4 @@
-#include "daemon/plain_ip.hpp"
+#include "daemon/balancer/plain_ip.hpp"
 
 #include "os/host_facts.hpp"
 #include "os/routing.hpp"

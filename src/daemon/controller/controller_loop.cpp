@@ -1,4 +1,4 @@
-#include "daemon/controller_loop.hpp"
+#include "daemon/controller/controller_loop.hpp"
 
 #include <boost/asio/post.hpp>
 #include <ctime>

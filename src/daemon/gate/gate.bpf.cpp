@@ -4,7 +4,7 @@
 #include <linux/pkt_cls.h>
 
 #include "daemon/bpf_frame.hpp"
-#include "daemon/gate_layout.hpp"
+#include "daemon/gate/gate_layout.hpp"
 #include "packet/shortcut.hpp"
 
 extern "C" {

@@ -4,9 +4,9 @@
 #include <mutex>
 #include <stop_token>
 
+#include "daemon/gate/way_out.hpp"
 #include "daemon/node.hpp"
 #include "daemon/syn_shedder.hpp"
-#include "daemon/way_out.hpp"
 #include "gate/gate.hpp"
 #include "os/tun.hpp"
 #include "os/wait.hpp"

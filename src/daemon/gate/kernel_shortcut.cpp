@@ -1,9 +1,9 @@
-#include "daemon/kernel_shortcut.hpp"
+#include "daemon/gate/kernel_shortcut.hpp"
 
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
-#include "daemon/gate_layout.hpp"
+#include "daemon/gate/gate_layout.hpp"
 #include "embedded/gate_bpf.hpp"
 #include "fleet/text.hpp"
 #include "os/host_facts.hpp"

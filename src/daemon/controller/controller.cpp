@@ -1,9 +1,9 @@
-#include "daemon/controller.hpp"
+#include "daemon/controller/controller.hpp"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "daemon/api.hpp"
+#include "daemon/controller/api.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"

@@ -1,4 +1,4 @@
-#include "daemon/api_requests.hpp"
+#include "daemon/controller/api_requests.hpp"
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/ranges.h>

@@ -1,4 +1,4 @@
-#include "daemon/api.hpp"
+#include "daemon/controller/api.hpp"
 
 #include <fmt/ranges.h>
 #include <sodium.h>
@@ -6,9 +6,9 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
-#include "daemon/api_json.hpp"
-#include "daemon/api_requests.hpp"
-#include "daemon/page.hpp"
+#include "daemon/controller/api_json.hpp"
+#include "daemon/controller/api_requests.hpp"
+#include "daemon/controller/page.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "daemon/controller_loop.hpp"
-#include "daemon/etcd_member.hpp"
-#include "daemon/tokens.hpp"
+#include "daemon/controller/controller_loop.hpp"
+#include "daemon/controller/etcd_member.hpp"
+#include "daemon/controller/tokens.hpp"
 
 namespace hover {
 

@@ -1,4 +1,4 @@
-#include "daemon/page.hpp"
+#include "daemon/controller/page.hpp"
 
 #include "embedded/page_html.hpp"
 #include "embedded/page_plots.hpp"

@@ -1,4 +1,4 @@
-#include "daemon/gate_lane.hpp"
+#include "daemon/gate/gate_lane.hpp"
 
 #include "gate/shortcut.hpp"
 

@@ -1,7 +1,7 @@
 // The XDP engine: packet/decide.hpp between an Ethernet frame coming in and one going back out.
 // Whatever it does not finish itself it passes up untouched, and the socket engine decides it again.
+#include "daemon/balancer/xdp_layout.hpp"
 #include "daemon/bpf_frame.hpp"
-#include "daemon/xdp_layout.hpp"
 #include "packet/decide.hpp"
 
 extern "C" {

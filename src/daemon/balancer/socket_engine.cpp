@@ -1,4 +1,4 @@
-#include "daemon/socket_engine.hpp"
+#include "daemon/balancer/socket_engine.hpp"
 
 namespace hover {
 

@@ -1,4 +1,4 @@
-#include "daemon/tokens.hpp"
+#include "daemon/controller/tokens.hpp"
 
 #include <sodium.h>
 

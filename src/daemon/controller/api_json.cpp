@@ -1,4 +1,4 @@
-#include "daemon/api_json.hpp"
+#include "daemon/controller/api_json.hpp"
 
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
-#include "daemon/gate_lane.hpp"
-#include "daemon/kernel_shortcut.hpp"
+#include "daemon/gate/gate_lane.hpp"
+#include "daemon/gate/kernel_shortcut.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"

@@ -3,7 +3,7 @@
 #include <list>
 #include <thread>
 
-#include "daemon/referral_queue.hpp"
+#include "daemon/balancer/referral_queue.hpp"
 #include "daemon/syn_shedder.hpp"
 #include "os/spread_sender.hpp"
 #include "os/tun.hpp"
