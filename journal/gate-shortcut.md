@@ -43,6 +43,11 @@ A record now lags its connection by up to 30 s, so a gate that is killed leaves 
 probed every socket at its start; now it probes first those whose phones speak, and a graceful stop brings the records up to
 date. What is lost: if the server aborts a connection while a killed gate is down, its phone may get no RST, and must time out.
 
+We killed the gate of 200,000 connections at 20,000 packets/s to see what the lag costs. On five shared cores phones waited over
+10 s: 77 with the shortcut in the kernel, 562 with it in threads, and 9,935 with 0.1.0. So the lag was not the cause. A tick sent
+256 probes and a turn passed 64 packets, and the probes crowded the phones out. At 32 a tick, on eleven cores, the 99th percentile
+of the wait was 135 ms where it had been 328, and the longest 1.4 s where it had been 1.2 (one run each).
+
 Handing the old loans to the next process would close that gap. We left it, because it needs `CAP_SYS_ADMIN` or a pinned
 map, and makes the layout a stored format.
 

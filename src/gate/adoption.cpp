@@ -7,7 +7,8 @@
 namespace hover {
 namespace {
 
-constexpr size_t probes_per_tick = 256;
+// Fewer than the packets of one turn, or phones' packets would queue behind the probes and be dropped.
+constexpr size_t probes_per_tick = 32;
 
 // Linux sends a socket's challenge ACKs no closer than tcp_invalid_ratelimit, 500 ms by default.
 constexpr Duration round_interval = 600ms;
@@ -19,7 +20,7 @@ Adoption::Adoption(const Service& service, Host& host) : service_(service), host
 }
 
 void Adoption::hasten(const Flow& flow) {
-  if (awaits(flow) && !unheard_.at(flow)) round_.push_back(flow);
+  if (awaits(flow)) round_.push_back(flow);
 }
 
 bool Adoption::hear(const Packet& segment) {

@@ -8,7 +8,7 @@ namespace hover {
 namespace {
 
 constexpr Duration tick_interval = 100ms;
-constexpr Duration busy_tick_interval = 1ms;
+constexpr Duration busy_tick_interval = 250us;
 constexpr Duration id_check_interval = 20ms;
 constexpr Duration listener_check_interval = 250ms;
 
