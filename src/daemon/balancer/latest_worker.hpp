@@ -7,10 +7,12 @@
 #include <utility>
 
 #include "fleet/backend_set.hpp"
+#include "fleet/time.hpp"
 
 namespace hover {
 
 // A thread that does slow work on the latest backend set, skipping those that were replaced while it was busy.
+// It rests after each, so that a storm of changes leaves most of a core to packets.
 // It finishes the last one before it is destroyed.
 class LatestWorker {
  public:
@@ -24,13 +26,18 @@ class LatestWorker {
   }
 
  private:
+  static constexpr Duration longest_rest = 60ms;
+
   void run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     while (offered_.wait(lock, stop, [&] { return next_ != nullptr; })) {
       const SharedSet set = std::exchange(next_, nullptr);
       lock.unlock();
+      const auto began = std::chrono::steady_clock::now();
       work_(*set);
+      const auto took = std::chrono::steady_clock::now() - began;
       lock.lock();
+      offered_.wait_for(lock, stop, std::min<decltype(took)>(3 * took, longest_rest), [] { return false; });
     }
   }
 
