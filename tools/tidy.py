@@ -63,7 +63,7 @@ def joinable(source: Path) -> str:
 
 
 def check(batch: Batch, build: Path) -> tuple[str, list[Batch]]:
-    """Returns a lone source's findings, or the smaller batches that must be checked instead."""
+    """Returns the findings that stand, or the smaller batches that must be checked instead."""
     if len(batch.sources) == 1:
         return findings(batch.sources[0], batch.flags), []
     texts = [joinable(source) for source in batch.sources]
@@ -75,7 +75,8 @@ def check(batch: Batch, build: Path) -> tuple[str, list[Batch]]:
         return "", []
     last_lines = list(accumulate(text.count("\n") for text in texts))
     lines = re.findall(rf"{re.escape(joined.name)}:(\d+):\d+: error", found)
-    # A finding in a header blames no source, and so all of them.
+    if not lines and "[clang-diagnostic-error]" not in found:
+        return found, []  # They are all in headers.
     blamed = {batch.sources[bisect_left(last_lines, int(line))] for line in lines} or set(batch.sources)
     print("checking alone:", *sorted(source.relative_to(ROOT) for source in blamed), flush=True)
     parts = [[source for source in batch.sources if source not in blamed], *([source] for source in blamed)]
@@ -99,7 +100,7 @@ def main() -> int:
                 failures += [found] if found else []
                 running |= {pool.submit(check, batch, build) for batch in smaller}
     print(*sorted(failures), sep="", end="")
-    print(f"clang-tidy: {len(failures)} of {sum(len(batch.sources) for batch in batches)} sources have findings")
+    print(f"clang-tidy: {sum(len(batch.sources) for batch in batches)} sources, {len(failures)} runs with findings")
     return 1 if failures else 0
 
 

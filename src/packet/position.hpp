@@ -27,7 +27,8 @@ struct Position {
     // A retransmission shows what is still unacknowledged, which an adopted connection cannot know otherwise.
     if (after(sent_acked, packet.seq)) sent_acked = packet.seq;
     if (after(packet.ack, received_next)) received_next = packet.ack;
-    if (const uint32_t offered = uint32_t{packet.window} << window_scale; offered > window) window = offered;
+    const uint32_t offered = uint32_t{packet.window} << window_scale;
+    window = offered > window ? offered : window;
   }
   HOVER_INLINE void note_received(const Packet& packet) {
     if (packet.has(tcp::ack) && after(packet.ack, sent_acked)) sent_acked = packet.ack;
