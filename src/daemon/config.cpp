@@ -104,7 +104,7 @@ FleetConfig parse_config(const TomlValue& document) {
     if (const auto value = sizes.find("fleet_connections"))
       config.fleet_connections = value->integer(1000, 1'000'000'000);
     if (const auto value = sizes.find("backend_connections"))
-      config.backend_connections = value->integer(1000, 4'000'000);
+      config.backend_connections = value->integer(1000, FleetConfig::max_backend_connections);
   }
   return config;
 }

@@ -36,4 +36,7 @@ struct Segment {
 // A whole IP packet with correct checksums.
 [[nodiscard]] Bytes build_segment(const Segment& segment);
 
+// A bare segment, as the flow's phone would send it.
+[[nodiscard]] Bytes build_from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
+
 }  // namespace hover

@@ -19,6 +19,7 @@ struct NodeKeys {
 struct FleetConfig {
   static constexpr size_t max_balancers = 512;
   static constexpr size_t max_routers = 512;
+  static constexpr uint32_t max_backend_connections = 4'000'000;
 
   Service service;
   Duration drain_deadline = 10min;

@@ -53,11 +53,7 @@ bool Adoption::tick(Instant now, std::vector<Bytes>& for_kernel) {
       continue;
     }
     unheard_[flow] = true;
-    for_kernel.push_back(build_segment({.source = flow.phone,
-                                        .destination = service_.address_for(flow),
-                                        .source_port = flow.phone_port,
-                                        .destination_port = flow.service_port,
-                                        .flags = tcp::syn | tcp::ack}));
+    for_kernel.push_back(build_from_phone(service_, flow, 0, tcp::syn | tcp::ack));
   }
   return !round_.empty();
 }

@@ -138,12 +138,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 LookupAnswer Gate::answer_lookup(const Lookup& lookup, Instant now) {
   const LookupAnswer answer = owner_.answer(lookup);
   if (lookup.proof != Proof::seq || answer.ownership != Ownership::half_open) return answer;
-  Bytes reset = build_segment({.source = lookup.flow.phone,
-                               .destination = service_.address_for(lookup.flow),
-                               .source_port = lookup.flow.phone_port,
-                               .destination_port = lookup.flow.service_port,
-                               .seq = lookup.seq,
-                               .flags = tcp::rst});
+  Bytes reset = build_from_phone(service_, lookup.flow, lookup.seq, tcp::rst);
   Packet packet;
   if (parse(reset.data(), reset.data() + reset.size(), packet) == Drop::none &&
       owner_.admit(packet, reset, now) == Drop::none) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gate/state.hpp"
-#include "packet/loan.hpp"
+#include "packet/stamp.hpp"
 
 namespace hover {
 

@@ -1,7 +1,6 @@
 #include "gate/stamper.hpp"
 
 #include "gate/tcp_options.hpp"
-#include "packet/stamp.hpp"
 
 namespace hover {
 

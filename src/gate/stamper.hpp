@@ -3,7 +3,7 @@
 #include <span>
 
 #include "gate/connection.hpp"
-#include "packet/loan.hpp"
+#include "packet/stamp.hpp"
 
 namespace hover {
 

@@ -35,13 +35,7 @@ Bytes build_reminder(const Service& service, const Connection& handshake) {
 }
 
 Bytes build_repeated_syn(const Service& service, const Connection& handshake) {
-  const Flow& flow = handshake.flow;
-  return build_segment({.source = flow.phone,
-                        .destination = service.address_for(flow),
-                        .source_port = flow.phone_port,
-                        .destination_port = flow.service_port,
-                        .seq = handshake.position.received_next - 1,
-                        .flags = tcp::syn});
+  return build_from_phone(service, handshake.flow, handshake.position.received_next - 1, tcp::syn);
 }
 
 }  // namespace

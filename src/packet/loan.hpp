@@ -2,9 +2,9 @@
 // programs read it, and move the positions on, with none.
 #pragma once
 
-#include "packet/hash.hpp"
 #include "packet/position.hpp"
 #include "packet/shared.hpp"
+#include "packet/stamp.hpp"
 
 namespace hover {
 
@@ -25,16 +25,6 @@ class Ratchet {
 
  private:
   volatile uint32_t word_;
-};
-
-// The id that a gate stamps with, or none.
-struct StampChoice {
-  uint16_t bits = 0;
-
-  HOVER_INLINE static StampChoice of(BackendId id) { return {static_cast<uint16_t>(max_backends | index_of(id))}; }
-  HOVER_INLINE explicit operator bool() const { return bits != 0; }
-  [[nodiscard]] HOVER_INLINE BackendId id() const { return backend_id(bits); }
-  HOVER_INLINE friend bool operator==(StampChoice, StampChoice) = default;
 };
 
 // What the gate found when it last saw the connection. The shortcut passes only packets that would change none of it.

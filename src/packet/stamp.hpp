@@ -6,6 +6,16 @@
 
 namespace hover {
 
+// The id that a gate stamps with, or none.
+struct StampChoice {
+  uint16_t bits = 0;
+
+  HOVER_INLINE static StampChoice of(BackendId id) { return {static_cast<uint16_t>(max_backends | index_of(id))}; }
+  HOVER_INLINE explicit operator bool() const { return bits != 0; }
+  [[nodiscard]] HOVER_INLINE BackendId id() const { return backend_id(bits); }
+  HOVER_INLINE friend bool operator==(StampChoice, StampChoice) = default;
+};
+
 // The latest timestamp no later than `clock` that names `backend`. The clock keeps its high bits, so a phone may be
 // silent for as long as TCP allows.
 HOVER_INLINE uint32_t stamp_at_or_before(uint32_t clock, FlowHash hash, BackendId backend) {

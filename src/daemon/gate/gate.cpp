@@ -19,7 +19,8 @@ namespace {
 constexpr const char* device = "hover0";
 constexpr uint32_t routing_table = 6080;
 constexpr uint32_t device_queue_length = 4096;
-constexpr size_t max_connections = 4'000'000;  // The file is sparse.
+constexpr size_t max_connections = FleetConfig::max_backend_connections;  // The file is sparse.
+static_assert(max_connections <= LoanTable::max_capacity);
 
 // The device's MTU leaves room for the tunnel, so the server offers phones a segment size that needs no fragments.
 // The route comes before the address, so that no packet from the service ever leaves by another way.
