@@ -60,6 +60,9 @@ map, and makes the layout a stored format.
   the default route to a second link, and every lent connection stalled. We had refused such a route at the start, which
   was no help later. The gate now watches the routes, and takes its filters off while they disagree. The threads use the
   same loans, so nothing else changes.
+- **Stamps ahead of the clock.** The first shortcut computed each stamp from the clock alone, so it could not take an adopted
+  connection, whose stamp is rounded up, until the clock had caught up: 16 s at worst. The independent check paused a gate 4 s after
+  a start with an empty disk, and only 48 of 200 connections carried on. The rule that no timestamp goes back is now shared too.
 - **A wrong guess about what was left.** With the shortcut in the kernel the process still took 5.3%. We blamed each phone's
   first message, which went the long way because the kernel had not yet spoken, and made the gate ask the kernel after each
   handshake. That gained nothing here. A profile still showed writes to the TUN device: they were the lab's probes, a SYN to

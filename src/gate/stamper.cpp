@@ -15,22 +15,18 @@ void Stamper::adopt(Connection& connection, FlowHash hash, const Packet& packet)
 
 bool Stamper::is_steady(const Connection& connection, FlowHash hash) const {
   if (!connection.has_timestamps) return true;
-  if (connection.clock_lead < 0) return false;
-  if (!stamp_) return connection.foreign_timestamps;
+  if (!stamp_) return connection.foreign_timestamps && (connection.stamped || connection.clock_lead >= 0);
   return connection.stamped && read_stamp(connection.timestamp_sent, hash) == stamp_.id();
 }
 
 uint32_t Stamper::no_earlier_than_last(const Connection& connection, FlowHash hash, uint32_t timestamp) const {
-  const uint32_t last = connection.timestamp_sent;
-  if (!connection.has_timestamps || !between(timestamp + 1, last, timestamp + 2 * max_backends)) return timestamp;
-  return stamp_ ? stamp_at_or_after(last, hash, stamp_.id()) : last;
+  return connection.has_timestamps ? no_earlier_than(connection.timestamp_sent, timestamp, hash, stamp_) : timestamp;
 }
 
 void Stamper::stamp(Connection& connection, FlowHash hash, const Packet& packet, std::span<uint8_t> bytes) const {
   if (packet.timestamp_at == 0) return;
   const uint32_t clock = packet.timestamp;
-  const uint32_t sent =
-      no_earlier_than_last(connection, hash, stamp_ ? stamp_at_or_before(clock, hash, stamp_.id()) : clock);
+  const uint32_t sent = no_earlier_than_last(connection, hash, stamped_clock(clock, hash, stamp_));
 
   connection.timestamp_sent = sent;
   connection.has_timestamps = true;

@@ -19,7 +19,7 @@ class Stamper {
   // Call before the first stamp() of a connection whose last timestamps this gate may not have seen.
   void adopt(Connection& connection, FlowHash hash, const Packet& packet) const;
 
-  // Whether the connection's next timestamps follow from the kernel's clock alone, so that the shortcut can write them.
+  // Whether the connection's next timestamps change nothing else in its record, so that the shortcut can write them.
   [[nodiscard]] bool is_steady(const Connection& connection, FlowHash hash) const;
 
   // These rewrite `bytes`, the IP packet that `packet` was parsed from, and may change the connection's claim.

@@ -97,7 +97,8 @@ HOVER_INLINE bool is_expected_echo(const Loan& loan, const Terms& terms, uint32_
   if (!terms.timestamps) return {true, hash};
 
   const uint32_t clock = packet.timestamp;
-  const uint32_t sent = terms.stamp ? stamp_at_or_before(clock, hash, terms.stamp.id()) : clock;
+  const uint32_t sent =
+      no_earlier_than(loan->last_timestamp().sent, stamped_clock(clock, hash, terms.stamp), hash, terms.stamp);
   loan->note_timestamp({clock, sent});
   return {true, hash, sent != clock ? packet.timestamp_at : 0U, clock, sent};
 }

@@ -26,6 +26,17 @@ HOVER_INLINE uint32_t stamp_at_or_after(uint32_t clock, FlowHash hash, BackendId
   return stamp_at_or_before(clock + max_backends - 1, hash, backend);
 }
 
+// `timestamp`, unless the phone would drop that as older than the `last` that it saw (PAWS, RFC 7323).
+HOVER_INLINE uint32_t no_earlier_than(uint32_t last, uint32_t timestamp, FlowHash hash, StampChoice stamp) {
+  if (!between(timestamp + 1, last, timestamp + 2 * max_backends)) return timestamp;
+  return stamp ? stamp_at_or_after(last, hash, stamp.id()) : last;
+}
+
+// What a phone is sent in place of the kernel's `clock`, if it has seen nothing later.
+HOVER_INLINE uint32_t stamped_clock(uint32_t clock, FlowHash hash, StampChoice stamp) {
+  return stamp ? stamp_at_or_before(clock, hash, stamp.id()) : clock;
+}
+
 // Any timestamp names some id, whether a gate wrote it or not.
 HOVER_INLINE BackendId read_stamp(uint32_t echo, FlowHash hash) { return backend_id(echo ^ hash.low()); }
 

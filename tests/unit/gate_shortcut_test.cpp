@@ -164,6 +164,17 @@ TEST_F(Lent, ARestartedGateAsksFirstAboutAConnectionThatSpeaks) {
   EXPECT_EQ(parsed(backend.machine->take_for_kernel().at(0)).inbound_flow(), talker.flow);
 }
 
+TEST_F(Lent, AnAdoptedConnectionTakesItThoughItsStampIsAheadOfTheClock) {
+  start_gate(0);
+  run_for(1s);
+  EXPECT_FALSE(reply(call));  // The probe's answer.
+  talk(call);
+  const uint32_t ahead = call.echo;
+  ASSERT_TRUE(after(ahead, call.clock));
+  EXPECT_EQ(talk(call), 2);
+  EXPECT_EQ(call.echo, ahead);
+}
+
 TEST_F(Lent, NoTimestampGoesBackWhenStampsStartDuringARestart) {
   switch_stamps(false);
   run_for(1s);
