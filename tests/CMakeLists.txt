@@ -11,7 +11,14 @@ target_link_libraries(unit-tests PRIVATE hover_tests hover_cli hover_lab GTest::
 embed_file(unit-tests maglev_vectors reference/maglev_vectors.txt)
 set_source_files_properties(unit/release_formats_test.cpp PROPERTIES COMPILE_DEFINITIONS
                             HOVER_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/golden")
-add_test(NAME unit COMMAND unit-tests --gtest_brief=1)
+if(HOVER_SANITIZE) # They take a dozen times as long, so they run in parts.
+  foreach(shard RANGE 7)
+    add_test(NAME unit-${shard} COMMAND unit-tests --gtest_brief=1)
+    set_tests_properties(unit-${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+else()
+  add_test(NAME unit COMMAND unit-tests --gtest_brief=1)
+endif()
 
 # With no arguments, hover-sim runs its quick fixed set of seeds.
 file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cpp)
