@@ -18,10 +18,10 @@
 namespace hover::lab {
 namespace {
 
-// Packets wait for a round, which is longer the more machines there are. So small datagrams number at most about
-// 15,000 a second, whatever the load.
-constexpr Duration round_per_machine = 64us;
-constexpr Duration shortest_round = 500us;
+// Packets wait for a round, which is longer the more machines there are. So up to about 30 machines, small datagrams
+// number at most 4,000 a second, whatever the load.
+constexpr Duration round_per_machine = 250us;
+constexpr Duration longest_round = 8ms;
 constexpr int most_packets_per_round = 4096;
 constexpr int receiver_count = 3;  // Writing a packet to the TUN also delivers it, which is most of the work.
 constexpr int link_niceness = -5;  // It stands for the network, which does not slow down when the hosts are busy.
@@ -75,7 +75,7 @@ MachineLink::MachineLink(Plan plan, const NetNamespace& outside, std::span<const
 
 void MachineLink::send_forever() {
   hurry();
-  const Duration round = std::max(shortest_round, plan_.machines * round_per_machine);
+  const Duration round = std::min(plan_.machines * round_per_machine, longest_round);
   std::array<std::uint8_t, lab_mtu> packet{};
   while (true) {
     const Instant next = steady_now() + round;
