@@ -25,8 +25,8 @@ constexpr double packets_per_crowd_second = 25'000;
 constexpr double dials_per_crowd_second = 5'000;
 // How fast a machine opens the starting connections, for each core.
 constexpr double dials_per_core_second = 1'500;
-// A handshake and a first message, and room for the keepalives of those that are open.
-constexpr double packets_per_dial = 8;
+// A handshake and a first message cost about as much as this many packets, with room for the others' keepalives.
+constexpr double packets_per_dial = 16;
 constexpr double longest_check_round_seconds = 60;
 constexpr Micros pace_interval = 100 * one_millisecond;
 constexpr Micros opening_slack = 60 * one_second;
