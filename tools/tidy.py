@@ -23,11 +23,12 @@ ROOT = Path(__file__).resolve().parents[1]
 # Each file here has its own entry point, under the same name as the others.
 NEVER_JOINED = {ROOT / folder for folder in ("tests/fuzz", "journal/experiments")}
 MOST_JOINED = 20
+OUTER_NAMESPACE = re.compile(r"^namespace (hover\S*) \{$", re.M)
 
 
 @dataclass
 class Batch:
-    """Sources that share a folder and compiler flags."""
+    """Sources that share a folder, a namespace and compiler flags."""
 
     sources: list[Path]
     flags: tuple[str, ...]
@@ -41,9 +42,10 @@ def read_batches(build: Path) -> list[Batch]:
         if build not in source.parents:
             words = shlex.split(entry["command"])
             place = source if source.parent in NEVER_JOINED else source.parent
-            groups[place, tuple(words[1:words.index("-o")])].append(source)
+            namespace = tuple(OUTER_NAMESPACE.findall(source.read_text()))
+            groups[place, namespace, tuple(words[1:words.index("-o")])].append(source)
     batches = [Batch(sources[first:first + MOST_JOINED], flags)
-               for (_, flags), sources in groups.items() for first in range(0, len(sources), MOST_JOINED)]
+               for (*_, flags), sources in groups.items() for first in range(0, len(sources), MOST_JOINED)]
     return sorted(batches, key=lambda batch: -len(batch.sources))
 
 
@@ -56,7 +58,7 @@ def findings(source: Path | str, flags: tuple[str, ...]) -> str:
 def joinable(source: Path) -> str:
     text = source.read_text()
     if source.stem.endswith("_test"):  # Tests name their fixtures alike and export nothing, so each gets a namespace.
-        text = re.sub(r"^namespace (hover\S*) \{$", rf"namespace \1::{source.stem} {{", text, flags=re.M)
+        text = OUTER_NAMESPACE.sub(rf"namespace \1::{source.stem} {{", text)
         text = re.sub(r"^\}  // namespace hover.*", "}", text, flags=re.M)
     # A macro directive makes readability-duplicate-include forget what the files before it included.
     return text + "#undef HOVER_NEXT_FILE\n"

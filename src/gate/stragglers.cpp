@@ -18,7 +18,7 @@ constexpr Duration earliest_surrender = 7s;
 constexpr size_t least_kept = 32;
 constexpr size_t connections_for_each_kept = 64;
 
-constexpr int questions_per_tick = 128;  // Packets wait while the kernel is asked.
+constexpr int max_questions = 128;  // In one tick. Packets wait while the kernel is asked.
 
 // A keepalive, which any phone answers with an ACK. A second SYN-ACK would need the options that went into the cookie.
 Bytes build_reminder(const Service& service, const Connection& handshake) {
@@ -57,7 +57,7 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
       std::min(reminders_per_second, credit_ + reminders_per_second * std::chrono::duration<double>(elapsed).count());
   for (; closing && !visits_.empty(); visits_.pop()) let_go(visits_.top().ref);
 
-  for (questions_ = 0; !visits_.empty() && visits_.top().due <= now && questions_ < questions_per_tick;) {
+  for (questions_ = 0; !visits_.empty() && visits_.top().due <= now && questions_ < max_questions;) {
     const Visit visit = visits_.top();
     visits_.pop();
     const Connection* connection = table_.find(visit.ref);
@@ -69,7 +69,7 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
       let_go(visit.ref);
     }
   }
-  return questions_ == questions_per_tick;
+  return questions_ == max_questions;
 }
 
 // Returns whether it needs another visit.

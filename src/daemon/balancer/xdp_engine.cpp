@@ -32,7 +32,10 @@ Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), ta
 
 int XdpEngine::program_fd() const { return object_.program_fd("hover_balance"); }
 
-PacketCounts XdpEngine::counts() const { return sum_per_cpu<XdpCounts>(object_.map_fd("counts_map")); }
+PacketCounts XdpEngine::counts() const {
+  const auto total = sum_per_cpu<XdpCounts>(object_.map_fd("counts_map"));
+  return {total.forwarded, total.drops};
+}
 
 void renew_lease(Tables& tables) {
   const std::chrono::nanoseconds end = std::chrono::steady_clock::now().time_since_epoch() + lease;

@@ -25,7 +25,7 @@ constexpr uint32_t longest_ip_packet = 0xffff;
 
 // Brings the first `size` bytes in reach: a payload is kept in pages of its own, and some cards put the headers there.
 HOVER_INLINE Frame reach(__sk_buff* buffer, uint32_t size) {
-  if (size > buffer->len) size = buffer->len;
+  size = size < buffer->len ? size : buffer->len;
   if (const Frame frame(buffer); frame.end - frame.begin < size) call<long>(BPF_FUNC_skb_pull_data, buffer, size);
   return Frame(buffer);
 }
