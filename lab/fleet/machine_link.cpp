@@ -25,7 +25,9 @@ constexpr Duration longest_round = 8ms;
 constexpr int most_packets_per_round = 4096;
 constexpr int receiver_count = 3;  // Writing a packet to the TUN also delivers it, which is most of the work.
 constexpr int link_niceness = -5;  // It stands for the network, which does not slow down when the hosts are busy.
-constexpr int buffer_bytes = 64 << 20;
+// Like a switch, an overloaded link drops packets soon. Deeper queues would make every packet seconds late.
+constexpr int buffer_bytes = 2 << 20;
+constexpr int queue_packets = 10'000;
 constexpr std::size_t udp_overhead = 28;
 
 const sockaddr* generic(const sockaddr_in& address) { return reinterpret_cast<const sockaddr*>(&address); }
@@ -54,8 +56,8 @@ void hurry() { ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), link_n
 MachineLink::MachineLink(Plan plan, const NetNamespace& outside, std::span<const std::string> machines,
                          std::uint16_t port)
     : plan_(std::move(plan)), tun_(NetNamespace::current().make_tun("tunnel")) {
-  NetNamespace::current().ip(
-      fmt::format("link set tunnel mtu {} txqueuelen 30000 up\nroute add 10.0.0.0/8 dev tunnel\n", lab_mtu));
+  NetNamespace::current().ip(fmt::format("link set tunnel mtu {} txqueuelen {} up\nroute add 10.0.0.0/8 dev tunnel\n",
+                                         lab_mtu, queue_packets));
   const NetNamespace::Visit visit(outside);
   for (const std::string& machine : machines) {
     const sockaddr_in address = socket_address(parse_ipv4(machine).value(), port);
