@@ -4,7 +4,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import checks, trial
+from . import trial, verdict
 from .record import Record
 
 parser = trial.parser()
@@ -13,6 +13,6 @@ options = parser.parse_args()
 with tempfile.TemporaryDirectory() as scratch:
     folder = (options.dir or Path(scratch)).resolve()
     record = Record(folder / "diaries").update() if (folder / "diaries").exists() else trial.run(folder, options)
-breaches, seen = checks.judge(record)
-print(checks.summary(breaches, seen))
+breaches, seen = verdict.judge(record)
+print(verdict.summary(breaches, seen))
 sys.exit(bool(breaches))

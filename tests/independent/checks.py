@@ -4,6 +4,7 @@ from collections import Counter
 from math import inf
 
 from .fleet import BACKENDS, SPARE_BACKEND, SPARE_BALANCER, WEIGHTS, address_of
+from .tap import follows
 
 LONGEST_WAIT_S = 10
 PROPAGATION_S = 3
@@ -56,8 +57,8 @@ def waits_are_short(record, seen):
             since = sent if sent > answered else since  # When the call last had nothing unanswered.
             answered = call.answers[index][0] if index < len(call.answers) else inf
             end = min(answered, until)
-            if end - sent > 0.5 and not any(fault.overlaps(since, end) for _, home in call.homes()
-                                            for fault in outages[home]):
+            if end - sent > 0.5 and not record.lost(call, since, end) and not any(
+                    fault.overlaps(since, end) for _, home in call.homes() for fault in outages[home]):
                 wait = record.running_time(sent, end)
                 seen["longest wait, s"] = max(seen["longest wait, s"], wait)
                 if wait > LONGEST_WAIT_S:
@@ -66,9 +67,11 @@ def waits_are_short(record, seen):
 
 
 def foreign_segments(record):
-    """Segments at a host other than their call's. A reused address and port would be ambiguous, and is left out."""
+    """Segments at a host other than their call's. Calls from one address and port differ in their numbers."""
     for segment in record.foreign:
         calls = record.calls_of[segment.phone]
+        if len(calls) > 1:
+            calls = [call for call in calls if call.first_number and follows(call.first_number, segment.sequence)]
         if len(calls) == 1 and calls[0].backend not in (None, segment.server.split("@")[0]):
             yield segment, calls[0]
 
@@ -125,7 +128,7 @@ def crashes_leave_no_strays(record, seen):
 def crashes_cause_no_resets(record, seen):
     for call in record.calls.values():
         if call.how == "ECONNRESET" and call.acceptances and (crash := record.crash_of(call)):
-            if call.ended > crash.in_force:
+            if call.ended > crash.in_force and call.acceptances[0].side.quit == inf:
                 yield f"{describe(call)}, which crashed at {crash.in_force:.3f}: reset at {call.ended:.3f}"
 
 
@@ -256,30 +259,10 @@ def silent_gates_are_left_out(record, seen):
 
 
 def phones_connect(record, seen):
-    """Stricter than the lab: a backend's fault excuses nothing, since the SYN is sent again."""
+    """Stricter than the lab: a backend's fault excuses nothing, since the SYN is sent again. Loss does."""
     failed = [call for call in record.calls.values()
-              if record.running_time(call.dialled, call.connected) > LONGEST_WAIT_S]
+              if record.running_time(call.dialled, call.connected) > LONGEST_WAIT_S
+              and not record.lost(call, call.dialled, min(call.connected, call.dialled + LONGEST_WAIT_S))]
     seen["calls"], seen["calls not connected in 10 s"] = len(record.calls), len(failed)
     if len(failed) > (1 - CONNECT_SUCCESS) * len(record.calls):
         yield from (f"{describe(call)}: {call.how}, connected at {call.connected:.3f}" for call in failed)
-
-
-CHECKS = [connections_stay, bytes_are_right, waits_are_short, no_other_kernel_gets_data, draining_gets_nothing_new,
-          drains_end, crashes_leave_no_strays, crashes_cause_no_resets, changes_last, changes_spread,
-          cut_off_balancers_forward, shares_are_fair, silent_gates_are_left_out, phones_connect]
-
-
-def judge(record):
-    """Returns the breaches of each check that has any, and the figures."""
-    seen = Counter({"faults": len(record.faults), "machine stalled, s": sum(end - at for at, end in record.stalls),
-                    "network lock held, s": sum(end - at for at, end in record.locks),
-                    "packets that a tap missed": record.missed})
-    breaches = {check.__name__: lines for check in CHECKS if (lines := list(check(record, seen)))}
-    return breaches, seen
-
-
-def summary(breaches, seen):
-    lines = [f"{round(value, 3):>10}  {name}" for name, value in seen.items()]
-    for name, found in breaches.items():
-        lines += [f"BROKEN {name}: {len(found)}", *(f"    {line}" for line in found[:5])]
-    return "\n".join(lines if breaches else [*lines, "Every promise held."])

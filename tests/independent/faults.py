@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .diary import now
-from .fleet import BACKENDS, SPARE_BACKEND, SPARE_BALANCER, persist
+from .fleet import BACKENDS, DRAIN_DEADLINE_S, SPARE_BACKEND, SPARE_BALANCER, persist
 
 DISKS = ("kept", "empty", "old")
 CONTROLLERS = "control:0-2"
@@ -18,9 +18,9 @@ class Lane:
 
     rest_s = (0.2, 1.2)
 
-    def __init__(self, fleet, options, nodes=(), needs=()):
+    def __init__(self, fleet, options, nodes=(), needs=(), twin=""):
         self.fleet, self.options, self.nodes, self.needs = fleet, options, nodes, needs
-        self.random = random.Random(f"{options.seed} {type(self).__name__}")
+        self.random = random.Random(f"{options.seed} {type(self).__name__}{twin}")
         self.turn = threading.Lock()
 
     def node(self):
@@ -166,6 +166,49 @@ class BackendFaults(Lane):
         self.fleet.spell("pause", self.node(), self.seconds())
 
 
+class Gates(Lane):
+    """The gate's process comes and goes under a live server."""
+
+    rest_s = (1.5, 4)
+
+    def deck(self):
+        return [*((self.restart, action, disk) for action in ("kill", "stop") for disk in DISKS), (self.freeze,)]
+
+    def gate(self):
+        return self.node().replace("backend", "gate")
+
+    def restart(self, action, disk):
+        self.fleet.outage(action, self.gate(), self.random.choice([0, self.seconds(0.1, 4)]), disk)
+
+    def freeze(self):
+        self.fleet.spell("pause", self.gate(), self.seconds(0.3, 4))
+
+
+class HarriedGates(Gates):
+    def deck(self):
+        return [*super().deck(), (self.stutter,), (self.stutter,), (self.overrun, "drain"), (self.overrun, "remove")]
+
+    def stutter(self):
+        """Each gate is killed before the last has had time to recover."""
+        gate = self.gate()
+        for _ in range(3):
+            self.fleet.outage("kill", gate, self.seconds(0, 0.5), self.random.choice(DISKS))
+            time.sleep(self.random.choice([0, 0.05, 0.5]))
+
+    def overrun(self, op):
+        """The gate is out when the deadline passes, or goes while it is closing connections."""
+        node = self.node()
+        self.fleet.change(op, node)
+        time.sleep(DRAIN_DEADLINE_S + self.seconds(-2, 2))
+        gate, fault = node.replace("backend", "gate"), self.random.choice(["pause", *DISKS])
+        if fault == "pause":
+            self.fleet.spell("pause", gate, self.seconds(1, 3))
+        else:
+            self.fleet.outage("kill", gate, self.seconds(0.1, 3), fault)
+        self.fleet.wait_until_empty(op, node)
+        self.fleet.change("add", node, "--weight", str(self.random.randint(1, 2)))
+
+
 class Weather(Lane):
     def deck(self):
         switches = [(self.switch_stamps, "on"), (self.switch_stamps, "off")] if self.options.stamps == "switch" else []
@@ -184,16 +227,37 @@ class Weather(Lane):
 
     def switch_stamps(self, value):
         persist(lambda: self.fleet.hover("stamps", value), "stamps")
+        self.fleet.diary.write("switched", value)
+
+
+class FairWeather(Weather):
+    rest_s = (0.5, 8)
+
+    def deck(self):
+        return [episode for episode in super().deck() if episode[0] != self.flood]
+
+
+def every_kind(fleet, options, backends, balancers):
+    control, network = ControlPlane(fleet, options, backends[:1]), BalancerNetwork(fleet, options, balancers[:2])
+    return [control, network, BalancerLives(fleet, options, balancers[2:], needs=(control, network)),
+            Drains(fleet, options, backends[1:3]), Membership(fleet, options, backends[3:4]),
+            BackendFaults(fleet, options, backends[4:7]), Weather(fleet, options), Gates(fleet, options, backends[:1])]
+
+
+def gates_alone(fleet, options, backends, _):
+    """No balancer fails and no flood comes, so every wait and every lost handshake is a gate's doing."""
+    return [*(HarriedGates(fleet, options, [node], twin=node) for node in backends[:4]),
+            Gates(fleet, options, backends[4:6]), Drains(fleet, options, backends[6:7]), FairWeather(fleet, options)]
+
+
+PLANS = {"all": every_kind, "gates": gates_alone}
 
 
 def play(fleet, options):
     draw = random.Random(options.seed)
     backends = [f"backend:{index}" for index in draw.sample(range(BACKENDS), BACKENDS)]
     balancers = [f"balancer:{index}" for index in draw.sample(range(SPARE_BALANCER), SPARE_BALANCER)]
-    control, network = ControlPlane(fleet, options, backends[:1]), BalancerNetwork(fleet, options, balancers[:2])
-    lanes = [control, network, BalancerLives(fleet, options, balancers[2:], needs=(control, network)),
-             Drains(fleet, options, backends[1:3]), Membership(fleet, options, backends[3:4]),
-             BackendFaults(fleet, options, backends[4:7]), Weather(fleet, options)]
+    lanes = PLANS[options.faults](fleet, options, backends, balancers)
     until = now() + options.seconds
     with ThreadPoolExecutor(len(lanes)) as pool:
         for lane in [pool.submit(lane.play, until) for lane in lanes]:

@@ -60,9 +60,9 @@ class Fleet:
                  "--weights", ",".join(map(str, WEIGHTS)), "--drain-deadline-s", DRAIN_DEADLINE_S,
                  "--serve", "exec " + shlex.join(program("server", self.diaries)), *flags)
 
-    def start_phones(self, node, seed, load):
-        words = self.command("exec", node, "--", *program("phones", self.diaries, seed, load))
-        return subprocess.Popen(words, stdin=subprocess.PIPE, text=True)
+    def start(self, node, module, *arguments):
+        words = self.command("exec", node, "--", *program(module, self.diaries, *arguments))
+        return subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def do(self, *words, **keys):
         self.lab("do", *words, *(f"{key.rstrip('_')}={value}" for key, value in keys.items()))

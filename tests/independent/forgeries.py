@@ -3,7 +3,7 @@
 from dataclasses import replace
 from math import inf
 
-from . import checks
+from . import audit, checks, stream_checks
 from .fleet import address_of
 from .record import Fault, Foreign
 
@@ -11,14 +11,20 @@ ELSEWHERE = "backend:99@0"
 
 
 def survivor(record):
-    return next(call for call in record.calls.values() if call.how == "open" and call.answers
+    return next(call for call in record.calls.values() if call.how == "open" and call.answers and not call.parts
                 and record.protected_until(call) == inf and len(record.calls_of[call.phone]) == 1
                 and not record.outages(call.backend))
 
 
 def victim(record):
     return next(call for call in record.calls.values()
-                if call.acceptances and record.crash_of(call) and len(record.calls_of[call.phone]) == 1)
+                if call.acceptances and not call.parts and record.crash_of(call)
+                and len(record.calls_of[call.phone]) == 1)
+
+
+def finished_stream(record):
+    return next(call for call in stream_checks.streams(record) if len(call.side.reads) > 2
+                and stream_checks.covered_until(record, call) == inf and not record.outages(call.backend))
 
 
 def alter(record, call, **fields):
@@ -40,7 +46,7 @@ def answer_late(record):
 
 
 def deliver_elsewhere(record):
-    record.foreign = [Foreign(record.end, ELSEWHERE, survivor(record).phone, "kernel", 0x18, 1)]
+    record.foreign = [Foreign(record.end, ELSEWHERE, survivor(record).phone, "kernel", 0x18, 1, 0)]
 
 
 def accept_while_draining(record):
@@ -55,7 +61,7 @@ def outlive_deadline(record):
 
 
 def stray(record):
-    record.foreign = [Foreign(record.end, ELSEWHERE, victim(record).phone, "host", 0x10, 0)]
+    record.foreign = [Foreign(record.end, ELSEWHERE, victim(record).phone, "host", 0x10, 0, 0)]
 
 
 def reset_after_crash(record):
@@ -91,6 +97,54 @@ def refuse_some(record):
     record.calls = {key: call if key[1] % 500 else replace(call, connected=inf) for key, call in record.calls.items()}
 
 
+def drop_a_read(record):
+    call = finished_stream(record)
+    alter(record, call, side=replace(call.side, reads=call.side.reads[1:]))
+
+
+def halt(record):
+    call = finished_stream(record)
+    record.losses, record.end = {}, record.end + 11
+    first, *rest = call.side.reads
+    alter(record, call, side=replace(call.side, reads=[first, *((at + 11, *read) for at, *read in rest)]))
+
+
+def outlast_an_outage(record):
+    call, at = survivor(record), record.end
+    record.faults, record.end = [Fault(at, at, at + 1, "pause", call.backend, {})], at + 20
+    alter(record, call, sent=[(at + 0.5, "")], answers=[(at + 12, "")])
+
+
+def swallow_a_reset(record):
+    call, at = survivor(record), record.end + 2
+    server = call.acceptances[0]
+    record.end += 13
+    alter(record, call, acceptances=[replace(server, side=replace(server.side, quit=at))])
+
+
+def turn_back_the_clock(record):
+    call = next(call for call in record.calls.values() if call.how == "open" and len(call.offers) == 1
+                and record.protected_until(call) == inf and len(record.calls_of[call.phone]) == 1)
+    record.backwards = [(record.end + 17, call.phone, 1)]
+
+
+def wait_for_the_gate(record):
+    call, at = next(call for call in record.calls.values() if call.node == "phone" and call.answers
+                    and record.protected_until(call) == inf), record.end + 3
+    record.options = {"engine": "xdp", "stamps": "on"}
+    record.faults = [Fault(at, at, at + 3, "pause", call.backend.replace("backend", "gate"), {"for_s": 3})]
+    alter(record, call, sent=[(0, ""), (at + 1, "")], answers=[(0, ""), (at + 3.1, "")])
+
+
+def lose_a_balancer(record):
+    status = record.audit["status"]
+    record.audit = {"status": {**status, "balancers": [each for each in status["balancers"] if each["up"]][1:]}}
+
+
+def miscount(record):
+    record.audit = {**record.audit, "held": {}}
+
+
 FORGERIES = {
     checks.connections_stay: reset,
     checks.bytes_are_right: answer_twice,
@@ -106,4 +160,12 @@ FORGERIES = {
     checks.shares_are_fair: starve_the_light,
     checks.silent_gates_are_left_out: steer_to_the_dead,
     checks.phones_connect: refuse_some,
+    stream_checks.streams_are_whole: drop_a_read,
+    stream_checks.streams_keep_moving: halt,
+    stream_checks.waits_end_with_outages: outlast_an_outage,
+    stream_checks.resets_arrive: swallow_a_reset,
+    stream_checks.timestamps_never_go_back: turn_back_the_clock,
+    stream_checks.kernel_passes_without_gate: wait_for_the_gate,
+    audit.fleet_recovers: lose_a_balancer,
+    audit.operator_is_told_the_truth: miscount,
 }

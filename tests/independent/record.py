@@ -9,7 +9,7 @@ from .fleet import DRAIN_DEADLINE_S, SPARE_BACKEND
 
 Change = namedtuple("Change", "asked acknowledged op backend extra answer")
 Listing = namedtuple("Listing", "asked answered backends")
-Foreign = namedtuple("Foreign", "at server phone depth flags size")
+Foreign = namedtuple("Foreign", "at server phone depth flags size sequence")
 # A backend is closed to new connections from `shut` until `reopening` is asked for; `reopened` is its acknowledgement.
 Closure = namedtuple("Closure", "backend shut deadline latest_deadline reopening reopened")
 
@@ -25,11 +25,24 @@ class Fault(namedtuple("Fault", "began in_force ended action target keys")):
 
 
 @dataclass
+class Side:
+    """What one end of a stream did. A size of 0 is the FIN."""
+
+    writes: list = field(default_factory=list)  # Of (time, size).
+    reads: list = field(default_factory=list)  # Of (time, size, checksum).
+    listening: float = inf
+    quit: float = inf
+    failed: float = inf
+    error: str = None
+
+
+@dataclass
 class Acceptance:
     at: float
     server: str
     phone: str
     released: float = inf
+    side: Side = field(default_factory=Side, repr=False)
 
     @property
     def backend(self):
@@ -50,6 +63,11 @@ class Call:
     partial: str = ""
     acceptances: list = field(default_factory=list)
     offers: list = field(default_factory=list)  # Of (time, server): each SYN that reached a kernel.
+    first_number: int = None
+    name: str = ""
+    parts: tuple = ()  # A stream's script: the phone's part, then the server's.
+    side: Side = field(default_factory=Side)
+    unmuted: float = None
 
     def homes(self):
         """When and where its handshake began. If no server accepted it, that is any backend that had its SYN."""
@@ -58,6 +76,12 @@ class Call:
         first = self.acceptances[0]
         times = [at for at, server in self.offers if server == first.server and at < self.connected]
         return [(max(times, default=first.at), first.backend)]
+
+    def unfinished(self):
+        if "+streams" not in self.node:
+            return self.how == "open" and (self.connected == inf or len(self.answers) < len(self.sent))
+        return self.how == "open" or self.how == "hung up" and self.side.quit == inf and any(
+            each.released == inf for each in self.acceptances)
 
     @property
     def backend(self):
@@ -74,6 +98,7 @@ class Record:
         self.forwarded, self.finals, self.log = defaultdict(list), {}, []
         self.unmatched, self.offers, self.locks, self.end = [], [], [], 0
         self.steered, self.cookies, self.missed = [], defaultdict(list), 0
+        self.options, self.audit, self.losses, self.backwards, self.switches = {}, {}, defaultdict(list), [], []
 
     def update(self):
         for path in sorted(self.folder.glob("*.jsonl")):
@@ -99,14 +124,15 @@ class Record:
         for each in acceptances:
             call = self.caller(each.phone, each.at)
             (call.acceptances if call else self.unmatched).append(each)
-        for at, server, phone in offers:
+        for at, server, phone, sequence in offers:
             if call := self.caller(phone, at):
                 call.offers.append((at, server))
+                call.first_number = sequence
             else:
-                self.offers.append((at, server, phone))
+                self.offers.append((at, server, phone, sequence))
 
     def on_dialled(self, node, at, number, phone, manner):
-        self.calls[node, number] = Call(node, phone, manner, at)
+        self.calls[node, number] = Call(node, phone, manner, at, name=f"{node} {number}")
         self.calls_of[phone].append(self.calls[node, number])
 
     def on_connected(self, node, at, number):
@@ -123,6 +149,45 @@ class Record:
     def on_ended(self, node, at, number, how):
         self.calls[node, number].ended, self.calls[node, number].how = at, how
 
+    def on_scripted(self, node, _, number, *parts):
+        self.calls[node, number].parts = parts
+
+    def on_unmuted(self, node, at, number):
+        self.calls[node, number].unmuted = at
+
+    def side(self, writer, number):
+        return (self.acceptances if "@" in writer else self.calls)[writer, number].side
+
+    def on_listening(self, writer, at, number):
+        self.side(writer, number).listening = at
+
+    def on_wrote(self, writer, at, number, size):
+        self.side(writer, number).writes.append((at, size))
+
+    def on_read(self, writer, at, number, size, checksum):
+        self.side(writer, number).reads.append((at, size, checksum))
+
+    def on_quit(self, writer, at, number, _):
+        self.side(writer, number).quit = at
+
+    def on_failed(self, writer, at, number, error):
+        self.side(writer, number).failed, self.side(writer, number).error = at, error
+
+    def on_lost(self, _, at, phone):
+        self.losses[phone].append(at)
+
+    def on_backwards(self, _, at, phone, ticks):
+        self.backwards.append((at, phone, ticks))
+
+    def on_switched(self, _, at, value):
+        self.switches.append((at, value))
+
+    def on_audit(self, _, __, audit):
+        self.audit = audit
+
+    def on_options(self, _, __, options):
+        self.options = options
+
     def on_final(self, node, at):
         self.finals[node] = at
 
@@ -130,8 +195,8 @@ class Record:
         self.acceptances[server, number] = Acceptance(at, server, phone)
         self.unmatched.append(self.acceptances[server, number])
 
-    def on_offered(self, server, at, phone):
-        self.offers.append((at, server, phone))
+    def on_offered(self, server, at, phone, sequence):
+        self.offers.append((at, server, phone, sequence))
 
     def on_steered(self, server, at, balancer):
         self.steered.append((at, server.split("@")[0], balancer))
@@ -172,6 +237,9 @@ class Record:
     def on_log(self, _, at, entries):
         self.log = entries
 
+    def on_probed(self, *_):
+        """Only for whoever reads the diary."""
+
     def on_over(self, *_):
         """Marks how long the final check waited."""
 
@@ -195,7 +263,7 @@ class Record:
 
     def until_started(self, fault):
         """A gate cannot open its device while the kernel's network lock is held, so a kill lasts until it is free."""
-        for at, until in self.locks if fault.action == "kill" else ():
+        for at, until in self.locks if fault.action != "pause" else ():
             if at - 0.25 < fault.ended < until:
                 fault = fault._replace(ended=until)
         return fault
@@ -203,7 +271,11 @@ class Record:
     def outages(self, backend):
         gate = backend.replace("backend", "gate")
         return [self.until_started(fault) for fault in self.faults
-                if fault.action in ("kill", "pause") and (fault.hits(backend) or fault.hits(gate))]
+                if fault.action in ("kill", "stop", "pause") and (fault.hits(backend) or fault.hits(gate))]
+
+    def lost(self, call, start, end):
+        """Whether the radio lost one of this call's packets meanwhile, or one that was then on its way."""
+        return any(start - 0.1 <= at <= end for at in self.losses.get(call.phone, ()))
 
     def crash_of(self, call):
         """The crash that took this call's server, if any."""
@@ -220,7 +292,7 @@ class Record:
     def protected_until(self, call):
         """When the first promise stopped covering this call, by the limits that docs/guarantees.md sets to it."""
         crash = self.crash_of(call)
-        ends = [crash.began if crash else inf]
+        ends = [crash.began if crash else inf, *(each.side.quit for each in call.acceptances)]
         for at, backend in call.homes():
             ends += [closure.deadline for closure in self.closures if closure.backend == backend
                      and closure.deadline < closure.reopened and at < closure.reopening]
@@ -233,5 +305,4 @@ class Record:
     def awaited(self):
         """The calls that still owe the final check an answer."""
         return [call for call in self.calls.values()
-                if call.how == "open" and (call.connected == inf or len(call.answers) < len(call.sent))
-                and (call.connected == inf or self.protected_until(call) == inf)]
+                if call.unfinished() and (call.connected == inf or self.protected_until(call) == inf)]

@@ -1,10 +1,17 @@
-"""A backend's server: answers each line with its own name and that line. Usage: server FOLDER"""
+"""A backend's server: answers each line with its own name and that line. Usage: server FOLDER
 
+A line that starts with `!` is an order, and after the answer the connection becomes a stream.
+"""
+
+import asyncio
+import json
 import os
 import selectors
 import socket
 import sys
+import threading
 
+from . import stream
 from .diary import Diary, allow_many_sockets, now
 from .tap import Tap
 
@@ -29,6 +36,8 @@ class Server:
         self.selector.register(self.listener, selectors.EVENT_READ)
         self.accepted = 0
         self.cookies, self.cookies_counted = cookies_sent(), now()
+        self.loop, self.streams = asyncio.new_event_loop(), []
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
     def note_cookies(self):
         counted, cookies = now(), cookies_sent()
@@ -62,6 +71,11 @@ class Server:
             self.diary.write("released", number)
             self.selector.unregister(peer)
             peer.close()
+        elif lines and lines[0].startswith(b"!"):
+            self.selector.unregister(peer)
+            node, call, part = lines[0][1:].decode().split(" ", 2)
+            work = stream.serve(self.diary, number, peer, f"server {node} {call}", json.loads(part))
+            self.streams.append(asyncio.run_coroutine_threadsafe(work, self.loop))
 
     def run(self):
         next_look = 0

@@ -4,53 +4,69 @@ import socket
 import statistics
 import struct
 import time
+from collections import defaultdict, namedtuple
 
 SO_TIMESTAMPNS = 35
-SOL_PACKET, PACKET_STATISTICS = 263, 6
-ETHERTYPES = (0x0800, 0x86DD)
+SOL_PACKET, PACKET_STATISTICS, PACKET_IGNORE_OUTGOING = 263, 6, 23
+EVERY_PROTOCOL, ETHERTYPES = 3, (0x0800, 0x86DD)
 DATA_PORT = (6080).to_bytes(2, "big")
 PHONES = (bytes([100, 64]), bytes.fromhex("20010db80001"))  # Floods and the lab's probes come from elsewhere.
-SYN = 0x02
+SYN, RST = 0x02, 0x04
+LONGEST_CALL = 1 << 22  # In bytes from the phone.
+
+Segment = namedtuple("Segment", "phone flags size sequence options")
 
 
-def segment_of(packet):
-    """Returns the phone, the TCP flags and the payload's size, or None if this is not a real phone's segment."""
+def arrivals():
+    """A socket for every protocol gets a packet before any TC filter can take it away."""
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(EVERY_PROTOCOL))
+    tap.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
+    tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 20)
+    return tap
+
+
+def follows(first, sequence):
+    return (sequence - first) % 2**32 < LONGEST_CALL
+
+
+def segment_of(packet, to_phone=False):
+    """Returns None if this is not a real phone's segment."""
     if packet[0] >> 4 == 4:
-        family, source, protocol = socket.AF_INET, packet[12:16], packet[9]
+        family, addresses, protocol = socket.AF_INET, (packet[12:16], packet[16:20]), packet[9]
         tcp, size = (packet[0] & 15) * 4, int.from_bytes(packet[2:4], "big")
     else:
-        family, source, protocol = socket.AF_INET6, packet[8:24], packet[6]
+        family, addresses, protocol = socket.AF_INET6, (packet[8:24], packet[24:40]), packet[6]
         tcp, size = 40, 40 + int.from_bytes(packet[4:6], "big")
-    if protocol != socket.IPPROTO_TCP or not source.startswith(PHONES):
+    if protocol != socket.IPPROTO_TCP or not addresses[to_phone].startswith(PHONES):
         return None
-    phone = f"{socket.inet_ntop(family, source)} {int.from_bytes(packet[tcp:tcp + 2], 'big')}"
-    return phone, packet[tcp + 13], size - tcp - (packet[tcp + 12] >> 4) * 4
+    *ports, sequence, words, flags = struct.unpack_from("!HHI4xBB", packet, tcp)
+    payload = tcp + (words >> 4) * 4
+    return Segment(f"{socket.inet_ntop(family, addresses[to_phone])} {ports[to_phone]}", flags, size - payload,
+                   sequence, packet[tcp + 20:payload])
 
 
 class Tap:
-    """Records the set that each balancer forwards by, SYNs, and all else from phones not `known`."""
+    """Records the set that each balancer forwards by, SYNs, and all else but the calls of `known` phones."""
 
     def __init__(self, diary, known):
         self.diary, self.known = diary, known
-        self.last_noted = {}
-        self.sockets = [socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(kind)) for kind in ETHERTYPES]
-        for each in self.sockets:
-            each.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-            each.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 20)
-            each.setblocking(False)
+        self.last_noted, self.first_numbers = {}, defaultdict(list)
+        self.socket = arrivals()
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.socket.setblocking(False)
 
     def read(self):
         """The kernel's times are used, so a paused or slow reader does not make a packet look late."""
         to_monotonic = statistics.median(time.time() - time.monotonic() for _ in range(3))
-        for each in self.sockets:
-            if missed := struct.unpack("II", each.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]:
-                self.diary.write("missed", missed)
-            for _ in range(2000):
-                try:
-                    packet, extras, _, (device, *_) = each.recvmsg(160, 64)
-                except BlockingIOError:
-                    break
-                seconds, nanoseconds = struct.unpack("qq", extras[0][2])
+        if missed := struct.unpack("II", self.socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]:
+            self.diary.write("missed", missed)
+        for _ in range(4000):
+            try:
+                packet, extras, _, (device, ethertype, *_) = self.socket.recvmsg(160, 64)
+            except BlockingIOError:
+                break
+            seconds, nanoseconds = struct.unpack("qq", extras[0][2])
+            if ethertype in ETHERTYPES:
                 self.examine(device, packet, seconds + nanoseconds / 1e9 - to_monotonic)
 
     def examine(self, device, packet, at):
@@ -65,10 +81,13 @@ class Tap:
 
     def note_segment(self, depth, packet, at, balancer=None):
         if segment := segment_of(packet):
-            phone, flags, size = segment
-            if flags & SYN and depth == "kernel":
-                self.diary.write("offered", phone, at=at)
+            phone, flags, size, sequence, _ = segment
+            if flags & SYN and depth == "kernel" and not sequence:
+                self.diary.write("probed", phone, at=at)  # By a gate that has just started, and not by the phone.
+            elif flags & SYN and depth == "kernel":
+                self.first_numbers[phone].append(sequence)
+                self.diary.write("offered", phone, sequence, at=at)
             elif flags & SYN:
                 self.diary.write("steered", balancer, at=at)
-            elif phone not in self.known:
-                self.diary.write("foreign", phone, depth, flags, size, at=at)
+            elif phone not in self.known or not any(follows(first, sequence) for first in self.first_numbers[phone]):
+                self.diary.write("foreign", phone, depth, flags, size, sequence, at=at)

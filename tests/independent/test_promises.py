@@ -4,12 +4,16 @@ import copy
 import os
 import shlex
 
-from . import checks, trial
+from . import trial, verdict
 from .forgeries import FORGERIES
+from .scripts import MANNERS
 
 # Without these a pass would say nothing.
 EVIDENCE = ["calls during a drain", "closed at a deadline", "calls that sent after their backend's crash",
-            "changes seen in force at a balancer", "shares judged", "balancers cut off",
+            "changes seen in force at a balancer", "shares judged", "balancers cut off", "connections explained",
+            "reset by its server", "reset by its phone", "reset by a deadline",
+            "streams to their end: through a gate's outage", "streams to their end: on a reused port",
+            "streams to their end: dragged", *(f"streams to their end: {manner}" for manner in MANNERS[:6]),
             *(f"kept to the end: {manner} IPv{version} {node}" for manner in ("busy", "silent") for version in (4, 6)
               for node in ("phone", "phone-no-timestamps"))]
 
@@ -17,12 +21,12 @@ EVIDENCE = ["calls during a drain", "closed at a deadline", "calls that sent aft
 def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
     options = trial.parser().parse_args(shlex.split(os.environ.get("TRIAL", "")))
     record = trial.run(tmp_path, options)
-    breaches, seen = checks.judge(record)
-    print(options, checks.summary(breaches, seen), sep="\n")
+    breaches, seen = verdict.judge(record)
+    print(options, verdict.summary(breaches, seen), sep="\n")
     assert not breaches
     assert [name for name in EVIDENCE if not seen[name]] == []
 
-    assert set(FORGERIES) == set(checks.CHECKS)
+    assert set(FORGERIES) == set(verdict.CHECKS)
     for check, forge in FORGERIES.items():
         forged = copy.copy(record)
         forged.stalls = []
@@ -32,6 +36,6 @@ def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
 
 def test_plain_maglev_is_caught(tmp_path):
     record = trial.run(tmp_path, trial.parser().parse_args(["--rival", "maglev", "--seconds", "0", "--load", "0.2"]))
-    breaches, seen = checks.judge(record)
-    print(checks.summary(breaches, seen))
+    breaches, seen = verdict.judge(record)
+    print(verdict.summary(breaches, seen))
     assert {"connections_stay", "no_other_kernel_gets_data", "crashes_leave_no_strays"} <= set(breaches)

@@ -4,10 +4,12 @@ import argparse
 import threading
 import time
 
-from . import faults, machine
+from . import audit, faults, machine
 from .diary import now
 from .fleet import PATIENCE_S, Fleet, persist
 from .record import Record
+
+NODES = ("phone", "phone-no-timestamps")
 
 
 def parser():
@@ -18,8 +20,19 @@ def parser():
     flags.add_argument("--stamps", choices=["on", "off", "switch"], default="on")
     flags.add_argument("--engine", choices=["udp", "xdp"], default="udp")
     flags.add_argument("--rtt-ms", type=float, default=0, help="every phone's round trip")
+    flags.add_argument("--loss", type=float, default=0, help="the share of the phones' packets that is lost, each way")
+    flags.add_argument("--drag-s", type=float, default=5, help="the longest that a handshake's ACKs are all lost")
+    flags.add_argument("--faults", choices=list(faults.PLANS), default="all")
     flags.add_argument("--rival", help="a rival design to run in Windhover's place")
     return flags
+
+
+def start_phones(fleet, options):
+    radios = [fleet.start(node, "radio", options.loss) for node in NODES]
+    assert all(each.stdout.readline() for each in radios), "a radio failed"
+    return [*radios, *(fleet.start(node, "phones", options.seed, options.load) for node in NODES),
+            *(fleet.start(node, "streamers", options.seed, options.load, options.seconds, options.drag_s)
+              for node in NODES)]
 
 
 def final_check(fleet, phones, patience_s):
@@ -45,10 +58,13 @@ def run(folder, options):
              "--rtt-ms", options.rtt_ms, *(["--rival", options.rival] if options.rival else []))
     try:
         machine.watch(fleet.diary, over)
-        phones += [fleet.start_phones(node, options.seed, options.load) for node in ("phone", "phone-no-timestamps")]
+        fleet.diary.write("options", {name: value for name, value in vars(options).items() if name != "dir"})
+        phones += start_phones(fleet, options)
         time.sleep(3)
         faults.play(fleet, options)
         record = final_check(fleet, phones, final_patience_s)
+        if not options.rival:
+            audit.take(fleet, record)
         for each in phones:
             each.stdin.close()
             assert each.wait(PATIENCE_S) == 0, "the phones failed"

@@ -1,0 +1,177 @@
+"""The promises about streams, and about what a gate does to a connection. They work as those of checks.py do."""
+
+import zlib
+from bisect import bisect_right
+from itertools import accumulate
+from math import inf
+
+from .checks import LONGEST_WAIT_S, NAMES, describe
+from .stream import content
+
+SETTLED_S = 2
+TICK_S = 16.4
+
+
+def streams(record):
+    return [call for call in record.calls.values() if call.parts and call.acceptances]
+
+
+def directions(call):
+    """Yields the sender's name, its part of the script, its side and the receiver's."""
+    sides = call.side, call.acceptances[0].side
+    yield "phone", call.parts[0], *sides
+    yield "server", call.parts[1], *reversed(sides)
+
+
+def covered_until(record, call):
+    return min(record.protected_until(call), call.side.quit)
+
+
+def streams_are_whole(record, seen):
+    for call in streams(record):
+        until, server = covered_until(record, call), call.acceptances[0]
+        seen["streams"] += 1
+        if server.side.failed < until:
+            yield f"{describe(call)}: its server got {server.side.error} at {server.side.failed:.3f}"
+        for sender, part, _, receiver in directions(call):
+            due, position = content(f"{sender} {call.name}", part), 0
+            for at, size, checksum in receiver.reads:
+                if checksum != zlib.crc32(due[position:position + size]):
+                    yield f"{describe(call)}: wrong bytes from the {sender} at offset {position}, at {at:.3f}"
+                    break
+                if not size and position < len(due) and at < until:
+                    yield f"{describe(call)}: what the {sender} sent ended at {position} of {len(due)}, at {at:.3f}"
+                position += size
+            seen[f"MB from {sender}s"] += position / 1e6
+            if until == inf and (position < len(due) or all(size for _, size, _ in receiver.reads)):
+                yield f"{describe(call)}: {position} of {len(due)} bytes came from the {sender}, and no FIN"
+        if until == inf:
+            seen[f"streams to their end: {call.manner.split()[0]}"] += 1
+            seen["streams to their end: through a gate's outage"] += any(
+                fault.overlaps(call.side.listening, call.ended) for fault in record.outages(call.backend))
+            seen["streams to their end: on a reused port"] += record.calls_of[call.phone][0] is not call
+
+
+def stream_waits(call, until):
+    """Yields when a direction last had nothing outstanding, and each span in which it had and nothing arrived."""
+    for _, _, sender, receiver in directions(call):
+        written = list(accumulate(size or 1 for _, size in sender.writes))
+        position, last, since = 0, receiver.listening, 0
+        for at, size, _ in [*receiver.reads, (inf, 0, 0)]:
+            if (index := bisect_right(written, position)) < len(written):
+                wrote = sender.writes[index][0]
+                since = wrote if wrote > last or not since else since
+                if max(wrote, last) < until:
+                    yield since, max(wrote, last), min(at, until)
+            position, last = position + (size or 1), at
+
+
+def message_waits(call, until):
+    since, answered = inf, 0
+    for index, (sent, _) in enumerate(call.sent):
+        since = sent if sent > answered else since
+        answered = call.answers[index][0] if index < len(call.answers) else inf
+        yield since, sent, min(answered, until, call.ended)
+
+
+def long_waits(record, call):
+    """Those of over half a second that no loss explains, each with the outages of its backend that it met."""
+    until = min(covered_until(record, call), record.end)
+    waits = [*message_waits(call, until), *(stream_waits(call, until) if call.parts else ())]
+    for since, start, end in waits:
+        if end - start > 0.5 and not record.lost(call, since, end):
+            yield since, start, end, [fault for fault in record.outages(call.backend) if fault.overlaps(since, end)]
+
+
+def streams_keep_moving(record, seen):
+    for call in streams(record):
+        for _, start, end, outages in long_waits(record, call):
+            if not outages:
+                wait = record.running_time(start, end)
+                seen["longest halt of a stream, s"] = max(seen["longest halt of a stream, s"], wait)
+                if wait > LONGEST_WAIT_S:
+                    yield f"{describe(call)}: halted for {wait:.1f} s from {start:.3f}"
+
+
+def other_troubles(record):
+    """The faults that may lose any connection's packets."""
+    return [fault for fault in record.faults if fault.action == "flood"
+            or "balancer" in fault.target + fault.keys.get("from_", "")]
+
+
+def waits_end_with_outages(record, seen):
+    """An outage excuses a wait only until TCP's next try, which comes within as long again as it had waited."""
+    troubles = other_troubles(record)
+    for call in (call for call in record.calls.values() if call.acceptances):
+        for since, start, end, outages in long_waits(record, call):
+            if outages and not any(fault.overlaps(since, end) for fault in troubles):
+                back = max(fault.ended for fault in outages)
+                late = record.running_time(max(start, back + (back - since)), end)
+                seen["longest wait past an outage, s"] = max(seen["longest wait past an outage, s"], late)
+                if late > LONGEST_WAIT_S:
+                    yield f"{describe(call)}: waited from {start:.3f} to {end:.3f}; its gate was back at {back:.3f}"
+                    break
+
+
+def resets(record):
+    """Yields the call, who reset it, when, and when the other end knew."""
+    for call in (call for call in record.calls.values() if call.acceptances and not record.crash_of(call)):
+        server = call.acceptances[0]
+        if server.side.quit < call.ended:
+            yield call, "its server", server.side.quit, call.ended
+        elif call.side.quit < server.released and call.parts[0]["ending"] == "abort":
+            yield call, "its phone", call.side.quit, server.released
+        elif record.protected_until(call) < server.released < call.ended and not call.parts:
+            yield call, "a deadline", server.released, call.ended
+
+
+def resets_arrive(record, seen):
+    """TCP never repeats a RST, so one that met an outage or a loss is counted and not judged."""
+    troubles, outages = other_troubles(record), {name: record.outages(name) for name in NAMES}
+    for call, who, sent, known in resets(record):
+        if record.end - sent > LONGEST_WAIT_S or known < inf:
+            seen[f"reset by {who}"] += 1
+            if record.running_time(sent, min(known, record.end)) > LONGEST_WAIT_S:
+                faults = outages[call.backend] + (troubles if who == "its phone" else [])
+                if record.lost(call, sent - 1, sent + 1) or any(each.overlaps(sent - 1, sent + 1) for each in faults):
+                    seen[f"reset by {who} in a fault, and the other end did not learn of it"] += 1
+                else:
+                    yield f"{describe(call)}: reset by {who} at {sent:.3f}, which was known at {known:.3f}"
+
+
+def timestamps_never_go_back(record, seen):
+    """Two servers may send to a port that is reused, or whose SYN both had, so those are left out.
+
+    A gate that has lost its state cannot know the last timestamp. That is counted, and the checks of waits judge it.
+    """
+    for at, phone, ticks in record.backwards:
+        calls = record.calls_of[phone]
+        if len(calls) != 1 or len(homes := {server.split("@")[0] for _, server in calls[0].offers}) != 1:
+            continue
+        if at < min(covered_until(record, calls[0]), calls[0].ended):
+            if any(fault.keys.get("disk", "kept") != "kept" and fault.overlaps(max(calls[0].dialled, at - TICK_S), at)
+                   for fault in record.outages(*homes)):
+                seen["timestamps that went back after a gate lost its state"] += 1
+            else:
+                yield f"{describe(calls[0])}: a timestamp went back by {ticks} at {at:.3f}"
+
+
+def kernel_passes_without_gate(record, seen):
+    """With `--interface`, settled connections go on while their gate is down. A lookup cannot, so most must."""
+    if record.options["engine"] != "xdp" or record.options["stamps"] != "on":
+        return
+    asked = answered = 0
+    for backend in NAMES:
+        outages = record.outages(backend)
+        calls = [call for call in record.calls.values()
+                 if call.backend == backend and call.node == "phone" and call.answers]
+        for fault in (fault for fault in outages if fault.target.startswith("gate:")):
+            back = fault.keys.get("back") or fault.began + fault.keys["for_s"]
+            last = max((each.ended for each in outages if each.began < fault.began), default=0)
+            for call in calls:
+                if max(last, call.answers[0][0]) + SETTLED_S < fault.began and record.protected_until(call) > back:
+                    waits = [end for _, start, end in message_waits(call, inf) if fault.in_force < start < back - 1]
+                    asked, answered = asked + len(waits), answered + sum(end < back for end in waits)
+    seen["messages sent to a gate that was down"], seen["of those, answered before it was back"] = asked, answered
+    if answered < asked / 2:
+        yield f"only {answered} of {asked} messages were answered while their gate was down"
