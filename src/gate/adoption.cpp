@@ -31,6 +31,11 @@ bool Adoption::hear(const Packet& segment) {
   return true;
 }
 
+bool Adoption::hear_handshake(const Packet& segment) {
+  const auto found = handshaking_.find(segment.outbound_flow());
+  return found != handshaking_.end() && segment.end_seq() == segment.seq && !std::exchange(found->second, true);
+}
+
 bool Adoption::tick(Instant now, std::vector<Bytes>& for_kernel) {
   if (round_.empty() && !unheard_.empty() && now >= next_round_) {
     for (const auto& [flow, probed] : unheard_) round_.push_back(flow);
@@ -44,7 +49,7 @@ bool Adoption::tick(Instant now, std::vector<Bytes>& for_kernel) {
     if (!unheard_.contains(flow)) continue;
     const SocketState socket = host_.socket_state(flow);
     if (socket == SocketState::handshake) {
-      handshaking_.insert(flow);
+      if (!handshaking_[flow]) for_kernel.push_back(build_from_phone(service_, flow, 0, 0));
       continue;
     }
     handshaking_.erase(flow);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "fleet/codec.hpp"
 #include "fleet/time.hpp"
@@ -14,7 +13,8 @@ namespace hover {
 // whatever became of its state: kept, old, lost, or never there because the server is older than the gate.
 //
 // The probe is a SYN-ACK in the phone's name. It changes no socket in any state, and an open one answers with a
-// challenge ACK (RFC 5961, section 4.2) that gives both numbers.
+// challenge ACK (RFC 5961, section 4.2) that gives both numbers. A socket that is still in its handshake would answer
+// that with a RST, so it gets a segment with no flags, which it answers likewise (RFC 9293, section 3.10.7.4).
 class Adoption {
  public:
   Adoption(const Service& service, Host& host);
@@ -34,6 +34,9 @@ class Adoption {
   // behind what the phone has been sent, so the phone's ACKs would never fit.
   bool hear(const Packet& segment);
 
+  // Whether the kernel's `segment` is the first ACK since its socket was probed as a handshake.
+  bool hear_handshake(const Packet& segment);
+
   // Sockets yet to be heard, less those known to be only handshakes: a flood leaves many that will never open.
   [[nodiscard]] uint32_t unheard() const { return unheard_.size() - handshaking_.size(); }
 
@@ -41,7 +44,8 @@ class Adoption {
   Service service_;
   Host& host_;
   absl::flat_hash_map<Flow, bool> unheard_;  // Whether each has been probed.
-  absl::flat_hash_set<Flow> handshaking_;    // Those of them that were in a handshake when last asked about.
+  // Those of them that were in a handshake when last asked about, and whether each has answered as one.
+  absl::flat_hash_map<Flow, bool> handshaking_;
   std::vector<Flow> round_;
   Instant next_round_;
 };

@@ -112,6 +112,9 @@ Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> byte
   }
 
   const bool unproven = adoption_.awaits(packet.outbound_flow());
+  if (unproven && adoption_.hear_handshake(packet) && adopt_handshake(connection, packet, hash, bytes, now)) {
+    return Drop::probe_answer;
+  }
   if (packet.has(tcp::syn)) {
     connection = note_syn_ack(connection, packet, hash, bytes, now);
   } else if (connection == nullptr || (unproven && !connection->resembles(packet))) {
@@ -143,10 +146,26 @@ Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, FlowHas
   // A SYN-ACK that was overtaken by the end of its own handshake.
   if (known != nullptr && known->is_live() && host_.socket_state(known->flow) == SocketState::open) return known;
 
-  Connection record = record_of(packet, hash, Phase::half_open, now);
+  // One that is older than this process may be near the end of the kernel's patience.
+  const bool inherited = adoption_.awaits(packet.outbound_flow());
+  Connection record = record_of(packet, hash, Phase::half_open, inherited ? now - Stragglers::last_syn_ack - 1s : now);
   record.position.sent_acked = record.position.sent_next;
-  record.window_scale = window_scale_of(packet, bytes);
+  record.adopted = !packet.has(tcp::syn);
+  if (!record.adopted) record.window_scale = window_scale_of(packet, bytes);
+  if (inherited) stamper_.adopt(record, hash, packet);
   return handshakes_.begin(record);
+}
+
+// A half-open socket's ACK has the numbers of its SYN-ACK. Returns false if the socket has opened meanwhile.
+bool Owner::adopt_handshake(Connection* known, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes,
+                            Instant now) {
+  const SocketState socket = host_.socket_state(packet.outbound_flow());
+  if (socket != SocketState::handshake) return socket != SocketState::open;
+  if (Connection* handshake = note_syn_ack(known, packet, hash, bytes, now);
+      handshake != nullptr && handshake->adopted) {
+    table_.change(*handshake, [&](Connection& changed) { stamper_.stamp(changed, hash, packet, bytes); });
+  }
+  return true;
 }
 
 Connection* Owner::adopt(const Packet& packet, FlowHash hash, Instant now) {

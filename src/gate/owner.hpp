@@ -45,6 +45,8 @@ class Owner {
   [[nodiscard]] Connection* note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes,
                                          Instant now);
   [[nodiscard]] Connection* adopt(const Packet& packet, FlowHash hash, Instant now);
+  [[nodiscard]] bool adopt_handshake(Connection* known, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes,
+                                     Instant now);
   void note_segment(Connection& connection, const Packet& packet, Instant now);
 
   FlowKey key_;

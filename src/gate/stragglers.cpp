@@ -8,9 +8,6 @@ constexpr Duration first_visit = 2s;
 constexpr Duration longest_gap = 16s;
 constexpr Duration cookie_lifetime = 60s;  // At least.
 
-// Linux sends its last SYN-ACK at 31 s and then waits for 32 s. A repeated SYN starts that wait again.
-constexpr Duration last_syn_ack = 31s;
-
 // With half of the listener's backlog in use, as in a flood, it sends three SYN-ACKs and gives up this early.
 constexpr Duration earliest_surrender = 7s;
 

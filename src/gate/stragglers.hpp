@@ -19,6 +19,8 @@ class Stragglers {
  public:
   // About as long as TCP waits for the peer of an established connection.
   static constexpr Duration patience = 15min;
+  // Linux sends its last SYN-ACK at this age and then waits for 32 s. A repeated SYN starts that wait again.
+  static constexpr Duration last_syn_ack = 31s;
   static constexpr double reminders_per_second = 5'000;
 
   Stragglers(const Service& service, ConnectionTable& table, Host& host);

@@ -135,6 +135,17 @@ def test_a_silent_phone_whose_cookie_ack_was_lost_is_asked_for_it_again(wire, co
     eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn state established dst [{phone.address}]"))
 
 
+def test_an_unfinished_handshake_outlives_its_gates_state(wire):
+    wire.activate(0)
+    phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]
+    for phone in phones:
+        phone.believe(phone.syn(via=0))
+    time.sleep(16)  # The kernel's next SYN-ACK, at 31 s, is now further off than `ask` waits.
+    wire.lab.do("kill", "gate:0")
+    wire.lab.do("start", "gate:0", "disk=empty")
+    assert [phone.ask(via=1) for phone in phones] == [("backend:0", "hello")] * len(phones)
+
+
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_connections_outlive_their_gate(wire, disk):
     wire.activate(0)

@@ -4,6 +4,9 @@
 namespace hover::testing {
 namespace {
 
+// These packets have no options, and parse() refuses one that has no flags.
+uint8_t flags_of(const Bytes& bytes) { return bytes[bytes.size() - 7]; }
+
 struct StragglerTest : ::testing::Test, SmallFleet {
   StragglerTest() : SmallFleet(1, 1) {}
 
@@ -17,7 +20,8 @@ struct StragglerTest : ::testing::Test, SmallFleet {
   size_t syns_within(Duration time) {
     backends[0].delivered.clear();
     run_for(time);
-    return std::ranges::count_if(backends[0].delivered, [](const Bytes& bytes) { return parsed(bytes).opens(); });
+    std::erase_if(backends[0].delivered, [](const Bytes& bytes) { return flags_of(bytes) != tcp::syn; });
+    return backends[0].delivered.size();
   }
 
   std::vector<Bytes> reminders_within(Duration time) {
@@ -67,6 +71,20 @@ TEST_F(StragglerTest, TheKernelIsKeptWaitingThroughARestartOfTheGate) {
     EXPECT_EQ(parsed(backends[0].delivered.back()).seq, call.phone_seq - 1);
   }
   EXPECT_EQ(send(0, call.from_phone()), 0);
+}
+
+TEST_F(StragglerTest, AGateThatLostItsStateLearnsAHandshakeAndKeepsItAtOnce) {
+  Call call = dial_with_socket(0);
+  run_for(40s);
+  start_gate(0);
+  run_for(1s);
+  EXPECT_EQ(flags_of(backends[0].delivered.back()), 0);
+  Call answer = call;
+  EXPECT_FALSE(reply(answer)) << "the answer to the probe, which the phone never sees";
+  EXPECT_EQ(status(0).handshakes, 1);
+  EXPECT_EQ(syns_within(1s), 1);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, 0);
 }
 
 TEST_F(StragglerTest, FewHandshakesAreKeptAndNoneForEver) {
