@@ -7,6 +7,8 @@ from math import inf
 
 from .fleet import DRAIN_DEADLINE_S, SPARE_BACKEND
 
+FLOODED_S = 7
+
 Change = namedtuple("Change", "asked acknowledged op backend extra answer")
 Listing = namedtuple("Listing", "asked answered backends")
 Foreign = namedtuple("Foreign", "at server phone depth flags size sequence")
@@ -300,7 +302,18 @@ class Record:
             if not call.acceptances and any(start - 0.1 < at < end for start, end in self.cookies[backend]):
                 ends += [fault.began for fault in self.outages(backend)
                          if fault.keys.get("disk", "kept") != "kept" and at < fault.in_force]
-        return min(ends)
+        return min(*ends, self.crowded_out(call))
+
+    def crowded_out(self, call):
+        """A flooded kernel gives a handshake up after 7 s. That excuses only one whose ACKs the radio held back."""
+        if call.acceptances or not call.manner.startswith("dragged") or not call.homes():
+            return inf
+        began = call.homes()[0][0]
+        flooded = any(fault.keys.get("kind") == "syn" and fault.overlaps(began - FLOODED_S, began + FLOODED_S + 1)
+                      for fault in self.faults)
+        heard = any(each.phone == call.phone and each.depth == "kernel" and began < each.at < began + FLOODED_S
+                    for each in self.foreign if flooded)
+        return began + FLOODED_S if flooded and not heard else inf
 
     def awaited(self):
         """The calls that still owe the final check an answer."""
