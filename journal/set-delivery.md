@@ -43,3 +43,21 @@ A lost push costs one greeting, 100 ms, since any controller's answer shows the 
 
 With real balancers the delivery is the small part. Their figures, in [docs/control-plane.md](../docs/control-plane.md), also
 wait for the Maglev table to be rebuilt and for the next greeting to report it.
+
+## Resting between builds
+
+With 48 real balancers on one machine, p99 was 575 ms. Even the acknowledgement took 405 ms, which no balancer has a part in, so the
+machine was short of CPU. At 90 changes a second each balancer built tables, and synced its set to disk, without a pause.
+
+Those two threads now rest for three times as long as they worked, 60 ms at most. A lone change waits for nothing, and a drain does not wait
+for the table. Three alternating runs of 12 s each, on an idle 32-core EPYC virtual machine:
+
+| Backends | Balancers | p99 without rests | With |
+| --- | --- | --- | --- |
+| 1,800 | 48 | 325-597 ms | 206-261 ms |
+| 1,800 | 16 | 136-176 ms | 181-186 ms |
+| 1,800 | 4 | 123-130 ms | 171-175 ms |
+| 10,000 | 4 | 198-218 ms | 266-272 ms |
+
+It is a trade: about 50 ms more in a storm of changes where cores are spare, for 36% less CPU over all four runs. We took it because on a real
+balancer that CPU is the packets'.
