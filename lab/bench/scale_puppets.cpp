@@ -196,6 +196,8 @@ class Troupe {
       for (int i = 0; i < count; ++i) static_cast<Puppet*>(events.at(i).data.ptr)->serve(in);
       const Instant time = now();
       for (Puppet* puppet : talkers_) puppet->tick(time);
+      // On loopback the sender pays for waking a reader, which it would not for another machine.
+      if (count > 0 && count < std::ssize(events)) std::this_thread::sleep_for(100us);
     }
   }
 
