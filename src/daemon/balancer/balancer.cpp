@@ -1,6 +1,8 @@
 // Joins a Balancer to its engine, its sockets and its state folder.
 #include "balancer/balancer.hpp"
 
+#include <future>
+
 #include "daemon/balancer/beacon.hpp"
 #include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/plain_ip.hpp"
@@ -59,6 +61,26 @@ class TableBuilder {
     const std::scoped_lock lock(mutex_);
     built_ = std::move(table);
   }};
+};
+
+// Sends control messages in order. A starting balancer asks for every page of every gate's claims, and sending is a
+// third of that work, so then a large batch leaves on another thread while the answers to the last one are taken in.
+class MessageSender {
+ public:
+  explicit MessageSender(int socket) : out_(socket) {}
+
+  void send(std::vector<Datagram> datagrams, bool catching_up) {
+    if (datagrams.empty()) return;
+    if (sending_.valid()) sending_.get();
+    if (!catching_up || datagrams.size() < batch_size / 2) return out_.send(datagrams);
+    batch_ = std::move(datagrams);
+    sending_ = std::async(std::launch::async, [this] { out_.send(batch_); });
+  }
+
+ private:
+  SendBatch out_;
+  std::vector<Datagram> batch_;
+  std::future<void> sending_;
 };
 
 // A graceful stop: once it has withdrawn, a balancer stays until the routers have stopped sending.
@@ -157,7 +179,7 @@ class BalancerDaemon {
   }
 
   void send() {
-    control_.send(balancer_);
+    messages_out_.send(balancer_.take_datagrams(), !balancer_.ready());
     const std::vector<Datagram> packets = balancer_.take_packets();
     for (const Datagram& packet : packets) packets_out_.add(packet.to, data_port, packet.bytes);
     packets_out_.flush();
@@ -177,6 +199,7 @@ class BalancerDaemon {
   Mapping tables_;
   Balancer balancer_;
   ControlPort control_;
+  MessageSender messages_out_{control_.fd()};
   MetricsServer metrics_;
   UdpSocket packet_socket_;
   SendBatch packets_out_;
