@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -91,6 +93,12 @@ struct TrafficPlan {
   double vanish_share = 0;
   double loss = 0;
   Between<double> rtt_ms;
+
+  // Waking a process costs as much as a packet does. So under a heavy load, routers, phones and servers let work gather
+  // for this long, which is small beside the round trip.
+  [[nodiscard]] std::chrono::microseconds gathering_time() const {
+    return std::chrono::microseconds(packets_per_s < 100'000 ? 0 : std::min(static_cast<int>(rtt_ms.low * 100), 2'000));
+  }
 };
 
 // A scenario file. The same file gives the same value on every machine.

@@ -10,12 +10,15 @@
 #include <iostream>
 
 #include "lab/check/record_file.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/traffic/conversation.hpp"
 #include "lab/traffic/sockets.hpp"
 #include "os/socket.hpp"
 
 namespace hover::lab {
 namespace {
+
+constexpr int accepts_per_turn = 256;
 
 // The address that this host uses towards the fabric. Connecting a UDP socket sends nothing.
 uint32_t own_address() {
@@ -43,8 +46,12 @@ Fd listen_on_both_families() {
 // One of a chat server's processes. They share the listener.
 class ChatProcess {
  public:
-  ChatProcess(const RoleSetup& role, const Fd& listener)
-      : role_(role), listener_(listener), address_(own_address()), signature_(signature_of(role.index, address_)) {
+  ChatProcess(const RoleSetup& role, const Fd& listener, Duration gathering_time)
+      : role_(role),
+        listener_(listener),
+        address_(own_address()),
+        signature_(signature_of(role.index, address_)),
+        epoll_(gathering_time) {
     if (role.plan.checked) records_.emplace(role.folder.records());
     epoll_.add(listener_, EPOLLIN, listener_.get());
   }
@@ -74,7 +81,7 @@ class ChatProcess {
 
   void handle(int descriptor) {
     if (descriptor == listener_.get()) {
-      accept_one();
+      for (int accepted = 0; accepted < accepts_per_turn && !full() && accept_one();) ++accepted;
     } else if (const auto found = clients_.find(descriptor); found != clients_.end()) {
       if (const auto ending = answer(found->second)) {
         note(found->second, *ending);
@@ -84,16 +91,17 @@ class ChatProcess {
     }
   }
 
-  void accept_one() {
+  bool accept_one() {
     sockaddr_in6 peer{};
     socklen_t size = sizeof peer;
     Fd socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&peer), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!socket) return;
+    if (!socket) return false;
     const int descriptor = socket.get();
     const FlowId flow =
         flow_id(!IN6_IS_ADDR_V4MAPPED(&peer.sin6_addr), ntohl(peer.sin6_addr.s6_addr32[3]), ntohs(peer.sin6_port));
     epoll_.add(socket, EPOLLIN, descriptor);
     note(clients_[descriptor] = Client{std::move(socket), flow}, ServerEvent::Kind::accepted);
+    return true;
   }
 
   // Reads only while nothing waits to be sent, so a client that does not read cannot make the server grow.
@@ -130,10 +138,11 @@ class ChatProcess {
 }  // namespace
 
 int run_chat(const RoleSetup& role) {
+  const TrafficPlan traffic = load_scenario(role.folder.scenario(), role.plan.scale).traffic;
   const Fd listener = listen_on_both_families();
   std::cout << "ready\n" << std::flush;
   for (;;) {
-    ChatProcess(role, listener).serve();
+    ChatProcess(role, listener, traffic.gathering_time()).serve();
     prctl(PR_SET_PDEATHSIG, SIGKILL);
   }
 }

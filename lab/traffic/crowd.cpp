@@ -29,6 +29,7 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
       outlook_(scenario),
       random_(scramble(scenario.seed) + role.index, plan.worker),
       dialer_(role.index, plan.worker),
+      epoll_(scenario.traffic.gathering_time()),
       phones_(plan.phones),
       calls_(role.folder.records()),
       stalls_(role.folder.records()),

@@ -3,6 +3,9 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <thread>
+
+#include "lab/fleet/steady_time.hpp"
 #include "os/socket.hpp"
 
 namespace hover::lab {
@@ -31,12 +34,17 @@ bool send_some(const Fd& socket, std::string& bytes) {
   return true;
 }
 
-Epoll::Epoll() : set_(checked(epoll_create1(EPOLL_CLOEXEC), "create an epoll set")) {}
+Epoll::Epoll(Duration gathering_time)
+    : set_(checked(epoll_create1(EPOLL_CLOEXEC), "create an epoll set")), gathering_time_(gathering_time) {}
 
 std::span<const epoll_event> Epoll::wait(Micros timeout) {
+  if (busy_) std::this_thread::sleep_until(returned_at_ + gathering_time_);
+  const Instant began = steady_now();
   timeout = std::max<Micros>(timeout, 0);
   const timespec limit{.tv_sec = timeout / one_second, .tv_nsec = timeout % one_second * 1000};
   const int count = epoll_pwait2(set_.get(), ready_.data(), static_cast<int>(ready_.size()), &limit, nullptr);
+  returned_at_ = steady_now();
+  busy_ = count > 0 && count < std::ssize(ready_) && returned_at_ - began < gathering_time_;
   if (count < 0 && errno == EINTR) return {};
   return std::span(ready_).first(checked(count, "wait for sockets"));
 }

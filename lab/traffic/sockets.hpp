@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 
+#include "fleet/time.hpp"
 #include "lab/check/records.hpp"
 #include "os/fd.hpp"
 
@@ -27,7 +28,8 @@ void set_abortive_close(const Fd& socket, bool abortive);
 // An epoll set whose members are known by a number.
 class Epoll {
  public:
-  Epoll();
+  // While events come less than `gathering_time` apart, each wait lets that much time pass since the last.
+  explicit Epoll(Duration gathering_time);
 
   void add(const Fd& socket, uint32_t events, uint64_t key) { control(EPOLL_CTL_ADD, socket, events, key); }
   void change(const Fd& socket, uint32_t events, uint64_t key) { control(EPOLL_CTL_MOD, socket, events, key); }
@@ -38,6 +40,9 @@ class Epoll {
   void control(int operation, const Fd& socket, uint32_t events, uint64_t key);
 
   Fd set_;
+  Duration gathering_time_;
+  Instant returned_at_;
+  bool busy_ = false;
   std::array<epoll_event, 512> ready_{};
 };
 

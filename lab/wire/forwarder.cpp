@@ -77,7 +77,7 @@ void Forwarder::run(const std::stop_token& stop) {
     more |= read_phones(with_timestamps_fd);
     more |= read_phones(without_timestamps_fd);
     if (more) continue;
-    std::this_thread::sleep_until(now_ + shortest_round);
+    std::this_thread::sleep_until(now_ + std::max<Duration>(shortest_round, scenario_.traffic.gathering_time()));
     const bool holding = !upward_.empty() || !downward_.empty();
     wait_readable({data_socket_.fd(), with_timestamps_fd, without_timestamps_fd}, holding ? DelayLine::slot_time : 2ms);
   }
