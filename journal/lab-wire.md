@@ -71,6 +71,46 @@ flows in the router took 2.3%. So the remaining lever is larger batches, by maki
 
 We took 250 µs. The lab has to resolve waits of 10 ms, and a router that is short of time makes larger batches by itself.
 
+## A tail that was the lab's
+
+A graceful stop seemed to cost 30 ms at p99.9, against a target of 10. But messages that were never moved waited as long, and
+a real-time thread on each core was never more than 3.4 ms late, so it was neither the stop nor the host. The runs here are a
+quarter of `graceful-patch.toml` on 8 cores, one each.
+
+| Lab | p99.9 of the moved wait, ms | What the waits showed |
+| --- | --- | --- |
+| One router for 25,000 packets/s | 98, 258 | 93% of messages slow at once, rising and falling over seconds: one queue |
+| Two routers; four | 34; 52 | Spikes 256 ms apart |
+| Three, and no keepalives | 7 | |
+| Two; three, with keepalives spread, on a busier machine | 13; 16 | |
+
+- **A router is full at two thirds of a core.** The scheduler's trace had it running for 5.8 s of 9 and preempted for 3.0 s, by
+  the processes that it had just woken, while 40% of the cores were idle. The plan now has a router for each 12,500 packets/s, not 30,000.
+- **Keepalives came in volleys.** The kernel rounds a 10 s timer to 256 ms, and all our phones share one kernel. Each volley
+  was hundreds of unstamped packets, most needing a lookup. Real phones share no clock, so the router now holds each keepalive for a random
+  part of 256 ms, and drops it if the phone has spoken meanwhile.
+
+At full size on a quiet machine, three interleaved runs each, the two changes took the figure from 14.2-15.7 ms to 5.0-6.3 ms.
+The product did not change.
+
+## A million connections
+
+With XDP, the balancer, the gate and the server's TCP input all run inside a router's `sendmmsg`, so too few routers hurt most
+there. A quarter of `million.toml` on 8 cores reached 54,291 of 100,000 packets/s with four routers, and 99,362 with eight.
+
+After that the profile is flat: a third under `sendmmsg`, an eighth each under the TUN's `write` and the sockets' `send`, and no
+function above 5.2%. What can be saved is waking. Cores at 100,000 packets/s with one backend, one run each:
+
+| Work gathers for | Routers | Servers | Phones | Added wait, median and p99, ms |
+| --- | --- | --- | --- | --- |
+| 250 µs, in routers | 3.85 | 1.09 | 0.99 | 12, 76 |
+| 1 ms, in routers | 3.51 | 1.10 | 0.94 | 3.6, 29 |
+| **2 ms, in all three** | 3.22 | 1.01 | 0.81 | 7.7, 13 |
+
+The lab does this only at 100,000 packets/s and more, and for a tenth of the shortest round trip at most, so the scenarios that
+measure a failure's wait are untouched. The first try stalled for minutes, because a server accepted one connection a turn.
+Running phones and servers under `SCHED_IDLE` raised the rate of an overloaded run but still left waits over 10 s, and was dropped.
+
 ## A router's own stall
 
 A router that is descheduled for 300 ms must not conclude that every balancer has died. It reads all waiting greetings

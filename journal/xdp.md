@@ -49,6 +49,38 @@ cheaper hash would let an attacker aim flows at one backend and read stamps, so 
 A fake ACK is now the dearest packet: it misses the tracking table, the filter and the recent SYNs in turn. Trying the filter
 first would save one miss there and add one for every tracked packet.
 
+## Looking for slack
+
+The stamped row was only 5.3 times Katran, and the veth row just under 6 M. To see what could still be had, we timed
+programs that each do one more step, in 41 interleaved rounds on a busy machine (7 over veth).
+
+| Program | ns a packet | ns round the veth loop |
+| --- | --- | --- |
+| Does nothing | 67 | |
+| Encapsulates, and reads the backend from the payload | 87 | 195 |
+| And hashes | 106 | 212 |
+| And reads the route and the bitmap | 114 | 210 |
+| Ours, as it then was | 144 | 236 |
+
+So the loop's floor was 5.1 M packets a second in that hour, and not the 10 M of a quiet one: our program was under a quarter of the
+loop's profile. The benchmark now times a bare forwarder beside it. Two ways to close the remaining gap were built, and
+timed in one run of 81 rounds with two copies of each, because copies of one program differ by up to 8%.
+
+| Way | Instructions run | ns a packet |
+| --- | --- | --- |
+| As it was | 660 | 131, 132 |
+| **The same decision, compiled again behind a test for the usual IPv4 and IPv6 layout** | 574 | 119, 124 |
+| A second parser for that layout, with a path for stamps alone ([patch](experiments/usual-segment.patch)) | 468 | 127, 129 |
+
+We expected time to follow instructions, and it did not: what is left is a chain of waits, for the hash and then for two
+loads. The second parser would also have been a second place to get TCP wrong, so the first way stayed. It doubles the program's size.
+
+The scan of a tracking bucket was meant to have no branch, but BPF has no conditional move, so clang made eight. Masks took
+a tracked packet from 301 to 290 ns. The rest of its extra 170 ns is one cache miss, and BPF maps cannot have huge pages.
+
+A review found that the lease was checked by the count of forwarded packets, so a program that only dropped never stood
+aside. It now counts every frame.
+
 ## Restarts
 
 | Option | For | Against |
