@@ -172,8 +172,9 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
 // Decides the bare IP packet in [begin, end), and fills in `arrival`.
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
-                                                 Arrival& arrival, const Label& label = {}) {
-  const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet);
+                                                 Arrival& arrival, const Label& label = {},
+                                                 Seek seek = Seek::except_in_syns) {
+  const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet, seek);
   if (fault != Drop::none) return Verdict::drop(fault);
   arrival.hash = hash_flow(view.tables().key, arrival.packet.inbound_flow());
   arrival.bounced = label.leg == Leg::bounce;

@@ -56,7 +56,12 @@ struct Packet {
   }
 };
 
-enum class SynOptions : uint8_t { read, skip };
+// Where to look for a timestamp.
+enum class Seek : uint8_t {
+  everywhere,
+  except_in_syns,
+  usual_place,  // For a caller that has seen it there. The search is then left out, which spares the BPF verifier.
+};
 
 namespace detail {
 
@@ -87,7 +92,7 @@ HOVER_INLINE uint32_t seek_timestamp(const uint8_t* options, uint32_t size, cons
   return next;
 }
 
-HOVER_INLINE void parse_timestamp(const uint8_t* header, const uint8_t* end, Packet& packet) {
+HOVER_INLINE void parse_timestamp(const uint8_t* header, const uint8_t* end, Packet& packet, Seek seek) {
   const uint32_t size = packet.payload_at - packet.transport_at - 20;
   const auto found = [&](const uint8_t* option) __attribute__((always_inline)) {
     packet.timestamp_at = packet.transport_at + (option - header) + 2;
@@ -96,7 +101,7 @@ HOVER_INLINE void parse_timestamp(const uint8_t* header, const uint8_t* end, Pac
   };
   // Nearly every segment has the layout that RFC 7323 suggests in its appendix A: two NOPs, then the option.
   if (size >= 12 && header + 32 <= end && load32(header + 20) == 0x0101080a) return found(header + 22);
-  if (size < timestamp_size) return;
+  if (size < timestamp_size || seek == Seek::usual_place) return;
   uint64_t at = seek_timestamp(header + 20, size, end);
   asm("" : "+r"(at));
   if (at > last_timestamp_at || at + timestamp_size > size) return;
@@ -104,7 +109,7 @@ HOVER_INLINE void parse_timestamp(const uint8_t* header, const uint8_t* end, Pac
   if (option + timestamp_size <= end && load16(option) == timestamp_head) found(option);
 }
 
-HOVER_INLINE Drop parse_tcp(const uint8_t* header, const uint8_t* end, Packet& packet, SynOptions syn_options) {
+HOVER_INLINE Drop parse_tcp(const uint8_t* header, const uint8_t* end, Packet& packet, Seek seek) {
   if (header + 20 > end || packet.transport_at + 20 > packet.length) return Drop::truncated;
   const uint32_t header_size = (header[12] >> 4) * 4;
   if (header_size < 20) return Drop::bad_tcp_header;
@@ -119,7 +124,7 @@ HOVER_INLINE Drop parse_tcp(const uint8_t* header, const uint8_t* end, Packet& p
   if (packet.has(tcp::syn) ? packet.has(tcp::rst | tcp::fin) : !packet.has(tcp::ack | tcp::rst)) {
     return Drop::bad_tcp_header;
   }
-  if (syn_options == SynOptions::read || !packet.opens()) parse_timestamp(header, end, packet);
+  if (seek == Seek::everywhere || !packet.opens()) parse_timestamp(header, end, packet, seek);
   return Drop::none;
 }
 
@@ -199,7 +204,7 @@ HOVER_INLINE Drop parse_ipv6(const uint8_t* begin, const uint8_t* end, Packet& p
 
 // As parse(), for `size` bytes of which only [begin, end) are in reach.
 [[nodiscard]] HOVER_INLINE Drop parse_headers(const uint8_t* begin, const uint8_t* end, int64_t size, Packet& packet,
-                                              SynOptions syn_options) {
+                                              Seek seek) {
   if (begin + 20 > end) return Drop::truncated;
   detail::Transport transport;
   Drop fault = Drop::bad_ip_header;
@@ -211,7 +216,7 @@ HOVER_INLINE Drop parse_ipv6(const uint8_t* begin, const uint8_t* end, Packet& p
   packet.transport_at = transport.at;
   switch (transport.protocol) {
     case protocol::tcp:
-      return detail::parse_tcp(begin + transport.at, end, packet, syn_options);
+      return detail::parse_tcp(begin + transport.at, end, packet, seek);
     case protocol::icmp:
       return detail::parse_too_big(begin + transport.at, end, packet);
     case protocol::fragment:
@@ -224,14 +229,14 @@ HOVER_INLINE Drop parse_ipv6(const uint8_t* begin, const uint8_t* end, Packet& p
 
 // Fills a default-constructed `packet` from [begin, end), or says why not. Checksums are left to the endpoints.
 [[nodiscard]] HOVER_INLINE Drop parse(const uint8_t* begin, const uint8_t* end, Packet& packet,
-                                      SynOptions syn_options = SynOptions::read) {
-  return parse_headers(begin, end, end - begin, packet, syn_options);
+                                      Seek seek = Seek::everywhere) {
+  return parse_headers(begin, end, end - begin, packet, seek);
 }
 
 // As parse(), and the packet must be for the service. A SYN has no stamp, so a flood's options are not searched.
 [[nodiscard]] HOVER_INLINE Drop parse_inbound(const Service& service, const uint8_t* begin, const uint8_t* end,
-                                              Packet& packet) {
-  if (const Drop fault = parse(begin, end, packet, SynOptions::skip); fault != Drop::none) return fault;
+                                              Packet& packet, Seek seek = Seek::except_in_syns) {
+  if (const Drop fault = parse(begin, end, packet, seek); fault != Drop::none) return fault;
   const bool ours = service.has_address(packet.destination) &&
                     (packet.kind == PacketKind::fragment || service.has_port(packet.destination_port));
   return ours ? Drop::none : Drop::not_service;

@@ -35,7 +35,7 @@ namespace detail {
 // The headers of a packet of `size` bytes, of which [begin, end) is in reach. False unless they are an ordinary
 // segment's.
 HOVER_INLINE bool read_ordinary(const uint8_t* begin, const uint8_t* end, uint32_t size, Packet& packet) {
-  if (parse_headers(begin, end, size, packet, SynOptions::skip) != Drop::none) return false;
+  if (parse_headers(begin, end, size, packet, Seek::except_in_syns) != Drop::none) return false;
   return packet.kind == PacketKind::segment && !packet.has(tcp::syn | tcp::fin | tcp::rst) && packet.length == size &&
          packet.payload_at <= end - begin && packet.timestamp_at % 2 == 0;  // The kernel corrects checksums by words.
 }

@@ -74,9 +74,9 @@ struct Job {
   }
 };
 
-HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& label = {}) {
+HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& label, Seek seek) {
   Tables& tables = job.tables;
-  const Verdict verdict = decide_packet(XdpView{&tables}, job.packet(), job.frame.end, arrival, label);
+  const Verdict verdict = decide_packet(XdpView{&tables}, job.packet(), job.frame.end, arrival, label, seek);
   if (verdict.reason != Drop::none) [[unlikely]] {
     const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
@@ -123,15 +123,15 @@ HOVER_INLINE int balance_frame(Job job) {
   if (label.leg == Leg::to_gate) {
     Arrival arrival;
     if (is_usual_ipv4(job.packet(), frame.end)) [[likely]]
-      return balance_packet(job, arrival);
+      return balance_packet(job, arrival, {}, Seek::usual_place);
     if (is_usual_ipv6(job.packet(), frame.end)) [[likely]]
-      return balance_packet(job, arrival);
+      return balance_packet(job, arrival, {}, Seek::usual_place);
   }
   // Keeps `arrival` in memory. Split into registers, its fields would all be spilled again at each of the parser's
   // exits.
   Arrival arrival;
   asm volatile("" : : "r"(&arrival) : "memory");
-  return balance_packet(job, arrival, label);
+  return balance_packet(job, arrival, label, Seek::except_in_syns);
 }
 
 }  // namespace
