@@ -36,6 +36,9 @@ struct Connection {
       false;  // Its handshake was not seen, so neither its window scale nor its earlier windows are known.
 
   [[nodiscard]] bool in_handshake() const { return phase == Phase::half_open || phase == Phase::accepted; }
+  [[nodiscard]] bool has_two_syn_acks() const {
+    return phase == Phase::half_open && position.sent_acked != position.sent_next;
+  }
   [[nodiscard]] bool is_live() const { return phase == Phase::accepted || phase == Phase::open; }
   [[nodiscard]] bool phone_knows_it_ended() const { return phone_reset || (phone_finished && server_finished); }
   [[nodiscard]] bool is_ending() const { return phone_reset || phone_finished || server_finished; }

@@ -36,11 +36,7 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
   if (connection == nullptr) return Drop::no_owner;
   if (packet.kind == PacketKind::too_big) return Drop::none;
 
-  // The kernel would take a handshake that loss has dragged out for one round trip, and pace and retransmit by that for
-  // many seconds. Without an echo it takes no sample (Karn's rule). Only a SYN cookie needs the echo.
-  const bool dragged_out = connection->phase == Phase::half_open && packet.timestamp_echo != 0 &&
-                           time_in_phase(*connection, now) > 1s &&
-                           host_.socket_state(connection->flow) == SocketState::handshake;
+  const bool hide_echo = packet.timestamp_echo != 0 && is_better_without_echo(*connection, now);
   if (connection->in_handshake() && !packet.has(tcp::rst)) {
     if (const Drop fault = finish_handshake(*connection, packet, now); fault != Drop::none) return fault;
   }
@@ -48,10 +44,20 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
   connection->note_received(packet);
   const FlowHash hash = hash_flow(key_, connection->flow);
   table_.change(*connection, [&](Connection& changed) { stamper_.unstamp(changed, hash, packet, bytes); });
-  if (dragged_out) rewrite_word(packet, bytes, packet.echo_at(), 0);
+  if (hide_echo) rewrite_word(packet, bytes, packet.echo_at(), 0);
   if (connection->phone_knows_it_ended()) sweeper_.check_soon(*connection);
   lend(*connection, hash);
   return Drop::none;
+}
+
+// The kernel would take a handshake that loss has dragged out for one round trip, and pace and retransmit by that for
+// many seconds. Without an echo it takes no sample (Karn's rule). It would also refuse an echo that the record cannot
+// restore. Only a SYN cookie needs one.
+bool Owner::is_better_without_echo(const Connection& connection, Instant now) {
+  if (!connection.in_handshake()) return false;
+  const bool dragged_out = connection.phase == Phase::half_open && time_in_phase(connection, now) > 1s;
+  return (dragged_out || connection.adopted || connection.has_two_syn_acks()) &&
+         host_.socket_state(connection.flow) == SocketState::handshake;
 }
 
 // A record lags behind whatever an earlier process's shortcut passed, until the kernel has answered a probe.
@@ -81,6 +87,11 @@ bool Owner::outlived_its_socket(const Connection& connection, const Packet& pack
 
 // With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
 Drop Owner::finish_handshake(Connection& connection, const Packet& packet, Instant now) {
+  // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
+  if (packet.ack != connection.position.sent_next && host_.socket_state(connection.flow) == SocketState::handshake) {
+    stragglers_.clear_way_for_cookie(connection);
+    return Drop::out_of_order;
+  }
   // Without cookies it has one, and a phone whose first segments were lost need not wait to send them again.
   const auto has_socket = [&] {
     return packet.ack == connection.position.sent_next && host_.socket_state(connection.flow) == SocketState::handshake;
@@ -128,11 +139,22 @@ Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> byte
   }
   if (connection == nullptr) return Drop::table_full;
   if (!packet.has(tcp::syn)) note_segment(*connection, packet, now);
-  table_.change(*connection, [&](Connection& changed) { stamper_.stamp(changed, hash, packet, bytes); });
+  stamp(*connection, packet, hash, bytes);
 
   const bool answers_probe = unproven && adoption_.hear(packet);
   lend(*connection, hash);
   return answers_probe ? Drop::probe_answer : Drop::none;  // A restart should not wake every phone's radio.
+}
+
+// A cookie keeps its options in its timestamp's low bits, which a socket that came after it must not overwrite.
+void Owner::stamp(Connection& connection, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes) {
+  constexpr uint32_t cookie_options = 0x3f;
+  const uint32_t earlier_clock = connection.timestamp_sent + connection.clock_lead;
+  table_.change(connection, [&](Connection& changed) { stamper_.stamp(changed, hash, packet, bytes); });
+  if (connection.stamped && connection.has_two_syn_acks() &&
+      host_.socket_state(connection.flow) == SocketState::handshake) {
+    connection.clock_lead -= static_cast<int16_t>((packet.timestamp - earlier_clock) & cookie_options);
+  }
 }
 
 Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes, Instant now) {
@@ -150,8 +172,8 @@ Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, FlowHas
   const bool inherited = adoption_.awaits(packet.outbound_flow());
   Connection record = record_of(packet, hash, Phase::half_open, inherited ? now - Stragglers::last_syn_ack - 1s : now);
   record.position.sent_acked = record.position.sent_next;
-  record.adopted = !packet.has(tcp::syn);
-  if (!record.adopted) record.window_scale = window_scale_of(packet, bytes);
+  record.adopted = inherited;
+  if (packet.has(tcp::syn)) record.window_scale = window_scale_of(packet, bytes);
   if (inherited) stamper_.adopt(record, hash, packet);
   return handshakes_.begin(record);
 }
@@ -163,7 +185,7 @@ bool Owner::adopt_handshake(Connection* known, const Packet& packet, FlowHash ha
   if (socket != SocketState::handshake) return socket != SocketState::open;
   if (Connection* handshake = note_syn_ack(known, packet, hash, bytes, now);
       handshake != nullptr && handshake->adopted) {
-    table_.change(*handshake, [&](Connection& changed) { stamper_.stamp(changed, hash, packet, bytes); });
+    stamp(*handshake, packet, hash, bytes);
   }
   return true;
 }

@@ -47,6 +47,8 @@ class Owner {
   [[nodiscard]] Connection* adopt(const Packet& packet, FlowHash hash, Instant now);
   [[nodiscard]] bool adopt_handshake(Connection* known, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes,
                                      Instant now);
+  [[nodiscard]] bool is_better_without_echo(const Connection& connection, Instant now);
+  void stamp(Connection& connection, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes);
   void note_segment(Connection& connection, const Packet& packet, Instant now);
 
   FlowKey key_;

@@ -27,6 +27,9 @@ class Stragglers {
 
   void watch(const Connection& handshake);
 
+  // Has the kernel drop its socket for this handshake, so that it will take an earlier cookie.
+  void clear_way_for_cookie(const Connection& handshake) { to_clear_.push_back(table_.ref_to(handshake)); }
+
   // Whether the kernel is being kept waiting for this handshake. If so, its record is this class's to end.
   [[nodiscard]] bool keeps(ConnectionRef ref) const { return kept_.contains(ref.serial); }
 
@@ -55,6 +58,7 @@ class Stragglers {
   Host& host_;
   std::priority_queue<Visit, std::vector<Visit>, std::greater<>> visits_;
   absl::flat_hash_set<uint32_t> kept_;  // Serials.
+  std::vector<ConnectionRef> to_clear_;
   std::vector<Bytes> reminders_;
   double credit_ = 0;
   int questions_ = 0;  // To the kernel, in this tick.

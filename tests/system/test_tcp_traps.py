@@ -135,6 +135,20 @@ def test_a_silent_phone_whose_cookie_ack_was_lost_is_asked_for_it_again(wire, co
     eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn state established dst [{phone.address}]"))
 
 
+@TIMESTAMPS
+@pytest.mark.parametrize("believed", [0, 1])
+def test_a_syn_that_got_a_cookie_and_then_a_socket_connects_by_either(wire, cookies, believed, timestamps):
+    wire.activate(0)
+    phone = wire.puppet(timestamps=timestamps)
+    cookie = phone.syn(via=0)
+    wire.set_on_backends("ipv4/tcp_syncookies", 1)
+    later = phone.syn(via=0, wanted=lambda segment: segment[TCP].seq != cookie[TCP].seq)
+    phone.believe([cookie, later][believed])
+    options = {(True, 0): ("timestamps,sack,wscale",), (True, 1): ("timestamps,sack,wscale",),
+               (False, 0): (), (False, 1): ("sack,wscale",)}
+    assert phone.ask(1, "options") == ("backend:0", *options[timestamps, believed])
+
+
 def test_an_unfinished_handshake_outlives_its_gates_state(wire):
     wire.activate(0)
     phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]

@@ -87,6 +87,20 @@ TEST_F(StragglerTest, AGateThatLostItsStateLearnsAHandshakeAndKeepsItAtOnce) {
   EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, 0);
 }
 
+TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayToTheCookieThatThePhoneTook) {
+  const Call call = dial_with_socket(0);
+  Call later = call;
+  later.server_seq += 1'000'000;
+  later.clock += 165;
+  EXPECT_TRUE(reply(later, tcp::syn | tcp::ack));
+  EXPECT_FALSE(send(0, call.from_phone()));
+  run_for(10ms);
+  EXPECT_EQ(flags_of(backends[0].delivered.back()), tcp::rst);
+  backends[0].host.handshakes.clear();
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo % 64, call.clock % 64);
+}
+
 TEST_F(StragglerTest, FewHandshakesAreKeptAndNoneForEver) {
   for (uint32_t i = 0; i < 100; ++i) dial_with_socket(i);
   run_for(3min);
