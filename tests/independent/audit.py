@@ -2,11 +2,13 @@
 
 import random
 import subprocess
+import time
 
 from .diary import now
 from .fleet import BACKENDS, BALANCERS, address_of
 
 RECOVERY_S = 10
+NOTICE_S = 60  # docs/deploy.md gives a gate this long to notice a close that it did not see.
 EXPLAINED = 8
 ALL_ADDRESSES = [address_of(f"backend:{index}") for index in range(BACKENDS)]
 HARMLESS = [["backend", "drain", ALL_ADDRESSES[0], "--dry-run"], ["backend", "weight", ALL_ADDRESSES[0], "1001"],
@@ -27,12 +29,22 @@ def sockets(fleet, backend):
     return sum(line.startswith("ESTAB") for line in lines), len(lines)
 
 
+def count(fleet):
+    names = [f"backend:{index}" for index in range(BACKENDS)]
+    return {"held": {address_of(name): sockets(fleet, name) for name in names}, "later": fleet.settle()}
+
+
+def miscounts(census):
+    for entry in census["later"]["backends"]:
+        established, most = census["held"].get(entry["address"], (0, 0))
+        if not established <= entry["connections"] <= most:
+            yield f"{entry} has {established} established sockets, and {most} in all"
+
+
 def take(fleet, record):
     deadline = now() + RECOVERY_S
     while ailments(status := fleet.settle()) and now() < deadline:
         pass
-    names = [f"backend:{index}" for index in range(BACKENDS)]
-    held = {address_of(name): sockets(fleet, name) for name in names}
     calls = [call for call in record.calls.values() if call.how == "open" and call.manner in ("busy", "silent")
              and call.acceptances and record.protected_until(call) > record.end]
     explained = []
@@ -42,7 +54,10 @@ def take(fleet, record):
         explained.append([call.phone, address_of(call.backend), answer and answer["flows"][0]["holders"]])
     for words in HARMLESS:
         fleet.hover(*words)
-    fleet.diary.write("audit", {"status": status, "held": held, "explained": explained, "later": fleet.settle()})
+    deadline = now() + NOTICE_S
+    while any(miscounts(census := count(fleet))) and now() < deadline:
+        time.sleep(2)
+    fleet.diary.write("audit", {"status": status, "explained": explained, **census})
 
 
 def fleet_recovers(record, _):
@@ -56,9 +71,6 @@ def operator_is_told_the_truth(record, seen):
         seen["connections explained"] += 1
         if holder not in [each["address"] for each in named or ()]:
             yield f"[{phone}] is on {holder}, but `explain` says {named}"
-    for entry in audit["later"]["backends"]:
-        established, most = audit["held"].get(entry["address"], (0, 0))
-        if not established <= entry["connections"] <= most:
-            yield f"{entry} has {established} established sockets, and {most} in all"
+    yield from miscounts(audit)
     if audit["later"]["version"] != audit["status"]["version"]:
         yield "a dry run or a bad request changed the set"

@@ -35,6 +35,10 @@ def connections_stay(record, seen):
             yield f"{describe(call)}: {call.how} at {call.ended:.3f}"
         elif call.how == "open" and until == inf and len(call.answers) < len(call.sent):
             yield f"{describe(call)}: never got an answer to what it sent at {call.sent[len(call.answers)][0]:.3f}"
+        else:
+            continue
+        seen["broken, and had been accepted" if call.acceptances else "broken, in a handshake"] += 1
+        seen["broken, in a handshake that a flooded kernel gave up"] += record.crowded_out(call) < inf
 
 
 def bytes_are_right(record, seen):

@@ -302,11 +302,12 @@ class Record:
             if not call.acceptances and any(start - 0.1 < at < end for start, end in self.cookies[backend]):
                 ends += [fault.began for fault in self.outages(backend)
                          if fault.keys.get("disk", "kept") != "kept" and at < fault.in_force]
-        return min(*ends, self.crowded_out(call))
+        # Only a handshake whose ACKs the radio held back is excused by this limit. Any other still counts as broken.
+        return min(*ends, self.crowded_out(call) if call.manner.startswith("dragged") else inf)
 
     def crowded_out(self, call):
-        """A flooded kernel gives a handshake up after 7 s. That excuses only one whose ACKs the radio held back."""
-        if call.acceptances or not call.manner.startswith("dragged") or not call.homes():
+        """When a flooded kernel gave this handshake up, having had no ACK for 7 s."""
+        if call.acceptances or not call.homes():
             return inf
         began = call.homes()[0][0]
         flooded = any(fault.keys.get("kind") == "syn" and fault.overlaps(began - FLOODED_S, began + FLOODED_S + 1)
