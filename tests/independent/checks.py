@@ -4,7 +4,7 @@ from collections import Counter
 from math import inf
 
 from .fleet import BACKENDS, SPARE_BACKEND, SPARE_BALANCER, WEIGHTS, address_of
-from .tap import follows
+from .tap import RST, follows
 
 LONGEST_WAIT_S = 10
 PROPAGATION_S = 3
@@ -120,12 +120,19 @@ def drains_end(record, seen):
     yield from (f"--wait for {backend} failed at {at:.3f}" for at, backend, emptied in record.waits if not emptied)
 
 
+def ends_own_handshake(segment, call):
+    """A gate rebuilds this RST from a lookup, if its kernel had the SYN too. A forwarded one also shows at the host."""
+    return (segment.depth == "kernel" and (segment.flags, segment.size) == (RST, 0)
+            and any(server == segment.server for _, server in call.offers)
+            and segment.sequence == (call.first_number + 1) % 2**32)
+
+
 def crashes_leave_no_strays(record, seen):
     for call in record.calls.values():
         if call.acceptances and (crash := record.crash_of(call)):
             seen["calls that sent after their backend's crash"] += any(at > crash.in_force for at, _ in call.sent)
     for segment, call in foreign_segments(record):
-        if (crash := record.crash_of(call)) and segment.at > crash.in_force:
+        if (crash := record.crash_of(call)) and segment.at > crash.in_force and not ends_own_handshake(segment, call):
             yield f"{describe(call)}, which crashed at {crash.in_force:.3f}: {segment}"
 
 

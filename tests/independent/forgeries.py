@@ -129,8 +129,9 @@ def turn_back_the_clock(record):
 
 
 def wait_for_the_gate(record):
-    call, at = next(call for call in record.calls.values() if call.node == "phone" and call.answers
-                    and record.protected_until(call) == inf), record.end + 3
+    call = next(call for call in record.calls.values() if call.node == "phone" and call.answers and call.how == "open"
+                and record.protected_until(call) == inf)
+    at = record.end + 3
     record.options = {"engine": "xdp", "stamps": "on"}
     record.faults = [Fault(at, at, at + 3, "pause", call.backend.replace("backend", "gate"), {"for_s": 3})]
     alter(record, call, sent=[(0, ""), (at + 1, "")], answers=[(0, ""), (at + 3.1, "")])
