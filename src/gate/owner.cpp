@@ -28,7 +28,7 @@ Owner::Owner(const Service& service, const FlowKey& key, const GateState& state,
       table_(state, lender_, log_id),
       stragglers_(service, table_, host),
       handshakes_(table_, stragglers_),
-      sweeper_(table_, host, [this](const Connection& opened) { lend(opened, hash_flow(key_, opened.flow)); }),
+      sweeper_(table_, host, [this](const Connection& swept) { lend(swept, hash_flow(key_, swept.flow)); }),
       adoption_(service, host) {}
 
 Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
@@ -41,6 +41,7 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
     if (const Drop fault = finish_handshake(*connection, packet, now); fault != Drop::none) return fault;
   }
   if (outlived_its_socket(*connection, packet)) return Drop::out_of_order;
+  if (connection->phase == Phase::closed) spoil_cookie(packet, bytes);
   connection->note_received(packet);
   const FlowHash hash = hash_flow(key_, connection->flow);
   table_.change(*connection, [&](Connection& changed) { stamper_.unstamp(changed, hash, packet, bytes); });
@@ -83,6 +84,13 @@ bool Owner::outlived_its_socket(const Connection& connection, const Packet& pack
   if (connection.in_handshake() || packet.has(tcp::rst)) return false;
   const bool late = connection.phone_knows_it_ended() || after(connection.position.sent_acked, packet.ack);
   return late && host_.socket_state(connection.flow) == SocketState::listening;
+}
+
+// The phone has missed the end of its connection, and should draw a RST. But if it has sent nothing yet, its segment
+// still passes for a cookie's ACK. The cookie covers the sequence number, and the RST does not depend on that.
+void Owner::spoil_cookie(const Packet& packet, std::span<uint8_t> bytes) {
+  if (packet.has(tcp::rst) || host_.socket_state(packet.inbound_flow()) != SocketState::listening) return;
+  rewrite_word(packet, bytes, packet.transport_at + 4, packet.seq + Position::slack);
 }
 
 // With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
@@ -202,7 +210,7 @@ void Owner::note_segment(Connection& connection, const Packet& packet, Instant n
   if (connection.phase == Phase::half_open && host_.socket_state(connection.flow) != SocketState::open) return;
   if (connection.in_handshake()) table_.enter(connection, Phase::open, now);
   connection.note_sent(packet);
-  if (connection.phone_knows_it_ended()) sweeper_.check_soon(connection);
+  if (connection.phone_knows_it_ended() || connection.phase == Phase::closed) sweeper_.check_soon(connection);
 }
 
 LookupAnswer Owner::answer(const Lookup& lookup) {

@@ -41,6 +41,7 @@ class Owner {
   [[nodiscard]] Connection* find_fitting(const Lookup& numbers);
   void lend(const Connection& connection, FlowHash hash);
   [[nodiscard]] bool outlived_its_socket(const Connection& connection, const Packet& packet);
+  void spoil_cookie(const Packet& packet, std::span<uint8_t> bytes);
   [[nodiscard]] Drop finish_handshake(Connection& connection, const Packet& packet, Instant now);
   [[nodiscard]] Connection* note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes,
                                          Instant now);

@@ -39,7 +39,7 @@ bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
   if (!connection.is_live()) return false;
   if (pace == Pace::closing) {
     host_.destroy_socket(connection.flow);
-    table_.enter(connection, Phase::closed, now);
+    enter(connection, Phase::closed, now);
     ++closed_at_deadline_;
     return true;
   }
@@ -52,20 +52,23 @@ bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
   return true;
 }
 
+void Sweeper::enter(Connection& connection, Phase phase, Instant now) {
+  table_.enter(connection, phase, now);
+  table_.refresh(connection);
+  on_change_(connection);
+}
+
 void Sweeper::check(Connection& connection, Instant now) {
   const SocketState socket = host_.socket_state(connection.flow);
   if (socket == SocketState::open) {
-    if (connection.phase == Phase::open) return;
-    table_.enter(connection, Phase::open, now);
-    table_.refresh(connection);
-    on_open_(connection);
+    if (connection.phase != Phase::open) enter(connection, Phase::open, now);
   } else if (connection.phone_knows_it_ended() && socket != SocketState::time_wait &&
              socket != SocketState::handshake) {
     table_.erase(connection);
   } else if (connection.phase == Phase::open ||
              (connection.phase == Phase::accepted && socket != SocketState::handshake &&
               time_in_phase(connection, now) > handshake_lifetime)) {
-    table_.enter(connection, Phase::closed, now);
+    enter(connection, Phase::closed, now);
   }
 }
 

@@ -19,9 +19,9 @@ class Sweeper {
 
   using Notice = std::function<void(const Connection&)>;
 
-  // `on_open` hears of each connection that turns out to be open before the kernel has spoken on it.
-  Sweeper(ConnectionTable& table, Host& host, Notice on_open)
-      : table_(table), host_(host), on_open_(std::move(on_open)) {}
+  // `on_change` hears of each connection that turns out to have opened or closed.
+  Sweeper(ConnectionTable& table, Host& host, Notice on_change)
+      : table_(table), host_(host), on_change_(std::move(on_change)) {}
 
   // Asks about this one at the next tick, when the kernel will have seen the packet in hand.
   void check_soon(const Connection& connection) { soon_.push_back(table_.ref_to(connection)); }
@@ -33,11 +33,12 @@ class Sweeper {
 
  private:
   bool visit(Connection& connection, Pace pace, Instant now);
+  void enter(Connection& connection, Phase phase, Instant now);
   void check(Connection& connection, Instant now);
 
   ConnectionTable& table_;
   Host& host_;
-  Notice on_open_;
+  Notice on_change_;
   std::vector<ConnectionRef> soon_;
   size_t cursor_ = 0;
   double due_ = 0;  // Places that the sweep is behind by.

@@ -135,6 +135,24 @@ def test_a_silent_phone_whose_cookie_ack_was_lost_is_asked_for_it_again(wire, co
     eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn state established dst [{phone.address}]"))
 
 
+@FAMILIES
+def test_a_silent_phone_that_missed_its_reset_is_not_accepted_again_by_its_cookie(wire, cookies, ipv6):
+    wire.activate(0)
+    phone = wire.puppet(ipv6, timestamps=False)
+    phone.believe(phone.syn(via=0))
+    phone.send(via=0)
+    sockets = f"state established dst [{phone.address}]"
+    eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn {sockets}"))
+    time.sleep(0.5)  # The gate lends the connection to its shortcut.
+    wire.lab.sh("backend:0", f"ss -K {sockets}")
+    assert ["R" in segment[TCP].flags for segment in wire.arrivals(phone.address, 1)] == [True]
+
+    phone.send(1, "PA", b"hello\n")
+    answer = next(wire.arrivals(phone.address, 5))[TCP]
+    assert (answer.flags, answer.seq) == ("R", phone.ack)
+    assert not wire.lab.sh("backend:0", f"ss -Htn {sockets}")
+
+
 @TIMESTAMPS
 @pytest.mark.parametrize("believed", [0, 1])
 def test_a_syn_that_got_a_cookie_and_then_a_socket_connects_by_either(wire, cookies, believed, timestamps):
