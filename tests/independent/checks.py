@@ -75,7 +75,8 @@ def foreign_segments(record):
     for segment in record.foreign:
         calls = record.calls_of[segment.phone]
         if len(calls) > 1:
-            calls = [call for call in calls if call.first_number and follows(call.first_number, segment.sequence)]
+            calls = [call for call in calls
+                     if any(follows(first, segment.sequence) for first in call.first_numbers.values())]
         if len(calls) == 1 and calls[0].backend not in (None, segment.server.split("@")[0]):
             yield segment, calls[0]
 
@@ -123,8 +124,7 @@ def drains_end(record, seen):
 def ends_own_handshake(segment, call):
     """A gate rebuilds this RST from a lookup, if its kernel had the SYN too. A forwarded one also shows at the host."""
     return (segment.depth == "kernel" and (segment.flags, segment.size) == (RST, 0)
-            and any(server == segment.server for _, server in call.offers)
-            and segment.sequence == (call.first_number + 1) % 2**32)
+            and call.first_numbers.get(segment.server) == (segment.sequence - 1) % 2**32)
 
 
 def crashes_leave_no_strays(record, seen):

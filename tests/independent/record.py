@@ -65,7 +65,7 @@ class Call:
     partial: str = ""
     acceptances: list = field(default_factory=list)
     offers: list = field(default_factory=list)  # Of (time, server): each SYN that reached a kernel.
-    first_number: int = None
+    first_numbers: dict = field(default_factory=dict)  # The sequence number of its SYN, at each server.
     name: str = ""
     parts: tuple = ()  # A stream's script: the phone's part, then the server's.
     side: Side = field(default_factory=Side)
@@ -129,7 +129,7 @@ class Record:
         for at, server, phone, sequence in offers:
             if call := self.caller(phone, at):
                 call.offers.append((at, server))
-                call.first_number = sequence
+                call.first_numbers.setdefault(server, sequence)
             else:
                 self.offers.append((at, server, phone, sequence))
 

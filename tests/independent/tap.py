@@ -82,7 +82,7 @@ class Tap:
     def note_segment(self, depth, packet, at, balancer=None):
         if segment := segment_of(packet):
             phone, flags, size, sequence, _ = segment
-            if depth == "kernel" and flags in (0, SYN) and not sequence and not size:
+            if depth == "kernel" and not sequence and (flags & SYN or not flags):
                 self.diary.write("probed", phone, at=at)  # By a gate that has just started, and not by the phone.
             elif flags & SYN and depth == "kernel":
                 self.first_numbers[phone].append(sequence)
