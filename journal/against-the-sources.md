@@ -11,7 +11,7 @@ Sections and functions are named where only they were read. Linux is Debian's so
 | Code | Source | Result |
 | --- | --- | --- |
 | Ownership, resets, adoption's probe | RFC 9293 (3.5.2, 3.5.3, 3.8.4), 5961 (3.2, 4.2, 5.2); `tcp_validate_incoming`, `tcp_check_req`, `tcp_timewait_state_process`, `tcp_send_active_reset` | Departures A and B |
-| Handshakes, cookies, Fast Open | RFC 6528 (3), 4987 (3.6); `syncookies.c`, `tcp_try_fastopen`; the patch that makes newer kernels check a handshake's echo | Fault 9; left, 1 |
+| Handshakes, cookies, Fast Open | RFC 6528 (3), 4987 (3.6); `syncookies.c`, `tcp_try_fastopen`; the patch that makes newer kernels check a handshake's echo | Faults 9 and 11 |
 | Stamps | RFC 7323 (3.2, 5.2, 5.3, 5.5); `tcp_ack_update_rtt`, `tcp_rcv_rtt_measure_ts`, `tcp_packet_delayed` | Departures C and D |
 | ICMP | RFC 792, 1191 (4), 4443 (3.2), 8201 (4); `tcp_v4_err`, `__ip_rt_update_pmtu` | No mismatch |
 | Fragments | RFC 791 (reassembly), 8200 (4.5), 3168 (5.3), 6864 (4.1) | Fault 6 |
@@ -53,6 +53,8 @@ Each fix has a test. Those of 1, 2, 4, 6, 7 and 8 were seen to fail without it.
    override them for its own device, so the doctor names them.
 10. **XDP's lease** was read only when a count moved that drops did not move, so an abandoned program could drop for ever.
     And the program did not declare that it takes frames in pieces, without which a driver refuses a jumbo MTU.
+11. **A SYN that got a cookie, and whose repeat got a socket,** left the gate with the wrong echo for the cookie's options. This
+    reading put it down as rare and left it. It was mended afterwards, with the socket that stood in the cookie's way.
 
 ## The 1.5 s drain
 
@@ -98,8 +100,6 @@ not, and are mended; only the first has a test of its own:
 
 ## Left
 
-1. If a SYN gets a cookie and its repeat gets a socket, and the phone answers the first, the kernel is given the second's
-   echo or none. It then reads the wrong window scale from it. A record has no room for two clocks. By reading.
-2. A gate that is paused for 1 to 2 s across a drain can take a SYN from a balancer that is cut off from the controllers,
+1. A gate that is paused for 1 to 2 s across a drain can take a SYN from a balancer that is cut off from the controllers,
    until it fetches the change. The answer lists that gate as `unconfirmed`. By reading.
-3. `under_systemd.sh` is not part of `make test`: it needs an emulator, and downloads a kernel.
+2. `under_systemd.sh` is not part of `make test`: it needs an emulator, and downloads a kernel.

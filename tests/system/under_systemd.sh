@@ -107,7 +107,8 @@ trial() {
   eventually hover backend undrain 10.1.0.1
   eventually mosquitto_pub -h $SERVICE -t greeting -m hello
   dial
-  systemctl stop mosquitto windhover-gate network.target
+  # As at a shutdown, one transaction stops them all. `systemctl stop` would make one for each, and ignore their order.
+  systemd-run --property="Conflicts=mosquitto.service windhover-gate.service network.target" true
   hears_the_end
   echo "at a shutdown the gate outlasted its server, so the phone was told"
   echo all passed
