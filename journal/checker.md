@@ -15,6 +15,9 @@ An idle phone gets no answer, so it never hears a name. Yet its verdict depends 
 | The server's record of each accept | A killed server loses its last records, and a reused 5-tuple has several |
 | The router's record of each SYN-ACK | Chosen. The router survives every fault, and the sequence number ties the SYN-ACK to one call |
 
+"First" must mean the order of writing. A router reads its clock once for a batch, and when two backends' SYN-ACKs shared one,
+the sort swapped them. A `nat-reuse` run then blamed the true backend's reset, at its drain's deadline, on "another backend".
+
 ## When does a phone stop waiting?
 
 A phone whose backend crashed must reconnect after 10 s. If every phone did, a connection behind a backend that was only

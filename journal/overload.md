@@ -66,6 +66,10 @@ to keep it too late, and the phone was reset.
 An inherited handshake now counts as old. With the gate restarted empty at 17 s or 34 s, and ACKs lost for 19 to 90 s, all 14
 phones were answered at once. Before, at least three hung, two were reset and one waited 13 s.
 
+It also saw a phone reset whose SYN had drawn a cookie, and whose repeated SYN had then found room for a socket. The phone answered the
+cookie, which the socket refuses, as it would with no gate. On a real kernel our test of this hung. The gate already knew both
+sequence numbers, so it now resets that socket in the phone's name, and the phone's next try gets in by the cookie.
+
 ## An upload's window
 
 A phone without timestamps needs a lookup when it moves, or retransmits from over 256 KiB back. A lookup held 32 packets, and in

@@ -11,12 +11,14 @@
 
 namespace hover::lab {
 
-// Records of one type, in order of flow and then of time.
+// Records of one type, in order of flow and then of time. Those of one batch share a time, and keep their order.
 template <typename Record>
 class ByFlow {
  public:
   ByFlow() = default;
-  explicit ByFlow(std::vector<Record> records) : records_(std::move(records)) { std::ranges::sort(records_, {}, key); }
+  explicit ByFlow(std::vector<Record> records) : records_(std::move(records)) {
+    std::ranges::stable_sort(records_, {}, key);
+  }
 
   // A flow's records from `from` to `to`, both included.
   [[nodiscard]] std::span<const Record> of(FlowId flow, Micros from, Micros to) const {

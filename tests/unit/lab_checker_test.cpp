@@ -244,6 +244,16 @@ TEST_F(Checker, OfARepeatedSynTheOneThatTheBackendTookIsJudged) {
   expect_failure("new_on_draining");
 }
 
+TEST_F(Checker, OfTwoSynAcksInOneBatchThePhoneTookTheFirst) {
+  for (int count = 0; count < 100; ++count) {
+    call(1, 50, 0, Ending::reset);
+    syn_acks.push_back(syn_acks.back());
+    syn_acks.back().backend = address_of(backend(1));
+  }
+  fact(40, FactKind::killed, backend(0));
+  EXPECT_EQ(report().lost_with_backend, 100);
+}
+
 TEST_F(Checker, EachResetIsTracedToItsSenderAndItsCause) {
   const auto reset_by = [&](int index) {
     const FlowId flow = call(1, 50, 0, Ending::reset);
