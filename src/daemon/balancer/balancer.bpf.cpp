@@ -64,14 +64,30 @@ struct Job {
 
   [[nodiscard]] HOVER_INLINE const uint8_t* packet() const { return frame.begin + packet_at; }
 
+  [[nodiscard]] HOVER_INLINE bool holds_ip() const {
+    if (frame.begin + ethernet_size + outer_size > frame.end) return false;
+    return ethertype() == ethertype_ipv4 || ethertype() == ethertype_ipv6;
+  }
+
+  // Steps over the tunnel's headers, if there are any.
+  [[nodiscard]] HOVER_INLINE Drop open_tunnel(Label& label) {
+    const uint8_t* ip = packet();
+    if (ethertype() != ethertype_ipv4 || !is_tunnelled(ip, tables.self)) return Drop::none;
+    packet_at += outer_size;
+    return open_datagram(tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, packet_at);
+  }
+
   // Only the first buffer of a jumbo frame is in reach, so its packet looks cut short.
   [[nodiscard]] HOVER_INLINE int drop(Drop reason) const {
-    if (reason == Drop::truncated && call<long>(BPF_FUNC_xdp_get_buff_len, context) > frame.end - frame.begin) {
-      return XDP_PASS;
+    if (reason == Drop::truncated) {
+      const auto whole_size = call<long>(BPF_FUNC_xdp_get_buff_len, context);
+      if (const Frame first(context); whole_size > first.end - first.begin) return XDP_PASS;
     }
     counts.drops.count(reason);
     return XDP_DROP;
   }
+
+  [[nodiscard]] HOVER_INLINE uint16_t ethertype() const { return load16(frame.begin + 12); }
 };
 
 HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& label, Seek seek) {
@@ -105,28 +121,24 @@ HOVER_INLINE bool is_usual_ipv6(const uint8_t* ip, const uint8_t* end) {
   return is_usual_tcp(ip + 40, end) && ip[0] >> 4 == 6 && ip[6] == protocol::tcp;
 }
 
-HOVER_INLINE int balance_frame(Job job) {
-  const Frame& frame = job.frame;
-  const uint8_t* ip = frame.begin + ethernet_size;
-  if (ip + outer_size > frame.end) return XDP_PASS;
-  const uint16_t ethertype = load16(frame.begin + 12);
-  if (ethertype != ethertype_ipv4 && ethertype != ethertype_ipv6) return XDP_PASS;
+constexpr int unusual = -1;
 
+// The same as balance_frame(), but compiled knowing the layout, which removes most of the parser.
+HOVER_INLINE int balance_usual_frame(Job job) {
   Label label;
-  if (ethertype == ethertype_ipv4 && is_tunnelled(ip, job.tables.self)) {
-    job.packet_at += outer_size;
-    const Drop fault = open_datagram(job.tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, job.packet_at);
-    if (fault != Drop::none) return job.drop(fault);
-  }
+  if (!job.holds_ip() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
+  Arrival arrival;
+  if (is_usual_ipv4(job.packet(), job.frame.end)) [[likely]]
+    return balance_packet(job, arrival, {}, Seek::usual_place);
+  if (is_usual_ipv6(job.packet(), job.frame.end)) [[likely]]
+    return balance_packet(job, arrival, {}, Seek::usual_place);
+  return unusual;
+}
 
-  // All three calls do the same. The first two are compiled knowing the layout, and lose most of the parser.
-  if (label.leg == Leg::to_gate) {
-    Arrival arrival;
-    if (is_usual_ipv4(job.packet(), frame.end)) [[likely]]
-      return balance_packet(job, arrival, {}, Seek::usual_place);
-    if (is_usual_ipv6(job.packet(), frame.end)) [[likely]]
-      return balance_packet(job, arrival, {}, Seek::usual_place);
-  }
+HOVER_INLINE int balance_frame(Job job) {
+  if (!job.holds_ip()) return XDP_PASS;
+  Label label;
+  if (const Drop fault = job.open_tunnel(label); fault != Drop::none) return job.drop(fault);
   // Keeps `arrival` in memory. Split into registers, its fields would all be spilled again at each of the parser's
   // exits.
   Arrival arrival;
@@ -147,5 +159,8 @@ extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
     return XDP_PASS;
   }
   ++counts->frames;
+  if (const int action = balance_usual_frame({context, *tables, *counts}); action != unusual) return action;
+  // Reads the frame afresh. Otherwise the verifier goes through the whole parser again for each way of being unusual.
+  asm volatile("" : : : "memory");
   return balance_frame({context, *tables, *counts});
 }
