@@ -18,6 +18,9 @@ An idle phone gets no answer, so it never hears a name. Yet its verdict depends 
 "First" must mean the order of writing. A router reads its clock once for a batch, and when two backends' SYN-ACKs shared one,
 the sort swapped them. A `nat-reuse` run then blamed the true backend's reset, at its drain's deadline, on "another backend".
 
+The next run of that seed had eight more false alarms. A busy server noticed the reset of a 5-tuple's last connection only after the
+next phone had connected, and the checker took that for the new one's end. It now gives each end to the oldest connection still held.
+
 ## When does a phone stop waiting?
 
 A phone whose backend crashed must reconnect after 10 s. If every phone did, a connection behind a backend that was only

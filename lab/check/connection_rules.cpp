@@ -37,13 +37,27 @@ bool is_excused(const Stall& stall, const JoinedConnection& connection, const Ru
          run.history.backend(connection.backend).out.overlaps(stall.at, stall.until);
 }
 
+// Whether its server had yet to see the end of the 5-tuple's last connection when this one began.
+bool follows_unended(const JoinedConnection& connection, const Run& run) {
+  const ServerEvent* last = nullptr;
+  for (const ServerEvent& event :
+       run.evidence.server_events.of(connection.call->flow, start_of_time, connection.held_from())) {
+    if (event.backend == connection.backend) last = &event;
+  }
+  return last != nullptr && last->kind == ServerEvent::Kind::accepted &&
+         !run.history.backend(connection.backend).down.overlaps(last->at, connection.held_from());
+}
+
 // When the server lost the connection, if it did. A quiet phone finds out much later, or never.
 std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   const auto down = run.history.backend(connection.backend).down.first_within(connection.held_from(), call.ended_at());
+  bool next_end_is_anothers = follows_unended(connection, run);
   for (const ServerEvent& event :
-       run.evidence.server_events.of(call.flow, call.connected_at(), down ? down->from : call.ended_at())) {
-    if (event.backend == connection.backend && event.kind == ServerEvent::Kind::reset) return event.at;
+       run.evidence.server_events.of(call.flow, connection.held_from(), down ? down->from : call.ended_at())) {
+    if (event.backend != connection.backend || event.kind == ServerEvent::Kind::accepted) continue;
+    if (std::exchange(next_end_is_anothers, false)) continue;
+    if (event.kind == ServerEvent::Kind::reset && event.at >= call.connected_at()) return event.at;
   }
   return down ? std::optional(std::max(down->from, connection.held_from())) : std::nullopt;
 }

@@ -254,6 +254,17 @@ TEST_F(Checker, OfTwoSynAcksInOneBatchThePhoneTookTheFirst) {
   EXPECT_EQ(report().lost_with_backend, 100);
 }
 
+TEST_F(Checker, AServersLateNoteOfTheTuplesLastConnectionIsNotThisOnesEnd) {
+  change(10, ChangeKind::drain, 0);
+  const FlowId flow = call(5, 31, 0, Ending::reset);
+  server_events.push_back({micros(1.0), flow, address_of(backend(0)), ServerEvent::Kind::accepted});
+  server_resets(5.0015, flow, 0);
+  server_resets(30.5, flow, 0);
+  EXPECT_EQ(report().closed_at_deadline, 1);
+  server_events.back().at = micros(20.0);
+  expect_failure("broken");
+}
+
 TEST_F(Checker, EachResetIsTracedToItsSenderAndItsCause) {
   const auto reset_by = [&](int index) {
     const FlowId flow = call(1, 50, 0, Ending::reset);
