@@ -18,10 +18,10 @@
 namespace hover::lab {
 namespace {
 
-// Packets wait for a round, which is longer the more machines there are. So up to about 30 machines, small datagrams
+// Packets wait for a round, which is longer the more machines there are. So up to 64 machines, small datagrams
 // number at most 4,000 a second, whatever the load.
 constexpr Duration round_per_machine = 250us;
-constexpr Duration longest_round = 8ms;
+constexpr Duration longest_round = 16ms;
 constexpr int most_packets_per_round = 4096;
 constexpr int receiver_count = 3;  // Writing a packet to the TUN also delivers it, which is most of the work.
 constexpr int link_niceness = -5;  // It stands for the network, which does not slow down when the hosts are busy.
