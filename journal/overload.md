@@ -66,6 +66,9 @@ to keep it too late, and the phone was reset.
 An inherited handshake now counts as old. With the gate restarted empty at 17 s or 34 s, and ACKs lost for 19 to 90 s, all 14
 phones were answered at once. Before, at least three hung, two were reset and one waited 13 s.
 
+Three in 200 were still lost, after restarts late in the 63 s. Linux answers a half-open socket's odd segments twice a second at most, so
+the probe used up the answer, and the SYN that followed at once restarted no timer. That SYN now waits a second or two.
+
 It also saw a phone reset whose SYN had drawn a cookie, and whose repeated SYN had then found room for a socket. The phone answered the
 cookie, which the socket refuses, as it would with no gate. On a real kernel our test of this hung. The gate already knew both
 sequence numbers, so it now resets that socket in the phone's name, and the phone's next try gets in by the cookie.

@@ -46,7 +46,9 @@ Stragglers::Stragglers(const Service& service, ConnectionTable& table, Host& hos
 
 void Stragglers::watch(const Connection& handshake) {
   const Instant began{std::chrono::seconds(handshake.phase_began_s)};
-  visits_.push({began + first_visit, began, table_.ref_to(handshake)});
+  // An inherited one is backdated. It has just been probed, and the kernel ignores a SYN for half a second after that.
+  const Duration wait = handshake.adopted ? last_syn_ack + 1s + first_visit : first_visit;
+  visits_.push({began + wait, began, table_.ref_to(handshake)});
 }
 
 bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
