@@ -7,7 +7,7 @@ from math import inf
 
 from .fleet import DRAIN_DEADLINE_S, SPARE_BACKEND
 
-FLOODED_S = 7
+FLOODED_S, LAST_TRY_S = 7, 5
 
 Change = namedtuple("Change", "asked acknowledged op backend extra answer")
 Listing = namedtuple("Listing", "asked answered backends")
@@ -302,8 +302,15 @@ class Record:
             if not call.acceptances and any(start - 0.1 < at < end for start, end in self.cookies[backend]):
                 ends += [fault.began for fault in self.outages(backend)
                          if fault.keys.get("disk", "kept") != "kept" and at < fault.in_force]
-        # Only a handshake whose ACKs the radio held back is excused by this limit. Any other still counts as broken.
-        return min(*ends, self.crowded_out(call) if call.manner.startswith("dragged") else inf)
+        return min(*ends, self.crowded_out(call) if self.held_back(call) else inf)
+
+    def held_back(self, call):
+        """Whether the radio, or the radio and then an outage, left a dragged handshake no try in a flood's 7 s."""
+        if not call.manner.startswith("dragged") or not call.homes():
+            return False
+        (began, backend), unmuted = call.homes()[0], call.unmuted or inf
+        return unmuted > began + LAST_TRY_S or any(
+            fault.overlaps(unmuted, began + FLOODED_S) for fault in self.outages(backend))
 
     def crowded_out(self, call):
         """When a flooded kernel gave this handshake up, having had no ACK for 7 s."""
