@@ -26,6 +26,12 @@ bool Poller::Watched::silent() const { return misses > misses_until_silent; }
 // A poll that only brought the link up, and is being followed by another, was not missed.
 bool Poller::Watched::overdue() const { return misses > 1 && !queued && !hurried; }
 
+// Retries and detours multiply the polls, which would keep a congested network or host congested. So a gate whose
+// answers come late, but do come, is given longer.
+void Poller::Watched::note_round_trip(Duration took) {
+  patience = std::min(std::max(3 * took, patience * 3 / 4), longest_interval);
+}
+
 // Every 100 ms up to 10 nodes, rising to 400 ms at 40, so a small fleet finds a cut sooner.
 Duration Poller::interval() const {
   const auto nodes = static_cast<int>(std::max(members_.size(), peers_.count() + 1));
@@ -91,7 +97,12 @@ void Poller::poll(BackendId id, Instant now) {
     gate.via = {};
     routes_stale_ = true;
   }
-  gate.poll_at = now + (gate.misses > 4 * misses_until_silent ? longest_interval : retry_interval);
+  if (gate.misses == 1) {
+    gate.asked_at = now;
+    gate.poll_at = now + std::max(gate.patience, retry_interval);
+  } else {
+    gate.poll_at = now + (gate.misses > 4 * misses_until_silent ? longest_interval : retry_interval);
+  }
 }
 
 void Poller::take(const Received& message, const PollAnswer& answer, Instant now) {
@@ -101,6 +112,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   note_way(gate, message.via);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
   if (!after(answer.serial, gate.answered) || after(answer.serial, gate.serial)) return;
+  if (!message.via && answer.serial == gate.answered + 1) gate.note_round_trip(now - gate.asked_at);
   gate.answered = answer.serial;
   hurried_ -= std::exchange(gate.hurried, false) ? 1 : 0;
 

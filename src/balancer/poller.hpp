@@ -44,6 +44,8 @@ class Poller {
     Ipv4 address;  // None unless the id is a member's.
     Ipv4 via;
     Instant poll_at;
+    Instant asked_at;     // Of the first poll that has no answer.
+    Duration patience{};  // For that answer.
     uint32_t serial = 0;
     uint32_t answered = 0;  // The newest serial that was answered.
     uint32_t misses = 0;    // Polls since the last answer, the one in flight included.
@@ -60,6 +62,7 @@ class Poller {
 
     [[nodiscard]] bool silent() const;
     [[nodiscard]] bool overdue() const;
+    void note_round_trip(Duration took);
   };
 
   [[nodiscard]] Duration interval() const;

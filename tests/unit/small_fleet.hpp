@@ -1,4 +1,5 @@
-// Real balancers and gates on a network with no delay. A test plays the phones, the kernels and the controller.
+// Real balancers and gates on a network with no delay by default. A test plays the phones, the kernels and the
+// controller.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -95,6 +96,7 @@ class SmallFleet {
     std::optional<Gate> machine;
     std::vector<Bytes> delivered;  // To the kernel.
     size_t arrivals = 0;           // At the host, whatever the gate made of them.
+    size_t messages = 0;           // On the control port.
     size_t shortcuts = 0;          // Packets that took the shortcut, either way.
 
     static constexpr uint32_t loan_capacity = 1000;
@@ -230,6 +232,7 @@ class SmallFleet {
                      .tracked_connections = 4096,
                      .fleet_connections = 1};
   NodeKeys keys{{3, 4}, {ControlKey{{5}}}, {verifying_key(SigningKey{{6}})}};
+  Duration gates_delay{};  // Of the messages that they send.
   BackendSet set;
   std::deque<BalancerNode> balancers;
   std::deque<BackendNode> backends;
@@ -255,8 +258,13 @@ class SmallFleet {
     post(messages_, controller, control_.take_outgoing());
     for (size_t i = 0; i < backends.size(); ++i) {
       if (!backends[i].machine) continue;
-      post(messages_, backend_address(i), backends[i].machine->take_datagrams());
+      for (Datagram& datagram : backends[i].machine->take_datagrams()) {
+        from_gates_.emplace(now + gates_delay, Flight{backend_address(i), std::move(datagram)});
+      }
       std::ranges::move(backends[i].machine->take_for_kernel(), std::back_inserter(backends[i].delivered));
+    }
+    while (!from_gates_.empty() && from_gates_.begin()->first <= now) {
+      messages_.push_back(std::move(from_gates_.extract(from_gates_.begin()).mapped()));
     }
     for (size_t i = 0; i < balancers.size(); ++i) {
       auto& machine = balancers[i].machine;
@@ -275,8 +283,10 @@ class SmallFleet {
 
   void carry_message(Ipv4 from, const Datagram& datagram) {
     if (datagram.to == controller) std::ignore = control_.receive(from, datagram.bytes);
-    if (auto* node = running(backends, backend_address(0), datagram.to))
+    if (auto* node = running(backends, backend_address(0), datagram.to)) {
+      ++node->messages;
       node->machine->handle_message(from, datagram.bytes, now);
+    }
     if (auto* node = running(balancers, balancer_address(0), datagram.to))
       node->machine->handle_message(from, datagram.bytes, now);
   }
@@ -307,6 +317,7 @@ class SmallFleet {
   Channel control_{controller, keys.control, 0};
   SetExchange control_set_{control_, keys.set};
   std::vector<Flight> messages_;
+  std::multimap<Instant, Flight> from_gates_;
   std::vector<Flight> packets_;
   std::set<std::pair<Ipv4, Ipv4>> cuts_;
   std::optional<size_t> last_delivery_;
