@@ -69,6 +69,9 @@ phones were answered at once. Before, at least three hung, two were reset and on
 Three in 200 were still lost, after restarts late in the 63 s. Linux answers a half-open socket's odd segments twice a second at most, so
 the probe used up the answer, and the SYN that followed at once restarted no timer. That SYN now waits a second or two.
 
+A trial that restarted one gate every few seconds, under floods, then lost 12 handshakes. In those that we opened, the gate had been down
+for most of the first 7 s, and only 32 inherited handshakes are kept. A starting gate now also asks each one's phone for its ACK at once.
+
 It also saw a phone reset whose SYN had drawn a cookie, and whose repeated SYN had then found room for a socket. The phone answered the
 cookie, which the socket refuses, as it would with no gate. On a real kernel our test of this hung. The gate already knew both
 sequence numbers, so it now resets that socket in the phone's name, and the phone's next try gets in by the cookie.

@@ -191,10 +191,10 @@ bool Owner::adopt_handshake(Connection* known, const Packet& packet, FlowHash ha
                             Instant now) {
   const SocketState socket = host_.socket_state(packet.outbound_flow());
   if (socket != SocketState::handshake) return socket != SocketState::open;
-  if (Connection* handshake = note_syn_ack(known, packet, hash, bytes, now);
-      handshake != nullptr && handshake->adopted) {
-    stamp(*handshake, packet, hash, bytes);
-  }
+  Connection* handshake = note_syn_ack(known, packet, hash, bytes, now);
+  if (handshake == nullptr) return true;
+  if (handshake->adopted) stamp(*handshake, packet, hash, bytes);
+  stragglers_.remind(*handshake);  // Its ACK, and the kernel's tries, may have been lost while no gate ran.
   return true;
 }
 

@@ -27,6 +27,9 @@ class Stragglers {
 
   void watch(const Connection& handshake);
 
+  // Asks the phone for its ACK, if the ration allows.
+  void remind(const Connection& handshake);
+
   // Has the kernel drop its socket for this handshake, so that it will take an earlier cookie.
   void clear_way_for_cookie(const Connection& handshake) { to_clear_.push_back(table_.ref_to(handshake)); }
 
@@ -49,7 +52,6 @@ class Stragglers {
   };
 
   [[nodiscard]] bool attend(const Connection& handshake, Duration age, std::vector<Bytes>& for_kernel);
-  void remind(const Connection& handshake);
   [[nodiscard]] bool keep(const Connection& handshake);
   void let_go(ConnectionRef ref);
 
@@ -60,7 +62,7 @@ class Stragglers {
   absl::flat_hash_set<uint32_t> kept_;  // Serials.
   std::vector<ConnectionRef> to_clear_;
   std::vector<Bytes> reminders_;
-  double credit_ = 0;
+  double credit_ = reminders_per_second;
   int questions_ = 0;  // To the kernel, in this tick.
 };
 

@@ -82,6 +82,7 @@ TEST_F(StragglerTest, AGateThatLostItsStateLearnsAHandshakeAndKeepsItAtOnce) {
   Call answer = call;
   EXPECT_FALSE(reply(answer)) << "the answer to the probe, which the phone never sees";
   EXPECT_EQ(status(0).handshakes, 1);
+  EXPECT_EQ(reminders_within(0s).size(), 1);
   EXPECT_EQ(syns_within(600ms), 0) << "the kernel would ignore it so soon after the probe";
   EXPECT_EQ(syns_within(1500ms), 1);
   EXPECT_EQ(send(0, call.from_phone()), 0);
