@@ -87,3 +87,9 @@ Now any lookup may hold 32, and more while under half of the 12 MB is in use.
 [`experiments/gate-churn.toml`](experiments/gate-churn.toml) kills, stops or freezes two gates every 0.6 s, with kept, old and
 empty disks, under 1% loss and reused 5-tuples. We ran it on both engines, and again with 400 phones sending 20 to 60 kB messages.
 Nothing broke. [scenarios.md](../docs/scenarios.md#harsh-scenarios-on-eight-cores) has the other runs.
+
+## Left
+
+`--seed 962389957 --seconds 100 --rtt-ms 200` of the independent check still lost one handshake in its last run. Its gate was killed twice, and was
+down for 4.5 of its first 7 s. Two balancers failed in between, and a flood made the kernel give up while the gate was down. More tries in
+those 7 s would help, and would enlarge a flood's reflection.

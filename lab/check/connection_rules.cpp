@@ -44,7 +44,7 @@ bool follows_unended(const JoinedConnection& connection, const Run& run) {
        run.evidence.server_events.of(connection.call->flow, start_of_time, connection.held_from())) {
     if (event.backend == connection.backend) last = &event;
   }
-  return last != nullptr && last->kind == ServerEvent::Kind::accepted &&
+  return last != nullptr && last->kind == ServerEvent::Kind::accepted && last->at < connection.call->at &&
          !run.history.backend(connection.backend).down.overlaps(last->at, connection.held_from());
 }
 
