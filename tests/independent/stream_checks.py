@@ -117,6 +117,9 @@ def resets(record):
     """Yields the call, who reset it, when, and when the other end knew."""
     for call in (call for call in record.calls.values() if call.acceptances and not record.crash_of(call)):
         server = call.acceptances[0]
+        if any(closure.backend == call.backend and closure.latest_deadline == inf and server.at < closure.reopening
+               and closure.deadline < min(server.side.quit, call.side.quit) < inf for closure in record.closures):
+            continue  # It was lost with a backend that was removed by force, before either end quit.
         if server.side.quit < call.ended:
             yield call, "its server", server.side.quit, call.ended
         elif call.side.quit < server.released and call.parts[0]["ending"] == "abort":

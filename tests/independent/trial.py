@@ -44,8 +44,9 @@ def final_check(fleet, phones, patience_s):
     fleet.diary.flush()
     record, deadline = Record(fleet.diaries), now() + patience_s
     persist(lambda: len(record.update().finals) == len(phones), "the phones' last messages")
+    began = now()
     while record.update().awaited() and now() < deadline:
-        time.sleep(0.5)
+        time.sleep(min(10, 0.5 + (now() - began) / 4))  # Each look costs enough to slow a small machine.
     fleet.diary.write("over")
     return record
 
