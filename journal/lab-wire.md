@@ -111,6 +111,12 @@ The lab does this only at 100,000 packets/s and more, and for a tenth of the sho
 measure a failure's wait are untouched. The first try stalled for minutes, because a server accepted one connection a turn.
 Running phones and servers under `SCHED_IDLE` raised the rate of an overloaded run but still left waits over 10 s, and was dropped.
 
+## Sockets that did not scale
+
+The socket benchmark stopped at two threads, and so did its bare forwarder. We suspected its few source ports and its sinks. But it
+needs four cores for each thread, and had run on a machine that was full. On an idle one the same harness gave 0.19, 0.37, 0.71 and
+1.30 M packets/s for 1, 2, 4 and 8 threads.
+
 ## A router's own stall
 
 A router that is descheduled for 300 ms must not conclude that every balancer has died. It reads all waiting greetings

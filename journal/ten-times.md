@@ -25,6 +25,13 @@ speak the real protocol. The machine was shared and often overloaded, so CPU tim
   gates in turn, so a starting balancer works on a few percent of its buckets at a time. The first figure at Kestrel's size is
   from the unsorted puppets.
 
+## Slack at ten times
+
+A start of 9.3 s on a busy machine was 3.0 s of `sendmmsg` for 345,000 polls, 2.4 s of storing claims and 0.6 s of page faults.
+Larger pages would have changed the protocol. So while a balancer catches up, a large batch of polls now leaves on a second thread.
+On a quiet machine three runs took 6.8 to 7.5 s, against 8.6 to 8.8 s in three a little earlier, for 9.5 to 10.4 s of CPU in place of 8.8.
+The later runs' puppets also rest between batches, which alone showed no gain (7.9 and 9.4 s, against 8.0). Nor did huge pages for the heap, in one run.
+
 ## What is left
 
 At ten times, a balancer's control thread follows about 1 M new connections a second. Beyond that it falls behind without

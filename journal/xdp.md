@@ -78,6 +78,14 @@ loads. The second parser would also have been a second place to get TCP wrong, s
 The scan of a tracking bucket was meant to have no branch, but BPF has no conditional move, so clang made eight. Masks took
 a tracked packet from 301 to 290 ns. The rest of its extra 170 ns is one cache miss, and BPF maps cannot have huge pages.
 
+The gain is hard to see in the final figures. Three runs of the stamped row within an hour gave 5.9, 5.5 and 5.0 times
+Katran, against 5.3 before: the machine's state moves the ratio more than this did.
+
+**It also broke loading, for an hour.** Linux 6.1 and 7.3 took the program, and 6.18 gave up after a million instructions. We
+first blamed the search for a timestamp, which the compiler had kept in all three copies; taking it out of two did not help. Under
+emulation 6.12 failed too, and showed that the old program already took 466,000. The cause was that each way of missing the usual
+layouts reached the general parser in a different state. That path now reads the frame afresh, and the count is 489,000.
+
 A review found that the lease was checked by the count of forwarded packets, so a program that only dropped never stood
 aside. It now counts every frame.
 
