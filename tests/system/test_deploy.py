@@ -134,6 +134,18 @@ def test_a_router_without_bfd_is_named_and_still_notices_a_lost_host(site):
     eventually(lambda: site.next_hops() == [2, 2])
 
 
+def test_bird_hears_of_a_balancers_link_only_once_it_has_its_address(site):
+    """If the address came last, BIRD could bind to it too soon, and would then never announce the service."""
+    site.follow(*NEW_FLEET[:2])
+    host = BALANCERS[0]
+    site.sh(host, "timeout 60 ip -oneline monitor link address > /run/events 2>&1 &")
+    eventually(lambda: site.sh(host, "ip address replace 127.0.0.2 dev lo; cat /run/events"))
+    site.sh(host, "systemctl start windhover-balancer")
+    eventually(lambda: "\n" in site.sh(host, "grep hover-bfd /run/events | grep inet", check=False))
+    events = site.sh(host, "grep hover-bfd /run/events")
+    assert ",UP" not in events[:events.index("inet ")]
+
+
 def test_replies_follow_a_default_route_that_moves_to_another_link(site, lent):
     for number, backend in enumerate(BACKENDS):
         near, far = f"10.2.{number}.1", f"10.2.{number}.254"

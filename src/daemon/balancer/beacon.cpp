@@ -18,8 +18,9 @@ constexpr uint32_t beacon_queue_length = 16;
 
 Beacon::Beacon() : link_(beacon_device, TunQueue::Lifetime::process) {
   DeviceRouting routing(beacon_device);
-  routing.bring_up(beacon_mtu, beacon_queue_length);
+  // Linux announces an address before a socket can bind to it, and BIRD tries only once. It waits for the link, though.
   routing.add_link(Address::from_ipv4(birds_end.data()), Address::from_ipv4(beacons_end.data()));
+  routing.bring_up(beacon_mtu, beacon_queue_length);
 }
 
 void Beacon::answer(bool ready) const {
