@@ -34,18 +34,61 @@ the lab's own CPU use to be the limit, since a packet crosses six user-space pro
 That is about 10 µs a datagram, and so a ceiling near 50,000 each way (calculated). A phone's packet and its answer cross
 between machines three times. Whatever the link drops, it drops from polls and etcd too. At 100,000 packets a second on
 thirteen machines the same scenario passed, with a real partition and a power loss added
-([docs/scale.md](../docs/scale.md#several-machines)).
+([docs/scale.md](../docs/scale.md#machines-that-really-fail)).
 
-Two lessons went into the lab. Phones on several machines dial no faster than an eighth of the scenario's packet rate,
-because eight cores can dial faster than their link can take. And the cost is by the datagram while our packets average
-about 200 bytes, so the lab now has its own tunnel, which packs all that is waiting for one machine into one datagram. The price is
-a wait of up to 64 µs for each machine in the lab, on each crossing, which the report counts in `added_wait_ms`.
+## The tunnel: packing
 
-## What was not done
+The cost is by the datagram while our packets average about 200 bytes, so the lab's own tunnel packs all that is waiting for
+one machine into one datagram. On two balancer machines of 4 cores and three others of 8, with 300,000 connections and no faults:
 
-The full run was planned for 48 balancer machines and 72 others at a million packets a second. The pool of machines refused
-requests for 120, 96, 48, 24, 12 and 6 in turn, so it never ran. Lowering `packets_per_s` is the only change that the scenario
-should need on a network like this one.
+| Engine | Packets a second | A balancer's machine: packets, datagrams a second | Busiest machine | Added wait, p99 |
+| --- | --- | --- | --- | --- |
+| sockets | 149,638 | 76,000, 5,000 | 62% | 10 ms |
+| XDP | 239,609 | 123,000, 5,000 | 86% | 158 ms |
 
-The packing tunnel has run only between namespaces (`test_one_scenario_runs_across_machines`). Its gain on real machines is
-a prediction from the figures above, and has not been measured.
+Datagrams still cost. We had counted only the network's tunnel thread, but with its helpers 10,000 a second each way take 1.4
+cores of a machine, and 3,600 take 0.7. So the round went from 64 µs a machine to 250 µs, at most 8 ms and then 16 ms. The price is
+a wait on each crossing, which is most of `added_wait_ms` in a large run, and a looser clock.
+
+## Every try at the full size
+
+The pool of machines was short. It refused the first requests for 120, 96, 48, 24, 12 and 6 machines in turn, and on a later day
+more, but a cluster of two could be grown by a few at a time. So the first tries had balancers sharing machines with backends.
+
+| Machines, cores | Engine | Packets a second asked | Outcome |
+| --- | --- | --- | --- |
+| 16, 120 | XDP | 500,000 | Did not start. The lab saw its backends healthy, asked again, got no list and gave up. It no longer asks again |
+| 16, 120 | XDP | 500,000 | Stopped after 6 minutes with about 6 million open and every machine full. Phones now dial half as fast |
+| 16, 120 | XDP | 400,000 | Opened all 9 million and collapsed: [the poll storm](#the-poll-storm). Stopped at about 5 minutes |
+| 21, 160 | XDP | 400,000 | **Passed**, at 441,637, since keepalives and the least rate of messages come to that |
+| 86, 450 | XDP | `storm.toml` | Did not start, twice. Two balancers' machines had Linux 6.18, whose verifier refused that hour's XDP program |
+| 86, 450 | sockets | `storm.toml` | **Passed** |
+@@MORE@@
+
+One rehearsal hung as well: machines that began the next run while the first still judged the last took its beacons for their own.
+
+## The poll storm
+
+In the third try each machine should have sent about 125,000 packets a second to the others (calculated), and sent 160,000 to
+260,000. Gates took 2.2 cores a machine, against 1.5 shortly before. It never recovered.
+
+A balancer repeated a poll that had no answer after 100 ms, every 100 ms, and sent a copy through a peer
+([finding-a-cut.md](finding-a-cut.md)). That is right for a cut. But when answers are only late, it multiplies the fleet's 216,000 polls
+a second at the moment when machines are too busy to answer. In `balancer_poller_test.cpp`, answers 300 ms late turned 75 polls into 180.
+
+| Option | Outcome |
+| --- | --- |
+| Wait longer before every retry | not built: it undoes what finds a cut in time |
+| A budget of retries for each balancer | not built: it also slows a balancer that is cut off from many gates |
+| Wait three of that gate's recent round trips before the first retry, from 100 to 400 ms | chosen: a cut or a crash sends no late answers |
+
+The lab had made it worse: its tunnel's 64 MB of buffer turned overload into delay where a switch would drop. It now has 2 MB.
+
+The next try had both changes and a third more cores, and came through the surge and the flood with machines dropping
+packets. So it does not show which of the three was needed; only the unit test isolates the poller.
+
+## The rival
+
+The first run of `maglev` against the whole fleet had 14 cores of a shared machine, and was starved of them for two minutes. It
+broke 14,232 connections, of which 13,585 were waits over 10 s. That measured the machine, so it was run again on five machines that
+had nothing else to do, where it broke 1,533.
