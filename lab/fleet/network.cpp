@@ -86,6 +86,11 @@ void Network::configure(const FabricHost& host) const {
     // A veth takes the frames that its peer's XDP program sends back only if it has a receive queue, as GRO gives it.
     run_tool({"ethtool", "-K", fabric_device_of(host.node), "gro", "on", "tx", "off"});
   }
+  if (host.node.kind == NodeKind::balancer && plan_.engine == "xdp" && plan_.machines > 1) {
+    // The tunnel delivers in bursts, and with XDP a veth has room for 256 frames. A recent kernel lets the rest wait
+    // here.
+    run_tool({"tc", "qdisc", "add", "dev", fabric_device_of(host.node), "root", "pfifo", "limit", "10000"});
+  }
   if (host.node.kind == NodeKind::backend && plan_.engine == "xdp") {
     // A card would cut up and checksum what the gate's kernel sends. A veth would leave that to a router's socket.
     const NetNamespace::Visit visit(space);
