@@ -52,8 +52,8 @@ a wait on each crossing, which is most of `added_wait_ms` in a large run, and a 
 
 ## Every try at the full size
 
-The pool of machines was short. It refused the first requests for 120, 96, 48, 24, 12 and 6 machines in turn, and on a later day
-more, but a cluster of two could be grown by a few at a time. So the first tries had balancers sharing machines with backends.
+The pool of machines was short. It refused the first requests for 120, 96, 48, 24, 12 and 6 machines in turn, and several
+later ones, but a cluster of two could be grown by a few at a time. So the first tries had balancers sharing machines with backends.
 
 | Machines, cores | Engine | Packets a second asked | Outcome |
 | --- | --- | --- | --- |
@@ -63,14 +63,17 @@ more, but a cluster of two could be grown by a few at a time. So the first tries
 | 21, 160 | XDP | 400,000 | **Passed**, at 441,637, since keepalives and the least rate of messages come to that |
 | 86, 450 | XDP | `storm.toml` | Did not start, twice. Two balancers' machines had Linux 6.18, whose verifier refused that hour's XDP program |
 | 86, 450 | sockets | `storm.toml` | **Passed** |
-@@MORE@@
+| 86, 450 | sockets | 1,000,000 | **Passed**, with a machine for each balancer |
+| 86, 594 | XDP | 2,100,000, no faults | Passed, with 2 million connections and 600 backends. Machines were up to 79% busy at 55,000 each, so we planned on 42,000 |
+| 146, 1,074 | XDP | `storm.toml` | **Passed** |
+| 192, 1,442 | XDP | 6,000,000 | Reached the rate and **failed**: [1,056 waits over 10 s](#the-waits-at-six-million) |
 
 One rehearsal hung as well: machines that began the next run while the first still judged the last took its beacons for their own.
 
 ## The poll storm
 
 In the third try each machine should have sent about 125,000 packets a second to the others (calculated), and sent 160,000 to
-260,000. Gates took 2.2 cores a machine, against 1.5 shortly before. It never recovered.
+260,000. Gates took 2.2 cores a machine, against 1.5 when half were open. It never recovered.
 
 A balancer repeated a poll that had no answer after 100 ms, every 100 ms, and sent a copy through a peer
 ([finding-a-cut.md](finding-a-cut.md)). That is right for a cut. But when answers are only late, it multiplies the fleet's 216,000 polls
@@ -86,6 +89,30 @@ The lab had made it worse: its tunnel's 64 MB of buffer turned overload into del
 
 The next try had both changes and a third more cores, and came through the surge and the flood with machines dropping
 packets. So it does not show which of the three was needed; only the unit test isolates the poller.
+
+## The waits at six million
+
+Routers sent 6.0 million packets a second and balancers counted 5.7 to 5.8. We blamed the machines' network, or hosts that took
+up to 2.7 of a machine's 8 cores. But over 170 s all machines together sent 2,001,550 datagrams a second and received 2,001,574.
+
+Three balancers' machines, though, sent on 7 to 10% fewer packets than they took in. Those three had 832 of the 1,268 long waits that
+had no recorded loss and were not on the lost backends. A short run with only those balancers, at 130,000 packets a second each, showed
+where. On the worst, for 10 s each:
+
+| The fabric's end of the balancer's veth | Packets in | Dropped before the program saw them | Dropped on the way back |
+| --- | --- | --- | --- |
+| No queue | 1,314,582 | 75,871 | 3,352 |
+| `pfifo limit 10000` | 1,276,984 | 0 | 1,095 |
+
+With XDP a veth has a ring of 256 frames, and the packing tunnel delivers in bursts. The lab now adds that queue. Only the lab's own
+`loss` excuses a wait, so the run stands as a failure; that the queue mends it is likely, and not shown. The rehearsal at 2.1 million
+had a third of the rate on each balancer, and so could not find this.
+
+## A balancer's start
+
+With an empty disk it took 1.5 s where the tunnel's round was 5 ms, and 3.0 and 4.0 s where it was 16 ms, against a second on loopback.
+Nine million claims are 31,000 pages and 256 are asked for at once, so the time is about 120 round trips (calculated). That window
+keeps the answers within the socket's buffer. A larger one was not tried: a data centre's round trip is a hundredth of this lab's.
 
 ## The rival
 
