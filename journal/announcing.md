@@ -51,3 +51,15 @@ advertisements.
 
 A gate answers by raw sockets with no address. The kernel routes those by destination alone, so the gate's rule for the
 service's source address does not catch them again, and no mark is needed.
+
+## A balancer that was never announced
+
+One run of the system tests failed in a test about something else, and the next passed. Fifty runs of that test on a loaded
+machine failed six times. We first blamed BGP's back-off after the router's restart. But a dump showed every BGP session up, and
+one balancer's own BFD session down, having never heard a packet. BIRD's log had the cause: `bind: Cannot assign requested address`.
+
+The balancer brought its link up and then gave it an address. Linux tells its listeners of an address just before it adds the
+route that `bind` looks for, and BIRD opens a session's socket once. Now the address comes first, and BIRD hears nothing that it
+acts on until the link is up. Under the same load, 3 of 294 starts stuck before, and none of 1,040 after.
+
+A test that gave BIRD real-time priority on the balancer's core did not catch the old order, so the test that stayed checks the order itself.

@@ -150,7 +150,9 @@ void add_run(CLI::App& app, Arguments& given) {
 void add_bench(CLI::App& app, BenchOptions& options) {
   CLI::App* bench = app.add_subcommand("bench", "Measure both engines, the gate and the waits, checking every answer");
   bench->add_option("--report", options.report, "Write the figures here, as JSON");
-  bench->add_option("--rounds", options.rounds, "Each figure is the median of so many (default 9)")
+  bench
+      ->add_option("--rounds", options.rounds,
+                   "Each figure is the median of so many (default 9); a fleet runs once for each 9")
       ->transform(between(1, 99));
   bench->add_flag("--quick", options.quick, "Only 187,500 flows, even traffic and one core, and no whole fleet");
   bench->add_option("--only", options.only, "Only these groups of rows")

@@ -24,7 +24,7 @@ constexpr uint32_t fleets_flows = 9'000'000;
 constexpr double uneven = 0.8;
 constexpr uint32_t packets_per_round = 400'000;
 constexpr Duration time_per_round = 400ms;
-constexpr unsigned fleet_rounds = 3;  // Each takes a minute or so.
+constexpr unsigned rounds_for_each_fleet = 9;  // A whole fleet takes a minute or more.
 
 struct Entrant {
   std::string name;
@@ -79,17 +79,29 @@ class Bench {
             {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits}, {"gate", &Bench::measure_gate}};
   }
 
-  boost::json::object run() {
+  // The report is written after each group, so that an interrupt or an error loses only the one in hand.
+  void run() {
+    save_report();
     for (const auto& [name, measure] : groups()) {
-      if (options_.only.empty() || std::ranges::count(options_.only, name) != 0) (this->*measure)();
+      if (!options_.only.empty() && std::ranges::count(options_.only, name) == 0) continue;
+      (this->*measure)();
+      save_report();
     }
-    report_["ns_per_packet"] = ns_per_packet_;
-    report_["rows"] = rows_;
-    report_["failed_runs"] = fleets_.failures();
-    return report_;
   }
 
  private:
+  void save_report() {
+    if (options_.report.empty()) return;
+    report_["ns_per_packet"] = ns_per_packet_;
+    report_["rows"] = rows_;
+    report_["failed_runs"] = fleets_.failures();
+    if (!(std::ofstream(options_.report) << report_ << '\n' << std::flush)) {
+      fail(fmt::format("write --report {}", options_.report.string()));
+    }
+  }
+
+  [[nodiscard]] unsigned fleet_rounds() const { return (options_.rounds - 1) / rounds_for_each_fleet + 1; }
+
   // Measures the entrants in turn, round after round, since only interleaved figures can be compared on a shared
   // machine. Returns their medians.
   std::vector<double> race(const std::string& row, const char* unit, const std::vector<Entrant>& entrants,
@@ -200,13 +212,13 @@ class Bench {
     const auto on = [&](const std::string& engine) {
       return Entrant{engine, [&, engine] { return figure(fleets_.scenario(toml, engine)); }};
     };
-    race(row, unit, {on("xdp"), on("udp")}, fleet_rounds);
+    race(row, unit, {on("xdp"), on("udp")}, fleet_rounds());
   }
 
   void measure_memory() {
     if (options_.quick) return;
     const auto peak = [&] { return number_at(fleets_.balancer_among_puppets(), "/balancer/most_mb"); };
-    race("balancer_memory", "MB", {{"windhover", peak}}, fleet_rounds);
+    race("balancer_memory", "MB", {{"windhover", peak}}, fleet_rounds());
   }
 
   void measure_waits() {
@@ -244,13 +256,6 @@ std::vector<std::string> bench_groups() {
   return names;
 }
 
-void run_bench(const BenchOptions& options) {
-  std::ofstream report;
-  if (!options.report.empty()) {
-    report.open(options.report);
-    if (!report) fail(fmt::format("write --report {}", options.report.string()));
-  }
-  report << Bench(options).run() << '\n';
-}
+void run_bench(const BenchOptions& options) { Bench(options).run(); }
 
 }  // namespace hover::lab
