@@ -23,25 +23,30 @@ wait is excused only if one of that connection's packets was lost, and the lab d
 | After a start with no state, 48 of 200 connections were on the shortcut, and all only after about 30 s | 3121269319 | Fixed by d31245e |
 | A crashed backend's packets reached another host, after stamps were switched on | 1867312667, 3107090866 | Documented |
 | The same with stamps off, when two backends had answered one SYN with cookies | 965024387 | Open. Probably the lab's doing, since its hosts share a cookie secret |
-| A handshake is lost if its gate is down for most of a flooded kernel's 7 s: up to 20 in a trial | many | Documented |
+| A handshake is lost if its gate is down for most of a flooded kernel's 7 s: up to 117 in a trial | many | Documented |
 | Handshakes whose phones went to another backend fill a gate's 32 places, and a real one is reset | 4032826130 | Within the documented number |
 | Timestamps go back after a gate loses its state, and once stalled a push for 2 s | 3187683294 | Documented |
-| They went back on a kept disk, when the gate was killed 40 ms after `stamps off` | 2469173771 | Open. Nothing stalled |
+| They went back on a kept disk, when the gate was killed just after `stamps off` | 2469173771, 3107090866 | Open. No wait passed its limit |
 | An abort just after a gate's outage is never told to the phone | 339492583, 2440855376, 4111806405 | Documented |
 
-## The last product commit
+## The last whole check
 
-On 38a8238, 22 trials made 1,328,777 connections, 28,341 of them streams, through 3,431 faults. 13 trials
-passed every rule. No accepted connection was reset, given a wrong byte or delivered to another server.
+On 38a8238, 32 trials made 1,974,362 connections, 41,388 of them streams, through 5,268 faults. 13 trials
+passed every rule. Six seeds were new, and the rest had failed before. No accepted connection was reset or given a wrong byte.
+One later change to the product, in the BFD link (76d4ca3), was followed only by seed 3030338321 and `make test`'s two
+trials, on 98a1861. They passed.
 
 Three to five trials shared 9 cores of a busy 32-core AMD EPYC virtual machine, and starved them. *Stalled* is the time for
 which the checker's own thread was not woken. The waits and the lost RSTs may be due to that, but none was rerun to find out.
 
 | Rule | What failed |
 | --- | --- |
-| whole | Twice a stream did not end. In 2342582985 the server wrote and closed as its gate was killed, and the last 12,000 bytes never came. In 962389957 a phone's FIN never came. Both gates were then down about half of the time. TCP probably gave up: with a timeout of 0.44 s, every try of the first falls in an outage (calculated). Small copies of both cases passed |
-| stay | Handshakes that no server accepted, most in a flood's 7 s. One of 2520039518 was reset after 0.9 s, in a flood but with no gate's fault, and was not traced |
-| waits, halts | Messages waited over 10 s, and a stream halted for 23 s. A lost handshake of a silent phone counts here too |
+| twice | Five connections were accepted by two servers (826975236, 3635183990, 4279937289), though each phone was answered by one only. Each time a repeated SYN drew a cookie from both. Linux has one cookie secret for all namespaces, so the ACK was good at both. Separate hosts were not tried |
+| whole | Four streams did not end, all on gates that kept failing. **Open:** in 2342582985 and 4279937289 the phone had half-closed, the server wrote and closed, and the last 12,000 and 69,106 bytes never came. In 962389957 a phone's FIN never came. TCP may have given up: with a timeout of 0.44 s, every try of the first falls in an outage (calculated). Small copies passed, so a fault in the gate is neither shown nor ruled out. In 3635183990 an upload was still crawling at the end |
+| strays | In 2469173771, two segments of one connection reached another host, after stamps were switched on |
+| timestamps | In 3107090866 they went back on a kept disk. The gate was killed between `stamps off` and `stamps on` |
+| stay | 150 handshakes that no server accepted, 144 of them in a flood's 7 s. One of 2520039518 was reset after 0.9 s, in a flood but with no gate's fault, and was not traced |
+| waits, halts | Messages waited up to 25 s, and a stream halted for 23 s. A lost handshake of a silent phone counts here too |
 | resets | A RST from a server or a deadline did not reach the phone, some with no outage or loss near it |
 
 The other names in the tables are short for the manual's rules. `gates` is `--faults gates`.
@@ -70,13 +75,18 @@ The other names in the tables are short for the manual's rules. `gates` is `--fa
 | 38a8238 | 2876114420 | xdp | switch | 100 s, rtt 100, drag 80, gates | 64,550 | 121 | 1.1 | pass |
 | 38a8238 | 3119526431 | udp | switch | 100 s, rtt 150 | 72,852 | 203 | 4.1 | pass |
 | 38a8238 | 1042744462 | udp | on | 100 s, rtt 20, loss 0.02, drag 80, gates | 69,940 | 136 | 8.8 | pass |
-| 38a8238 | 4111806405 | udp | off | 100 s, rtt 100, loss 0.03, drag 40, gates | | | | not finished |
-| 38a8238 | 3635183990 | xdp | switch | 100 s, rtt 100, loss 0.03 | | | | not finished |
-| 38a8238 | 965024387 | xdp | off | 100 s, rtt 300 | | | | not finished |
-| 38a8238 | 2150879986 | xdp | on | 100 s | | | | not finished |
-| 38a8238 | 826975236 | xdp | off | 100 s, rtt 100, loss 0.01 | | | | not finished |
+| 38a8238 | 4111806405 | udp | off | 100 s, rtt 100, loss 0.03, drag 40, gates | 68,475 | 136 | 4.9 | resets 1 |
+| 38a8238 | 3635183990 | xdp | switch | 100 s, rtt 100, loss 0.03 | 65,570 | 188 | 9.2 | stay 117, twice 1, waits 8, whole 2, resets 3 |
+| 38a8238 | 965024387 | xdp | off | 100 s, rtt 300 | 63,506 | 205 | 15.9 | stay 13, waits 85, halts 1 |
+| 38a8238 | 2150879986 | xdp | on | 100 s | 55,014 | 192 | 1.7 | stay 4 |
+| 38a8238 | 826975236 | xdp | off | 100 s, rtt 100, loss 0.01 | 55,353 | 198 | 0.6 | stay 10, twice 5, waits 29, halts 1, resets 9 |
+| 38a8238 | 4279937289 | udp | on | 100 s | 59,970 | 189 | 1.9 | twice 2, whole 1 |
+| 38a8238 | 4032826130 | udp | switch | 100 s, rtt 60, loss 0.02, drag 40, gates | 76,333 | 128 | 5.2 | resets 1 |
+| 38a8238 | 3107090866 | xdp | switch | 100 s, rtt 30 | 67,429 | 196 | 3.6 | timestamps 70 |
+| 38a8238 | 2469173771 | udp | switch | 100 s, rtt 30 | 69,841 | 196 | 1.0 | strays 2 |
+| 38a8238 | 1427628897 | udp | off | 100 s, rtt 100, loss 0.01 | 64,094 | 209 | 2.2 | stay 1 |
 
-## Earlier trials
+## The other trials
 
 Each row gives the verdict of the checker as it then stood. These breaches were the checker's own mistakes, and it was mended:
 
@@ -137,6 +147,7 @@ The trials on fb122cb ran five at once.
 | fb122cb | 978859079 | xdp | switch | 40 s, rtt 100 | 31,161 | 82 | 2.8 | stay 14, waits 3 |
 | fb122cb | 1867312667 | udp | switch | 40 s, rtt 50, loss 0.01 | 30,340 | 81 | 0.0 | pass |
 | fb122cb | 3121269319 | xdp | on | 40 s, gates | 40,157 | 85 | 2.8 | pass |
+| 98a1861 | 3030338321 | xdp | switch | 40 s, rtt 30 | 31,333 | 80 | 0.0 | pass |
 
 ## Tried once, outside the trials
 
