@@ -29,7 +29,7 @@ wait is excused only if one of that connection's packets was lost, and the lab d
 | They went back on a kept disk, when the gate was killed just after `stamps off` | 2469173771, 3107090866 | Open. No wait passed its limit |
 | An abort just after a gate's outage is never told to the phone | 339492583, 2440855376, 4111806405 | Documented |
 
-## The last whole check
+## The widest check
 
 On 38a8238, 32 trials made 1,974,362 connections, 41,388 of them streams, through 5,268 faults. 13 trials
 passed every rule. Six seeds were new, and the rest had failed before. No accepted connection was reset or given a wrong byte.
@@ -85,6 +85,27 @@ The other names in the tables are short for the manual's rules. `gates` is `--fa
 | 38a8238 | 3107090866 | xdp | switch | 100 s, rtt 30 | 67,429 | 196 | 3.6 | timestamps 70 |
 | 38a8238 | 2469173771 | udp | switch | 100 s, rtt 30 | 69,841 | 196 | 1.0 | strays 2 |
 | 38a8238 | 1427628897 | udp | off | 100 s, rtt 100, loss 0.01 | 64,094 | 209 | 2.2 | stay 1 |
+
+## On the final code, with cores to spare
+
+The product's author ran the checker, unchanged, once more after the last fix: six new seeds, and the two that had lost a stream's
+tail. Each trial had four cores. They made 553,163 connections through 1,650 faults, and five of the eight passed every rule.
+No accepted connection broke, none was accepted twice, and no packet strayed. Three handshakes were lost in a flood's 7 s, and
+one server's abort was never told to its phone.
+
+The two old seeds passed, which does not explain their failures: a seed does not fix the interleaving. In the record of
+4279937289 the phone read its last byte 1.4 s before its gate's next outage, with 69,106 still to come, and we do not know why.
+
+| Commit | Seed | Engine | Stamps | Flags | Connections | Faults | Stalled, s | Breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 69a7fd9 | 2372184311 | xdp | on | 100 s | 67,963 | 200 | 1.3 | pass |
+| 69a7fd9 | 4195679045 | udp | on | 100 s | 70,913 | 209 | 1.5 | pass |
+| 69a7fd9 | 692158215 | xdp | off | 100 s, rtt 30 | 67,656 | 202 | 1.0 | stay 1 |
+| 69a7fd9 | 708867316 | udp | off | 100 s, rtt 30 | 70,218 | 212 | 1.4 | pass |
+| 69a7fd9 | 1021859969 | xdp | switch | 100 s, rtt 60, loss 0.01 | 68,701 | 209 | 1.5 | stay 1 |
+| 69a7fd9 | 114054344 | udp | switch | 100 s, rtt 60, loss 0.01 | 70,234 | 209 | 1.3 | stay 1, resets 1 |
+| 69a7fd9 | 2342582985 | udp | on | 100 s | 68,250 | 209 | 1.5 | pass |
+| 69a7fd9 | 4279937289 | udp | on | 100 s | 69,228 | 200 | 1.9 | pass |
 
 ## The other trials
 
