@@ -32,6 +32,7 @@ void describe(Metrics& metrics, const GateStats& stats, const FleetConfig& fleet
   metrics.gauge("connections", "Connections that it holds.", status.connections);
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);
+  metrics.counter("revived_handshakes_total", "Late handshakes that the kernel had no socket for.", stats.revived);
   metrics.counter("closed_at_deadline_total", "Connections ended by a drain deadline.", stats.closed_at_deadline);
   metrics.counter("delivered_packets_total", "Packets handed to the kernel.",
                   stats.delivered + stats.shortcut.delivered);

@@ -57,13 +57,13 @@ Bytes build_segment(const Segment& segment) {
   return build_ip(segment.source, segment.destination, protocol::tcp, bytes);
 }
 
-Bytes build_from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
-  return build_segment({.source = flow.phone,
-                        .destination = service.address_for(flow),
-                        .source_port = flow.phone_port,
-                        .destination_port = flow.service_port,
-                        .seq = seq,
-                        .flags = flags});
+Segment from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
+  return {.source = flow.phone,
+          .destination = service.address_for(flow),
+          .source_port = flow.phone_port,
+          .destination_port = flow.service_port,
+          .seq = seq,
+          .flags = flags};
 }
 
 }  // namespace hover

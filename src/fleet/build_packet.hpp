@@ -37,6 +37,9 @@ struct Segment {
 [[nodiscard]] Bytes build_segment(const Segment& segment);
 
 // A bare segment, as the flow's phone would send it.
-[[nodiscard]] Bytes build_from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
+[[nodiscard]] Segment from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
+[[nodiscard]] inline Bytes build_from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
+  return build_segment(from_phone(service, flow, seq, flags));
+}
 
 }  // namespace hover

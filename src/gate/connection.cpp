@@ -46,6 +46,11 @@ bool Connection::resembles(const Packet& sent) const {
          between(position.received_next, sent.ack, position.received_next + most_in_flight);
 }
 
+bool Connection::began_with(const Packet& syn_ack) const {
+  return !in_handshake() && between(position.sent_acked - Position::slack, syn_ack.end_seq(), position.sent_next) &&
+         between(position.received_next - Position::slack, syn_ack.ack, position.received_next);
+}
+
 void Connection::note_sent(const Packet& packet) {
   position.note_sent(packet, window_scale);
   server_finished = server_finished || packet.has(tcp::fin);

@@ -31,18 +31,25 @@ struct Connection {
   bool phone_finished : 1 = false;
   bool server_finished : 1 = false;
   bool phone_reset : 1 = false;
-  bool spoke : 1 = false;  // The kernel has sent something since the last sweep.
-  bool adopted : 1 =
-      false;  // Its handshake was not seen, so neither its window scale nor its earlier windows are known.
+  bool spoke : 1 = false;    // The kernel has sent something since the last sweep.
+  bool adopted : 1 = false;  // Its handshake was not seen, so its window scale and earlier windows are unknown.
+  bool refused : 1 = false;  // Accepted, but the kernel has not taken the ACK, as when the listener's queue is full.
 
   [[nodiscard]] bool in_handshake() const { return phase == Phase::half_open || phase == Phase::accepted; }
   [[nodiscard]] bool has_two_syn_acks() const {
     return phase == Phase::half_open && position.sent_acked != position.sent_next;
   }
+  [[nodiscard]] bool awaits_ack() const { return phase == Phase::half_open || (phase == Phase::accepted && refused); }
+  [[nodiscard]] bool can_be_revived() const { return awaits_ack() && offer() != 0 && !phone_reset; }
   [[nodiscard]] bool is_live() const { return phase == Phase::accepted || phase == Phase::open; }
   [[nodiscard]] bool phone_knows_it_ended() const { return phone_reset || (phone_finished && server_finished); }
   [[nodiscard]] bool is_ending() const { return phone_reset || phone_finished || server_finished; }
   [[nodiscard]] Claim claim() const;
+
+  // The phone's packed Offer, or zero. It stands in the place of the window, since a handshake has none yet and no
+  // value under Position::slack has any effect.
+  [[nodiscard]] uint16_t offer() const { return position.window; }
+  void set_offer(uint16_t offer) { position.window = offer; }
 
   // Whether a packet with this 5-tuple belongs to this connection, and not to an earlier or later use of the tuple or
   // to the same handshake with another backend.
@@ -53,6 +60,9 @@ struct Connection {
 
   // Whether a segment from the kernel could follow what is recorded. If not, the record is from an older state file.
   [[nodiscard]] bool resembles(const Packet& sent) const;
+
+  // Whether the kernel's SYN-ACK could be the one that this connection began with.
+  [[nodiscard]] bool began_with(const Packet& syn_ack) const;
 
   // Moves the recorded numbers on by a segment from the kernel or from the phone.
   void note_sent(const Packet& packet);

@@ -89,6 +89,7 @@ Drop Gate::judge_inbound(const Packet& packet, std::span<uint8_t> bytes, Instant
   if (!packet.opens()) return owner_.admit(packet, bytes, now);
   if (!takes_syn(packet.inbound_flow(), now)) return Drop::no_owner;
   strip_unsafe_options(packet, bytes);
+  owner_.opener().note_syn(packet, hash_flow(flow_key_, packet.inbound_flow()), bytes);
   return Drop::none;
 }
 
@@ -158,7 +159,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     balancers_.insert(message.from);
     lonely_at_ = now + lonely_after;
     members_ = poll.members;
-    owner_.set_fleet_size(poll.members);
+    owner_.opener().set_fleet_size(poll.members);
     answer.claims = owner_.table().claims().page_after(poll.cursor);
   }
   channel_.reply(message, answer);
@@ -197,6 +198,7 @@ GateStats Gate::stats(Instant now) const {
   stats.status = status(now);
   stats.standing = membership_.standing();
   stats.closed_at_deadline = owner_.closed_at_deadline();
+  stats.revived = owner_.opener().revived();
   stats.drops += channel_.drops();
   return stats;
 }
@@ -226,7 +228,7 @@ GateStatus Gate::status(Instant now) const {
           .drain = membership_.drain_age(now),
           .connections = owner_.connections(),
           .handshakes = owner_.table().count(Phase::half_open),
-          .opened = owner_.opened(),
+          .opened = owner_.opener().opened(),
           .life = state_.header.life};
 }
 

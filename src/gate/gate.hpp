@@ -20,6 +20,7 @@ struct GateStats {
   uint64_t polls = 0;
   uint64_t lookups = 0;
   uint64_t closed_at_deadline = 0;
+  uint64_t revived = 0;
   DropCounts drops;
   ShortcutCounts shortcut;  // Beside those above. Whoever runs the shortcut fills this in.
 };
@@ -66,7 +67,7 @@ class Gate {
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Bytes> take_for_kernel() { return std::exchange(for_kernel_, {}); }
-  [[nodiscard]] std::vector<Bytes> take_reminders() { return owner_.stragglers().take_reminders(); }
+  [[nodiscard]] std::vector<Bytes> take_reminders() { return owner_.opener().stragglers().take_reminders(); }
 
   // Call before stopping, so that the next process finds the records as the shortcut left them.
   void refresh_records() const;

@@ -6,10 +6,6 @@
 
 namespace hover {
 
-// A SYN-ACK can be answered for this long: Linux retransmits it for 63 s, and honours a cookie for two minutes.
-// Stragglers keeps a few for longer.
-inline constexpr Duration handshake_lifetime = 128s;
-
 // The ring of a gate's latest handshakes, which bounds what a SYN flood can cost.
 //
 // At the gate it can cost `capacity` records, and never an established one. At the balancers it can cost this gate's

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "fleet/codec.hpp"
 #include "packet/address.hpp"
 
 namespace hover {
@@ -15,7 +16,7 @@ enum class SocketState : uint8_t {
   time_wait,
 };
 
-// The backend's own TCP, as far as a gate can ask about it.
+// The backend's own TCP, as far as a gate can ask about it and act on it.
 class Host {
  public:
   virtual ~Host() = default;
@@ -27,6 +28,12 @@ class Host {
 
   // Aborts the connection: the server gets an error, and the kernel sends the phone a RST.
   virtual void destroy_socket(const Flow& flow) = 0;
+
+  // Leaves a flow that has no socket in `time_wait`, as if a connection had ended at these numbers. It may fail.
+  virtual void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) = 0;
+
+  // Hands the kernel an IP packet, which it has seen on return.
+  virtual void receive(ByteView packet) = 0;
 };
 
 }  // namespace hover

@@ -26,9 +26,8 @@ Owner::Owner(const Service& service, const FlowKey& key, const GateState& state,
       host_(host),
       lender_(loans, service, key),
       table_(state, lender_, log_id),
-      stragglers_(service, table_, host),
-      handshakes_(table_, stragglers_),
       sweeper_(table_, host, [this](const Connection& swept) { lend(swept, hash_flow(key_, swept.flow)); }),
+      opener_(service, table_, sweeper_, host),
       adoption_(service, host) {}
 
 Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
@@ -36,29 +35,17 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
   if (connection == nullptr) return Drop::no_owner;
   if (packet.kind == PacketKind::too_big) return Drop::none;
 
-  const bool hide_echo = packet.timestamp_echo != 0 && is_better_without_echo(*connection, now);
   if (connection->in_handshake() && !packet.has(tcp::rst)) {
-    if (const Drop fault = finish_handshake(*connection, packet, now); fault != Drop::none) return fault;
+    if (const Drop fault = opener_.finish(*connection, packet, bytes, now); fault != Drop::none) return fault;
   }
   if (outlived_its_socket(*connection, packet)) return Drop::out_of_order;
   if (connection->phase == Phase::closed) spoil_cookie(packet, bytes);
   connection->note_received(packet);
   const FlowHash hash = hash_flow(key_, connection->flow);
   table_.change(*connection, [&](Connection& changed) { stamper_.unstamp(changed, hash, packet, bytes); });
-  if (hide_echo) rewrite_word(packet, bytes, packet.echo_at(), 0);
   if (connection->phone_knows_it_ended()) sweeper_.check_soon(*connection);
   lend(*connection, hash);
   return Drop::none;
-}
-
-// The kernel would take a handshake that loss has dragged out for one round trip, and pace and retransmit by that for
-// many seconds. Without an echo it takes no sample (Karn's rule). It would also refuse an echo that the record cannot
-// restore. Only a SYN cookie needs one.
-bool Owner::is_better_without_echo(const Connection& connection, Instant now) {
-  if (!connection.in_handshake()) return false;
-  const bool dragged_out = connection.phase == Phase::half_open && time_in_phase(connection, now) > 1s;
-  return (dragged_out || connection.adopted || connection.has_two_syn_acks()) &&
-         host_.socket_state(connection.flow) == SocketState::handshake;
 }
 
 // A record lags behind whatever an earlier process's shortcut passed, until the kernel has answered a probe.
@@ -93,34 +80,6 @@ void Owner::spoil_cookie(const Packet& packet, std::span<uint8_t> bytes) {
   rewrite_word(packet, bytes, packet.transport_at + 4, packet.seq + Position::slack);
 }
 
-// With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
-Drop Owner::finish_handshake(Connection& connection, const Packet& packet, Instant now) {
-  // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
-  if (packet.ack != connection.position.sent_next && host_.socket_state(connection.flow) == SocketState::handshake) {
-    stragglers_.clear_way_for_cookie(connection);
-    return Drop::out_of_order;
-  }
-  // Without cookies it has one, and a phone whose first segments were lost need not wait to send them again.
-  const auto has_socket = [&] {
-    return packet.ack == connection.position.sent_next && host_.socket_state(connection.flow) == SocketState::handshake;
-  };
-  if (packet.seq == connection.position.received_next ||
-      (after(packet.seq, connection.position.received_next) && has_socket())) {
-    connection.position.sent_next = connection.position.sent_acked = packet.ack;
-    if (connection.phase == Phase::half_open) {
-      table_.enter(connection, Phase::accepted, now);
-      sweeper_.check_soon(connection);
-      ++opened_;
-    }
-    return Drop::none;
-  }
-  if (connection.phase == Phase::half_open || host_.socket_state(connection.flow) != SocketState::open) {
-    return Drop::out_of_order;
-  }
-  table_.enter(connection, Phase::open, now);
-  return Drop::none;
-}
-
 Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> bytes, Instant now) {
   Connection* connection = table_.find(packet.outbound_flow());
   if (packet.has(tcp::rst)) {
@@ -129,6 +88,8 @@ Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> byte
     sweeper_.check_soon(*connection);
     return Drop::none;
   }
+
+  if (connection != nullptr && Opener::ends_made_up_connection(*connection, packet)) return Drop::probe_answer;
 
   const bool unproven = adoption_.awaits(packet.outbound_flow());
   if (unproven && adoption_.hear_handshake(packet) && adopt_handshake(connection, packet, hash, bytes, now)) {
@@ -166,24 +127,17 @@ void Owner::stamp(Connection& connection, const Packet& packet, FlowHash hash, s
 }
 
 Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes, Instant now) {
-  if (known != nullptr && known->in_handshake() && known->position.received_next == packet.ack) {
-    // The same SYN again. Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
-    if (known->phase == Phase::half_open && known->position.sent_next != packet.end_seq()) {
-      known->position.sent_acked = std::exchange(known->position.sent_next, packet.end_seq());
-    }
-    return known;
-  }
+  if (known != nullptr && opener_.note_repeat(*known, packet, hash, bytes)) return known;
   // A SYN-ACK that was overtaken by the end of its own handshake.
+  if (known != nullptr && known->began_with(packet)) return known;
   if (known != nullptr && known->is_live() && host_.socket_state(known->flow) == SocketState::open) return known;
 
   // One that is older than this process may be near the end of the kernel's patience.
   const bool inherited = adoption_.awaits(packet.outbound_flow());
   Connection record = record_of(packet, hash, Phase::half_open, inherited ? now - Stragglers::last_syn_ack - 1s : now);
-  record.position.sent_acked = record.position.sent_next;
   record.adopted = inherited;
-  if (packet.has(tcp::syn)) record.window_scale = window_scale_of(packet, bytes);
   if (inherited) stamper_.adopt(record, hash, packet);
-  return handshakes_.begin(record);
+  return opener_.begin(record, packet, hash, bytes);
 }
 
 // A half-open socket's ACK has the numbers of its SYN-ACK. Returns false if the socket has opened meanwhile.
@@ -194,7 +148,7 @@ bool Owner::adopt_handshake(Connection* known, const Packet& packet, FlowHash ha
   Connection* handshake = note_syn_ack(known, packet, hash, bytes, now);
   if (handshake == nullptr) return true;
   if (handshake->adopted) stamp(*handshake, packet, hash, bytes);
-  stragglers_.remind(*handshake);  // Its ACK, and the kernel's tries, may have been lost while no gate ran.
+  opener_.stragglers().remind(*handshake);  // Its ACK, and the kernel's tries, may have been lost while no gate ran.
   return true;
 }
 
@@ -222,11 +176,9 @@ LookupAnswer Owner::answer(const Lookup& lookup) {
 
 bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
   lender_.tick(now);
-  const bool closing = pace == Sweeper::Pace::closing;
-  const bool more_stragglers = stragglers_.tick(closing, elapsed, now, for_kernel);
-  handshakes_.tick(closing, elapsed, now);
+  const bool more_to_open = opener_.tick(pace == Sweeper::Pace::closing, elapsed, now, for_kernel);
   const bool more_to_adopt = adoption_.tick(now, for_kernel);
-  return sweeper_.tick(pace, elapsed, now) || more_to_adopt || more_stragglers;
+  return sweeper_.tick(pace, elapsed, now) || more_to_adopt || more_to_open;
 }
 
 }  // namespace hover

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gate/adoption.hpp"
-#include "gate/handshakes.hpp"
+#include "gate/opener.hpp"
 #include "gate/stamper.hpp"
 #include "gate/sweeper.hpp"
 
@@ -28,13 +28,12 @@ class Owner {
 
   void stamp_with(StampChoice stamp);
   void trust(Ipv4 balancer) const { lender_.trust(balancer); }
-  void set_fleet_size(uint32_t backends) { handshakes_.set_fleet_size(backends); }
-  [[nodiscard]] Stragglers& stragglers() { return stragglers_; }
+  [[nodiscard]] Opener& opener() { return opener_; }
+  [[nodiscard]] const Opener& opener() const { return opener_; }
   [[nodiscard]] Adoption& adoption() { return adoption_; }
   [[nodiscard]] const ConnectionTable& table() const { return table_; }
   // Sockets that have yet to be adopted count too, or a deploy would take the backend for empty.
   [[nodiscard]] uint32_t connections() const { return std::max(table_.live(), adoption_.unheard()); }
-  [[nodiscard]] uint32_t opened() const { return opened_; }
   [[nodiscard]] uint64_t closed_at_deadline() const { return sweeper_.closed_at_deadline(); }
 
  private:
@@ -42,13 +41,11 @@ class Owner {
   void lend(const Connection& connection, FlowHash hash);
   [[nodiscard]] bool outlived_its_socket(const Connection& connection, const Packet& packet);
   void spoil_cookie(const Packet& packet, std::span<uint8_t> bytes);
-  [[nodiscard]] Drop finish_handshake(Connection& connection, const Packet& packet, Instant now);
   [[nodiscard]] Connection* note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes,
                                          Instant now);
   [[nodiscard]] Connection* adopt(const Packet& packet, FlowHash hash, Instant now);
   [[nodiscard]] bool adopt_handshake(Connection* known, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes,
                                      Instant now);
-  [[nodiscard]] bool is_better_without_echo(const Connection& connection, Instant now);
   void stamp(Connection& connection, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes);
   void note_segment(Connection& connection, const Packet& packet, Instant now);
 
@@ -56,12 +53,10 @@ class Owner {
   Host& host_;
   Lender lender_;
   ConnectionTable table_;
-  Stragglers stragglers_;
-  Handshakes handshakes_;
   Sweeper sweeper_;
+  Opener opener_;
   Adoption adoption_;
   Stamper stamper_;
-  uint32_t opened_ = 0;
 };
 
 }  // namespace hover

@@ -3,9 +3,9 @@
 namespace hover {
 namespace {
 
-// Visits come at 2, 6, 18, 34 and 50 s, so a cookie draws no more packets than Linux sends for any other handshake.
+// Visits come at 2, 6, 18, 54, 162 and 486 s, but more often where the kernel's patience must not run out.
 constexpr Duration first_visit = 2s;
-constexpr Duration longest_gap = 16s;
+constexpr Duration longest_watchful_gap = 16s;
 constexpr Duration cookie_lifetime = 60s;  // At least.
 
 // With half of the listener's backlog in use, as in a flood, it sends three SYN-ACKs and gives up this early.
@@ -67,8 +67,9 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
     const Connection* connection = table_.find(visit.ref);
     const Duration age = now - visit.began;
     const bool unfinished = connection != nullptr && connection->in_handshake() && !connection->phone_reset;
-    if (unfinished && age < patience && attend(*connection, age, for_kernel)) {
-      visits_.push({now + std::min(2 * age, longest_gap), visit.began, visit.ref});
+    if (unfinished && age < handshake_lifetime && attend(*connection, age, for_kernel)) {
+      const Duration gap = connection->can_be_revived() ? 2 * age : std::min(2 * age, longest_watchful_gap);
+      visits_.push({now + gap, visit.began, visit.ref});
     } else {
       let_go(visit.ref);
     }
@@ -78,17 +79,18 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
 
 // Returns whether it needs another visit.
 bool Stragglers::attend(const Connection& handshake, Duration age, std::vector<Bytes>& for_kernel) {
-  if (credit_ < 1 && age <= last_syn_ack) return true;
+  const bool needs_no_keeping = age <= last_syn_ack || handshake.can_be_revived();
+  if (credit_ < 1 && needs_no_keeping) return true;
   ++questions_;
   const SocketState socket = host_.socket_state(handshake.flow);
   if (socket == SocketState::handshake) {
-    if (age < earliest_surrender) remind(handshake);
-    if (age <= last_syn_ack) return true;
+    if (age < earliest_surrender || (age > last_syn_ack && handshake.can_be_revived())) remind(handshake);
+    if (needs_no_keeping) return true;
     if (!keep(handshake)) return false;
     for_kernel.push_back(build_repeated_syn(service_, handshake));
     return true;
   }
-  if (socket != SocketState::listening || age > cookie_lifetime) return false;
+  if (socket != SocketState::listening || (age > cookie_lifetime && !handshake.can_be_revived())) return false;
   remind(handshake);
   return true;
 }

@@ -60,6 +60,7 @@ void Sweeper::enter(Connection& connection, Phase phase, Instant now) {
 
 void Sweeper::check(Connection& connection, Instant now) {
   const SocketState socket = host_.socket_state(connection.flow);
+  if (socket == SocketState::handshake) connection.refused = true;
   if (socket == SocketState::open) {
     if (connection.phase != Phase::open) enter(connection, Phase::open, now);
   } else if (connection.phone_knows_it_ended() && socket != SocketState::time_wait &&

@@ -22,7 +22,7 @@ enum class Drop : uint8_t {
   bad_fragment,      // Overlapping, oversized, or never completed.
   out_of_order,      // Ran ahead of a handshake that the kernel has not finished, or came after the socket closed.
   unproven_reset,    // The kernel's RST for a connection that this gate does not own.
-  probe_answer,      // The kernel's answer to a starting gate's probe, which is for the gate alone.
+  probe_answer,      // The kernel's answer to a packet that the gate made, which is for the gate alone.
   table_full,        // The gate takes no more connections: it is full, or past its drain's deadline.
   bad_message,       // A control message that does not parse or whose MAC is wrong.
   replayed_message,  // A control message that was seen before.

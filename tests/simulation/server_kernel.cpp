@@ -5,8 +5,9 @@ namespace {
 
 using State = TcpSocket::State;
 
-constexpr int syn_ack_retries = 20;  // About a minute, as Linux takes.
-constexpr int data_retries = 280;    // About fifteen minutes, likewise.
+constexpr int syn_ack_retries = 20;         // About a minute, as Linux takes.
+constexpr int flooded_syn_ack_retries = 2;  // 7 s.
+constexpr int data_retries = 280;           // About fifteen minutes, likewise.
 constexpr Duration cookie_period = 60s;
 
 // A cookie's SYN-ACK keeps the connection's options in the low bits of its timestamp.
@@ -95,7 +96,8 @@ ServerKernel::Sockets::iterator ServerKernel::serve(Sockets::iterator found) {
   for (const Segment& segment : socket.take_outgoing()) device_(build_segment(segment));
   if (socket.ending() == TcpSocket::Ending::wrong_bytes) throw Violation(1, "call {} got another's bytes", tag);
 
-  const bool gives_up = socket.retries() > (socket.state() == State::syn_received ? syn_ack_retries : data_retries);
+  const int handshake_retries = world_.plan.cookie_share > 0 ? flooded_syn_ack_retries : syn_ack_retries;
+  const bool gives_up = socket.retries() > (socket.state() == State::syn_received ? handshake_retries : data_retries);
   return socket.state() == State::closed || gives_up ? sockets_.erase(found) : std::next(found);
 }
 
@@ -134,6 +136,13 @@ void ServerKernel::destroy_socket(const Flow& flow) {
   ++world_.tally["connections closed at a deadline"];
   found->second.socket.abort(world_.time.now());
   serve(found);
+}
+
+void ServerKernel::leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) {
+  ++world_.tally["handshakes revived"];
+  const Segment header{world_.plan.fleet.service.address_for(flow), flow.phone, flow.service_port, flow.phone_port};
+  serve(
+      sockets_.emplace(flow, TcpSocket::in_time_wait({header, sent_next - 1}, received_next, world_.time.now())).first);
 }
 
 }  // namespace hover::sim

@@ -15,13 +15,14 @@ class ServerKernel : public Host {
 
   ServerKernel(World& world, Ipv4 address, Device device);
 
-  void receive(ByteView packet);
+  void receive(ByteView packet) override;
   // Runs the sockets' timers. Now and then the server closes a connection.
   void tick();
 
   [[nodiscard]] SocketState socket_state(const Flow& flow) override;
   [[nodiscard]] std::vector<Flow> open_sockets() override;
   void destroy_socket(const Flow& flow) override;
+  void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override;
 
   bool listening = true;
 

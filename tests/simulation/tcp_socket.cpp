@@ -52,6 +52,17 @@ TcpSocket::TcpSocket(Setup setup, const Incoming& first, Instant now)
   }
 }
 
+TcpSocket TcpSocket::in_time_wait(Setup setup, uint32_t receive_next, Instant now) {
+  TcpSocket socket(std::move(setup), now);
+  socket.outgoing_.clear();
+  socket.state_ = State::time_wait;
+  socket.acked_ = socket.send_next_;
+  socket.receive_next_ = receive_next;
+  socket.due_ = now + time_wait_length;
+  socket.emit(tcp::ack, socket.send_next_, now);
+  return socket;
+}
+
 void TcpSocket::meet(const Incoming& in, uint32_t peer_isn) {
   peer_isn_ = peer_isn;
   receive_next_ = peer_isn + 1;

@@ -41,6 +41,8 @@ class TcpSocket {
   TcpSocket(Setup setup, Instant now);
   // Answers a SYN, or with a cookie takes the ACK that follows one.
   TcpSocket(Setup setup, const Incoming& first, Instant now);
+  // Has just had the peer's FIN, and acknowledges it.
+  static TcpSocket in_time_wait(Setup setup, uint32_t receive_next, Instant now);
 
   void receive(const Incoming& in, Instant now);
   // Returns whether it retransmitted.

@@ -2,16 +2,21 @@
 
     blob N        N bytes of filler
     options       what the kernel negotiated for this connection
+    terms         the same in full, with window scales and the segment size
     later S       an answer now, and another S seconds later
     unlisten      stops listening, and keeps its connections
     listen        listens again
+    stall S       accepts nobody for S seconds, with room in its queue for one
     anything else the line itself
 """
 
 import asyncio
 import os
 import socket
+import sys
+import time
 
+BACKLOG = 1024
 TCP_INFO_OPTIONS = {1: "timestamps", 2: "sack", 4: "wscale"}
 
 
@@ -20,7 +25,8 @@ class Server:
         listener = socket.create_server(("::", int(os.environ["HOVER_PORT"])), family=socket.AF_INET6,
                                         dualstack_ipv6=True)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 16)
-        self.listener = await asyncio.start_server(self.serve, sock=listener, limit=1 << 22, backlog=1024)
+        self.listener = await asyncio.start_server(self.serve, sock=listener, limit=1 << 22, backlog=BACKLOG)
+        self.socket = listener
 
     async def serve(self, reader, writer):
         def answer(text):
@@ -33,8 +39,17 @@ class Server:
                 case ["options"]:
                     bits = writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[5]
                     line = ",".join(name for bit, name in TCP_INFO_OPTIONS.items() if bits & bit)
+                case ["terms"]:
+                    info = writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 20)
+                    line = f"options={info[5]} scales={info[6]:x} mss={int.from_bytes(info[16:], sys.byteorder)}"
                 case ["later", seconds]:
                     asyncio.get_running_loop().call_later(float(seconds), answer, "now")
+                case ["stall", seconds]:
+                    self.socket.listen(0)
+                    answer(line)
+                    time.sleep(float(seconds))
+                    self.socket.listen(BACKLOG)
+                    continue
                 case ["unlisten"]:
                     self.listener.close()
                 case ["listen"]:

@@ -167,6 +167,67 @@ def test_a_syn_that_got_a_cookie_and_then_a_socket_connects_by_either(wire, cook
     assert phone.ask(1, "options") == ("backend:0", *options[timestamps, believed])
 
 
+@pytest.fixture
+def impatient(wire):
+    """The kernels give a handshake up after 3 s, as they do after 7 in a flood."""
+    wire.set_on_backends("ipv4/tcp_synack_retries", 1)
+    yield
+    wire.set_on_backends("ipv4/tcp_synack_retries", 5)
+
+
+def forgotten_handshakes(wire):
+    """A phone of each kind that has had its SYN-ACK, of which the kernel no longer knows."""
+    phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]
+    for phone in phones:
+        phone.believe(phone.syn(via=0))
+    time.sleep(3)
+    eventually(lambda: not any(wire.lab.sh("backend:0", f"ss -Htan dst [{phone.address}]") for phone in phones))
+    return phones
+
+
+@pytest.mark.parametrize("syncookies", [1, 2])
+def test_a_handshake_that_the_kernel_gave_up_finishes_on_the_terms_that_were_agreed(wire, impatient, syncookies):
+    wire.activate(0)
+    wire.set_on_backends("ipv4/tcp_syncookies", syncookies)
+    try:
+        phones = forgotten_handshakes(wire)
+        wire.activate(1)
+        late = [phone.ask(1, "terms") for phone in phones]
+        wire.activate(0)
+        for phone, terms in zip(phones, late):
+            prompt = wire.puppet(phone.ipv6, phone.timestamps)
+            prompt.connect(via=0)
+            assert terms == prompt.ask(0, "terms")
+            assert phone.ask(2, "blob 50000") == ("backend:0", "x" * 50000)
+    finally:
+        wire.set_on_backends("ipv4/tcp_syncookies", 1)
+
+
+def test_a_silent_phones_handshake_that_the_kernel_gave_up_while_its_gate_was_down_finishes(wire, impatient):
+    wire.activate(0)
+    phone = wire.puppet()
+    phone.believe(phone.syn(via=0))
+    wire.lab.do("kill", "gate:0")
+    time.sleep(4)
+    wire.lab.do("start", "gate:0")
+    phone.until(lambda segment: segment[TCP].flags == "A")
+    accepted = f"ss -Htn state established dst [{phone.address}]"
+    eventually(lambda: phone.send(via=1) or wire.lab.sh("backend:0", accepted))
+    assert works_everywhere(phone, 0)
+
+
+def test_a_handshake_that_the_kernel_gave_up_for_want_of_room_finishes_when_there_is_some(wire, impatient):
+    wire.activate(0)
+    [staller] = wire.calls(1)
+    phones = [wire.puppet(ipv6) for ipv6 in (False, True, False, True)]
+    for phone in phones:
+        phone.believe(phone.syn(via=0))
+    staller.ask("stall 5")
+    for phone in phones:
+        phone.send(via=0)
+    assert [phone.ask(via=1) for phone in reversed(phones)] == [("backend:0", "hello")] * len(phones)
+
+
 def test_an_unfinished_handshake_outlives_its_gates_state(wire):
     wire.activate(0)
     phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]

@@ -16,6 +16,16 @@ struct StragglerTest : ::testing::Test, SmallFleet {
     return call;
   }
 
+  // Handshakes that the gate knows only from its kernel, because it has lost its state since.
+  std::vector<Call> inherit(uint32_t count) {
+    std::vector<Call> calls;
+    for (uint32_t i = 0; i < count; ++i) calls.push_back(dial_with_socket(i));
+    start_gate(0);
+    run_for(1s);
+    for (Call answer : calls) EXPECT_FALSE(reply(answer));
+    return calls;
+  }
+
   // The SYNs that the gate makes for its kernel in that time.
   size_t syns_within(Duration time) {
     backends[0].delivered.clear();
@@ -31,6 +41,7 @@ struct StragglerTest : ::testing::Test, SmallFleet {
 };
 
 TEST_F(StragglerTest, ACookiesPhoneIsAskedForItsAckUntilTheKernelHasIt) {
+  backends[0].host.revives = false;
   const Call call = dial(Call(0));
   const Bytes reminder = reminders_within(2s).at(0);
   EXPECT_EQ(parsed(reminder).outbound_flow(), call.flow);
@@ -43,15 +54,16 @@ TEST_F(StragglerTest, ACookiesPhoneIsAskedForItsAckUntilTheKernelHasIt) {
   EXPECT_EQ(reminders_within(2min).size(), 0);
 }
 
-TEST_F(StragglerTest, AFakeSynsCookieDrawsNoMorePacketsThanLinuxSendsWithoutOne) {
+TEST_F(StragglerTest, AFakeSynsCookieDrawsSixRemindersInAll) {
   dial(Call(0));
   EXPECT_EQ(reminders_within(3min).size(), 5);
+  EXPECT_EQ(reminders_within(handshake_lifetime).size(), 1);
 }
 
 TEST_F(StragglerTest, APhoneIsAskedTwiceMoreBeforeAFloodedKernelGivesUp) {
   dial_with_socket(0);
   EXPECT_EQ(reminders_within(6500ms).size(), 2);
-  EXPECT_EQ(reminders_within(3min).size(), 0);
+  EXPECT_EQ(reminders_within(40s).size(), 0) << "the kernel is still asking";
 }
 
 TEST_F(StragglerTest, AFloodDrawsARationOfReminders) {
@@ -62,9 +74,8 @@ TEST_F(StragglerTest, AFloodDrawsARationOfReminders) {
   EXPECT_LE(reminders_within(3s).size(), 3 * Stragglers::reminders_per_second);
 }
 
-TEST_F(StragglerTest, TheKernelIsKeptWaitingThroughARestartOfTheGate) {
-  const Call call = dial_with_socket(0);
-  EXPECT_EQ(syns_within(30s), 0);
+TEST_F(StragglerTest, TheKernelIsKeptWaitingForAnInheritedHandshakeThroughARestartOfTheGate) {
+  const Call call = inherit(1)[0];
   for (int wait = 0; wait < 20; ++wait) {
     if (wait == 10) start_gate(0, true);
     ASSERT_GE(syns_within(30s), 1);
@@ -104,15 +115,21 @@ TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayToTheCookieThatThePhone
 }
 
 TEST_F(StragglerTest, FewHandshakesAreKeptAndNoneForEver) {
-  for (uint32_t i = 0; i < 100; ++i) dial_with_socket(i);
+  inherit(100);
   run_for(3min);
-  EXPECT_EQ(status(0).handshakes, 32);
-  run_for(Stragglers::patience);
+  EXPECT_EQ(syns_within(16s), 32);
+  run_for(handshake_lifetime);
   EXPECT_EQ(status(0).handshakes, 0);
+  EXPECT_EQ(syns_within(1min), 0);
+}
+
+TEST_F(StragglerTest, AHandshakeThatCanBeRevivedTakesNoPlaceInTheListenersBacklog) {
+  dial_with_socket(0);
+  EXPECT_EQ(syns_within(3min), 0);
 }
 
 TEST_F(StragglerTest, AKeptHandshakeEndsAtADrainsDeadline) {
-  dial_with_socket(0);
+  inherit(1);
   run_for(3min);
   set_state(0, BackendState::draining);
   run_for(6s);

@@ -63,6 +63,7 @@ struct FakeHost : Host {
   SocketState socket_state(const Flow& flow) override {
     if (std::ranges::count(sockets, flow) != 0) return SocketState::open;
     if (std::ranges::count(handshakes, flow) != 0) return SocketState::handshake;
+    if (time_wait && time_wait->flow == flow) return SocketState::time_wait;
     return listening ? SocketState::listening : SocketState::none;
   }
   std::vector<Flow> open_sockets() override {
@@ -71,7 +72,31 @@ struct FakeHost : Host {
     return flows;
   }
   void destroy_socket(const Flow& flow) override { std::erase(sockets, flow); }
+  void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override {
+    if (revives) time_wait = {flow, sent_next, received_next};
+  }
+  void receive(ByteView bytes) override {
+    const Packet packet = parsed(bytes);
+    if (packet.opens()) revivals.push_back({std::exchange(time_wait, {}).value(), {bytes.begin(), bytes.end()}});
+    if (!has_room) return;
+    std::erase(handshakes, packet.inbound_flow());
+    (packet.opens() ? handshakes : sockets).push_back(packet.inbound_flow());
+  }
 
+  struct TimeWait {
+    Flow flow;
+    uint32_t sent_next;
+    uint32_t received_next;
+  };
+  struct Revival {
+    TimeWait from;
+    Bytes syn;
+  };
+
+  std::optional<TimeWait> time_wait;
+  std::vector<Revival> revivals;
+  bool revives = true;
+  bool has_room = true;
   std::vector<Flow> sockets;
   std::vector<Flow> handshakes;
   bool listening = true;

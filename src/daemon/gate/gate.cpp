@@ -10,8 +10,8 @@
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
+#include "os/linux_host.hpp"
 #include "os/routing.hpp"
-#include "os/sock_diag.hpp"
 
 namespace hover {
 namespace {
@@ -38,8 +38,8 @@ bool route_service_through_device(const FleetConfig& fleet) {
 }
 
 // Listing the sockets can take a second, so it is done beside the packets and not ahead of them.
-void adopt_sockets(const Service& service, SharedGate& shared) {
-  const std::vector<Flow> flows = LinuxHost(service).open_sockets();
+void adopt_sockets(const Service& service, const TunQueue& tun, SharedGate& shared) {
+  const std::vector<Flow> flows = LinuxHost(service, tun).open_sockets();
   const std::scoped_lock lock(shared.mutex);
   shared.gate.adopt(flows);
 }
@@ -68,7 +68,7 @@ class GateDaemon {
         queues_(open_queues(options.threads)),
         kernel_(load_kernel_shortcut(options)),
         loans_(kernel_ ? kernel_->map_loans() : Mapping(LoanTable::size_for(options.fleet.backend_connections))),
-        host_(options.fleet.service),
+        host_(options.fleet.service, queues_.front()),
         gate_(options.fleet, keys_, {options.address, boot_id(), random_seed()}, state_.bytes(), loans(), host_, now()),
         shared_{gate_, loans()},
         control_(options.address),
@@ -88,7 +88,7 @@ class GateDaemon {
     for (auto lane = std::next(lanes_.begin()); lane != lanes_.end(); ++lane) {
       threads.emplace_back([lane](const std::stop_token& stop) { lane->run(stop); });
     }
-    if (first_time) threads.emplace_back(adopt_sockets, std::cref(options_.fleet.service), std::ref(shared_));
+    if (first_time) threads.emplace_back([this] { adopt_sockets(options_.fleet.service, queues_.front(), shared_); });
     run_first_lane();
     threads.clear();
     gate_.refresh_records();

@@ -1,4 +1,4 @@
-#include "os/sock_diag.hpp"
+#include "os/linux_host.hpp"
 
 #include <linux/inet_diag.h>
 #include <linux/sock_diag.h>
@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "os/fd.hpp"
+#include "os/time_wait.hpp"
 
 namespace hover {
 namespace {
@@ -97,6 +98,14 @@ void LinuxHost::destroy_socket(const Flow& flow) {
   const int error = netlink_.finish();
   if (error != 0 && error != ENOENT && error != ESTALE) {
     spdlog::error("cannot close a connection at the drain's deadline: {}", std::generic_category().message(error));
+  }
+}
+
+void LinuxHost::leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) {
+  try {
+    make_time_wait(service_, flow, sent_next, received_next, tun_);
+  } catch (const Error& error) {
+    spdlog::error("a late handshake may be reset: {}", error.what());
   }
 }
 

@@ -1,0 +1,135 @@
+#include "gate/opener.hpp"
+
+#include "gate/tcp_options.hpp"
+
+namespace hover {
+namespace {
+
+// Linux answers a SYN that ends a TIME_WAIT with a sequence number this far past the old connection's last.
+constexpr uint32_t time_wait_step = 65'537;
+
+}  // namespace
+
+Opener::Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper, Host& host)
+    : service_(service),
+      table_(table),
+      sweeper_(sweeper),
+      host_(host),
+      stragglers_(service, table, host),
+      handshakes_(table, stragglers_) {}
+
+void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
+  offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
+}
+
+bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash, ByteView bytes) {
+  if (!known.in_handshake() || known.position.received_next != segment.ack) return false;
+  // Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
+  if (known.phase == Phase::half_open && known.position.sent_next != segment.end_seq()) {
+    known.position.sent_acked = std::exchange(known.position.sent_next, segment.end_seq());
+    note_offer(known, segment, hash, bytes);
+  }
+  return true;
+}
+
+Connection* Opener::begin(Connection record, const Packet& segment, FlowHash hash, ByteView bytes) {
+  record.position.sent_acked = record.position.sent_next;
+  if (segment.has(tcp::syn)) record.window_scale = Offer::of(segment, bytes).window_scale.value_or(0);
+  note_offer(record, segment, hash, bytes);
+  return handshakes_.begin(record);
+}
+
+void Opener::note_offer(Connection& connection, const Packet& segment, FlowHash hash, ByteView bytes) const {
+  connection.set_offer(0);
+  const auto offer = offers_.recall(hash, segment.ack - 1);
+  if (offer && segment.has(tcp::syn)) connection.set_offer(offer->agreed_by(Offer::of(segment, bytes)).pack());
+}
+
+// With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
+Drop Opener::finish(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now) {
+  const bool in_order = packet.seq == connection.position.received_next;
+  const bool takes_latest = packet.ack == connection.position.sent_next;
+  const bool overdue = time_in_phase(connection, now) > 1s || connection.refused;
+  if (in_order && !overdue && !connection.adopted && !connection.has_two_syn_acks()) {
+    accept(connection, packet, now);
+    return Drop::none;
+  }
+
+  SocketState socket = host_.socket_state(connection.flow);
+  if (in_order && takes_latest && overdue && connection.can_be_revived() && !revive(connection, packet, socket)) {
+    return Drop::out_of_order;
+  }
+  if (socket == SocketState::handshake) {
+    // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
+    if (!takes_latest) stragglers_.clear_way_for_cookie(connection);
+    // With a socket there, a phone whose first segments were lost need not wait to send them again.
+    const bool fits = takes_latest && !after(connection.position.received_next, packet.seq);
+    return fits ? hand_over(connection, packet, bytes, now) : Drop::out_of_order;
+  }
+  if (connection.phase == Phase::accepted && socket == SocketState::open) {
+    table_.enter(connection, Phase::open, now);
+    return Drop::none;
+  }
+  if (in_order) accept(connection, packet, now);
+  return in_order ? Drop::none : Drop::out_of_order;
+}
+
+// The kernel may be about to give this handshake up, so the gate must learn at once whether it took the packet. The
+// copy that follows by the usual way is a duplicate to TCP.
+Drop Opener::hand_over(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now) {
+  // The kernel would take a handshake that loss has dragged out for one round trip, and pace and retransmit by that for
+  // many seconds. Without an echo it takes no sample (Karn's rule). It would also refuse an echo that the record cannot
+  // restore. Only a SYN cookie needs one.
+  if (packet.timestamp_echo != 0) rewrite_word(packet, bytes, packet.echo_at(), 0);
+  accept(connection, packet, now);
+  host_.receive(bytes);
+  const SocketState socket = host_.socket_state(connection.flow);
+  connection.refused = socket == SocketState::handshake;
+  if (socket != SocketState::open) return Drop::out_of_order;
+  table_.enter(connection, Phase::open, now);
+  return Drop::none;
+}
+
+// Has a kernel that has forgotten the handshake answer the phone's SYN again, with the number that the phone was given.
+// Returns false if the listener has no room for it yet.
+bool Opener::revive(const Connection& connection, const Packet& ack, SocketState& socket) {
+  const Flow& flow = connection.flow;
+  const uint32_t syn_seq = connection.position.received_next - 1;
+  if (socket == SocketState::listening) {
+    host_.leave_time_wait(flow, connection.position.sent_next - 1 - time_wait_step, syn_seq - 1);
+    socket = host_.socket_state(flow);
+  }
+  if (socket != SocketState::time_wait) return true;
+
+  Segment syn = from_phone(service_, flow, syn_seq, tcp::syn);
+  syn.window = ack.window;
+  if (connection.has_timestamps) syn.timestamp = {ack.timestamp, 0};
+  Offer::unpack(connection.offer()).add_to(syn);
+  host_.receive(build_segment(syn));
+  socket = host_.socket_state(flow);
+  revived_ += socket == SocketState::handshake ? 1 : 0;
+  return socket == SocketState::handshake;
+}
+
+bool Opener::ends_made_up_connection(const Connection& connection, const Packet& segment) {
+  return segment.seq == connection.position.sent_acked - 1 - time_wait_step && segment.end_seq() == segment.seq &&
+         segment.ack == connection.position.received_next - 2;
+}
+
+void Opener::accept(Connection& connection, const Packet& packet, Instant now) {
+  if (packet.ack != connection.position.sent_next) connection.set_offer(0);  // It was of the later SYN-ACK.
+  connection.position.sent_next = connection.position.sent_acked = packet.ack;
+  if (!connection.awaits_ack()) return;
+  if (connection.phase == Phase::half_open) ++opened_;
+  connection.refused = false;
+  table_.enter(connection, Phase::accepted, now);
+  sweeper_.check_soon(connection);
+}
+
+bool Opener::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
+  const bool more = stragglers_.tick(closing, elapsed, now, for_kernel);
+  handshakes_.tick(closing, elapsed, now);
+  return more;
+}
+
+}  // namespace hover

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "gate/handshakes.hpp"
+#include "gate/offer.hpp"
+#include "gate/sweeper.hpp"
+
+namespace hover {
+
+// Sees a connection from its SYN until the kernel has taken its ACK.
+//
+// A phone that has had a SYN-ACK believes that it is connected. Linux forgets the handshake after 63 s, or 7 s in a
+// flood, and would then reset the phone. The gate's record lasts longer, and holds all that it takes to begin again.
+class Opener {
+ public:
+  Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper, Host& host);
+
+  void note_syn(const Packet& syn, FlowHash hash, ByteView bytes);
+
+  // Whether the kernel's `segment` belongs to this record's handshake, which it brings up to date if so.
+  [[nodiscard]] bool note_repeat(Connection& known, const Packet& segment, FlowHash hash, ByteView bytes);
+
+  // Records a new handshake, by the kernel's `segment`. Null if there is no room for it.
+  [[nodiscard]] Connection* begin(Connection record, const Packet& segment, FlowHash hash, ByteView bytes);
+
+  // Judges a phone's packet, other than a RST, that fits a connection in its handshake. It may change `bytes`.
+  [[nodiscard]] Drop finish(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now);
+
+  // Whether the kernel's `segment` is the one that reviving this handshake draws, which is not for the phone.
+  [[nodiscard]] static bool ends_made_up_connection(const Connection& connection, const Packet& segment);
+
+  // Adds packets to `for_kernel`. Returns whether more work is due at once.
+  bool tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);
+
+  void set_fleet_size(uint32_t backends) { handshakes_.set_fleet_size(backends); }
+  [[nodiscard]] Stragglers& stragglers() { return stragglers_; }
+  [[nodiscard]] uint32_t opened() const { return opened_; }
+  [[nodiscard]] uint64_t revived() const { return revived_; }
+
+ private:
+  void note_offer(Connection& connection, const Packet& segment, FlowHash hash, ByteView bytes) const;
+  [[nodiscard]] bool revive(const Connection& connection, const Packet& ack, SocketState& socket);
+  [[nodiscard]] Drop hand_over(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now);
+  void accept(Connection& connection, const Packet& packet, Instant now);
+
+  const Service& service_;
+  ConnectionTable& table_;
+  Sweeper& sweeper_;
+  Host& host_;
+  Stragglers stragglers_;
+  Handshakes handshakes_;
+  RecentOffers offers_;
+  uint32_t opened_ = 0;
+  uint64_t revived_ = 0;
+};
+
+}  // namespace hover

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "gate/host.hpp"
+#include "os/netlink.hpp"
+#include "os/tun.hpp"
+
+namespace hover {
+
+// Linux's TCP, through sock_diag and the gate's TUN device.
+class LinuxHost final : public Host {
+ public:
+  LinuxHost(const Service& service, const TunQueue& tun) : service_(service), tun_(tun), netlink_(NETLINK_SOCK_DIAG) {}
+
+  [[nodiscard]] SocketState socket_state(const Flow& flow) override;
+  [[nodiscard]] std::vector<Flow> open_sockets() override;
+  void destroy_socket(const Flow& flow) override;
+  void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override;
+  void receive(ByteView packet) override { std::ignore = tun_.write(packet); }
+
+ private:
+  Service service_;
+  const TunQueue& tun_;
+  Netlink netlink_;
+};
+
+}  // namespace hover

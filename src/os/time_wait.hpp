@@ -1,0 +1,13 @@
+#pragma once
+
+#include "os/tun.hpp"
+#include "packet/address.hpp"
+
+namespace hover {
+
+// Leaves Linux in TIME_WAIT for a connection that never was, at these numbers. The kernel sends one ACK, and the server
+// sees nothing. Throws if the kernel refuses.
+void make_time_wait(const Service& service, const Flow& flow, uint32_t sent_next, uint32_t received_next,
+                    const TunQueue& tun);
+
+}  // namespace hover
