@@ -9,20 +9,25 @@ constexpr size_t least_history = 32'768;
 }  // namespace
 
 void ClaimLog::hold(Claim claim) {
-  if (++holders_[claim.bits] == 1) note_change(claim);
+  Holders& holders = holders_[claim.bits];
+  if (++holders.count != 1) return;
+  holders.since = static_cast<uint32_t>(end());
+  note_change({claim, true});
 }
 
 void ClaimLog::release(Claim claim) {
   const auto found = holders_.find(claim.bits);
   assert(found != holders_.end());
-  if (--found->second != 0) return;
+  if (--found->second.count != 0) return;
+  const uint32_t place = found->second.since - static_cast<uint32_t>(first_);
+  if (place < changes_.size()) changes_[place].held_ever_since = false;
   holders_.erase(found);
-  note_change(claim);
+  note_change({claim, false});
 }
 
 // A reader further behind than there are claims is served more cheaply by a snapshot.
-void ClaimLog::note_change(Claim claim) {
-  changes_.push_back(claim);
+void ClaimLog::note_change(Change change) {
+  changes_.push_back(change);
   while (changes_.size() > std::max(least_history, holders_.size())) {
     changes_.pop_front();
     ++first_;
@@ -54,8 +59,8 @@ void ClaimLog::copy_snapshot(ClaimPage& page) const {
 void ClaimLog::copy_deltas(ClaimPage& page) const {
   const uint64_t last = std::min(end(), page.next.position + ClaimPage::max_claims);
   for (; page.next.position < last; ++page.next.position) {
-    const Claim claim = changes_[page.next.position - first_];
-    (holders_.contains(claim.bits) ? page.held : page.released).push_back(claim);
+    const auto [claim, held_ever_since] = changes_[page.next.position - first_];
+    (held_ever_since || holders_.contains(claim.bits) ? page.held : page.released).push_back(claim);
   }
 }
 

@@ -24,14 +24,24 @@ class ClaimLog {
   [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) const;
 
  private:
-  void note_change(Claim claim);
+  struct Holders {
+    uint32_t count = 0;
+    uint32_t since = 0;  // The low bits of the number of the change that the first one made.
+  };
+  // Every balancer reads every change, and searching a large gate's claims for each would be most of what a poll costs.
+  struct Change {
+    Claim claim;
+    bool held_ever_since = false;
+  };
+
+  void note_change(Change change);
   void copy_snapshot(ClaimPage& page) const;
   void copy_deltas(ClaimPage& page) const;
   [[nodiscard]] uint64_t end() const { return first_ + changes_.size(); }
 
   uint64_t id_;
-  absl::btree_map<uint32_t, uint32_t> holders_;
-  std::deque<Claim> changes_;
+  absl::btree_map<uint32_t, Holders> holders_;
+  std::deque<Change> changes_;
   uint64_t first_ = 0;  // The number of changes_.front().
 };
 

@@ -78,6 +78,14 @@ void ConnectionTable::account_for(const Connection& connection) {
   claims_.hold(connection.claim());
 }
 
+void ConnectionTable::account_for_change(const Connection& before, const Connection& after) {
+  --by_phase_.at(static_cast<size_t>(before.phase));
+  ++by_phase_.at(static_cast<size_t>(after.phase));
+  if (after.claim() == before.claim()) return;
+  claims_.hold(after.claim());
+  claims_.release(before.claim());
+}
+
 void ConnectionTable::discount(const Connection& connection) {
   --by_phase_.at(static_cast<size_t>(connection.phase));
   claims_.release(connection.claim());

@@ -34,9 +34,7 @@ class ConnectionTable {
   void change(Connection& connection, auto mutate) {
     const Connection before = connection;
     mutate(connection);
-    if (connection.phase == before.phase && connection.claim() == before.claim()) return;
-    account_for(connection);
-    discount(before);
+    account_for_change(before, connection);
   }
   void enter(Connection& connection, Phase phase, Instant now);
 
@@ -49,6 +47,7 @@ class ConnectionTable {
 
  private:
   void account_for(const Connection& connection);
+  void account_for_change(const Connection& before, const Connection& after);
   void discount(const Connection& connection);
 
   GateState state_;

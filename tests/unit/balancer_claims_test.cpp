@@ -62,6 +62,20 @@ TEST_F(Claims, ASnapshotTakenWhileClaimsChangeEndsExact) {
   expect_a_true_copy();
 }
 
+TEST_F(Claims, APageSaysHowEachClaimStandsNow) {
+  poll();
+  const Claim gone = Claim::exact(1U << 20);
+  const Claim back = Claim::exact(2U << 20);
+  for (const Claim claim : {gone, back}) {
+    log.hold(claim);
+    log.release(claim);
+  }
+  log.hold(back);
+  const ClaimPage page = log.page_after(cursor);
+  EXPECT_EQ(page.held, std::vector(3, back));
+  EXPECT_EQ(page.released, std::vector(2, gone));
+}
+
 TEST_F(Claims, AReaderThatFellOffTheLogStartsAgain) {
   churn(1'000);
   expect_a_true_copy();
