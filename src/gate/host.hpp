@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "fleet/codec.hpp"
@@ -22,6 +23,13 @@ class Host {
   virtual ~Host() = default;
 
   [[nodiscard]] virtual SocketState socket_state(const Flow& flow) = 0;
+
+  // The same for many flows. That takes long, so a host may hand the gate packets before it returns.
+  [[nodiscard]] virtual std::vector<SocketState> survey(std::span<const Flow> flows) {
+    std::vector<SocketState> states;
+    for (const Flow& flow : flows) states.push_back(socket_state(flow));
+    return states;
+  }
 
   // Every flow of the service whose state is `open`, and perhaps those in a `handshake`.
   [[nodiscard]] virtual std::vector<Flow> open_sockets() = 0;

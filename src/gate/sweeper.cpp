@@ -6,7 +6,7 @@ namespace hover {
 namespace {
 
 constexpr Duration linger = 60s;
-constexpr int questions_per_tick = 128;  // Packets wait while the kernel is asked.
+constexpr size_t questions_per_tick = 128;  // Polls and lookups wait while the kernel is asked.
 constexpr double max_places_per_second = 20'000;
 
 double places_per_second(Sweeper::Pace pace, size_t places) {
@@ -18,22 +18,47 @@ double places_per_second(Sweeper::Pace pace, size_t places) {
 }  // namespace
 
 bool Sweeper::tick(Pace pace, Duration elapsed, Instant now) {
-  int questions = 0;
-  for (; !soon_.empty() && questions < questions_per_tick; soon_.pop_back(), ++questions) {
-    if (Connection* connection = table_.find(soon_.back())) check(*connection, now);
-  }
-
   const auto places = table_.places();
   due_ += places_per_second(pace, places.size()) * std::chrono::duration<double>(elapsed).count();
   due_ = std::min(due_, static_cast<double>(places.size()));
+  size_t questions = soon_.size();
   for (; due_ >= 1 && questions < questions_per_tick; due_ -= 1) {
     cursor_ = (cursor_ + 1) % places.size();
     if (visit(places[cursor_], pace, now)) ++questions;
   }
-  return questions == questions_per_tick;
+  ask_kernel(now);
+  return questions >= questions_per_tick;
 }
 
-// Returns whether it asked the kernel.
+void Sweeper::ask_kernel(Instant now) {
+  struct Question {
+    ConnectionRef ref;
+    Phase phase;
+    bool ended;
+  };
+  std::vector<Question> questions;
+  std::vector<Flow> flows;
+  for (; !soon_.empty() && questions.size() < questions_per_tick; soon_.pop_back()) {
+    const Connection* connection = table_.find(soon_.back());
+    if (connection == nullptr) continue;
+    questions.push_back({soon_.back(), connection->phase, connection->phone_knows_it_ended()});
+    flows.push_back(connection->flow);
+  }
+
+  const std::vector<SocketState> answers = host_.survey(flows);
+  for (size_t i = 0; i < questions.size(); ++i) {
+    Connection* connection = table_.find(questions[i].ref);
+    if (connection == nullptr) continue;
+    // A packet that passed meanwhile may be newer than the answer.
+    if (connection->phase == questions[i].phase && connection->phone_knows_it_ended() == questions[i].ended) {
+      check(*connection, answers[i], now);
+    } else {
+      check_soon(*connection);
+    }
+  }
+}
+
+// Returns whether it takes a question to the kernel.
 bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
   if (connection.phase == Phase::closed && time_in_phase(connection, now) > linger) table_.erase(connection);
   if (!connection.is_live()) return false;
@@ -48,7 +73,7 @@ bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
     connection.spoke = false;
     return false;
   }
-  check(connection, now);
+  check_soon(connection);
   return true;
 }
 
@@ -58,8 +83,7 @@ void Sweeper::enter(Connection& connection, Phase phase, Instant now) {
   on_change_(connection);
 }
 
-void Sweeper::check(Connection& connection, Instant now) {
-  const SocketState socket = host_.socket_state(connection.flow);
+void Sweeper::check(Connection& connection, SocketState socket, Instant now) {
   if (socket == SocketState::handshake) connection.refused = true;
   if (socket == SocketState::open) {
     if (connection.phase != Phase::open) enter(connection, Phase::open, now);

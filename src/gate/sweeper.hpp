@@ -32,9 +32,10 @@ class Sweeper {
   [[nodiscard]] uint64_t closed_at_deadline() const { return closed_at_deadline_; }
 
  private:
+  void ask_kernel(Instant now);
   bool visit(Connection& connection, Pace pace, Instant now);
   void enter(Connection& connection, Phase phase, Instant now);
-  void check(Connection& connection, Instant now);
+  void check(Connection& connection, SocketState socket, Instant now);
 
   ConnectionTable& table_;
   Host& host_;

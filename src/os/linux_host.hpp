@@ -7,7 +7,7 @@
 namespace hover {
 
 // Linux's TCP, through sock_diag and the gate's TUN device.
-class LinuxHost final : public Host {
+class LinuxHost : public Host {
  public:
   LinuxHost(const Service& service, const TunQueue& tun) : service_(service), tun_(tun), netlink_(NETLINK_SOCK_DIAG) {}
 

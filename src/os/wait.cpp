@@ -12,6 +12,9 @@ namespace hover {
 namespace {
 
 constexpr int free_turns = 8;  // Enough for a handshake and a first message.
+constexpr Duration longest_spin = 20us;
+
+}  // namespace
 
 unsigned wait_exactly(std::initializer_list<int> fds, Duration timeout) {
   std::array<pollfd, 8> watched{};
@@ -24,8 +27,6 @@ unsigned wait_exactly(std::initializer_list<int> fds, Duration timeout) {
   for (size_t i = 0; i < count; ++i) readable |= (watched[i].revents != 0 ? 1U : 0U) << i;
   return readable;
 }
-
-}  // namespace
 
 Instant now() {
   timespec time{};
@@ -44,10 +45,18 @@ void Pacer::note_turn(Instant began, size_t packets, size_t limit) {
   rest_ends_at_ = packets == limit ? rested : std::clamp(rest_ends_at_, rested, began) + interval_;
 }
 
-unsigned Pacer::wait(Pair packets, Pair urgent, Duration timeout) const {
+unsigned Pacer::wait(Pair packets, int urgent) const {
   const Duration rest = rest_ends_at_ - now();
-  if (rest <= Duration{}) return wait_readable({packets[0], packets[1], urgent[0], urgent[1]}, timeout);
-  return wait_exactly({-1, -1, urgent[0], urgent[1]}, std::min(rest, timeout)) | 0b11;
+  if (rest <= Duration{}) return wait_readable({packets[0], packets[1], urgent}, 1h);
+  return wait_exactly({-1, -1, urgent}, rest) | 0b11;
+}
+
+void SpinningMutex::lock() {
+  if (mutex_.try_lock()) return;
+  for (const Instant until = now() + longest_spin; now() < until;) {
+    if (mutex_.try_lock()) return;
+  }
+  mutex_.lock();
 }
 
 Doorbell::Doorbell() : fd_(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd")) {}

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <initializer_list>
+#include <mutex>
 #include <optional>
 
 #include "fleet/time.hpp"
@@ -15,6 +16,8 @@ namespace hover {
 
 // Sleeps until one of up to 8 descriptors is readable, or for `timeout`. Bit i of the result: the i-th is readable.
 // Negative descriptors are ignored.
+unsigned wait_exactly(std::initializer_list<int> fds, Duration timeout);
+// The same, with the timeout rounded up to whole milliseconds.
 unsigned wait_readable(std::initializer_list<int> fds, Duration timeout);
 
 // Rations a packet loop's wake-ups, since waking costs more than a packet does.
@@ -30,15 +33,26 @@ class Pacer {
   // Call after each turn, with the most packets that it read from one descriptor and the most that it could have.
   void note_turn(Instant began, size_t packets, size_t limit);
 
-  // As wait_readable() on all four in order, but during a rest only `urgent` wakes it. After a rest `packets` are
+  // As wait_readable() on all three in order, but during a rest only `urgent` wakes it. After a rest `packets` are
   // reported as readable without asking.
-  [[nodiscard]] unsigned wait(Pair packets, Pair urgent, Duration timeout) const;
+  [[nodiscard]] unsigned wait(Pair packets, int urgent) const;
 
   [[nodiscard]] Instant rest_ends_at() const { return rest_ends_at_; }
 
  private:
   Duration interval_;
   Instant rest_ends_at_;
+};
+
+// A mutex for many short holds. Sleeping and being woken takes longer than a hold does, and once threads queue up
+// asleep the mutex is mostly held by nobody. So a thread first spins.
+class SpinningMutex {
+ public:
+  void lock();
+  void unlock() { mutex_.unlock(); }
+
+ private:
+  std::mutex mutex_;
 };
 
 // Lets one thread wake another.

@@ -63,6 +63,17 @@ TEST_F(GateTest, ACookieHandshakeAdmitsOnlyItsExactAck) {
   EXPECT_EQ(offer(second), Gate::Admission::deliver);
 }
 
+TEST_F(GateTest, AnAnswerFromBeforeTheSocketOpenedClosesNothing) {
+  Call call = dial(Call(0));
+  EXPECT_EQ(offer(call.from_phone()), Gate::Admission::deliver);
+  backends[0].host.during_next_survey = [&] {
+    backends[0].host.sockets.push_back(call.flow);
+    reply(call);
+  };
+  backends[0].machine->tick(now);
+  EXPECT_EQ(status(0).connections, 1);
+}
+
 TEST_F(GateTest, ALateHandshakeAckOpensNoSecondConnection) {
   for (const bool by_reset : {false, true}) {
     Call call = connect(Call(by_reset ? 1 : 0));

@@ -51,7 +51,7 @@ TEST(Pacer, EmptyTurnStartsNoRest) {
 TEST(Pacer, UrgentDescriptorCutsARestShort) {
   const Doorbell bell;
   bell.ring();
-  EXPECT_EQ(busy_pacer(1min, now()).wait({-1, -1}, {-1, bell.fd()}, 1min), 0b1011U);
+  EXPECT_EQ(busy_pacer(1min, now()).wait({-1, -1}, bell.fd()), 0b111U);
 }
 
 }  // namespace

@@ -66,6 +66,11 @@ struct FakeHost : Host {
     if (time_wait && time_wait->flow == flow) return SocketState::time_wait;
     return listening ? SocketState::listening : SocketState::none;
   }
+  std::vector<SocketState> survey(std::span<const Flow> flows) override {
+    std::vector<SocketState> states = Host::survey(flows);
+    if (during_next_survey) std::exchange(during_next_survey, {})();
+    return states;
+  }
   std::vector<Flow> open_sockets() override {
     std::vector<Flow> flows = sockets;
     std::ranges::copy(handshakes, std::back_inserter(flows));
@@ -100,6 +105,7 @@ struct FakeHost : Host {
   std::vector<Flow> sockets;
   std::vector<Flow> handshakes;
   bool listening = true;
+  std::function<void()> during_next_survey;
 };
 
 class SmallFleet {

@@ -1,6 +1,8 @@
 // Joins a Gate to its TUN device, its sockets and its state file.
 #include "gate/gate.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <list>
 #include <mutex>
 #include <thread>
@@ -58,6 +60,23 @@ std::optional<KernelShortcut> load_kernel_shortcut(const NodeOptions& options) {
   return KernelShortcut(options.fleet, options.address, {device_index(options.interface), device_index(device)});
 }
 
+// The gate calls its host under the lock. In a storm of handshakes, surveys would hold that for half of the time.
+class YieldingHost final : public LinuxHost {
+ public:
+  YieldingHost(const Service& service, const TunQueue& tun, SpinningMutex& held)
+      : LinuxHost(service, tun), surveyor_(service, tun), held_(held) {}
+
+  [[nodiscard]] std::vector<SocketState> survey(std::span<const Flow> flows) override {
+    held_.unlock();
+    const absl::Cleanup relock = [this] { held_.lock(); };
+    return surveyor_.survey(flows);
+  }
+
+ private:
+  LinuxHost surveyor_;  // With a socket of its own, since the lanes ask questions meanwhile.
+  SpinningMutex& held_;
+};
+
 class GateDaemon {
  public:
   explicit GateDaemon(const NodeOptions& options)
@@ -68,9 +87,9 @@ class GateDaemon {
         queues_(open_queues(options.threads)),
         kernel_(load_kernel_shortcut(options)),
         loans_(kernel_ ? kernel_->map_loans() : Mapping(LoanTable::size_for(options.fleet.backend_connections))),
-        host_(options.fleet.service, queues_.front()),
+        host_(options.fleet.service, queues_.front(), mutex_),
         gate_(options.fleet, keys_, {options.address, boot_id(), random_seed()}, state_.bytes(), loans(), host_, now()),
-        shared_{gate_, loans()},
+        shared_{gate_, loans(), mutex_},
         control_(options.address),
         metrics_("gate", options.address, keys_) {
     for (const TunQueue& queue : queues_) lanes_.emplace_back(options, queue, shared_);
@@ -85,33 +104,47 @@ class GateDaemon {
     spdlog::info("gate {} is up with {} connections on record", options_.address, stats(now()).status.connections);
 
     std::vector<std::jthread> threads;
-    for (auto lane = std::next(lanes_.begin()); lane != lanes_.end(); ++lane) {
-      threads.emplace_back([lane](const std::stop_token& stop) { lane->run(stop); });
-    }
+    for (GateLane& lane : lanes_) threads.emplace_back([&lane](const std::stop_token& stop) { lane.run(stop); });
     if (first_time) threads.emplace_back([this] { adopt_sockets(options_.fleet.service, queues_.front(), shared_); });
-    run_first_lane();
+    run_control();
     threads.clear();
     gate_.refresh_records();
   }
 
  private:
-  void run_first_lane() {
+  // Polls, lookups and ticks have a thread to themselves: in a storm of handshakes they would starve a lane's flows.
+  void run_control() {
+    WayOut way_out(options_.fleet, lanes_.front().socket());
+    uint64_t refused = 0;
     for (Instant tick_at = now();;) {
-      const unsigned readable = lanes_.front().turn({control_.fd(), signals_.fd()}, tick_at - now());
-      const Instant time = now();
-      if (readable == 0 && time < tick_at) continue;
+      const unsigned readable = wait_exactly({control_.fd(), signals_.fd()}, tick_at - now());
+      const bool tick_is_due = now() >= tick_at;
+      if (kernel_ && tick_is_due) kernel_->follow_routes(options_.fleet);
 
-      if (kernel_ && time >= tick_at) kernel_->follow_routes(options_.fleet);
-      const std::scoped_lock lock(shared_.mutex);
+      std::unique_lock lock(shared_.mutex);
+      gate_.count_drops(Drop::send_failed, refused);
       if ((readable & 1) != 0) control_.receive(gate_);
       if ((readable & 2) != 0 && handle_signal(signals_, options_, gate_, metrics_)) return;
-      if (time >= tick_at) tick_at = gate_.tick(now());
-      control_.send(gate_);
-      metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(time), options_.fleet); });
+      if (tick_is_due) tick_at = tick();
+      metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(now()), options_.fleet); });
+      const auto datagrams = gate_.take_datagrams();
+      const auto for_kernel = gate_.take_for_kernel();
+      const auto reminders = gate_.take_reminders();
+      lock.unlock();
+
+      control_.send_datagrams(datagrams);
       // One that is lost is sent again.
-      for (const Bytes& packet : gate_.take_for_kernel()) std::ignore = queues_.front().write(packet);
-      lanes_.front().send_to_phones(gate_.take_reminders());
+      for (const Bytes& packet : for_kernel) std::ignore = queues_.front().write(packet);
+      for (const Bytes& packet : reminders) way_out.add(packet, 0);
+      refused = way_out.flush();
     }
+  }
+
+  // The wait for the next counts from this one's end, so that the lanes get the lock between the ticks of a busy gate.
+  Instant tick() {
+    const Instant began = now();
+    const Duration wait = gate_.tick(began) - began;
+    return now() + wait;
   }
 
   [[nodiscard]] LoanTable loans() const { return {loans_.bytes().data(), options_.fleet.backend_connections}; }
@@ -131,7 +164,8 @@ class GateDaemon {
   std::vector<TunQueue> queues_;
   std::optional<KernelShortcut> kernel_;
   Mapping loans_;
-  LinuxHost host_;
+  SpinningMutex mutex_;
+  YieldingHost host_;
   Gate gate_;
   SharedGate shared_;
   ControlPort control_;

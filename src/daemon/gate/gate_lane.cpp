@@ -20,8 +20,13 @@ GateLane::GateLane(const NodeOptions& options, const TunQueue& tun, SharedGate& 
       way_out_(options.fleet, socket_),
       pacer_(longest_rest) {}
 
-unsigned GateLane::turn(Pacer::Pair urgent, Duration timeout) {
-  const unsigned readable = pacer_.wait({socket_.fd(), tun_.fd()}, urgent, timeout);
+void GateLane::run(const std::stop_token& stop) {
+  const Doorbell stopping;
+  const std::stop_callback wake(stop, [&] { stopping.ring(); });
+  while (!stop.stop_requested()) turn(pacer_.wait({socket_.fd(), tun_.fd()}, stopping.fd()));
+}
+
+void GateLane::turn(unsigned readable) {
   const Instant time = now();
   const size_t inbound = (readable & 1) != 0 ? pass_inbound(time) : 0;
   size_t outbound = (readable & 2) != 0 ? pass_outbound(time) : 0;
@@ -36,16 +41,6 @@ unsigned GateLane::turn(Pacer::Pair urgent, Duration timeout) {
     shared_.gate.count_drops(Drop::first_syn, std::exchange(shed_, 0));
     shared_.gate.count_drops(Drop::send_failed, std::exchange(refused_, 0));
   }
-  return readable >> 2;
-}
-
-void GateLane::send_to_phones(const std::vector<Bytes>& packets) {
-  for (const Bytes& packet : packets) way_out_.add(packet, 0);
-  refused_ += way_out_.flush();
-}
-
-void GateLane::run(const std::stop_token& stop) {
-  while (!stop.stop_requested()) turn({-1, -1}, 100ms);
 }
 
 size_t GateLane::pass_inbound(Instant time) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <stop_token>
 
 #include "daemon/gate/way_out.hpp"
@@ -17,7 +16,7 @@ namespace hover {
 struct SharedGate {
   Gate& gate;
   LoanTable loans;
-  std::mutex mutex;
+  SpinningMutex& mutex;
 };
 
 // One thread's share of a gate's packets: a queue of the TUN device and a socket on the data port.
@@ -25,17 +24,14 @@ class GateLane {
  public:
   GateLane(const NodeOptions& options, const TunQueue& tun, SharedGate& shared);
 
-  // Waits for packets and passes them on. Bit i of the result: `urgent[i]` is readable.
-  unsigned turn(Pacer::Pair urgent, Duration timeout);
-  // Sends packets that the gate itself has made.
-  void send_to_phones(const std::vector<Bytes>& packets);
-
   void run(const std::stop_token& stop);
 
   // Any thread may ask.
   [[nodiscard]] ShortcutCounts counts() const { return {delivered_, returned_}; }
+  [[nodiscard]] const UdpSocket& socket() const { return socket_; }
 
  private:
+  void turn(unsigned readable);
   size_t pass_inbound(Instant time);
   size_t pass_outbound(Instant time);
   Gate::Admission judge_inbound(Ipv4 source, std::span<uint8_t> datagram, Instant time);
