@@ -9,6 +9,7 @@ from .fleet import BACKENDS, BALANCERS, address_of
 
 RECOVERY_S = 10
 NOTICE_S = 60  # docs/deploy.md gives a gate this long to notice a close that it did not see.
+FRESH_S = 3  # Otherwise a count is only as old as the last poll.
 EXPLAINED = 8
 ALL_ADDRESSES = [address_of(f"backend:{index}") for index in range(BACKENDS)]
 HARMLESS = [["backend", "drain", ALL_ADDRESSES[0], "--dry-run"], ["backend", "weight", ALL_ADDRESSES[0], "1001"],
@@ -29,16 +30,21 @@ def sockets(fleet, backend):
     return sum(line.startswith("ESTAB") for line in lines), len(lines)
 
 
-def count(fleet):
-    names = [f"backend:{index}" for index in range(BACKENDS)]
-    return {"held": {address_of(name): sockets(fleet, name) for name in names}, "later": fleet.settle()}
+def miscounts(fleet, backends):
+    """Of these backends, the ones whose connections the operator is told wrongly, and by how many."""
+    held = {name: sockets(fleet, name) for name in backends}
+    told = {entry["address"]: entry["connections"] for entry in fleet.settle()["backends"]}
+    errors = {name: told[address_of(name)] - min(max(told[address_of(name)], established), most)
+              for name, (established, most) in held.items()}
+    return {name: error for name, error in errors.items() if error}
 
 
-def miscounts(census):
-    for entry in census["later"]["backends"]:
-        established, most = census["held"].get(entry["address"], (0, 0))
-        if not established <= entry["connections"] <= most:
-            yield f"{entry} has {established} established sockets, and {most} in all"
+def watch_counts(fleet):
+    """Yields the time, the backend and the error, until each backend's count has been right once."""
+    wrong, deadline = [f"backend:{index}" for index in range(BACKENDS)], now() + NOTICE_S + FRESH_S
+    while now() < deadline and (wrong := miscounts(fleet, wrong)):
+        yield from ((now(), *each) for each in wrong.items())
+        time.sleep(1)
 
 
 def take(fleet, record):
@@ -54,10 +60,8 @@ def take(fleet, record):
         explained.append([call.phone, address_of(call.backend), answer and answer["flows"][0]["holders"]])
     for words in HARMLESS:
         fleet.hover(*words)
-    deadline = now() + NOTICE_S
-    while any(miscounts(census := count(fleet))) and now() < deadline:
-        time.sleep(2)
-    fleet.diary.write("audit", {"status": status, "explained": explained, **census})
+    fleet.diary.write("audit", {"status": status, "explained": explained, "miscounts": list(watch_counts(fleet)),
+                                "later": fleet.settle()})
 
 
 def fleet_recovers(record, _):
@@ -71,6 +75,11 @@ def operator_is_told_the_truth(record, seen):
         seen["connections explained"] += 1
         if holder not in [each["address"] for each in named or ()]:
             yield f"[{phone}] is on {holder}, but `explain` says {named}"
-    yield from miscounts(audit)
+    for at, backend, error in audit["miscounts"]:
+        late = record.running_time(audit["miscounts"][0][0], at)
+        seen["longest that a count was wrong, s"] = late
+        unseen_closes = error > 0 and any(each.overlaps(at - NOTICE_S, at) for each in record.outages(backend))
+        if late > FRESH_S and not unseen_closes:
+            yield f"{backend}'s count of connections was off by {error} at {at:.3f}"
     if audit["later"]["version"] != audit["status"]["version"]:
         yield "a dry run or a bad request changed the set"

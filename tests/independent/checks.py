@@ -1,10 +1,12 @@
-"""The promises. Each check yields a line for every breach, and leaves in `seen` how much it had to judge."""
+"""The promises. Each check yields every breach, and leaves in `seen` how much it had to judge."""
 
 from collections import Counter
 from math import inf
 
-from .fleet import BACKENDS, SPARE_BACKEND, SPARE_BALANCER, WEIGHTS, address_of
-from .tap import RST, follows
+from .breach import Breach
+from .causes import packets_of
+from .fleet import BACKENDS, BALANCER_NAMES, SPARE_BACKEND, WEIGHTS, address_of
+from .tap import ACK, RST, SYN, follows
 
 LONGEST_WAIT_S = 10
 PROPAGATION_S = 3
@@ -13,12 +15,10 @@ LEFT_OUT_S = 2
 SHARE_ERROR = 0.10
 SHARE_SAMPLE = 2500
 CONNECT_SUCCESS = 0.999
+NOTICE_S = 1  # For a server to note that it has accepted or lost a connection.
+COOKIE_MSS = {4: (536, 1300, 1440, 1460), 6: (1220, 1420, 1440)}  # Linux rounds a phone's down to one of these.
 BY_CHOICE = ("open", "hung up", "vanished")
 NAMES = [f"backend:{index}" for index in range(SPARE_BACKEND + 1)]
-
-
-def describe(call):
-    return f"{call.manner} {call.node} [{call.phone}] dialled at {call.dialled:.3f}, on {call.backend or call.offers}"
 
 
 def connections_stay(record, seen):
@@ -32,25 +32,70 @@ def connections_stay(record, seen):
         if call.how == "open" and until == inf:
             seen[f"kept to the end: {call.manner} IPv{6 if ':' in call.phone else 4} {call.node}"] += 1
         if call.how not in BY_CHOICE and call.ended < until:
-            yield f"{describe(call)}: {call.how} at {call.ended:.3f}"
+            yield Breach(call, f"{call.how} at {call.ended:.3f}")
         elif call.how == "open" and until == inf and len(call.answers) < len(call.sent):
-            yield f"{describe(call)}: never got an answer to what it sent at {call.sent[len(call.answers)][0]:.3f}"
+            yield Breach(call, f"never got an answer to what it sent at {call.sent[len(call.answers)][0]:.3f}")
         else:
             continue
         seen["broken, and had been accepted" if call.acceptances else "broken, in a handshake"] += 1
         seen["broken, in a handshake that a flooded kernel gave up"] += record.crowded_out(call) < inf
 
 
+def answerers(call):
+    return {line.split()[0] for _, line in call.answers}
+
+
 def bytes_are_right(record, seen):
     for call in record.calls.values():
-        servers = [each.server for each in call.acceptances]
-        if len(servers) > 1:
-            yield f"{describe(call)}: served as {call.acceptances}"
-        due = [f"{server} {line}" for server in servers[:1] for _, line in call.sent]
+        due = [f"{each.server} {line}" for each in call.acceptances[:1] for _, line in call.sent]
         if [line for _, line in call.answers] != due[:len(call.answers)]:
-            yield f"{describe(call)}: its answers are not its messages, in order, from its server"
+            yield Breach(call, "its answers are not its messages, in order, from its server")
     for acceptance in record.unmatched:
         yield f"nobody dialled {acceptance}"
+
+
+def shared_a_cookie(record, call):
+    """Whether the taps prove the lab's artefact: its hosts have one cookie secret, so two can choose one number.
+
+    Each accepting kernel must have sent a SYN-ACK with the very number that the phone took, and only one host may ever
+    have sent the phone a byte.
+    """
+    packets = [each for each in packets_of(record, call) if each.segment]
+    taken = next((each.segment.ack - 1 for each in packets if each.place in ("phone", "lost") and not each.to_phone
+                  and each.segment.flags & ACK), inf) % 2**32
+    choosers = {each.node for each in packets if each.place == "kernel" and each.to_phone
+                and (each.segment.flags, each.segment.sequence) == (SYN | ACK, taken)}
+    senders = {each.node for each in packets if each.place == "host" and each.to_phone and each.segment.size}
+    return (len({each.backend for each in call.acceptances}) == len(call.acceptances)
+            and all(each.server in choosers for each in call.acceptances)
+            and senders == answerers(call) == {call.acceptances[0].server})
+
+
+def one_server_accepts(record, seen):
+    for call in record.calls.values():
+        if len(call.acceptances) > 1:
+            if shared_a_cookie(record, call):
+                seen["accepted by two servers that chose the same SYN cookie, and answered by one"] += 1
+            else:
+                yield Breach(call, f"served as {call.acceptances}")
+
+
+def least_mss(call):
+    timestamp = 12 * call.terms.timestamps
+    sizes = [size - timestamp for size in COOKIE_MSS[6 if ":" in call.phone else 4]]
+    return min(max(size for size in sizes if size <= call.terms.own_mss), call.acceptances[0].terms.own_mss)
+
+
+def terms_agree(record, seen):
+    """Both kernels must end the handshake with the same options, however a gate helped it along."""
+    for call in record.calls.values():
+        if call.acceptances and call.terms:
+            phone, server = call.terms, call.acceptances[0].terms
+            seen["handshakes whose terms were compared"] += 1
+            if ((phone.timestamps, phone.sack, phone.own_scale, phone.peer_scale)
+                    != (server.timestamps, server.sack, server.peer_scale, server.own_scale)
+                    or not least_mss(call) <= server.peer_mss <= phone.own_mss or phone.peer_mss > server.own_mss):
+                yield Breach(call, f"the phone has {phone}, and the server {server}", end=call.acceptances[0].at)
 
 
 def waits_are_short(record, seen):
@@ -66,7 +111,7 @@ def waits_are_short(record, seen):
                 wait = record.running_time(sent, end)
                 seen["longest wait, s"] = max(seen["longest wait, s"], wait)
                 if wait > LONGEST_WAIT_S:
-                    yield f"{describe(call)}: waited {wait:.1f} s from {sent:.3f}"
+                    yield Breach(call, f"waited {wait:.1f} s from {sent:.3f}", since, end)
                     break
 
 
@@ -87,7 +132,7 @@ def no_other_kernel_gets_data(record, seen):
         # A kernel that was sent the SYN too may see an empty segment, such as the RST that ends its handshake.
         had_syn = any(server == segment.server for _, server in call.offers)
         if segment.depth == "kernel" and (segment.size or not had_syn):
-            yield f"{describe(call)}: {segment}"
+            yield Breach(call, str(segment), segment.at, segment.at)
 
 
 def accepted_syn_sent(call):
@@ -104,7 +149,7 @@ def draining_gets_nothing_new(record, seen):
             if closure.shut < sent < closure.reopening:
                 seen["calls during a drain"] += closure.latest_deadline < inf
                 if call.backend == closure.backend and call.acceptances[0].at < closure.reopening:
-                    yield f"{describe(call)}: it was shut at {closure.shut:.3f}"
+                    yield Breach(call, f"it was shut at {closure.shut:.3f}", end=call.acceptances[0].at)
 
 
 def drains_end(record, seen):
@@ -117,8 +162,21 @@ def drains_end(record, seen):
                 late = record.running_time(closure.latest_deadline, each.released)
                 seen["latest close past a deadline, s"] = max(seen["latest close past a deadline, s"], late)
                 if late > PAST_DEADLINE_S:
-                    yield f"{each} outlived the deadline at {closure.latest_deadline:.3f}"
+                    yield Breach(record.caller(each.phone, each.at),
+                                 f"outlived the deadline at {closure.latest_deadline:.3f}", closure.deadline)
     yield from (f"--wait for {backend} failed at {at:.3f}" for at, backend, emptied in record.waits if not emptied)
+
+
+def drained_means_empty(record, seen):
+    """An operator restarts the server when `--wait` returns. A stream's server may be too deaf to notice its end."""
+    for at, backend, emptied in record.waits:
+        reopening = min(each.reopening for each in record.closures if each.backend == backend and at < each.reopening)
+        seen["drains waited for"] += emptied
+        for call in record.calls.values() if emptied else ():
+            for each in call.acceptances:
+                left = each.at if call.parts else min(each.released, record.end)
+                if each.backend == backend and each.at < reopening and record.running_time(at, left) > NOTICE_S:
+                    yield Breach(call, f"its server held it after --wait returned at {at:.3f}", at, left)
 
 
 def ends_own_handshake(segment, call):
@@ -133,14 +191,14 @@ def crashes_leave_no_strays(record, seen):
             seen["calls that sent after their backend's crash"] += any(at > crash.in_force for at, _ in call.sent)
     for segment, call in foreign_segments(record):
         if (crash := record.crash_of(call)) and segment.at > crash.in_force and not ends_own_handshake(segment, call):
-            yield f"{describe(call)}, which crashed at {crash.in_force:.3f}: {segment}"
+            yield Breach(call, f"it crashed at {crash.in_force:.3f}: {segment}", crash.began, segment.at)
 
 
 def crashes_cause_no_resets(record, seen):
     for call in record.calls.values():
         if call.how == "ECONNRESET" and call.acceptances and (crash := record.crash_of(call)):
             if call.ended > crash.in_force and call.acceptances[0].side.quit == inf:
-                yield f"{describe(call)}, which crashed at {crash.in_force:.3f}: reset at {call.ended:.3f}"
+                yield Breach(call, f"it crashed at {crash.in_force:.3f}; reset at {call.ended:.3f}", crash.began)
 
 
 def standing(record, backend, at):
@@ -190,7 +248,7 @@ def disturbances(record, balancer):
 
 
 def changes_spread(record, seen):
-    for balancer in (f"balancer:{index}" for index in range(SPARE_BALANCER + 1)):
+    for balancer in BALANCER_NAMES:
         packets, faults = sorted(record.forwarded[address_of(balancer)]), disturbances(record, balancer)
         for change in record.changes:
             counter, since = change.answer["version"]["counter"], change.acknowledged
@@ -203,6 +261,29 @@ def changes_spread(record, seen):
                 if late > PROPAGATION_S:
                     yield f"{balancer} lacked version {counter} of {change.acknowledged:.3f} at {at:.3f}"
                     break
+
+
+def spares_the_gates(fault):
+    """Whether this fault leaves its balancer polling the gates, from which it can fetch a set."""
+    return fault.action == "lag" or "control" in fault.keys.get("from_", "")
+
+
+def changes_reach_the_cut_off(record, seen):
+    """A balancer that the controllers cannot reach has 3 s from when any other first forwards by the change."""
+    for change in record.changes:
+        counter = change.answer["version"]["counter"]
+        known = min((at for packets in record.forwarded.values() for at, used in packets if used >= counter),
+                    default=inf)
+        for fault in filter(spares_the_gates, record.faults):
+            if fault.in_force < known < fault.ended:
+                seen["changes made while a balancer was cut off"] += 1
+                last = max((at for at, used in record.forwarded[address_of(fault.target)]
+                            if used < counter and at < fault.ended), default=0)
+                late = record.running_time(known, last)
+                seen["latest use of an old set when cut off, s"] = max(
+                    seen["latest use of an old set when cut off, s"], late)
+                if late > PROPAGATION_S:
+                    yield f"version {counter} was in use at {known:.3f}, but not at {last:.3f} in {fault}"
 
 
 def cut_off_balancers_forward(record, seen):
@@ -251,7 +332,7 @@ def shares_are_fair(record, seen):
 
 def silent_gates_are_left_out(record, seen):
     """A balancer that was paused or cut off from backends may act on old news, and is not judged."""
-    balancers = {address_of(name): name for name in (f"balancer:{index}" for index in range(SPARE_BALANCER))}
+    balancers = {address_of(name): name for name in BALANCER_NAMES[:-1]}
     for fault in record.faults:
         if fault.action != "kill" or not fault.target.startswith("gate:") or fault.keys["back"] < fault.in_force + 2.5:
             continue
@@ -276,4 +357,4 @@ def phones_connect(record, seen):
               and not record.lost(call, call.dialled, min(call.connected, call.dialled + LONGEST_WAIT_S))]
     seen["calls"], seen["calls not connected in 10 s"] = len(record.calls), len(failed)
     if len(failed) > (1 - CONNECT_SUCCESS) * len(record.calls):
-        yield from (f"{describe(call)}: {call.how}, connected at {call.connected:.3f}" for call in failed)
+        yield from (Breach(call, f"{call.how}, connected at {call.connected:.3f}") for call in failed)

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .diary import now
-from .fleet import BACKENDS, DRAIN_DEADLINE_S, SPARE_BACKEND, SPARE_BALANCER, persist
+from .fleet import BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, SPARE_BALANCER, persist
 
 DISKS = ("kept", "empty", "old")
 CONTROLLERS = "control:0-2"
@@ -79,7 +79,7 @@ class BalancerNetwork(Lane):
 
     def isolate(self):
         node = self.node()
-        peers = [f"balancer:{index}" for index in range(SPARE_BALANCER + 1) if f"balancer:{index}" != node]
+        peers = [each for each in BALANCER_NAMES if each != node]
         self.fleet.spell("partition", node, self.seconds(4, 5), from_=",".join([CONTROLLERS, *peers]))
 
     def cut(self, others, one_way):
@@ -211,12 +211,14 @@ class HarriedGates(Gates):
 
 class Weather(Lane):
     def deck(self):
-        switches = [(self.switch_stamps, "on"), (self.switch_stamps, "off")] if self.options.stamps == "switch" else []
-        return [*((self.flood, kind) for kind in ("syn", "ack", "rst")), *[(self.rehash,)] * 3, *switches]
+        return [*((self.flood, kind) for kind in ("syn", "ack", "rst")), *[(self.rehash,)] * 3, *self.switches()]
 
-    def flood(self, kind):
+    def switches(self):
+        return [(self.switch_stamps, "on"), (self.switch_stamps, "off")] if self.options.stamps == "switch" else []
+
+    def flood(self, kind, strength=1):
         """A rehash in mid-flood moves real connections to balancers that are busy with fake ones."""
-        with self.fleet.fault("flood", "", kind=kind, flows=int(15000 * self.options.load), for_s=4):
+        with self.fleet.fault("flood", "", kind=kind, flows=int(15000 * strength * self.options.load), for_s=4):
             time.sleep(2)
             self.rehash()
             time.sleep(2)
@@ -237,6 +239,13 @@ class FairWeather(Weather):
         return [episode for episode in super().deck() if episode[0] != self.flood]
 
 
+class Storm(Weather):
+    rest_s = (0, 6)
+
+    def deck(self):
+        return [(self.flood, "syn", 1), (self.flood, "syn", 3), *self.switches()]
+
+
 def every_kind(fleet, options, backends, balancers):
     control, network = ControlPlane(fleet, options, backends[:1]), BalancerNetwork(fleet, options, balancers[:2])
     return [control, network, BalancerLives(fleet, options, balancers[2:], needs=(control, network)),
@@ -250,7 +259,13 @@ def gates_alone(fleet, options, backends, _):
             Gates(fleet, options, backends[4:6]), Drains(fleet, options, backends[6:7]), FairWeather(fleet, options)]
 
 
-PLANS = {"all": every_kind, "gates": gates_alone}
+def handshakes_in_floods(fleet, options, backends, _):
+    """SYN floods keep the kernels crowded while gates fail, and drains send a repeated SYN elsewhere."""
+    return [*(Gates(fleet, options, backends[first:first + 2], twin=first) for first in (0, 2, 4)),
+            Drains(fleet, options, backends[6:7]), Storm(fleet, options)]
+
+
+PLANS = {"all": every_kind, "gates": gates_alone, "floods": handshakes_in_floods}
 
 
 def play(fleet, options):

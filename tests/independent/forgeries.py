@@ -2,10 +2,13 @@
 
 from dataclasses import replace
 from math import inf
+from types import SimpleNamespace
 
-from . import audit, checks, stream_checks
+from . import audit, checks, packet_checks, stream_checks
 from .fleet import address_of
 from .record import Fault, Foreign
+from .tap import ACK, RST, Segment
+from .trace import Sighting
 
 ELSEWHERE = "backend:99@0"
 
@@ -40,6 +43,16 @@ def answer_twice(record):
     alter(record, call, answers=call.answers[:1] + call.answers)
 
 
+def accept_twice(record):
+    call = survivor(record)
+    alter(record, call, acceptances=[*call.acceptances, replace(call.acceptances[0], server=ELSEWHERE)])
+
+
+def misread_the_scale(record):
+    call = survivor(record)
+    alter(record, call, terms=call.terms._replace(own_scale=call.terms.own_scale + 1))
+
+
 def answer_late(record):
     call = survivor(record)
     alter(record, call, sent=[(at - 11, line) for at, line in call.sent])
@@ -60,6 +73,10 @@ def outlive_deadline(record):
     record.acceptances = {key: replace(each, released=each.released + 16) for key, each in record.acceptances.items()}
 
 
+def return_early(record):
+    record.waits = [(at - 2, *rest) for at, *rest in record.waits]
+
+
 def stray(record):
     record.foreign = [Foreign(record.end, ELSEWHERE, victim(record).phone, "host", 0x10, 0, 0)]
 
@@ -76,6 +93,12 @@ def lose_weights(record):
 def lag_behind(record):
     record.forwarded = record.forwarded.copy()
     record.forwarded[address_of("balancer:0")] = [(record.end + 1, 0), (record.end + 4.1, 0)]
+
+
+def learn_nothing_when_cut_off(record):
+    at, counter = record.end, record.changes[-1].answer["version"]["counter"]
+    record.faults = [Fault(at, at, at + 5, "lag", "balancer:0", {})]
+    record.forwarded = {address_of("balancer:0"): [(at + 4.1, 0)], address_of("balancer:1"): [(at + 1, counter)]}
 
 
 def stop_when_cut_off(record):
@@ -122,10 +145,23 @@ def swallow_a_reset(record):
     alter(record, call, acceptances=[replace(server, side=replace(server.side, quit=at))])
 
 
+def lose_a_try(record):
+    call, at = survivor(record), record.end + 5
+    segment = Segment(call.phone, ACK, 1, 0, b"", 0, 0)
+    record.end += 10
+    record.sightings = {call.phone: [Sighting(at, "balancer", "balancer:0", False, segment, "")]}
+    record.calls = {"forged": replace(call, sent=[(at, "")], answers=[(at + 4, "")])}
+
+
+def reset_a_fake_flow(record):
+    segment = Segment("192.0.2.1 1", RST, 0, 0, b"", 0, 0)
+    record.sightings = SimpleNamespace(of_fake_phones=lambda: [[Sighting(0, "host", ELSEWHERE, True, segment, "")]])
+
+
 def turn_back_the_clock(record):
     call = next(call for call in record.calls.values() if call.how == "open" and len(call.offers) == 1
                 and record.protected_until(call) == inf and len(record.calls_of[call.phone]) == 1)
-    record.backwards = [(record.end + 17, call.phone, 1)]
+    record.backwards = [(record.end + 17, call.phone, 2, 1)]
 
 
 def wait_for_the_gate(record):
@@ -143,10 +179,16 @@ def lose_a_balancer(record):
 
 
 def miscount(record):
-    record.audit = {**record.audit, "held": {}}
+    record.audit = {**record.audit, "miscounts": [(record.end + each, "backend:0", -1) for each in (0, 4)]}
 
 
 FORGERIES = {
+    checks.one_server_accepts: accept_twice,
+    checks.terms_agree: misread_the_scale,
+    checks.drained_means_empty: return_early,
+    checks.changes_reach_the_cut_off: learn_nothing_when_cut_off,
+    packet_checks.tries_are_lost_only_to_faults: lose_a_try,
+    packet_checks.floods_draw_little: reset_a_fake_flow,
     checks.connections_stay: reset,
     checks.bytes_are_right: answer_twice,
     checks.waits_are_short: answer_late,
@@ -164,8 +206,8 @@ FORGERIES = {
     stream_checks.streams_are_whole: drop_a_read,
     stream_checks.streams_keep_moving: halt,
     stream_checks.waits_end_with_outages: outlast_an_outage,
-    stream_checks.resets_arrive: swallow_a_reset,
-    stream_checks.timestamps_never_go_back: turn_back_the_clock,
+    packet_checks.resets_arrive: swallow_a_reset,
+    packet_checks.timestamps_never_go_back: turn_back_the_clock,
     stream_checks.kernel_passes_without_gate: wait_for_the_gate,
     audit.fleet_recovers: lose_a_balancer,
     audit.operator_is_told_the_truth: miscount,

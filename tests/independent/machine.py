@@ -1,12 +1,18 @@
-"""Measures the spells in which a busy machine, and not the fleet, kept things waiting."""
+"""Measures the spells in which a busy machine, and not the fleet, kept things waiting. Usage: machine FOLDER
+
+It is a process of its own, so that the checker's own work, such as collecting garbage, cannot pass for a stall.
+The end of standard input ends it.
+"""
 
 import array
 import fcntl
 import socket
 import struct
+import sys
 import threading
+import time
 
-from .diary import now
+from .diary import Diary, now
 
 TICK_S, STALL_S = 0.05, 0.25
 SIOCETHTOOL, ETHTOOL_GLINK = 0x8946, 0x0A
@@ -19,16 +25,23 @@ def take_network_lock():
         fcntl.ioctl(handle, SIOCETHTOOL, struct.pack("16sP16x", b"lo", answer.buffer_info()[0]))
 
 
-def time_turns(diary, over, kind, turn):
-    last = now()
-    while not over.wait(TICK_S):
+def time_turns(diary, kind, turn):
+    while True:
+        last = now()
+        time.sleep(TICK_S)
         turn()
         if now() - last > TICK_S + STALL_S:
             diary.write(kind, now(), at=last + TICK_S)
-        last = now()
+            diary.flush()
 
 
-def watch(diary, over):
-    """Until `over` is set, records when a sleeping thread is not woken, and when the network lock cannot be had."""
+def watch(diary):
+    """Records when a sleeping thread is not woken, and when the network lock cannot be had."""
     for kind, turn in (("stalled", lambda: None), ("locked", take_network_lock)):
-        threading.Thread(target=time_turns, args=(diary, over, kind, turn)).start()
+        threading.Thread(target=time_turns, args=(diary, kind, turn), daemon=True).start()
+
+
+if __name__ == "__main__":
+    watch(Diary(f"{sys.argv[1]}/machine.jsonl"))
+    print("ready", flush=True)
+    sys.stdin.read()

@@ -13,6 +13,7 @@ import sys
 from dataclasses import dataclass
 
 from .diary import Diary, allow_many_sockets, now
+from .terms import terms_of, vary_terms
 
 # Of each of the two programs, at a load of 1.
 HELD_AT_START = 1500
@@ -68,6 +69,7 @@ class Phones:
         call = Call(self.dialled, manner, source, socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
         call.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         call.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 17)  # Four messages fit.
+        vary_terms(call.socket, self.random)
         call.socket.bind(source)
         self.diary.write("dialled", call.number, f"{source[0]} {source[1]}", manner)
         call.socket.connect_ex((os.environ[service], int(os.environ["HOVER_PORT"])))
@@ -120,7 +122,7 @@ class Phones:
     def finish_handshake(self, call):
         error = call.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         if error in (0, errno.ECONNRESET):
-            self.diary.write("connected", call.number)
+            self.diary.write("connected", call.number, terms_of(call.socket))
         if error:
             return self.end(call, errno.errorcode[error])
         call.connected = True

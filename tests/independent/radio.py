@@ -6,17 +6,18 @@ Usage: radio FOLDER LOSS. A line on standard input ends the random loss. Its end
 import fcntl
 import os
 import selectors
+import socket
 import struct
 import subprocess
 import sys
 
+from . import capture
 from .diary import Diary, now
-from .tap import RST, SYN, arrivals, segment_of
+from .tap import RST, SYN, arrivals, segment_of, timestamps_in
 
 # A socket with the first mark loses all that it sends but its SYN. With the second its bare ACKs have no timestamp.
 MUTE, BARE = 1, 2
 TUNSETIFF, IP_PACKETS = 0x400454CA, 0x1001
-TIMESTAMPS = bytes([1, 1, 8, 10])
 REORDERING_S = 1
 
 # A packet is sent to another device and not dropped, since TCP is told of a drop on its own host.
@@ -56,6 +57,8 @@ class Radio:
         if loss:
             nft(f"add rule netdev radio loss numgen random mod 10000 < {round(loss * 10000)} fwd to lost")
         self.tap = arrivals()
+        for place, device in (("phone", "wan0"), ("lost", "lost")):
+            capture.start(folder, f"{place}@{os.environ['HOVER_NODE']}", capture.DEVICE, socket.if_nametoindex(device))
 
     def note_loss(self):
         packet = os.read(self.sink, 1 << 16)
@@ -64,14 +67,14 @@ class Radio:
 
     def note_arrival(self):
         segment = segment_of(self.tap.recv(160), to_phone=True)
-        if segment and not segment.flags & (SYN | RST) and segment.options.startswith(TIMESTAMPS):
+        if segment and not segment.flags & (SYN | RST) and (stamps := timestamps_in(segment.options)):
             # Two backends that both had the SYN may both send to a phone, and their sequence numbers differ.
-            sender, value = (segment.phone, segment.sequence >> 22), int.from_bytes(segment.options[4:8], "big")
+            sender, value = (segment.phone, segment.sequence >> 22), stamps[0]
             newest, since = self.newest.setdefault(sender, (value, now()))
             if 0 < (value - newest) % 2**32 < 2**31:
                 self.newest[sender] = value, now()
             elif value != newest and now() - since > REORDERING_S:
-                self.diary.write("backwards", segment.phone, (newest - value) % 2**32)
+                self.diary.write("backwards", segment.phone, newest, value)
 
     def read_order(self):
         if not sys.stdin.readline():

@@ -3,9 +3,12 @@
 import json
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
+from functools import cache
 from math import inf
 
 from .fleet import DRAIN_DEADLINE_S, SPARE_BACKEND
+from .terms import Terms
+from .trace import Sightings
 
 FLOODED_S, LAST_TRY_S = 7, 5
 
@@ -16,14 +19,23 @@ Foreign = namedtuple("Foreign", "at server phone depth flags size sequence")
 Closure = namedtuple("Closure", "backend shut deadline latest_deadline reopening reopened")
 
 
+@cache
+def names(target, node):
+    kind, _, span = target.partition(":")
+    first, _, last = span.partition("-")
+    return node.startswith(kind + ":") and int(first) <= int(node.split(":")[1]) <= int(last or first)
+
+
 class Fault(namedtuple("Fault", "began in_force ended action target keys")):
     def hits(self, node):
-        kind, _, span = self.target.partition(":")
-        first, _, last = span.partition("-")
-        return node.startswith(kind + ":") and int(first) <= int(node.split(":")[1]) <= int(last or first)
+        return names(self.target, node)
 
     def overlaps(self, start, end):
         return self.began <= end and start <= self.ended
+
+    @property
+    def lost_state(self):
+        return self.keys.get("disk", "kept") != "kept"
 
 
 @dataclass
@@ -43,6 +55,7 @@ class Acceptance:
     at: float
     server: str
     phone: str
+    terms: Terms = field(repr=False)
     released: float = inf
     side: Side = field(default_factory=Side, repr=False)
 
@@ -70,6 +83,7 @@ class Call:
     parts: tuple = ()  # A stream's script: the phone's part, then the server's.
     side: Side = field(default_factory=Side)
     unmuted: float = None
+    terms: Terms = None
 
     def homes(self):
         """When and where its handshake began. If no server accepted it, that is any backend that had its SYN."""
@@ -104,6 +118,7 @@ class Record:
 
     def update(self):
         for path in sorted(self.folder.glob("*.jsonl")):
+            writer = path.stem
             with path.open("rb") as file:
                 file.seek(self.offsets[path])
                 for line in file:
@@ -111,7 +126,7 @@ class Record:
                         self.offsets[path] += len(line)
                         kind, at, *fields = json.loads(line)
                         self.end = max(self.end, at)
-                        getattr(self, f"on_{kind}")(path.stem, at, *fields)
+                        getattr(self, f"on_{kind}")(writer, at, *fields)
         self.match()
         self.changes.sort(key=lambda change: change.asked)
         self.closures = list(self.find_closures())
@@ -126,6 +141,8 @@ class Record:
         for each in acceptances:
             call = self.caller(each.phone, each.at)
             (call.acceptances if call else self.unmatched).append(each)
+        for call in (call for call in self.calls.values() if len(call.acceptances) > 1 and call.answers):
+            call.acceptances.sort(key=lambda each: each.server != call.answers[0][1].split()[0])  # The answerer leads.
         for at, server, phone, sequence in offers:
             if call := self.caller(phone, at):
                 call.offers.append((at, server))
@@ -137,8 +154,8 @@ class Record:
         self.calls[node, number] = Call(node, phone, manner, at, name=f"{node} {number}")
         self.calls_of[phone].append(self.calls[node, number])
 
-    def on_connected(self, node, at, number):
-        self.calls[node, number].connected = at
+    def on_connected(self, node, at, number, terms):
+        self.calls[node, number].connected, self.calls[node, number].terms = at, Terms(*terms)
 
     def on_sent(self, node, at, number, text):
         self.calls[node, number].sent.append((at, text[:-1]))
@@ -178,8 +195,11 @@ class Record:
     def on_lost(self, _, at, phone):
         self.losses[phone].append(at)
 
-    def on_backwards(self, _, at, phone, ticks):
-        self.backwards.append((at, phone, ticks))
+    def on_backwards(self, _, at, phone, newest, value):
+        self.backwards.append((at, phone, newest, value))
+
+    def on_clock(self, _, __, wall_clock_lead):
+        self.sightings = Sightings(self.folder, wall_clock_lead)
 
     def on_switched(self, _, at, value):
         self.switches.append((at, value))
@@ -193,8 +213,8 @@ class Record:
     def on_final(self, node, at):
         self.finals[node] = at
 
-    def on_accepted(self, server, at, number, phone):
-        self.acceptances[server, number] = Acceptance(at, server, phone)
+    def on_accepted(self, server, at, number, phone, terms):
+        self.acceptances[server, number] = Acceptance(at, server, phone, Terms(*terms))
         self.unmatched.append(self.acceptances[server, number])
 
     def on_offered(self, server, at, phone, sequence):
@@ -301,8 +321,16 @@ class Record:
             # An unfinished handshake may go with its gate's state, if the kernel was answering with cookies.
             if not call.acceptances and any(start - 0.1 < at < end for start, end in self.cookies[backend]):
                 ends += [fault.began for fault in self.outages(backend)
-                         if fault.keys.get("disk", "kept") != "kept" and at < fault.in_force]
-        return min(*ends, self.crowded_out(call) if self.held_back(call) else inf)
+                         if fault.lost_state and at < fault.in_force]
+        return min(*ends, self.forgotten(call))
+
+    def forgotten(self, call):
+        """When a dragged handshake was left with neither a flooded kernel's memory of it nor its gate's."""
+        if not self.held_back(call):
+            return inf
+        began, backend = call.homes()[0]
+        losses = [fault.began for fault in self.outages(backend) if fault.lost_state and began < fault.ended]
+        return max(self.crowded_out(call), min(losses, default=inf))
 
     def held_back(self, call):
         """Whether the radio, or the radio and then an outage, left a dragged handshake no try in a flood's 7 s."""

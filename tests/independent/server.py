@@ -11,9 +11,10 @@ import socket
 import sys
 import threading
 
-from . import stream
+from . import capture, stream
 from .diary import Diary, allow_many_sockets, now
 from .tap import Tap
+from .terms import terms_of
 
 
 def cookies_sent():
@@ -29,6 +30,7 @@ class Server:
         self.diary = Diary(f"{folder}/{self.name}.jsonl")
         self.known = set()
         self.tap = Tap(self.diary, self.known)
+        capture.start(folder, self.name)
         self.listener = socket.create_server(("::", int(os.environ["HOVER_PORT"])), family=socket.AF_INET6,
                                              backlog=4096, dualstack_ipv6=True)
         self.listener.setblocking(False)
@@ -54,7 +56,7 @@ class Server:
             phone = f"{address.removeprefix('::ffff:')} {port}"
             self.accepted += 1
             self.known.add(phone)
-            self.diary.write("accepted", self.accepted, phone)
+            self.diary.write("accepted", self.accepted, phone, terms_of(peer))
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             peer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 17)  # Four answers fit: sending never blocks.
             self.selector.register(peer, selectors.EVENT_READ, (self.accepted, bytearray()))

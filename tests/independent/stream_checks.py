@@ -5,11 +5,11 @@ from bisect import bisect_right
 from itertools import accumulate
 from math import inf
 
-from .checks import LONGEST_WAIT_S, NAMES, describe
+from .breach import Breach
+from .checks import LONGEST_WAIT_S, NAMES
 from .stream import content
 
 SETTLED_S = 2
-TICK_S = 16.4
 
 
 def streams(record):
@@ -32,19 +32,20 @@ def streams_are_whole(record, seen):
         until, server = covered_until(record, call), call.acceptances[0]
         seen["streams"] += 1
         if server.side.failed < until:
-            yield f"{describe(call)}: its server got {server.side.error} at {server.side.failed:.3f}"
+            yield Breach(call, f"its server got {server.side.error} at {server.side.failed:.3f}")
         for sender, part, _, receiver in directions(call):
             due, position = content(f"{sender} {call.name}", part), 0
             for at, size, checksum in receiver.reads:
                 if checksum != zlib.crc32(due[position:position + size]):
-                    yield f"{describe(call)}: wrong bytes from the {sender} at offset {position}, at {at:.3f}"
+                    yield Breach(call, f"wrong bytes from the {sender} at offset {position}, at {at:.3f}", at, at)
                     break
                 if not size and position < len(due) and at < until:
-                    yield f"{describe(call)}: what the {sender} sent ended at {position} of {len(due)}, at {at:.3f}"
+                    yield Breach(call, f"what the {sender} sent ended at {position} of {len(due)}, at {at:.3f}", at)
                 position += size
             seen[f"MB from {sender}s"] += position / 1e6
             if until == inf and (position < len(due) or all(size for _, size, _ in receiver.reads)):
-                yield f"{describe(call)}: {position} of {len(due)} bytes came from the {sender}, and no FIN"
+                yield Breach(call, f"{position} of {len(due)} bytes came from the {sender}, and no FIN",
+                             receiver.reads[-1][0] if receiver.reads else 0)
         if until == inf:
             seen[f"streams to their end: {call.manner.split()[0]}"] += 1
             seen["streams to their end: through a gate's outage"] += any(
@@ -74,23 +75,28 @@ def message_waits(call, until):
         yield since, sent, min(answered, until, call.ended)
 
 
-def long_waits(record, call):
-    """Those of over half a second that no loss explains, each with the outages of its backend that it met."""
+def waits_of(record, call):
+    """Those of over half a second, while the call was covered."""
     until = min(covered_until(record, call), record.end)
     waits = [*message_waits(call, until), *(stream_waits(call, until) if call.parts else ())]
-    for since, start, end in waits:
-        if end - start > 0.5 and not record.lost(call, since, end):
+    return [(since, start, end) for since, start, end in waits if end - start > 0.5]
+
+
+def long_waits(record, call):
+    """Those that no loss explains, each with the outages of its backend that it met."""
+    for since, start, end in waits_of(record, call):
+        if not record.lost(call, since, end):
             yield since, start, end, [fault for fault in record.outages(call.backend) if fault.overlaps(since, end)]
 
 
 def streams_keep_moving(record, seen):
     for call in streams(record):
-        for _, start, end, outages in long_waits(record, call):
+        for since, start, end, outages in long_waits(record, call):
             if not outages:
                 wait = record.running_time(start, end)
                 seen["longest halt of a stream, s"] = max(seen["longest halt of a stream, s"], wait)
                 if wait > LONGEST_WAIT_S:
-                    yield f"{describe(call)}: halted for {wait:.1f} s from {start:.3f}"
+                    yield Breach(call, f"halted for {wait:.1f} s from {start:.3f}", since, end)
 
 
 def other_troubles(record):
@@ -109,54 +115,8 @@ def waits_end_with_outages(record, seen):
                 late = record.running_time(max(start, back + (back - since)), end)
                 seen["longest wait past an outage, s"] = max(seen["longest wait past an outage, s"], late)
                 if late > LONGEST_WAIT_S:
-                    yield f"{describe(call)}: waited from {start:.3f} to {end:.3f}; its gate was back at {back:.3f}"
+                    yield Breach(call, f"waited from {start:.3f} to {end:.3f}; gate back at {back:.3f}", since, end)
                     break
-
-
-def resets(record):
-    """Yields the call, who reset it, when, and when the other end knew."""
-    for call in (call for call in record.calls.values() if call.acceptances and not record.crash_of(call)):
-        server = call.acceptances[0]
-        if any(closure.backend == call.backend and closure.latest_deadline == inf and server.at < closure.reopening
-               and closure.deadline < min(server.side.quit, call.side.quit) < inf for closure in record.closures):
-            continue  # It was lost with a backend that was removed by force, before either end quit.
-        if server.side.quit < call.ended:
-            yield call, "its server", server.side.quit, call.ended
-        elif call.side.quit < server.released and call.parts[0]["ending"] == "abort":
-            yield call, "its phone", call.side.quit, server.released
-        elif record.protected_until(call) < server.released < call.ended and not call.parts:
-            yield call, "a deadline", server.released, call.ended
-
-
-def resets_arrive(record, seen):
-    """TCP never repeats a RST, so one that met an outage or a loss is counted and not judged."""
-    troubles, outages = other_troubles(record), {name: record.outages(name) for name in NAMES}
-    for call, who, sent, known in resets(record):
-        if record.end - sent > LONGEST_WAIT_S or known < inf:
-            seen[f"reset by {who}"] += 1
-            if record.running_time(sent, min(known, record.end)) > LONGEST_WAIT_S:
-                faults = outages[call.backend] + (troubles if who == "its phone" else [])
-                if record.lost(call, sent - 1, sent + 1) or any(each.overlaps(sent - 1, sent + 1) for each in faults):
-                    seen[f"reset by {who} in a fault, and the other end did not learn of it"] += 1
-                else:
-                    yield f"{describe(call)}: reset by {who} at {sent:.3f}, which was known at {known:.3f}"
-
-
-def timestamps_never_go_back(record, seen):
-    """Two servers may send to a port that is reused, or whose SYN both had, so those are left out.
-
-    A gate that has lost its state cannot know the last timestamp. That is counted, and the checks of waits judge it.
-    """
-    for at, phone, ticks in record.backwards:
-        calls = record.calls_of[phone]
-        if len(calls) != 1 or len(homes := {server.split("@")[0] for _, server in calls[0].offers}) != 1:
-            continue
-        if at < min(covered_until(record, calls[0]), calls[0].ended):
-            if any(fault.keys.get("disk", "kept") != "kept" and fault.overlaps(max(calls[0].dialled, at - TICK_S), at)
-                   for fault in record.outages(*homes)):
-                seen["timestamps that went back after a gate lost its state"] += 1
-            else:
-                yield f"{describe(calls[0])}: a timestamp went back by {ticks} at {at:.3f}"
 
 
 def kernel_passes_without_gate(record, seen):

@@ -18,6 +18,7 @@ from .phones import ADDRESSES, FIRST_ADDRESS
 from .radio import BARE, MUTE
 from .scripts import MANNERS, Scripts
 from .stream import End
+from .terms import terms_of, vary_terms
 
 # Of each of the two programs, at a load of 1.
 STREAMS_PER_S = 4
@@ -50,13 +51,14 @@ class Streamers:
         address += draw.choice([0, int(ipaddress.ip_address("2001:db8:1::"))])
         return str(ipaddress.ip_address(address)), FIRST_PORT + number // ADDRESSES
 
-    def dial(self, number, manner, source, mark):
+    def dial(self, draw, number, manner, source, mark):
         """Returns None if the phone's own kernel still holds that address and port."""
         family, service = (socket.AF_INET6, "HOVER_VIP6") if ":" in source[0] else (socket.AF_INET, "HOVER_VIP4")
         peer, began = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK), now()
         peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         peer.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         peer.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, mark)
+        vary_terms(peer, draw)
         peer.bind(source)
         if peer.connect_ex((os.environ[service], int(os.environ["HOVER_PORT"]))) == errno.EADDRNOTAVAIL:
             return peer.close()
@@ -70,7 +72,7 @@ class Streamers:
         self.loop.remove_writer(peer)
         error = peer.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         if error in (0, errno.ECONNRESET):
-            self.diary.write("connected", number)
+            self.diary.write("connected", number, terms_of(peer))
         if error:
             raise OSError(error, os.strerror(error))
 
@@ -110,7 +112,8 @@ class Streamers:
         seconds = max(SHORTEST_SCRIPT_S, min(LONGEST_SCRIPT_S * draw.random(), self.until - now() - drag_s))
         parts = getattr(Scripts(draw, seconds), manner)()
         source = source or self.fresh_source(draw, number)
-        if not (peer := self.dial(number, f"dragged {manner}" if drag_s else manner, source, MUTE if drag_s else 0)):
+        manner, mark = (f"dragged {manner}", MUTE) if drag_s else (manner, 0)
+        if not (peer := self.dial(draw, number, manner, source, mark)):
             return
         with peer:
             try:

@@ -3,14 +3,16 @@
 import copy
 import os
 import shlex
+from collections import Counter
 
-from . import trial, verdict
+from . import checks, trial, verdict
 from .forgeries import FORGERIES
 from .scripts import MANNERS
 
 # Without these a pass would say nothing.
 EVIDENCE = ["calls during a drain", "closed at a deadline", "calls that sent after their backend's crash",
             "changes seen in force at a balancer", "shares judged", "balancers cut off", "connections explained",
+            "drains waited for", "tries lost in long waits", "fake flows", "handshakes whose terms were compared",
             "reset by its server", "reset by its phone", "reset by a deadline",
             "streams to their end: through a gate's outage", "streams to their end: on a reused port",
             "streams to their end: dragged", *(f"streams to their end: {manner}" for manner in MANNERS[:6]),
@@ -22,8 +24,8 @@ def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
     options = trial.parser().parse_args(shlex.split(os.environ.get("TRIAL", "")))
     record = trial.run(tmp_path, options)
     breaches, seen = verdict.judge(record)
-    print(options, verdict.summary(breaches, seen), sep="\n")
-    assert not breaches
+    print(options, verdict.summary(record, breaches, seen, stories=3), sep="\n")
+    assert not list(breaches)
     assert [name for name in EVIDENCE if not seen[name]] == []
 
     assert set(FORGERIES) == set(verdict.CHECKS)
@@ -36,6 +38,5 @@ def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
 
 def test_plain_maglev_is_caught(tmp_path):
     record = trial.run(tmp_path, trial.parser().parse_args(["--rival", "maglev", "--seconds", "0", "--load", "0.2"]))
-    breaches, seen = verdict.judge(record)
-    print(verdict.summary(breaches, seen))
-    assert {"connections_stay", "no_other_kernel_gets_data", "crashes_leave_no_strays"} <= set(breaches)
+    for check in (checks.connections_stay, checks.no_other_kernel_gets_data, checks.crashes_leave_no_strays):
+        assert any(check(record, Counter())), f"{check.__name__} passed plain Maglev"

@@ -1,10 +1,9 @@
 """One trial: a lab, phones, faults, the final check, and the record of it all."""
 
 import argparse
-import threading
 import time
 
-from . import audit, faults, machine
+from . import audit, faults
 from .diary import now
 from .fleet import PATIENCE_S, Fleet, persist
 from .record import Record
@@ -27,9 +26,13 @@ def parser():
     return flags
 
 
+def ready(programs):
+    assert all(each.stdout.readline() for each in programs), "a program failed to start"
+    return programs
+
+
 def start_phones(fleet, options):
-    radios = [fleet.start(node, "radio", options.loss) for node in NODES]
-    assert all(each.stdout.readline() for each in radios), "a radio failed"
+    radios = ready([fleet.start(node, "radio", options.loss) for node in NODES])
     return [*radios, *(fleet.start(node, "phones", options.seed, options.load) for node in NODES),
             *(fleet.start(node, "streamers", options.seed, options.load, options.seconds, options.drag_s)
               for node in NODES)]
@@ -54,23 +57,23 @@ def final_check(fleet, phones, patience_s):
 def run(folder, options):
     # A rival is known to leave drains and connections hanging, so it is not waited for.
     drain_patience_s, final_patience_s = (1, 1) if options.rival else (30, PATIENCE_S)
-    fleet, phones, over = Fleet(folder, drain_patience_s), [], threading.Event()
+    fleet = Fleet(folder, drain_patience_s)
     fleet.up("--stamps", "off" if options.stamps == "off" or options.rival else "on", "--engine", options.engine,
              "--rtt-ms", options.rtt_ms, *(["--rival", options.rival] if options.rival else []))
     try:
-        machine.watch(fleet.diary, over)
+        watchers = ready([fleet.start("router:0", "capture"), fleet.start("operator", "machine")])
+        fleet.diary.write("clock", time.time() - now())
         fleet.diary.write("options", {name: value for name, value in vars(options).items() if name != "dir"})
-        phones += start_phones(fleet, options)
+        phones = start_phones(fleet, options)
         time.sleep(3)
         faults.play(fleet, options)
         record = final_check(fleet, phones, final_patience_s)
         if not options.rival:
             audit.take(fleet, record)
-        for each in phones:
+        for each in phones + watchers:
             each.stdin.close()
-            assert each.wait(PATIENCE_S) == 0, "the phones failed"
+            assert each.wait(PATIENCE_S) == 0, f"failed: {each.args}"
     finally:
-        over.set()
         fleet.diary.flush()
         fleet.lab("down")
     return record.update()

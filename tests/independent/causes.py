@@ -1,0 +1,61 @@
+"""Which of the lab's faults can explain the loss of a packet, given where and when it was last seen."""
+
+from math import inf
+
+from .fleet import BALANCER_NAMES
+from .trace import journeys
+
+HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when a fault strikes.
+RECOVERY_S = 2  # For a gate that has lost its state (docs/guarantees.md), and for a detour (docs/architecture.md).
+RADIO = "the radio"
+
+
+def gate_faults(record, backend, start, end):
+    """The lab says that a gate is started as soon as it has run the program. It is back when it answers a poll."""
+    return [fault for fault in record.outages(backend) if fault.began - HELD_S < end and start
+            < record.sightings.next_poll_answer(backend, fault.ended) + (RECOVERY_S if fault.lost_state else HELD_S)]
+
+
+def cuts(fault, balancer):
+    """Whether this fault stands between a balancer and the router or the backends. A graceful stop does not."""
+    if fault.action == "partition":
+        return fault.keys["from_"] == balancer or fault.hits(balancer) and "control" not in fault.keys["from_"]
+    return fault.action in ("kill", "pause") and fault.hits(balancer)
+
+
+def balancer_faults(record, balancer, at):
+    """Its own, and while it needs a detour, those of the peers that might carry it."""
+    near = [fault for fault in record.faults if fault.overlaps(at - HELD_S, at + HELD_S)]
+    own = [fault for fault in near if cuts(fault, balancer)]
+    detours = [fault for fault in own if "backend" in fault.target + fault.keys.get("from_", "")
+               and at > fault.in_force + RECOVERY_S]
+    peers = [fault for fault in record.faults if detours and fault.target.startswith("balancer")
+             and not fault.hits(balancer) and fault.overlaps(at - RECOVERY_S, at + HELD_S)]
+    return [fault for fault in own if fault not in detours] + peers
+
+
+def causes(record, call, journey):
+    """Why a packet did not arrive: the radio or some faults. If there are none, the fleet lost it unprovoked."""
+    last, homes = journey.last, {backend for _, backend in call.homes()}
+    if last.place == "lost":
+        return [RADIO]
+    if last.place == "phone":  # The router had no balancer for it, or no link to the one that it chose.
+        return [fault for fault in record.faults if any(cuts(fault, each) for each in BALANCER_NAMES)
+                and fault.overlaps(last.at - (RECOVERY_S if "-" in fault.target else HELD_S), last.at + HELD_S)]
+    if last.place in ("host", "kernel"):
+        homes.add(last.node.split("@")[0])
+    found = [fault for home in homes for fault in gate_faults(record, home, journey.at, last.at)]
+    if last.place in ("balancer", "bounce"):
+        found += [fault for hop in journey.hops if hop.place == "balancer"
+                  for fault in balancer_faults(record, hop.node, last.at)]
+    return [fault for index, fault in enumerate(found) if fault not in found[:index]]
+
+
+def packets_of(record, call):
+    """The sightings on this call's address and port, until the next call takes them."""
+    until = min((each.dialled for each in record.calls_of[call.phone] if each.dialled > call.dialled), default=inf)
+    return [each for each in record.sightings[call.phone] if call.dialled <= each.at < until]
+
+
+def journeys_of(record, call):
+    return journeys(packets_of(record, call))

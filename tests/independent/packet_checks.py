@@ -1,0 +1,107 @@
+"""The promises that are judged by following packets. They work as those of checks.py do."""
+
+from math import inf
+
+from .breach import Breach
+from .causes import causes, gate_faults, journeys_of, packets_of
+from .checks import LONGEST_WAIT_S
+from .stream_checks import covered_until, waits_of
+from .tap import ACK, RST, SYN, timestamps_in
+
+TRACED_WAIT_S = 3
+TICK_MS = 16384
+CLOCK_ERROR_MS = 100  # A SYN cookie takes the timestamp's low 6 bits, and a tap is a little later than the kernel.
+ANSWERS_TO_A_FAKE_SYN, KEPT_WAITING_S = 8, 16
+
+
+def tries_are_lost_only_to_faults(record, seen):
+    """A loss or an outage excuses a wait of any length, but not a try that the fleet lost when nothing was wrong."""
+    for call in (call for call in record.calls.values() if call.acceptances):
+        waits = [(since, end) for since, start, end in waits_of(record, call) if end - start > TRACED_WAIT_S]
+        for journey in journeys_of(record, call) if waits else ():
+            if journey.is_try and not journey.arrived and any(since <= journey.at < end - 1 for since, end in waits):
+                seen["tries lost in long waits"] += 1
+                if not causes(record, call, journey):
+                    yield Breach(call, f"a try was lost at {journey.at:.3f}, in no fault", journey.at, journey.at)
+                    break
+
+
+def resets(record):
+    """Yields the call, who reset it, when, and when the other end knew."""
+    for call in (call for call in record.calls.values() if call.acceptances and not record.crash_of(call)):
+        server = call.acceptances[0]
+        if any(closure.backend == call.backend and closure.latest_deadline == inf and server.at < closure.reopening
+               and closure.deadline < min(server.side.quit, call.side.quit) < inf for closure in record.closures):
+            continue  # It was lost with a backend that was removed by force, before either end quit.
+        if server.side.quit < call.ended:
+            yield call, "its server", server.side.quit, call.ended
+        elif call.side.quit < server.released and call.parts[0]["ending"] == "abort":
+            yield call, "its phone", call.side.quit, server.released
+        elif record.protected_until(call) < server.released < call.ended and not call.parts:
+            yield call, "a deadline", server.released, call.ended
+
+
+def reset_met_a_fault(record, call, who, sent):
+    """Whether the last RST was lost to a fault, or the ACK with which the other end challenged it."""
+    to_phone, journeys = who != "its phone", [each for each in journeys_of(record, call) if each.at < sent + 5]
+    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == to_phone), default=None)
+    if last is None:
+        return to_phone and gate_faults(record, call.backend, sent, sent)
+    return any(not each.arrived and causes(record, call, each) for each in journeys if last <= each.at < last + 1)
+
+
+def resets_arrive(record, seen):
+    """TCP never repeats a RST, so one that was lost to a fault is counted and not judged."""
+    for call, who, sent, known in resets(record):
+        if record.end - sent > LONGEST_WAIT_S or known < inf:
+            seen[f"reset by {who}"] += 1
+            if record.running_time(sent, min(known, record.end)) <= LONGEST_WAIT_S:
+                continue
+            if reset_met_a_fault(record, call, who, sent):
+                seen[f"reset by {who} in a fault, and the other end did not learn of it"] += 1
+            else:
+                yield Breach(call, f"reset by {who} at {sent:.3f}, which was known at {known:.3f}", sent, sent + 10)
+
+
+def ahead_of_the_clock(record, call, value, at):
+    """Whether a timestamp had yet to come on the server's own clock, which shows in its kernel's SYN-ACK."""
+    return any(0 < (value - timestamps_in(each.segment.options)[0] - round((at - each.at) * 1000)
+                    + CLOCK_ERROR_MS) % 2**32 < TICK_MS + 2 * CLOCK_ERROR_MS
+               for each in packets_of(record, call)
+               if each.place == "kernel" and each.segment.flags == SYN | ACK and timestamps_in(each.segment.options))
+
+
+def timestamps_never_go_back(record, seen):
+    """Two servers may send to a port that is reused, or whose SYN both had, so those are left out.
+
+    A gate that loses its state while it is ahead of the clock cannot know the last timestamp (docs/stamps.md). That is
+    counted, and the checks of waits judge it.
+    """
+    for at, phone, newest, value in record.backwards:
+        call, *others = record.calls_of[phone]
+        if others or len(homes := {server.split("@")[0] for _, server in call.offers}) != 1:
+            continue
+        if at < min(covered_until(record, call), call.ended):
+            losses = [fault for fault in record.outages(*homes)
+                      if fault.lost_state and fault.overlaps(max(call.dialled, at - TICK_MS / 1000), at)]
+            if any(ahead_of_the_clock(record, call, newest, fault.began) for fault in losses):
+                seen["timestamps that went back after a gate lost its state while ahead"] += 1
+            else:
+                yield Breach(call, f"a timestamp went back by {(newest - value) % 2**32} at {at:.3f}", at - 17, at)
+
+
+def floods_draw_little(record, seen):
+    """What a fake flow's address is sent, by docs/floods.md: never a RST, and nothing unless it sent a SYN."""
+    for sightings in record.sightings.of_fake_phones():
+        answers = [each for each in sightings if each.place == "host" and each.to_phone]
+        syns = [each for each in sightings if each.place == "host" and not each.to_phone and each.segment.flags == SYN]
+        seen["fake flows"] += 1
+        if not answers:
+            continue
+        first, last = answers[0], max(each.at for each in answers)
+        starts = sum(fault.overlaps(first.at, last) for fault in record.outages(first.node.split("@")[0]))
+        most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + starts + (last - first.at) // KEPT_WAITING_S)
+        seen["most packets drawn by a fake flow"] = max(seen["most packets drawn by a fake flow"], len(answers))
+        if len(answers) > most or any(each.segment.flags & RST for each in answers):
+            yield (f"[{first.segment.phone}] sent {len(syns)} SYNs, and drew from {first.node} these times and flags: "
+                   f"{[(round(each.at, 3), each.segment.flags) for each in answers]}")

@@ -1,0 +1,193 @@
+"""Reads the captures, and follows each of a phone's packets from place to place."""
+
+import ipaddress
+import mmap
+import re
+import socket
+import struct
+from array import array
+from bisect import bisect_left
+from collections import defaultdict, namedtuple
+from dataclasses import dataclass
+from functools import cached_property
+
+from .capture import FRAME, LOSING, PACKET_OFFSET
+from .tap import DATA_PORT, FIN, PHONES, Segment, segment_of
+
+SERVICE = (ipaddress.ip_address("203.0.113.10").packed, ipaddress.ip_address("2001:db8:5::10").packed)
+CONTROL_PORT = (6081).to_bytes(2, "big")
+POLL_ANSWER, LOOKUP, LOOKUP_ANSWER = 6, 7, 8
+EVIDENCE = ("table", "tracking", "stamp", "lookup")
+MAPPED_IPV4 = bytes(10) + b"\xff\xff"
+UDP_PAYLOAD, LABEL = 28, 12
+
+# `place` is one of the two routes' places, `lost` (by the radio), `bounce`, `lookup` or `answer`.
+# The last two have no segment. Their note is the balancer, and the sequence number or the answer's code.
+Sighting = namedtuple("Sighting", "at place node to_phone segment note")
+ROUTES = {False: ("phone", "balancer", "host", "kernel"), True: ("kernel", "host", "phone")}
+
+
+def key_of(phone):
+    address, port = phone.split()
+    return ipaddress.ip_address(address).packed + int(port).to_bytes(2, "big")
+
+
+def balancer_at(address):
+    return f"balancer:{address[3] - 1}" if address[2] == 16 else "a controller"
+
+
+def inner_packet(packet):
+    """What a tunnel carries, with a label or without."""
+    return packet[UDP_PAYLOAD if packet[UDP_PAYLOAD] >= 0x40 else UDP_PAYLOAD + LABEL:]
+
+
+def phone_in(packet, asked):
+    """The phone's address and port, as bytes. `asked` remembers lookups, since their answers name no phone."""
+    if packet[0] == 0x45 and packet[9] == socket.IPPROTO_UDP:
+        if packet[22:24] == DATA_PORT:
+            packet = inner_packet(packet)
+        elif packet[22:24] == CONTROL_PORT and packet[29] == LOOKUP:
+            return asked.setdefault(packet[70:78], packet[78:96].removeprefix(MAPPED_IPV4))
+        else:
+            return asked.get(packet[70:78]) if packet[29] == LOOKUP_ANSWER else None
+    if packet[0] == 0x45 and packet[9] == socket.IPPROTO_TCP:
+        return packet[16:20] + packet[22:24] if packet[12:16] in SERVICE else packet[12:16] + packet[20:22]
+    if packet[0] >> 4 == 6 and packet[6] == socket.IPPROTO_TCP:
+        return packet[24:40] + packet[42:44] if packet[8:24] in SERVICE else packet[8:24] + packet[40:42]
+    return None
+
+
+def lookup_sighting(at, node, packet):
+    """The offsets were found by looking at lookups, since docs/wire.md gives only the envelope's."""
+    if packet[29] == LOOKUP:
+        return Sighting(at, "lookup", node, False, None, (balancer_at(packet[12:16]), int.from_bytes(packet[99:103])))
+    return Sighting(at, "answer", node, False, None, (balancer_at(packet[16:20]), packet[78]))
+
+
+def sighting(at, node, packet):
+    place, note = "kernel" if node.startswith("backend") else node.split("@")[0], ""
+    if packet[0] == 0x45 and packet[9] == socket.IPPROTO_UDP:
+        source, destination, payload = packet[12:16], packet[16:20], packet[UDP_PAYLOAD:]
+        if packet[22:24] == CONTROL_PORT:
+            return lookup_sighting(at, node, packet)
+        if node == "router":
+            place, node = "balancer", balancer_at(destination)
+        elif payload[0] >= 0x40:
+            place = "host"
+        elif destination[1] == 0:
+            place = "bounce"
+        else:
+            place, note = "host", f"from {balancer_at(source)} by {EVIDENCE[payload[6] & 3]}"
+        packet = inner_packet(packet)
+    to_phone = (packet[12:16] if packet[0] == 0x45 else packet[8:24]) in SERVICE
+    return Sighting(at, place, node, to_phone, segment_of(packet, to_phone, phones=b""), note)
+
+
+class Sightings:
+    """Every capture of a trial, by phone. They are indexed when first asked for, so ask only after the trial."""
+
+    def __init__(self, folder, wall_clock_lead):
+        self.folder, self.wall_clock_lead = folder, wall_clock_lead
+
+    @cached_property
+    def files(self):
+        def mapped(path):
+            with path.open("rb") as file:
+                return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        return [(path.stem, mapped(path)) for path in sorted(self.folder.glob("*.frames")) if path.stat().st_size]
+
+    @cached_property
+    def index(self):
+        """For each phone, its frames: the file's number and the offset, in one word."""
+        index, asked = defaultdict(lambda: array("Q")), {}
+        for number, (_, frames) in enumerate(self.files):
+            for offset in range(0, len(frames) - FRAME + 1, FRAME):
+                if key := phone_in(frames[offset + PACKET_OFFSET:offset + FRAME], asked):
+                    index[key].append(number << 40 | offset)
+        return dict(index)
+
+    @cached_property
+    def poll_answers(self):
+        times = defaultdict(list)
+        for node, frames in self.files:
+            for match in re.finditer(bytes([POLL_ANSWER]), frames[PACKET_OFFSET + UDP_PAYLOAD + 1::FRAME]):
+                start = match.start() * FRAME + PACKET_OFFSET
+                if frames[start + 9] == socket.IPPROTO_UDP and frames[start + 22:start + 24] == CONTROL_PORT:
+                    times[node.split("@")[0]].append(self.time_of(frames, start - PACKET_OFFSET))
+        return {node: sorted(each) for node, each in times.items()}
+
+    def next_poll_answer(self, backend, at):
+        times = self.poll_answers.get(backend, [])
+        return times[index] if (index := bisect_left(times, at)) < len(times) else at
+
+    def time_of(self, frames, offset):
+        seconds, nanoseconds = struct.unpack_from("II", frames, offset + 16)
+        return seconds + nanoseconds / 1e9 - self.wall_clock_lead
+
+    def overflowed(self):
+        """The captures that missed packets."""
+        return [node for node, frames in self.files if any(status & LOSING for status in set(frames[::FRAME]))]
+
+    def read(self, key):
+        for word in self.index.get(key, ()):
+            (node, frames), offset = self.files[word >> 40], word % (1 << 40)
+            yield sighting(self.time_of(frames, offset), node, frames[offset + PACKET_OFFSET:offset + FRAME])
+
+    def __getitem__(self, phone):
+        return sorted(self.read(key_of(phone)), key=lambda each: each.at)
+
+    def of_fake_phones(self):
+        """One flow in eight, to save time."""
+        return (list(self.read(key)) for key in [key for key in self.index if not key.startswith(PHONES)][::8])
+
+
+@dataclass
+class Journey:
+    """One packet's sightings. Those of a packet that a gate made, or that a kernel's shortcut sent, begin midway."""
+
+    segment: Segment
+    to_phone: bool
+    hops: list
+
+    @property
+    def at(self):
+        return self.hops[0].at
+
+    @property
+    def last(self):
+        return self.hops[-1]
+
+    @property
+    def arrived(self):
+        return self.last.place == ROUTES[self.to_phone][-1]
+
+    @property
+    def is_try(self):
+        """Whether TCP repeats this packet until it is acknowledged."""
+        return bool(self.segment.size or self.segment.flags & FIN)
+
+    def leads_to(self, seen):
+        """Whether this packet can be the one that was seen next."""
+        route, last = ROUTES[self.to_phone], self.last
+        if seen.place == "lost":
+            return self.to_phone and last.place == "phone"
+        if seen.place == "bounce":
+            return last.place == "host" and last.node == seen.node
+        place = "balancer" if last.place == "bounce" else last.place
+        if {place, seen.place} == {"host", "kernel"} and last.node != seen.node:
+            return False
+        return place in route and route.index(place) + 1 == route.index(seen.place)
+
+
+def journeys(sightings):
+    """Packets that look alike are told apart by time: a sighting belongs to the latest that it can."""
+    found, alike = [], defaultdict(list)
+    for seen in (each for each in sightings if each.segment):
+        segment = seen.segment
+        earlier = alike[seen.to_phone, segment.flags, segment.sequence, segment.ack, segment.size]
+        if journey := next((each for each in reversed(earlier) if each.leads_to(seen)), None):
+            journey.hops.append(seen)
+        else:
+            earlier.append(Journey(segment, seen.to_phone, [seen]))
+            found.append(earlier[-1])
+    return found
