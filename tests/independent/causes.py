@@ -7,13 +7,14 @@ from .trace import journeys
 
 HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when a fault strikes.
 RECOVERY_S = 2  # For a gate that has lost its state (docs/guarantees.md), and for a detour (docs/architecture.md).
+CATCH_UP_S = 1  # For any other gate to probe its sockets, and for a new balancer to get its claims.
 RADIO = "the radio"
 
 
 def gate_faults(record, backend, start, end):
     """The lab says that a gate is started as soon as it has run the program. It is back when it answers a poll."""
     return [fault for fault in record.outages(backend) if fault.began - HELD_S < end and start
-            < record.sightings.next_poll_answer(backend, fault.ended) + (RECOVERY_S if fault.lost_state else HELD_S)]
+            < record.sightings.next_poll_answer(backend, fault.ended) + (RECOVERY_S if fault.lost_state else CATCH_UP_S)]
 
 
 def cuts(fault, balancer):
