@@ -8,13 +8,15 @@ from .trace import journeys
 HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when a fault strikes.
 RECOVERY_S = 2  # For a gate that has lost its state (docs/guarantees.md), and for a detour (docs/architecture.md).
 CATCH_UP_S = 1  # For any other gate to probe its sockets, and for a new balancer to get its claims.
-RADIO = "the radio"
+RADIO, ROUTER = "the radio", "the lab's router, in no fault"
 
 
 def gate_faults(record, backend, start, end):
     """The lab says that a gate is started as soon as it has run the program. It is back when it answers a poll."""
-    return [fault for fault in record.outages(backend) if fault.began - HELD_S < end and start
-            < record.sightings.next_poll_answer(backend, fault.ended) + (RECOVERY_S if fault.lost_state else CATCH_UP_S)]
+    def over(fault):
+        back = record.sightings.next_poll_answer(backend, fault.ended)
+        return back + (RECOVERY_S if fault.lost_state else CATCH_UP_S)
+    return [fault for fault in record.outages(backend) if fault.began - HELD_S < end and start < over(fault)]
 
 
 def cuts(fault, balancer):
@@ -35,14 +37,21 @@ def balancer_faults(record, balancer, at):
     return [fault for fault in own if fault not in detours] + peers
 
 
+def router_faults(record, at):
+    """Those that leave the router no link to the balancer that it chose, or no balancer until one has caught up."""
+    return [fault for fault in record.faults if any(cuts(fault, each) for each in BALANCER_NAMES)
+            and fault.overlaps(at - (RECOVERY_S if fault.target.startswith("balancer:0-") else HELD_S), at + HELD_S)]
+
+
 def causes(record, call, journey):
-    """Why a packet did not arrive: the radio or some faults. If there are none, the fleet lost it unprovoked."""
+    """Why a packet did not arrive: the radio, the router or some faults. If none, the fleet lost it unprovoked."""
     last, homes = journey.last, {backend for _, backend in call.homes()}
     if last.place == "lost":
         return [RADIO]
-    if last.place == "phone":  # The router had no balancer for it, or no link to the one that it chose.
-        return [fault for fault in record.faults if any(cuts(fault, each) for each in BALANCER_NAMES)
-                and fault.overlaps(last.at - (RECOVERY_S if "-" in fault.target else HELD_S), last.at + HELD_S)]
+    if last.place == "host" and journey.to_phone:
+        return [ROUTER]
+    if last.place == "phone":
+        return router_faults(record, last.at) or [ROUTER]
     if last.place in ("host", "kernel"):
         homes.add(last.node.split("@")[0])
     found = [fault for home in homes for fault in gate_faults(record, home, journey.at, last.at)]
@@ -52,11 +61,15 @@ def causes(record, call, journey):
     return [fault for index, fault in enumerate(found) if fault not in found[:index]]
 
 
-def packets_of(record, call):
-    """The sightings on this call's address and port, until the next call takes them."""
+def of_this_call(record, call, sightings_or_journeys):
+    """What began on this call's address and port before the next call took them."""
     until = min((each.dialled for each in record.calls_of[call.phone] if each.dialled > call.dialled), default=inf)
-    return [each for each in record.sightings[call.phone] if call.dialled <= each.at < until]
+    return [each for each in sightings_or_journeys if call.dialled <= each.at < until]
+
+
+def packets_of(record, call):
+    return of_this_call(record, call, record.sightings[call.phone])
 
 
 def journeys_of(record, call):
-    return journeys(packets_of(record, call))
+    return of_this_call(record, call, journeys(record.sightings[call.phone]))

@@ -6,6 +6,7 @@ from math import inf
 from .breach import Breach
 from .causes import packets_of
 from .fleet import BACKENDS, BALANCER_NAMES, SPARE_BACKEND, WEIGHTS, address_of
+from .record import FLOODED_S
 from .tap import ACK, RST, SYN, follows
 
 LONGEST_WAIT_S = 10
@@ -28,6 +29,11 @@ def connections_stay(record, seen):
         until = record.protected_until(call)
         seen["connections"] += 1
         seen["handshakes that no server finished"] += not call.acceptances
+        seen["of those, on a gate that then lost its state"] += not call.acceptances and any(
+            fault.lost_state and fault.began <= until <= fault.ended + FLOODED_S
+            for _, home in call.homes() for fault in record.outages(home))
+        seen["accepted 7 s or more after the phone connected"] += any(
+            each.at > call.connected + FLOODED_S for each in call.acceptances)
         seen["answers"] += len(call.answers)
         if call.how == "open" and until == inf:
             seen[f"kept to the end: {call.manner} IPv{6 if ':' in call.phone else 4} {call.node}"] += 1

@@ -184,6 +184,16 @@ class Gates(Lane):
         self.fleet.spell("pause", self.gate(), self.seconds(0.3, 4))
 
 
+class MindfulGates(Gates):
+    """These never lose their state, so nothing excuses the loss of a handshake. Some outlast a flooded kernel's 7 s."""
+
+    def deck(self):
+        return [(self.restart, "kill", "kept"), (self.restart, "stop", "kept"), (self.freeze,), (self.stay_down,)]
+
+    def stay_down(self):
+        self.fleet.outage("kill", self.gate(), self.seconds(6, 9))
+
+
 class HarriedGates(Gates):
     def deck(self):
         return [*super().deck(), (self.stutter,), (self.stutter,), (self.overrun, "drain"), (self.overrun, "remove")]
@@ -261,8 +271,8 @@ def gates_alone(fleet, options, backends, _):
 
 def handshakes_in_floods(fleet, options, backends, _):
     """SYN floods keep the kernels crowded while gates fail, and drains send a repeated SYN elsewhere."""
-    return [*(Gates(fleet, options, backends[first:first + 2], twin=first) for first in (0, 2, 4)),
-            Drains(fleet, options, backends[6:7]), Storm(fleet, options)]
+    return [*(MindfulGates(fleet, options, backends[first:first + 2], twin=first) for first in (0, 2)),
+            Gates(fleet, options, backends[4:6]), Drains(fleet, options, backends[6:7]), Storm(fleet, options)]
 
 
 PLANS = {"all": every_kind, "gates": gates_alone, "floods": handshakes_in_floods}

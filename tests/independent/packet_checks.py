@@ -3,7 +3,7 @@
 from math import inf
 
 from .breach import Breach
-from .causes import causes, gate_faults, journeys_of, packets_of
+from .causes import RADIO, ROUTER, causes, journeys_of, packets_of
 from .checks import LONGEST_WAIT_S
 from .stream_checks import covered_until, waits_of
 from .tap import ACK, RST, SYN, timestamps_in
@@ -21,7 +21,8 @@ def tries_are_lost_only_to_faults(record, seen):
         for journey in journeys_of(record, call) if waits else ():
             if journey.is_try and not journey.arrived and any(since <= journey.at < end - 1 for since, end in waits):
                 seen["tries lost in long waits"] += 1
-                if not causes(record, call, journey):
+                seen["of those, by the lab's router"] += (found := causes(record, call, journey)) == [ROUTER]
+                if not found:
                     yield Breach(call, f"a try was lost at {journey.at:.3f}, in no fault", journey.at, journey.at)
                     break
 
@@ -42,12 +43,17 @@ def resets(record):
 
 
 def reset_met_a_fault(record, call, who, sent):
-    """Whether the last RST was lost to a fault, or the ACK with which the other end challenged it."""
-    to_phone, journeys = who != "its phone", [each for each in journeys_of(record, call) if each.at < sent + 5]
-    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == to_phone), default=None)
-    if last is None:
-        return to_phone and gate_faults(record, call.backend, sent, sent)
-    return any(not each.arrived and causes(record, call, each) for each in journeys if last <= each.at < last + 1)
+    """Whether the last RST, or the ACK that challenged it, was lost to the radio or to a fault within a second.
+
+    A gate that is out lets no RST leave. One that has just probed a socket has used up its kernel's challenge.
+    """
+    journeys = [each for each in journeys_of(record, call) if each.at < sent + 1]
+    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == (who != "its phone")),
+               default=inf)
+    found = [cause for each in journeys if each.at >= last and not each.arrived for cause in causes(record, call, each)]
+    if not any(each.at > last for each in journeys) and (who == "its phone" or last == inf):
+        found += record.outages(call.backend)
+    return any(cause == RADIO or cause != ROUTER and cause.overlaps(sent - 1, sent + 1) for cause in found)
 
 
 def resets_arrive(record, seen):

@@ -3,9 +3,8 @@
 from itertools import groupby
 from math import inf
 
-from .causes import RADIO, causes, cuts, journeys_of, packets_of
+from .causes import causes, cuts, journeys_of, packets_of
 from .tap import ACK, FIN, RST, SYN, timestamps_in
-from .trace import journeys
 
 MARGIN_S = 2
 FLAGS = "FSRP."
@@ -48,20 +47,19 @@ def name_lookup(seen, first_numbers):
 def fate(record, call, journey):
     if journey.arrived:
         return ""
-    found = [each if each == RADIO else name_fault(each) for each in causes(record, call, journey)]
+    found = [each if isinstance(each, str) else name_fault(each) for each in causes(record, call, journey)]
     return f"  LOST TO {'; '.join(found)}" if found else "  DROPPED IN NO FAULT"
 
 
 def packet_lines(record, call):
     """Yields the time, the line, and whether it is routine: a packet that arrived, and is no part of a handshake."""
-    sightings = packets_of(record, call)
     first_numbers = {}
-    for each in sightings:
+    for each in packets_of(record, call):
         if not each.segment:
             yield each.at, name_lookup(each, first_numbers), True
         elif each.segment.flags & SYN and each.place == "phone":
             first_numbers.setdefault(each.to_phone, each.segment.sequence)
-    for journey in journeys(sightings):
+    for journey in journeys_of(record, call):
         way = " > ".join(name_hop(hop, journey.at) for hop in journey.hops)
         if journey.hops[0].place == "kernel" and not journey.to_phone:
             way = f"its gate > {way}"

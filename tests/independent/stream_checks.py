@@ -77,9 +77,9 @@ def message_waits(call, until):
 
 def waits_of(record, call):
     """Those of over half a second, while the call was covered."""
-    until = min(covered_until(record, call), record.end)
-    waits = [*message_waits(call, until), *(stream_waits(call, until) if call.parts else ())]
-    return [(since, start, end) for since, start, end in waits if end - start > 0.5]
+    waits = [*message_waits(call, record.end), *(stream_waits(call, record.end) if call.parts else ())]
+    return [(since, start, until) for since, start, end in waits
+            if end - start > 0.5 and (until := min(end, covered_until(record, call))) - start > 0.5]
 
 
 def long_waits(record, call):
