@@ -36,10 +36,16 @@ struct Segment {
 // A whole IP packet with correct checksums.
 [[nodiscard]] Bytes build_segment(const Segment& segment);
 
+// The ICMP error of a router that has no way to deliver `segment`, in the name of its destination.
+[[nodiscard]] Bytes build_unreachable(const Segment& segment);
+
 // A bare segment, as the flow's phone would send it.
 [[nodiscard]] Segment from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
 [[nodiscard]] inline Bytes build_from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
   return build_segment(from_phone(service, flow, seq, flags));
 }
+
+// A bare segment, as the server would send it.
+[[nodiscard]] Segment to_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
 
 }  // namespace hover

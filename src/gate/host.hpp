@@ -17,12 +17,23 @@ enum class SocketState : uint8_t {
   time_wait,
 };
 
+// What a socket's sequence numbers do not tell.
+struct SocketFacts {
+  SocketState state = SocketState::none;
+  bool sent_fin = false;
+  bool received_fin = false;
+  uint8_t orphan_backoffs = 0;  // If the server has closed it: how often its retransmission timeout has doubled.
+  uint32_t unacknowledged = 0;  // Of what it has sent.
+};
+
 // The backend's own TCP, as far as a gate can ask about it and act on it.
 class Host {
  public:
   virtual ~Host() = default;
 
   [[nodiscard]] virtual SocketState socket_state(const Flow& flow) = 0;
+  // The same with more detail, at a higher cost.
+  [[nodiscard]] virtual SocketFacts socket_facts(const Flow& flow) { return {socket_state(flow)}; }
 
   // The same for many flows. That takes long, so a host may hand the gate packets before it returns.
   [[nodiscard]] virtual std::vector<SocketState> survey(std::span<const Flow> flows) {

@@ -1,9 +1,10 @@
 #include "os/linux_host.hpp"
 
+#include <linux/bpf.h>  // The one header of the kernel's that names TCP's states.
 #include <linux/inet_diag.h>
 #include <linux/sock_diag.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -35,25 +36,53 @@ const inet_diag_msg& socket_in(const nlmsghdr& answer) {
 
 SocketState state_of(const inet_diag_msg& socket) {
   switch (socket.idiag_state) {
-    case TCP_LISTEN:
+    case BPF_TCP_LISTEN:
       return SocketState::listening;
-    case TCP_SYN_RECV:
+    case BPF_TCP_SYN_RECV:
       return SocketState::handshake;
-    case TCP_TIME_WAIT:
+    case BPF_TCP_TIME_WAIT:
       return SocketState::time_wait;
-    case TCP_CLOSE:
+    case BPF_TCP_CLOSE:
       return SocketState::none;
     default:
       return SocketState::open;
   }
 }
 
+// All zero for a socket that has only its name left.
+tcp_info info_in(const nlmsghdr& answer) {
+  const mnl_attr_cb_t copy = [](const nlattr* attribute, void* info) {
+    const size_t size = std::min<size_t>(mnl_attr_get_payload_len(attribute), sizeof(tcp_info));
+    if (mnl_attr_get_type(attribute) == INET_DIAG_INFO) std::memcpy(info, mnl_attr_get_payload(attribute), size);
+    return MNL_CB_OK;
+  };
+  tcp_info info{};
+  mnl_attr_parse(&answer, sizeof(inet_diag_msg), copy, &info);
+  return info;
+}
+
+SocketFacts facts_in(const nlmsghdr& answer) {
+  const inet_diag_msg& socket = socket_in(answer);
+  const tcp_info info = info_in(answer);
+  const auto is_in = [&](auto... states) { return ((socket.idiag_state == states) || ...); };
+  const bool finishing = is_in(BPF_TCP_FIN_WAIT1, BPF_TCP_CLOSING, BPF_TCP_LAST_ACK);
+  return {.state = state_of(socket),
+          .sent_fin = (finishing && info.tcpi_notsent_bytes == 0) || is_in(BPF_TCP_FIN_WAIT2),
+          .received_fin = is_in(BPF_TCP_CLOSE_WAIT, BPF_TCP_CLOSING, BPF_TCP_LAST_ACK),
+          .orphan_backoffs = finishing && socket.idiag_inode == 0 ? info.tcpi_backoff : uint8_t{0},
+          .unacknowledged = socket.idiag_wqueue - std::min(socket.idiag_wqueue, info.tcpi_notsent_bytes)};
+}
+
 // Any error but "no such socket" is fatal, because it must not be taken to mean that. A restart loses nothing.
+void ask(Netlink& netlink, const inet_diag_req_v2& request, const Netlink::Visitor& visit) {
+  netlink.begin(SOCK_DIAG_BY_FAMILY, 0, request);
+  const int error = netlink.finish(visit);
+  if (error != 0 && error != ENOENT) fail("ask the kernel about a socket", error);
+}
+
 std::optional<inet_diag_msg> find_socket(Netlink& netlink, const Service& service, const Flow& flow) {
   std::optional<inet_diag_msg> socket;
-  netlink.begin(SOCK_DIAG_BY_FAMILY, 0, request_for(service, flow));
-  const int error = netlink.finish([&](const nlmsghdr& answer) { socket = socket_in(answer); });
-  if (error != 0 && error != ENOENT) fail("ask the kernel about a socket", error);
+  ask(netlink, request_for(service, flow), [&](const nlmsghdr& answer) { socket = socket_in(answer); });
   return socket;
 }
 
@@ -64,6 +93,14 @@ SocketState LinuxHost::socket_state(const Flow& flow) {
   return socket ? state_of(*socket) : SocketState::none;
 }
 
+SocketFacts LinuxHost::socket_facts(const Flow& flow) {
+  inet_diag_req_v2 request = request_for(service_, flow);
+  request.idiag_ext = 1U << (INET_DIAG_INFO - 1);
+  SocketFacts facts;
+  ask(netlink_, request, [&](const nlmsghdr& answer) { facts = facts_in(answer); });
+  return facts;
+}
+
 std::vector<Flow> LinuxHost::open_sockets() {
   std::vector<Flow> flows;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
@@ -71,7 +108,7 @@ std::vector<Flow> LinuxHost::open_sockets() {
       const auto* bytes = reinterpret_cast<const uint8_t*>(words);
       return family == AF_INET ? Address::from_ipv4(bytes) : Address::from_ipv6(bytes);
     };
-    constexpr uint32_t unwanted = 1U << TCP_LISTEN | 1U << TCP_TIME_WAIT | 1U << TCP_CLOSE;
+    constexpr uint32_t unwanted = 1U << BPF_TCP_LISTEN | 1U << BPF_TCP_TIME_WAIT | 1U << BPF_TCP_CLOSE;
     netlink_.begin(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
                    inet_diag_req_v2{.sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_states = ~unwanted});
     const int error = netlink_.finish([&](const nlmsghdr& answer) {

@@ -12,6 +12,7 @@ class LinuxHost : public Host {
   LinuxHost(const Service& service, const TunQueue& tun) : service_(service), tun_(tun), netlink_(NETLINK_SOCK_DIAG) {}
 
   [[nodiscard]] SocketState socket_state(const Flow& flow) override;
+  [[nodiscard]] SocketFacts socket_facts(const Flow& flow) override;
   [[nodiscard]] std::vector<Flow> open_sockets() override;
   void destroy_socket(const Flow& flow) override;
   void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override;
