@@ -23,12 +23,29 @@ void Adoption::hasten(const Flow& flow) {
   if (awaits(flow)) round_.push_back(flow);
 }
 
-bool Adoption::hear(const Packet& segment) {
+bool Adoption::hear(const Packet& segment, Connection& connection) {
   const auto found = unheard_.find(segment.outbound_flow());
   if (found == unheard_.end() || !found->second || segment.end_seq() != segment.seq) return false;
+  const SocketFacts socket = *found->second;
   handshaking_.erase(found->first);
   unheard_.erase(found);
+
+  const uint32_t first_unacknowledged = segment.seq - socket.unacknowledged;
+  uint32_t& acked = connection.position.sent_acked;
+  if (after(acked, first_unacknowledged)) acked = first_unacknowledged;
+  connection.server_finished = connection.server_finished || socket.sent_fin;
+  connection.phone_finished = connection.phone_finished || socket.received_fin;
+  undo_backoffs(connection.flow, first_unacknowledged, socket.orphan_backoffs);
   return true;
+}
+
+// Linux gives a socket that its server has closed only 102 s to deliver the rest, and its few tries in that time may
+// all fall where no gate runs. Each ICMP error takes back one doubling of its timeout (RFC 6069), so it tries again
+// now. Other sockets get none: they have 15 minutes, and a server that asked for such errors would take one as fatal.
+void Adoption::undo_backoffs(const Flow& flow, uint32_t first_unacknowledged, int backoffs) {
+  if (backoffs == 0) return;
+  prompts_.insert(prompts_.end(), backoffs,
+                  build_unreachable(to_phone(service_, flow, first_unacknowledged, tcp::ack)));
 }
 
 bool Adoption::hear_handshake(const Packet& segment) {
@@ -37,30 +54,33 @@ bool Adoption::hear_handshake(const Packet& segment) {
 }
 
 bool Adoption::tick(Instant now, std::vector<Bytes>& for_kernel) {
+  std::ranges::move(std::exchange(prompts_, {}), std::back_inserter(for_kernel));
   if (round_.empty() && !unheard_.empty() && now >= next_round_) {
-    for (const auto& [flow, probed] : unheard_) round_.push_back(flow);
+    for (const auto& [flow, socket] : unheard_) round_.push_back(flow);
     std::ranges::sort(round_, {}, [](const Flow& flow) {
       return std::tuple(flow.phone.head, flow.phone.tail, flow.phone_port, flow.service_port);
     });
   }
   for (size_t done = 0; done < probes_per_tick && !round_.empty(); ++done, round_.pop_back()) {
-    const Flow& flow = round_.back();
     next_round_ = now + round_interval;
-    if (!unheard_.contains(flow)) continue;
-    const SocketState socket = host_.socket_state(flow);
-    if (socket == SocketState::handshake) {
-      if (!handshaking_[flow]) for_kernel.push_back(build_from_phone(service_, flow, 0, 0));
-      continue;
-    }
-    handshaking_.erase(flow);
-    if (socket != SocketState::open) {
-      unheard_.erase(flow);
-      continue;
-    }
-    unheard_[flow] = true;
-    for_kernel.push_back(build_from_phone(service_, flow, 0, tcp::syn | tcp::ack));
+    if (unheard_.contains(round_.back())) probe(round_.back(), for_kernel);
   }
   return !round_.empty();
+}
+
+void Adoption::probe(const Flow& flow, std::vector<Bytes>& for_kernel) {
+  const SocketFacts socket = host_.socket_facts(flow);
+  if (socket.state == SocketState::handshake) {
+    if (!handshaking_[flow]) for_kernel.push_back(build_from_phone(service_, flow, 0, 0));
+    return;
+  }
+  handshaking_.erase(flow);
+  if (socket.state != SocketState::open) {
+    unheard_.erase(flow);
+    return;
+  }
+  unheard_[flow] = socket;
+  for_kernel.push_back(build_from_phone(service_, flow, 0, tcp::syn | tcp::ack));
 }
 
 }  // namespace hover

@@ -2,10 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fleet/codec.hpp"
+#include <optional>
+
 #include "fleet/time.hpp"
+#include "gate/connection.hpp"
 #include "gate/host.hpp"
-#include "packet/parse.hpp"
 
 namespace hover {
 
@@ -20,7 +21,7 @@ class Adoption {
   Adoption(const Service& service, Host& host);
 
   // Names one more connection to be probed until the kernel has spoken on it.
-  void expect(const Flow& flow) { unheard_.emplace(flow, false); }
+  void expect(const Flow& flow) { unheard_.emplace(flow, std::nullopt); }
 
   // Has this one probed next, if it is still awaited.
   void hasten(const Flow& flow);
@@ -31,8 +32,8 @@ class Adoption {
   [[nodiscard]] bool awaits(const Flow& flow) const { return !unheard_.empty() && unheard_.contains(flow); }
 
   // Returns whether the kernel's `segment` answers a probe. No other will do: a retransmission or a keepalive stands
-  // behind what the phone has been sent, so the phone's ACKs would never fit.
-  bool hear(const Packet& segment);
+  // behind what the phone has been sent, so the phone's ACKs would never fit. If so, this completes the record.
+  bool hear(const Packet& segment, Connection& connection);
 
   // Whether the kernel's `segment` is the first ACK since its socket was probed as a handshake.
   bool hear_handshake(const Packet& segment);
@@ -41,12 +42,16 @@ class Adoption {
   [[nodiscard]] uint32_t unheard() const { return unheard_.size() - handshaking_.size(); }
 
  private:
+  void probe(const Flow& flow, std::vector<Bytes>& for_kernel);
+  void undo_backoffs(const Flow& flow, uint32_t first_unacknowledged, int backoffs);
+
   Service service_;
   Host& host_;
-  absl::flat_hash_map<Flow, bool> unheard_;  // Whether each has been probed.
+  absl::flat_hash_map<Flow, std::optional<SocketFacts>> unheard_;  // Each as it was when last probed.
   // Those of them that were in a handshake when last asked about, and whether each has answered as one.
   absl::flat_hash_map<Flow, bool> handshaking_;
   std::vector<Flow> round_;
+  std::vector<Bytes> prompts_;
   Instant next_round_;
 };
 

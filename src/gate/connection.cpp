@@ -37,7 +37,7 @@ bool Connection::fits(const Lookup& numbers) const {
 }
 
 bool Connection::proves_reset(uint32_t seq) const {
-  return in_handshake() ? seq == position.sent_next : between(position.sent_acked, seq, position.sent_next);
+  return in_handshake() ? seq == position.sent_next : position.stands_at(seq);
 }
 
 bool Connection::resembles(const Packet& sent) const {

@@ -34,6 +34,8 @@ struct Connection {
   bool spoke : 1 = false;    // The kernel has sent something since the last sweep.
   bool adopted : 1 = false;  // Its handshake was not seen, so its window scale and earlier windows are unknown.
   bool refused : 1 = false;  // Accepted, but the kernel has not taken the ACK, as when the listener's queue is full.
+  bool server_reset : 1 = false;  // A RST has left for the phone.
+  uint8_t loan_way = 0;           // Its cell in its row of this process's loans, counted from 1. Zero if it has none.
 
   [[nodiscard]] bool in_handshake() const { return phase == Phase::half_open || phase == Phase::accepted; }
   [[nodiscard]] bool has_two_syn_acks() const {
@@ -42,7 +44,9 @@ struct Connection {
   [[nodiscard]] bool awaits_ack() const { return phase == Phase::half_open || (phase == Phase::accepted && refused); }
   [[nodiscard]] bool can_be_revived() const { return awaits_ack() && offer() != 0 && !phone_reset; }
   [[nodiscard]] bool is_live() const { return phase == Phase::accepted || phase == Phase::open; }
-  [[nodiscard]] bool phone_knows_it_ended() const { return phone_reset || (phone_finished && server_finished); }
+  [[nodiscard]] bool phone_has_it_all() const { return server_finished && position.sent_acked == position.sent_next; }
+  [[nodiscard]] bool phone_knows_it_ended() const { return phone_reset || (phone_finished && phone_has_it_all()); }
+  [[nodiscard]] bool phone_waits() const { return !phone_reset && !server_reset && !phone_has_it_all(); }
   [[nodiscard]] bool is_ending() const { return phone_reset || phone_finished || server_finished; }
   [[nodiscard]] Claim claim() const;
 

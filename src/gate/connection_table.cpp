@@ -10,6 +10,7 @@ ConnectionTable::ConnectionTable(const GateState& state, Lender& lender, uint64_
     Connection& connection = state_.places[place];
     const bool used = connection.phase != Phase::free && connection.phase <= Phase::closed;
     if (used && index_.emplace(connection.flow, place).second) {
+      connection.loan_way = 0;
       account_for(connection);
       last_serial_ = std::max(last_serial_, connection.serial);
     } else {

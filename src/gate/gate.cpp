@@ -97,7 +97,7 @@ std::optional<uint32_t> Gate::handle_outbound(std::span<uint8_t> bytes, Instant 
   Packet packet;
   Drop fault = parse(bytes.data(), bytes.data() + bytes.size(), packet);
   if (fault == Drop::none && !service_.has_address(packet.source)) fault = Drop::not_service;
-  if (fault == Drop::none && awaits_id(now)) fault = Drop::no_owner;
+  if (fault == Drop::none && awaits_id(now) && !packet.has(tcp::rst)) fault = Drop::no_owner;
   const FlowHash hash = hash_flow(flow_key_, packet.outbound_flow());
   if (fault == Drop::none && packet.kind != PacketKind::fragment) {
     const bool ours = packet.kind == PacketKind::segment && service_.has_port(packet.source_port) && !packet.opens();
@@ -182,9 +182,11 @@ Instant Gate::tick(Instant now) {
   return now + (busy ? busy_tick_interval : tick_interval);
 }
 
-void Gate::refresh_records() const {
+void Gate::refresh_records(const LoanTable& loans) const {
+  if (loans.header().layout != LoanHeader::current_layout) return;
   for (Connection& connection : owner_.table().places()) {
-    if (connection.phase != Phase::free) owner_.table().refresh(connection);
+    if (connection.phase == Phase::free || connection.in_handshake()) continue;
+    if (const Loan* loan = loans.find(connection.flow, connection.hash_high)) Lender::refresh(connection, *loan);
   }
 }
 
@@ -203,7 +205,7 @@ GateStats Gate::stats(Instant now) const {
   return stats;
 }
 
-// A gate that has lost its state lets nothing out until it has been polled, or has waited long enough to know that it
+// A gate that has lost its state lets only RSTs out until it has been polled, or has waited long enough to know that it
 // will not be. A segment without a stamp would replace the stamp that the phone is echoing.
 bool Gate::awaits_id(Instant now) const {
   return state_.header.bypassed == 0 && membership_.standing().version == Version{} && now < caught_up_at_;

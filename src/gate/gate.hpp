@@ -29,7 +29,7 @@ struct GateStats {
 //
 // Give it each control datagram, and each packet from the data port or the TUN device that the shortcut has not passed
 // (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams(), hand the
-// kernel take_for_kernel() and send phones take_reminders().
+// kernel take_for_kernel() and send take_for_phones().
 class Gate {
  public:
   enum class Admission : uint8_t {
@@ -67,10 +67,11 @@ class Gate {
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Bytes> take_for_kernel() { return std::exchange(for_kernel_, {}); }
-  [[nodiscard]] std::vector<Bytes> take_reminders() { return owner_.opener().stragglers().take_reminders(); }
+  [[nodiscard]] std::vector<Bytes> take_for_phones() { return owner_.take_for_phones(); }
 
-  // Call before stopping, so that the next process finds the records as the shortcut left them.
-  void refresh_records() const;
+  // Brings the records up to what a shortcut has passed. Call it before the first packet with the last process's loans,
+  // if they are at hand, and before stopping with this one's.
+  void refresh_records(const LoanTable& loans) const;
 
   void set_keys(const NodeKeys& keys);
   void count_drops(Drop reason, uint64_t packets) { stats_.drops.count(reason, packets); }

@@ -11,23 +11,26 @@ constexpr Duration rest = 1s;
 }  // namespace
 
 Lender::Lender(LoanTable loans, const Service& service, const FlowKey& key) : loans_(loans) {
+  loans_.header().layout = LoanHeader::current_layout;
   loans_.header().key = key;
   loans_.header().service = service;
 }
 
 void Lender::refresh(Connection& connection) const {
-  const Loan* loan = loan_of(connection);
-  if (loan == nullptr) return;
-  const Position position = loan->position();
+  if (const Loan* loan = loan_of(connection)) refresh(connection, *loan);
+}
+
+void Lender::refresh(Connection& connection, const Loan& loan) {
+  const Position position = loan.position();
   connection.spoke = connection.spoke || position.sent_next != connection.position.sent_next ||
                      position.received_next != connection.position.received_next;
   connection.position = position;
-  const auto [clock, sent] = loan->last_timestamp();
+  const auto [clock, sent] = loan.last_timestamp();
   connection.timestamp_sent = sent;
   connection.clock_lead = static_cast<int16_t>(clock - sent);
 }
 
-void Lender::lend(const Connection& connection, bool passes) {
+void Lender::lend(Connection& connection, bool passes) {
   Loan* loan = loan_of(connection);
   if (loan == nullptr && passes) loan = open_loan(connection);
   if (loan == nullptr) return;
@@ -42,13 +45,15 @@ void Lender::lend(const Connection& connection, bool passes) {
   loan->terms.set(terms.pack());
 }
 
+bool Lender::has_sent_abort(const Connection& connection) const {
+  const Loan* loan = loan_of(connection);
+  return loan != nullptr && loan->abort_sent.get() != 0;
+}
+
 void Lender::recall(const Connection& connection) {
-  uint32_t number = 0;
-  if (connection.in_handshake()) return;
-  if (auto* cell = loans_.cell_of(connection.flow, connection.hash_high, number)) {
-    cell->set(0);
-    recalled_.push_back(number);
-  }
+  if (connection.loan_way == 0) return;
+  recalled_.push_back(LoanRow::number_in(cell_of(connection).get()));
+  cell_of(connection).set(0);
 }
 
 void Lender::tick(Instant now) {
@@ -58,12 +63,16 @@ void Lender::tick(Instant now) {
   resting_ = std::exchange(recalled_, {});
 }
 
+Shared<uint32_t>& Lender::cell_of(const Connection& connection) const {
+  return loans_.row_of(connection.hash_high).cells[connection.loan_way - 1];
+}
+
 Loan* Lender::loan_of(const Connection& connection) const {
-  return connection.in_handshake() ? nullptr : loans_.find(connection.flow, connection.hash_high);
+  return connection.loan_way == 0 ? nullptr : &loans_.loan(LoanRow::number_in(cell_of(connection).get()));
 }
 
 // The new loan passes nothing until it has terms.
-Loan* Lender::open_loan(const Connection& connection) {
+Loan* Lender::open_loan(Connection& connection) {
   auto& cells = loans_.row_of(connection.hash_high).cells;
   auto* cell = std::ranges::find(cells, 0U, &Shared<uint32_t>::get);
   if (free_.empty() && never_used_ < loans_.capacity()) free_.push_back(never_used_++);
@@ -74,12 +83,14 @@ Loan* Lender::open_loan(const Connection& connection) {
   Loan& loan = loans_.loan(number);
   loan.flow = connection.flow;
   loan.terms.set(0);
+  loan.abort_sent.set(0);
   loan.sent_next.reset(connection.position.sent_next);
   loan.received_next.reset(connection.position.received_next);
   loan.window.reset(connection.position.window);
   loan.window_scale = connection.window_scale;
   std::atomic_thread_fence(std::memory_order_release);
   cell->set(LoanRow::cell_for(connection.hash_high, number));
+  connection.loan_way = cell - cells + 1;
   return &loan;
 }
 

@@ -22,9 +22,13 @@ class Lender {
 
   // Brings the record up to what the shortcut has passed.
   void refresh(Connection& connection) const;
+  static void refresh(Connection& connection, const Loan& loan);
 
   // Makes or renews the loan. Unless `passes`, it is only kept up to date, and the shortcut leaves its packets alone.
-  void lend(const Connection& connection, bool passes);
+  void lend(Connection& connection, bool passes);
+
+  // Whether the shortcut has itself sent the phone the RST with which the socket ended.
+  [[nodiscard]] bool has_sent_abort(const Connection& connection) const;
 
   // Ends the loan, when the record ends.
   void recall(const Connection& connection);
@@ -32,8 +36,9 @@ class Lender {
   void tick(Instant now);
 
  private:
+  [[nodiscard]] Shared<uint32_t>& cell_of(const Connection& connection) const;
   [[nodiscard]] Loan* loan_of(const Connection& connection) const;
-  [[nodiscard]] Loan* open_loan(const Connection& connection);
+  [[nodiscard]] Loan* open_loan(Connection& connection);
 
   LoanTable loans_;
   uint32_t never_used_ = 0;  // No loan from this number on has been.

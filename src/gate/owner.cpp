@@ -26,9 +26,14 @@ Owner::Owner(const Service& service, const FlowKey& key, const GateState& state,
       host_(host),
       lender_(loans, service, key),
       table_(state, lender_, log_id),
-      sweeper_(table_, host, [this](const Connection& swept) { lend(swept, hash_flow(key_, swept.flow)); }),
+      sweeper_(service, table_, host, [this](Connection& swept) { lend(swept, hash_flow(key_, swept.flow)); }),
       opener_(service, table_, sweeper_, host),
-      adoption_(service, host) {}
+      adoption_(service, host) {
+  for (const Connection& connection : table_.places()) {
+    const bool had_socket = connection.phase == Phase::open || connection.phase == Phase::closed;
+    if (had_socket && connection.phone_waits() && !adoption_.awaits(connection.flow)) sweeper_.check_soon(connection);
+  }
+}
 
 Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
   Connection* connection = find_fitting(lookup_for(packet));
@@ -56,7 +61,7 @@ Connection* Owner::find_fitting(const Lookup& numbers) {
   return nullptr;
 }
 
-void Owner::lend(const Connection& connection, FlowHash hash) {
+void Owner::lend(Connection& connection, FlowHash hash) {
   lender_.lend(connection, connection.phase == Phase::open && !connection.is_ending() &&
                                stamper_.is_steady(connection, hash) && !adoption_.awaits(connection.flow));
 }
@@ -81,38 +86,31 @@ void Owner::spoil_cookie(const Packet& packet, std::span<uint8_t> bytes) {
 }
 
 Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> bytes, Instant now) {
-  Connection* connection = table_.find(packet.outbound_flow());
-  if (packet.has(tcp::rst)) {
-    if (connection == nullptr || !connection->proves_reset(packet.seq)) return Drop::unproven_reset;
-    connection->phone_reset = connection->in_handshake();  // Nothing is left of a handshake to linger for.
-    sweeper_.check_soon(*connection);
-    return Drop::none;
-  }
+  Connection* known = table_.find(packet.outbound_flow());
+  if (packet.has(tcp::rst)) return release_reset(known, packet, hash, now);
+  if (known != nullptr && Opener::ends_made_up_connection(*known, packet)) return Drop::probe_answer;
+  if (adoption_.hear_handshake(packet) && adopt_handshake(known, packet, hash, bytes, now)) return Drop::probe_answer;
 
-  if (connection != nullptr && Opener::ends_made_up_connection(*connection, packet)) return Drop::probe_answer;
-
-  const bool unproven = adoption_.awaits(packet.outbound_flow());
-  if (unproven && adoption_.hear_handshake(packet) && adopt_handshake(connection, packet, hash, bytes, now)) {
-    return Drop::probe_answer;
-  }
-  if (packet.has(tcp::syn)) {
-    connection = note_syn_ack(connection, packet, hash, bytes, now);
-  } else if (connection == nullptr || (unproven && !connection->resembles(packet))) {
-    connection = adopt(packet, hash, now);
-  } else if (unproven) {
-    // An earlier process's shortcut may have offered wider windows, and sent later timestamps, than the record shows.
-    connection->adopted = true;
-    if (!stamper_.is_steady(*connection, hash)) {
-      table_.change(*connection, [&](Connection& changed) { stamper_.adopt(changed, hash, packet); });
-    }
-  }
+  Connection* connection =
+      packet.has(tcp::syn) ? note_syn_ack(known, packet, hash, bytes, now) : note_segment(known, packet, hash, now);
   if (connection == nullptr) return Drop::table_full;
-  if (!packet.has(tcp::syn)) note_segment(*connection, packet, now);
   stamp(*connection, packet, hash, bytes);
-
-  const bool answers_probe = unproven && adoption_.hear(packet);
+  const bool answers_probe = adoption_.hear(packet, *connection);
   lend(*connection, hash);
   return answers_probe ? Drop::probe_answer : Drop::none;  // A restart should not wake every phone's radio.
+}
+
+// A socket that is aborted before it has answered a probe gives its numbers in its RST. The kernel's other RSTs only
+// repeat the numbers of the segment that drew them, and have either no ACK or no sequence number (RFC 9293, 3.10.7.1).
+Drop Owner::release_reset(Connection* connection, const Packet& packet, FlowHash hash, Instant now) {
+  const bool aborts = packet.has(tcp::ack) && packet.seq != 0;
+  if (aborts && adoption_.awaits(packet.outbound_flow())) connection = note_segment(connection, packet, hash, now);
+  if (connection == nullptr) return Drop::unproven_reset;
+  sweeper_.check_soon(*connection);
+  if (!connection->proves_reset(packet.seq)) return Drop::unproven_reset;
+  connection->phone_reset = connection->in_handshake();  // Nothing is left of a handshake to linger for.
+  connection->server_reset = true;
+  return aborts && lender_.has_sent_abort(*connection) ? Drop::repeated_reset : Drop::none;
 }
 
 // A cookie keeps its options in its timestamp's low bits, which a socket that came after it must not overwrite.
@@ -152,19 +150,34 @@ bool Owner::adopt_handshake(Connection* known, const Packet& packet, FlowHash ha
   return true;
 }
 
-Connection* Owner::adopt(const Packet& packet, FlowHash hash, Instant now) {
-  Connection record = record_of(packet, hash, Phase::open, now);
-  record.adopted = true;
-  stamper_.adopt(record, hash, packet);
-  return table_.insert(record);
+// Returns a record that the kernel's segment can follow. Null if the table is full.
+Connection* Owner::adopt(Connection* known, const Packet& packet, FlowHash hash, Instant now) {
+  if (known == nullptr || !known->resembles(packet)) {
+    Connection record = record_of(packet, hash, Phase::open, now);
+    record.adopted = true;
+    stamper_.adopt(record, hash, packet);
+    return table_.insert(record);
+  }
+  // An earlier process's shortcut may have offered wider windows than the record shows. It may also have sent later
+  // timestamps than a stamp would be: the real clock's, which it passes only where they are claimed as foreign.
+  known->adopted = true;
+  if (known->foreign_timestamps || !stamper_.is_steady(*known, hash)) {
+    table_.change(*known, [&](Connection& changed) { stamper_.adopt(changed, hash, packet); });
+  }
+  return known;
 }
 
-void Owner::note_segment(Connection& connection, const Packet& packet, Instant now) {
+Connection* Owner::note_segment(Connection* connection, const Packet& packet, FlowHash hash, Instant now) {
+  if (connection == nullptr || adoption_.awaits(connection->flow)) connection = adopt(connection, packet, hash, now);
+  if (connection == nullptr) return nullptr;
   // A half-open socket also sends bare ACKs, to challenge a SYN from a new user of its 5-tuple.
-  if (connection.phase == Phase::half_open && host_.socket_state(connection.flow) != SocketState::open) return;
-  if (connection.in_handshake()) table_.enter(connection, Phase::open, now);
-  connection.note_sent(packet);
-  if (connection.phone_knows_it_ended() || connection.phase == Phase::closed) sweeper_.check_soon(connection);
+  if (connection->phase == Phase::half_open && host_.socket_state(connection->flow) != SocketState::open) {
+    return connection;
+  }
+  if (connection->in_handshake()) table_.enter(*connection, Phase::open, now);
+  connection->note_sent(packet);
+  if (connection->phone_knows_it_ended() || connection->phase == Phase::closed) sweeper_.check_soon(*connection);
+  return connection;
 }
 
 LookupAnswer Owner::answer(const Lookup& lookup) {
@@ -179,6 +192,12 @@ bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<
   const bool more_to_open = opener_.tick(pace == Sweeper::Pace::closing, elapsed, now, for_kernel);
   const bool more_to_adopt = adoption_.tick(now, for_kernel);
   return sweeper_.tick(pace, elapsed, now) || more_to_adopt || more_to_open;
+}
+
+std::vector<Bytes> Owner::take_for_phones() {
+  std::vector<Bytes> packets = opener_.stragglers().take_reminders();
+  std::ranges::move(sweeper_.take_resets(), std::back_inserter(packets));
+  return packets;
 }
 
 }  // namespace hover

@@ -25,6 +25,7 @@ class Owner {
 
   // Adds packets to `for_kernel`. Returns whether more work is due at once.
   bool tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);
+  [[nodiscard]] std::vector<Bytes> take_for_phones();
 
   void stamp_with(StampChoice stamp);
   void trust(Ipv4 balancer) const { lender_.trust(balancer); }
@@ -38,16 +39,17 @@ class Owner {
 
  private:
   [[nodiscard]] Connection* find_fitting(const Lookup& numbers);
-  void lend(const Connection& connection, FlowHash hash);
+  void lend(Connection& connection, FlowHash hash);
   [[nodiscard]] bool outlived_its_socket(const Connection& connection, const Packet& packet);
   void spoil_cookie(const Packet& packet, std::span<uint8_t> bytes);
+  [[nodiscard]] Drop release_reset(Connection* connection, const Packet& packet, FlowHash hash, Instant now);
+  [[nodiscard]] Connection* note_segment(Connection* connection, const Packet& packet, FlowHash hash, Instant now);
   [[nodiscard]] Connection* note_syn_ack(Connection* known, const Packet& packet, FlowHash hash, ByteView bytes,
                                          Instant now);
-  [[nodiscard]] Connection* adopt(const Packet& packet, FlowHash hash, Instant now);
+  [[nodiscard]] Connection* adopt(Connection* known, const Packet& packet, FlowHash hash, Instant now);
   [[nodiscard]] bool adopt_handshake(Connection* known, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes,
                                      Instant now);
   void stamp(Connection& connection, const Packet& packet, FlowHash hash, std::span<uint8_t> bytes);
-  void note_segment(Connection& connection, const Packet& packet, Instant now);
 
   FlowKey key_;
   Host& host_;

@@ -1,5 +1,6 @@
 #include "gate/sweeper.hpp"
 
+#include "fleet/build_packet.hpp"
 #include "gate/handshakes.hpp"
 
 namespace hover {
@@ -61,6 +62,7 @@ void Sweeper::ask_kernel(Instant now) {
 // Returns whether it takes a question to the kernel.
 bool Sweeper::visit(Connection& connection, Pace pace, Instant now) {
   if (connection.phase == Phase::closed && time_in_phase(connection, now) > linger) table_.erase(connection);
+  if (connection.phase == Phase::closed && connection.phone_waits()) check_soon(connection);
   if (!connection.is_live()) return false;
   if (pace == Pace::closing) {
     host_.destroy_socket(connection.flow);
@@ -84,17 +86,27 @@ void Sweeper::enter(Connection& connection, Phase phase, Instant now) {
 }
 
 void Sweeper::check(Connection& connection, SocketState socket, Instant now) {
+  const bool gone = socket == SocketState::listening || socket == SocketState::none;
   if (socket == SocketState::handshake) connection.refused = true;
   if (socket == SocketState::open) {
     if (connection.phase != Phase::open) enter(connection, Phase::open, now);
-  } else if (connection.phone_knows_it_ended() && socket != SocketState::time_wait &&
-             socket != SocketState::handshake) {
-    table_.erase(connection);
+  } else if (gone && connection.phone_knows_it_ended()) {
+    return table_.erase(connection);
   } else if (connection.phase == Phase::open ||
              (connection.phase == Phase::accepted && socket != SocketState::handshake &&
               time_in_phase(connection, now) > handshake_lifetime)) {
     enter(connection, Phase::closed, now);
   }
+  if (gone && connection.phase == Phase::closed && connection.phone_waits()) reset_phone(connection);
+}
+
+// The kernel's own RST was sent while no gate ran, or was lost on the way here, or stood past what the phone was sent.
+void Sweeper::reset_phone(Connection& connection) {
+  table_.refresh(connection);
+  Segment reset = to_phone(service_, connection.flow, connection.position.sent_next, tcp::rst | tcp::ack);
+  reset.ack = connection.position.received_next;
+  resets_.push_back(build_segment(reset));
+  connection.server_reset = true;
 }
 
 }  // namespace hover

@@ -61,6 +61,7 @@ struct alignas(64) Loan {
   Ratchet received_next;
   Ratchet window;
   uint8_t window_scale;
+  Shared<uint8_t> abort_sent;  // By the shortcut in the kernel, so the gate need not.
 
   // `sent_acked` is read first and written last, so that it is never seen ahead of `sent_next`.
   [[nodiscard]] HOVER_INLINE Position position() const {
@@ -96,7 +97,10 @@ struct alignas(64) LoanRow {
 
 // The part of fixed size. The index and the loans follow it.
 struct alignas(64) LoanHeader {
-  FlowKey key;  // Written before the first packet.
+  static constexpr uint32_t current_layout = 0x57484c01;  // "WHL", then 1. A gate reads no loans of another.
+
+  uint32_t layout;  // These three are written before the first packet.
+  FlowKey key;
   Service service;
   Shared<uint16_t> stamp;  // A StampChoice. Changing it suspends every loan that was made under another.
   TrustedHosts balancers;
@@ -124,18 +128,13 @@ class LoanTable {
     return reinterpret_cast<Loan*>(rows() + rows_for(capacity_))[bounded(number, capacity_)];
   }
 
-  // The flow's cell in the index, or null.
-  [[nodiscard]] HOVER_INLINE Shared<uint32_t>* cell_of(const Flow& flow, uint32_t hash_high, uint32_t& number) const {
-    for (auto& cell : row_of(hash_high).cells) {
+  [[nodiscard]] HOVER_INLINE Loan* find(const Flow& flow, uint32_t hash_high) const {
+    for (const auto& cell : row_of(hash_high).cells) {
       const uint32_t word = cell.get();
-      number = LoanRow::number_in(word);
-      if (word >> LoanRow::number_bits == LoanRow::tag_of(hash_high) && loan(number).flow == flow) return &cell;
+      if (word >> LoanRow::number_bits != LoanRow::tag_of(hash_high)) continue;
+      if (Loan& found = loan(LoanRow::number_in(word)); found.flow == flow) return &found;
     }
     return nullptr;
-  }
-  [[nodiscard]] HOVER_INLINE Loan* find(const Flow& flow, uint32_t hash_high) const {
-    uint32_t number = 0;
-    return cell_of(flow, hash_high, number) != nullptr ? &loan(number) : nullptr;
   }
 
  private:

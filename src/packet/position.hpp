@@ -20,6 +20,8 @@ struct Position {
   [[nodiscard]] HOVER_INLINE bool expects(uint32_t seq) const {
     return between(received_next - reach(), seq, received_next + reach());
   }
+  // Whether the phone may expect this sequence number next.
+  [[nodiscard]] HOVER_INLINE bool stands_at(uint32_t seq) const { return between(sent_acked, seq, sent_next); }
 
   // These move the numbers on by a segment from the kernel or from the phone.
   HOVER_INLINE void note_sent(const Packet& packet, uint32_t window_scale) {

@@ -18,6 +18,7 @@ struct Passage {
   uint32_t rewrite_at = 0;  // From the start of the IP header.
   uint32_t old_word = 0;
   uint32_t new_word = 0;
+  Loan* aborted = nullptr;  // Set for a socket's own RST, which the gate must hear of but would let leave.
 };
 
 struct ShortcutCounts {
@@ -33,10 +34,10 @@ struct ShortcutCounts {
 namespace detail {
 
 // The headers of a packet of `size` bytes, of which [begin, end) is in reach. False unless they are an ordinary
-// segment's.
+// segment's, or a RST's.
 HOVER_INLINE bool read_ordinary(const uint8_t* begin, const uint8_t* end, uint32_t size, Packet& packet) {
   if (parse_headers(begin, end, size, packet, Seek::except_in_syns) != Drop::none) return false;
-  return packet.kind == PacketKind::segment && !packet.has(tcp::syn | tcp::fin | tcp::rst) && packet.length == size &&
+  return packet.kind == PacketKind::segment && !packet.has(tcp::syn | tcp::fin) && packet.length == size &&
          packet.payload_at <= end - begin && packet.timestamp_at % 2 == 0;  // The kernel corrects checksums by words.
 }
 
@@ -59,7 +60,7 @@ HOVER_INLINE bool is_expected_echo(const Loan& loan, const Terms& terms, uint32_
   const LoanHeader& header = loans.header();
   Label label;
   if (!header.balancers.contains(source) || read_label(begin, end, label) != Drop::none || label.leg != Leg::to_gate ||
-      !detail::read_ordinary(begin + label_size, end, size - label_size, packet) ||
+      !detail::read_ordinary(begin + label_size, end, size - label_size, packet) || packet.has(tcp::rst) ||
       !header.service.has_address(packet.destination)) {
     return {};
   }
@@ -70,14 +71,13 @@ HOVER_INLINE bool is_expected_echo(const Loan& loan, const Terms& terms, uint32_
   const Terms terms = Terms::unpack(loan->terms.get());
   const Position position = loan->position();
   const uint32_t echo = packet.timestamp_echo;
-  if (!detail::in_force(loans, terms) || !position.expects(packet.seq) ||
-      !between(position.sent_acked, packet.ack, position.sent_next) ||
+  if (!detail::in_force(loans, terms) || !position.expects(packet.seq) || !position.stands_at(packet.ack) ||
       (echo != 0 && !detail::is_expected_echo(*loan, terms, echo, hash))) {
     return {};
   }
   loan->sent_acked.set(packet.ack);
-  if (echo == 0 || !terms.stamped) return {true, hash};
-  return {true, hash, packet.echo_at(), echo, 0};
+  if (echo == 0 || !terms.stamped) return {.passes = true, .hash = hash};
+  return {.passes = true, .hash = hash, .rewrite_at = packet.echo_at(), .old_word = echo};
 }
 
 // Judges a packet of `size` bytes from the kernel. If it passes, send it to the phone.
@@ -88,19 +88,23 @@ HOVER_INLINE bool is_expected_echo(const Loan& loan, const Terms& terms, uint32_
   const FlowHash hash = hash_flow(header.key, packet.outbound_flow());
   Loan* loan = loans.find(packet.outbound_flow(), hash.high());
   if (loan == nullptr) return {};
+  Position position = loan->position();
+  if (packet.has(tcp::rst)) {
+    return {.hash = hash, .aborted = packet.has(tcp::ack) && position.stands_at(packet.seq) ? loan : nullptr};
+  }
 
   const Terms terms = Terms::unpack(loan->terms.get());
   if (!detail::in_force(loans, terms) || terms.timestamps != (packet.timestamp_at != 0)) return {};
-  Position position = loan->position();
   position.note_sent(packet, loan->window_scale % 16);
   loan->advance(position);
-  if (!terms.timestamps) return {true, hash};
+  if (!terms.timestamps) return {.passes = true, .hash = hash};
 
   const uint32_t clock = packet.timestamp;
   const uint32_t sent =
       no_earlier_than(loan->last_timestamp().sent, stamped_clock(clock, hash, terms.stamp), hash, terms.stamp);
   loan->note_timestamp({clock, sent});
-  return {true, hash, sent != clock ? packet.timestamp_at : 0U, clock, sent};
+  const uint32_t rewrite_at = sent != clock ? packet.timestamp_at : 0U;
+  return {.passes = true, .hash = hash, .rewrite_at = rewrite_at, .old_word = clock, .new_word = sent};
 }
 
 }  // namespace hover

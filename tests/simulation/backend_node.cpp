@@ -29,6 +29,7 @@ void BackendNode::boot() {
   device_delay_ = world.dice.one_of<Duration>({20us, 2ms});
   kernel_ = std::make_unique<ServerKernel>(world, address(), [this](Bytes packet) {
     if (shortcut_in_kernel_ && shortcut_out(packet)) return;
+    if (shortcut_in_kernel_) copy_abort(packet);
     after(device_delay_, [this, queued = std::move(packet)]() mutable { pass_outbound(queued); });
   });
   start(Disk::kept);
@@ -52,11 +53,14 @@ void BackendNode::begin(Disk disk) {
   if (plan.sabotage == Sabotage::hasty_deadline) fleet.drain_deadline /= 2;
   const std::span bytes(reinterpret_cast<uint8_t*>(memory_.data()), memory_.size() * sizeof(uint64_t));
   const uint32_t capacity = world.dice.one_of({3U, 100U});  // The smaller is always full.
-  loan_memory_ = std::vector<Loan>(LoanTable::size_for(capacity) / sizeof(Loan));
+  const auto inherited = shortcut_in_kernel_ || disk == Disk::empty ? std::nullopt : loans_;
+  const auto inherited_memory =
+      std::exchange(loan_memory_, std::vector<Loan>(LoanTable::size_for(capacity) / sizeof(Loan)));
   loans_.emplace(loan_memory_.data(), capacity);
   shortcut_in_kernel_ = world.dice.chance(0.5);
   gate_.emplace(fleet, plan.keys, Gate::Identity{address(), boot_, world.dice.next()}, bytes, *loans_, *kernel_,
                 clock.now());
+  if (inherited) gate_->refresh_records(*inherited);
   after(world.dice.spell(5ms), [this] { tick_gate(); });
   after(world.dice.spell(plan.length), [this] { old_memory_ = memory_; });
 }
@@ -85,6 +89,16 @@ bool BackendNode::shortcut_out(Bytes& packet) {
   if (world.time.tracing()) world.trace_packet("shortcut sends", address(), Incoming(packet));
   world.network.send(address(), router_address, Port::data, std::move(packet));
   return true;
+}
+
+void BackendNode::copy_abort(const Bytes& packet) {
+  if (!loans_) return;
+  Packet parsed;
+  if (Loan* loan =
+          shortcut_outbound(*loans_, packet.data(), std::to_address(packet.end()), packet.size(), parsed).aborted) {
+    loan->abort_sent.set(1);
+    world.network.send(address(), router_address, Port::data, packet);
+  }
 }
 
 void BackendNode::pass_inbound(Ipv4 source, Bytes& datagram) {
@@ -125,9 +139,9 @@ void BackendNode::tick_kernel() {
 void BackendNode::flush() {
   send(Port::control, gate_->take_datagrams());
   for (const Bytes& packet : gate_->take_for_kernel()) kernel_->receive(packet);
-  for (Bytes& reminder : gate_->take_reminders()) {
-    ++world.tally["reminders of a cookie"];
-    world.network.send(address(), router_address, Port::data, std::move(reminder));
+  for (Bytes& packet : gate_->take_for_phones()) {
+    ++world.tally[Incoming(packet).has(tcp::rst) ? "resets by a gate" : "reminders of a cookie"];
+    world.network.send(address(), router_address, Port::data, std::move(packet));
   }
 }
 

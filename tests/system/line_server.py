@@ -4,6 +4,7 @@
     options       what the kernel negotiated for this connection
     terms         the same in full, with window scales and the segment size
     later S       an answer now, and another S seconds later
+    leave PATH    an answer now; once that file exists, another, and the connection is closed
     unlisten      stops listening, and keeps its connections
     listen        listens again
     stall S       accepts nobody for S seconds, with room in its queue for one
@@ -50,6 +51,12 @@ class Server:
                     time.sleep(float(seconds))
                     self.socket.listen(BACKLOG)
                     continue
+                case ["leave", path]:
+                    answer(line)
+                    while not os.path.exists(path):
+                        await asyncio.sleep(0.02)
+                    answer("goodbye")
+                    break
                 case ["unlisten"]:
                     self.listener.close()
                 case ["listen"]:

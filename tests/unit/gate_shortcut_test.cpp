@@ -130,7 +130,7 @@ TEST_F(Lent, APhonesFirstMessageTakesItOnceTheKernelHasASocket) {
 
 TEST_F(Lent, AGateThatStoppedGracefullyProvesAResetAtOnce) {
   for (int i = 0; i < 10; ++i) ASSERT_EQ(talk(call), 2);
-  backend.machine->refresh_records();
+  backend.machine->refresh_records(backend.loans());
   backend.host.sockets.clear();
   start_gate(0, true);
   EXPECT_TRUE(reply(call, tcp::rst));
@@ -200,6 +200,13 @@ struct KernelCopy : ::testing::Test, SmallFleet {
 
   static FleetConfig without_routers() { return {.backend_connections = BackendNode::loan_capacity}; }
 
+  // The kernel's program also sends a copy of an abort, and says so in the loan.
+  static void note_abort(const LoanTable& loans, ByteView sent) {
+    Packet packet;
+    Loan* loan = shortcut_outbound(loans, sent.data(), std::to_address(sent.end()), sent.size(), packet).aborted;
+    if (loan != nullptr) loan->abort_sent.set(1);
+  }
+
   // Returns whether the program passed `frame`, and leaves the result there.
   bool run(Side side, Bytes& frame) const {
     const int action = static_cast<int>(run_program(kernel.program_fd(side), frame));
@@ -229,6 +236,7 @@ TEST_F(KernelCopy, PassesTheSamePacketsWithTheSameBytes) {
       Bytes sent = damage(chatter.from_server(call));
       Bytes frame = sent;
       const bool left = take_shortcut_out(loans, sent).has_value();
+      if (!left) note_abort(loans, sent);
       ASSERT_EQ(run(Side::egress, frame), left);
       ASSERT_EQ(Bytes(frame.begin() + (left ? 14 : 0), frame.end()), sent);
       if (left && call.timestamps) call.echo = timestamp_of(sent);

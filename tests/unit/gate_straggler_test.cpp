@@ -36,7 +36,7 @@ struct StragglerTest : ::testing::Test, SmallFleet {
 
   std::vector<Bytes> reminders_within(Duration time) {
     run_for(time);
-    return backends[0].machine->take_reminders();
+    return backends[0].machine->take_for_phones();
   }
 };
 

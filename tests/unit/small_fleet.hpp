@@ -71,6 +71,11 @@ struct FakeHost : Host {
     if (during_next_survey) std::exchange(during_next_survey, {})();
     return states;
   }
+  SocketFacts socket_facts(const Flow& flow) override {
+    SocketFacts answer = facts;
+    answer.state = socket_state(flow);
+    return answer;
+  }
   std::vector<Flow> open_sockets() override {
     std::vector<Flow> flows = sockets;
     std::ranges::copy(handshakes, std::back_inserter(flows));
@@ -102,6 +107,7 @@ struct FakeHost : Host {
   std::vector<Revival> revivals;
   bool revives = true;
   bool has_room = true;
+  SocketFacts facts;  // Of every socket.
   std::vector<Flow> sockets;
   std::vector<Flow> handshakes;
   bool listening = true;

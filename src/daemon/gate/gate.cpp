@@ -19,6 +19,8 @@ namespace hover {
 namespace {
 
 constexpr const char* device = "hover0";
+constexpr const char* loans_file = "loans";
+constexpr const char* new_loans_file = "loans.new";  // Until the last process's have been read.
 constexpr uint32_t routing_table = 6080;
 constexpr uint32_t device_queue_length = 4096;
 constexpr size_t max_connections = FleetConfig::max_backend_connections;  // The file is sparse.
@@ -60,6 +62,13 @@ std::optional<KernelShortcut> load_kernel_shortcut(const NodeOptions& options) {
   return KernelShortcut(options.fleet, options.address, {device_index(options.interface), device_index(device)});
 }
 
+// The threads' loans are in a file, so that a gate that is killed leaves them to the next.
+Mapping map_new_loans(const NodeOptions& options) {
+  const std::filesystem::path path = options.state_dir / new_loans_file;
+  std::filesystem::remove(path);
+  return {path, LoanTable::size_for(options.fleet.backend_connections)};
+}
+
 // The gate calls its host under the lock. In a storm of handshakes, surveys would hold that for half of the time.
 class YieldingHost final : public LinuxHost {
  public:
@@ -86,7 +95,7 @@ class GateDaemon {
         state_(options.state_dir / "connections", GateState::size_for(max_connections)),
         queues_(open_queues(options.threads)),
         kernel_(load_kernel_shortcut(options)),
-        loans_(kernel_ ? kernel_->map_loans() : Mapping(LoanTable::size_for(options.fleet.backend_connections))),
+        loans_(kernel_ ? kernel_->map_loans() : map_new_loans(options)),
         host_(options.fleet.service, queues_.front(), mutex_),
         gate_(options.fleet, keys_, {options.address, boot_id(), random_seed()}, state_.bytes(), loans(), host_, now()),
         shared_{gate_, loans(), mutex_},
@@ -96,6 +105,7 @@ class GateDaemon {
   }
 
   void run() {
+    inherit_loans();
     KernelShortcut::detach();
     if (kernel_) kernel_->follow_routes(options_.fleet);
     // Last of all that can fail, since it takes a live server's packets away from the network.
@@ -108,10 +118,20 @@ class GateDaemon {
     if (first_time) threads.emplace_back([this] { adopt_sockets(options_.fleet.service, queues_.front(), shared_); });
     run_control();
     threads.clear();
-    gate_.refresh_records();
+    gate_.refresh_records(loans());
   }
 
  private:
+  void inherit_loans() {
+    const std::filesystem::path path = options_.state_dir / loans_file;
+    const size_t size = loans_.bytes().size();
+    if (std::filesystem::exists(path) && std::filesystem::file_size(path) == size) {
+      gate_.refresh_records({Mapping(path, size).bytes().data(), options_.fleet.backend_connections});
+    }
+    std::filesystem::remove(path);
+    if (!kernel_) std::filesystem::rename(options_.state_dir / new_loans_file, path);
+  }
+
   // Polls, lookups and ticks have a thread to themselves: in a storm of handshakes they would starve a lane's flows.
   void run_control() {
     WayOut way_out(options_.fleet, lanes_.front().socket());
@@ -129,13 +149,13 @@ class GateDaemon {
       metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(now()), options_.fleet); });
       const auto datagrams = gate_.take_datagrams();
       const auto for_kernel = gate_.take_for_kernel();
-      const auto reminders = gate_.take_reminders();
+      const auto for_phones = gate_.take_for_phones();
       lock.unlock();
 
       control_.send_datagrams(datagrams);
       // One that is lost is sent again.
       for (const Bytes& packet : for_kernel) std::ignore = queues_.front().write(packet);
-      for (const Bytes& packet : reminders) way_out.add(packet, 0);
+      for (const Bytes& packet : for_phones) way_out.add(packet, 0);
       refused = way_out.flush();
     }
   }

@@ -1,0 +1,57 @@
+"""Connections that end while no gate runs, under real TCP."""
+
+import contextlib
+
+import pytest
+
+from conftest import eventually
+from wire import BACKENDS, shared_wire  # noqa: F401
+
+GATES = f"gate:0-{BACKENDS - 1}"
+
+
+def on_backends(wire, script):
+    return [line for index in range(BACKENDS)
+            for line in wire.lab.sh(f"backend:{index}", script, check=False).splitlines()]
+
+
+def gates_accepting(wire):
+    return on_backends(wire, "curl -s http://$HOVER_ADDRESS:6083/metrics | grep '^hover_gate_accepting'")
+
+
+@contextlib.contextmanager
+def gates_dead(wire, disk="kept"):
+    wire.lab.do("kill", GATES)
+    eventually(lambda: not gates_accepting(wire))
+    try:
+        yield
+    finally:
+        wire.lab.do("start", GATES, f"disk={disk}")
+        eventually(lambda: gates_accepting(wire) == ["hover_gate_accepting 1"] * BACKENDS)
+
+
+def test_a_silent_phone_hears_of_an_abort_that_came_while_its_gate_was_dead(wire):
+    calls = wire.mixed_calls(1)
+    assert all(call.works() and call.works() for call in calls)
+    with gates_dead(wire):
+        on_backends(wire, "ss -K -t state established sport = $HOVER_PORT")
+    for call in calls:
+        with pytest.raises(ConnectionResetError):
+            call.connection.recv(1)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_closed_socket_whose_last_try_fell_in_an_outage_still_delivers(wire, tmp_path, disk):
+    tries, signal = 5, tmp_path / "leave"  # Linux's own 8 would take 102 s.
+    calls = wire.mixed_calls(1)
+    for call in calls:
+        call.ask(f"leave {signal}")
+    wire.set_on_backends("ipv4/tcp_orphan_retries", tries)
+    try:
+        with gates_dead(wire, disk):
+            signal.touch()
+            eventually(lambda: len(on_backends(wire, f"ss -ti state fin-wait-1 | grep backoff:{tries}")) == len(calls))
+        for call in calls:
+            assert call.lines.read() == f"{call.backend} goodbye\n"
+    finally:
+        wire.set_on_backends("ipv4/tcp_orphan_retries", 0)
