@@ -47,7 +47,10 @@ void BackendNode::begin(Disk disk) {
   const Plan& plan = world.plan;
   if (disk == Disk::old) memory_ = old_memory_;
   if (disk == Disk::empty) std::ranges::fill(memory_, 0);
-  if (disk != Disk::kept) world.changes.gate_lost_state(address());
+  if (disk != Disk::kept) {
+    world.changes.gate_lost_state(address());
+    world.calls.release_handshakes(address());
+  }
 
   FleetConfig fleet = plan.fleet;
   if (plan.sabotage == Sabotage::hasty_deadline) fleet.drain_deadline /= 2;
@@ -126,6 +129,7 @@ void BackendNode::pass_outbound(Bytes& packet) {
 }
 
 void BackendNode::tick_gate() {
+  if (world.changes.is_past_deadline(address())) world.calls.release_handshakes(address());
   const Instant next = gate_->tick(clock.now());
   flush();
   after(next - clock.now(), [this] { tick_gate(); });

@@ -22,6 +22,11 @@ Tag CallChecker::dialled() {
   return last_tag_;
 }
 
+bool CallChecker::promised(Tag tag) const {
+  const Call& call = calls_[tag];
+  return !call.released && (call.established() || (call.server_isn && call.answers.contains(*call.server_isn)));
+}
+
 void CallChecker::connected(Tag tag, uint32_t server_isn) { calls_[tag].server_isn = server_isn; }
 
 void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn) {
@@ -33,7 +38,6 @@ void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn) {
 
 void CallChecker::timed_out(Tag tag) {
   Call& call = calls_[tag];
-  // What became of a handshake before the calm may have doomed it, as it would with no balancer at all.
   const bool judged = promised(tag) || !call.server_isn;
   call.calm_tries = judged && is_calm_for(call) ? call.calm_tries + 1 : 0;
   if (call.calm_tries <= most_calm_tries) return;
@@ -78,7 +82,12 @@ void CallChecker::reached_kernel(const Packet& packet, Ipv4 backend) {
   }
 }
 
+void CallChecker::release_handshakes(Ipv4 backend) {
+  for (Call& call : calls_) std::erase_if(call.answers, [&](const auto& answer) { return answer.second == backend; });
+}
+
 void CallChecker::release_all(Ipv4 backend) {
+  release_handshakes(backend);
   for (Call& call : calls_) call.released = call.released || call.backend == backend;
 }
 

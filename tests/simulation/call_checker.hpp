@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "packet/parse.hpp"
 #include "simulation/survey.hpp"
 #include "simulation/verdict.hpp"
@@ -27,18 +29,21 @@ class CallChecker {
   void failed(Tag tag, std::string_view how);
 
   // From backends.
+  void answered(Tag tag, Ipv4 backend, uint32_t server_isn) { calls_[tag].answers.emplace(server_isn, backend); }
   void accepted(Tag tag, Ipv4 backend, uint32_t server_isn);
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
   void release(Tag tag) { calls_[tag].released = true; }
+  void release_handshakes(Ipv4 backend);
   void release_all(Ipv4 backend);
   void crashed(Ipv4 backend);
 
-  // Whether the phone may give up on the call.
-  [[nodiscard]] bool promised(Tag tag) const { return calls_[tag].established() && !calls_[tag].released; }
+  // Whether the call must not fail. That begins when its phone takes a SYN-ACK.
+  [[nodiscard]] bool promised(Tag tag) const;
 
  private:
   struct Call {
+    std::map<uint32_t, Ipv4> answers;    // The SYN-ACKs that their backends must still honour.
     std::optional<uint32_t> server_isn;  // Of the SYN-ACK that the phone took.
     Ipv4 backend;                        // The one that accepted it.
     int calm_tries = 0;                  // Retransmissions in a row that nothing stood in the way of.

@@ -114,6 +114,7 @@ void Faults::deafen(BackendNode& node) {
   if (node.kernel() == nullptr) return;
   world_.time.trace("the server of {} stops listening", node.address());
   node.kernel()->listening = false;
+  world_.calls.release_handshakes(node.address());
   undo_later([&node] {
     if (node.kernel() != nullptr) node.kernel()->listening = true;
   });

@@ -48,7 +48,9 @@ void ServerKernel::listen(const Incoming& in, std::optional<uint32_t> isn) {
 
   const uint32_t first = in.opens() ? isn.value_or(world_.dice.next()) : in.ack - 1;
   const auto made = sockets_.emplace(in.inbound_flow(), TcpSocket(setup_for(in, first), in, world_.time.now())).first;
-  if (!in.opens()) {
+  if (in.opens()) {
+    world_.calls.answered(in.window, address_, first);
+  } else {
     ++world_.tally["handshakes by cookie"];
     accept(made->second, in);
   }
@@ -59,6 +61,7 @@ void ServerKernel::send_cookie(const Incoming& syn) {
   const Instant now = world_.time.now();
   Segment answer = TcpSocket(setup_for(syn, cookie(syn.inbound_flow(), syn.seq, now)), syn, now).take_outgoing().at(0);
   if (answer.timestamp) answer.timestamp->value -= (answer.timestamp->value - option_bits) & option_mask;
+  world_.calls.answered(syn.window, address_, answer.seq);
   device_(build_segment(answer));
 }
 
