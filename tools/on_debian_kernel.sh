@@ -2,16 +2,23 @@
 # Runs a command on Debian's own kernel, under emulation, with no network and this machine's files read-only.
 # It needs qemu-system-x86, busybox-static and cpio. For example:
 #   tools/on_debian_kernel.sh "$PWD/build/bin/unit-tests --gtest_filter='Xdp*:Udp*'"
+# A second argument names the .deb of another kernel.
 set -eu
-job=${1:?usage: on_debian_kernel.sh COMMAND}
+job=${1:?usage: on_debian_kernel.sh COMMAND [KERNEL.deb]}
+other=${2:+$(realpath "$2")}
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
 
-package=$(apt-cache depends linux-image-amd64 | sed -n 's/.*Depends: //p')
-apt-get download -qq "$package"
+if [ -n "$other" ]; then
+  cp "$other" .
+else
+  apt-get download -qq "$(apt-cache depends linux-image-amd64 | sed -n 's/.*Depends: //p')"
+fi
 dpkg-deb -x ./*.deb kernel
-busybox depmod -b "$work/kernel" "${package#linux-image-}"
+[ -d kernel/lib ] || ln -s usr/lib kernel/lib
+find kernel -name '*.ko.xz' -exec unxz {} +
+busybox depmod -b "$work/kernel" "$(ls kernel/lib/modules)"
 
 mkdir -p initrd/bin initrd/host initrd/memory initrd/root
 cp /bin/busybox initrd/
@@ -21,7 +28,7 @@ printf '%s\n' "$job" > job
 cat > initrd/init <<END
 #!/busybox sh
 /busybox --install -s /bin
-for module in $modules; do insmod /\$module.ko; done
+for module in $modules; do [ ! -f /\$module.ko ] || insmod /\$module.ko; done
 mount -t 9p -o trans=virtio,ro,cache=loose,msize=512000 host /host
 mount -t tmpfs memory /memory
 mkdir /memory/upper /memory/work

@@ -21,7 +21,9 @@ constexpr std::array<size_t, 2> max_held_bytes = {2 << 20, 12 << 20};
 constexpr size_t fair_share_of_packets = 32;
 
 // Packets share a lookup only if they are of one kind and close in both numbers, and so of one connection.
+// One number alone proves too little for that: of a burst of RSTs, only the last may be exact.
 uint64_t serial_for(const Lookup& question, FlowHash hash) {
+  if (question.proof == Proof::seq) return remix(hash.bits + question.seq + 1);
   return remix(hash.bits) +
          (question.ack >> 20 << 14 | question.seq >> 20 << 2 | static_cast<uint32_t>(question.proof));
 }

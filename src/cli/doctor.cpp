@@ -21,6 +21,7 @@
 #include "os/host_facts.hpp"
 #include "os/process.hpp"
 #include "os/text_file.hpp"
+#include "os/time_wait.hpp"
 #include "os/udp.hpp"
 
 namespace hover {
@@ -162,6 +163,12 @@ class Doctor {
     if (!Fd(open("/dev/net/tun", O_RDWR | O_CLOEXEC))) {
       throw Error("cannot open /dev/net/tun. Run `modprobe tun`; in a container, pass the device in");
     }
+    const auto privileged = [](uint16_t port) {
+      return port != 0 && port < sysctl_value("net/ipv4/ip_unprivileged_port_start");
+    };
+    if (std::ranges::any_of(config_.service.ports, privileged) && !has_capability(CAP_NET_BIND_SERVICE)) {
+      throw Error("CAP_NET_BIND_SERVICE is missing. Run as root, or by the systemd unit");
+    }
     if (!plain_ip_as("gate")) return "CAP_NET_ADMIN and /dev/net/tun";
     if (!has_capability(CAP_NET_RAW)) throw Error("CAP_NET_RAW is missing. Run as root, or by the systemd unit");
     return "CAP_NET_ADMIN, CAP_NET_RAW and /dev/net/tun";
@@ -239,7 +246,8 @@ class Doctor {
     if ((sysctl_value("net/ipv4/tcp_fastopen").value_or(0) & fast_open_without_cookie) == fast_open_without_cookie) {
       throw Error("the data in a SYN that is sent twice could reach two servers. Run: sysctl net.ipv4.tcp_fastopen=1");
     }
-    return "SYN cookies are on";
+    if (linux_numbers_follow_time_wait()) return "SYN cookies are on";
+    return "SYN cookies are on. From Linux 6.10 the gate can also revive a handshake that a flood has cut short";
   }
 
   // The gate's device has no carrier while no process reads it.

@@ -41,7 +41,7 @@ void Handshakes::tick(bool closing, Duration elapsed, Instant now) {
 
   while (!ring_.empty()) {
     const Connection* oldest = still_half_open(ring_.front());
-    if (!closing && oldest != nullptr && time_in_phase(*oldest, now) <= handshake_lifetime) break;
+    if (!closing && oldest != nullptr && time_in_phase(*oldest, now) <= lifetime_of(*oldest)) break;
     forget_oldest();
   }
 }

@@ -6,6 +6,11 @@
 
 namespace hover {
 
+// How long a SYN-ACK can be answered. Unaided, Linux waits for 63 s, and honours a cookie for two minutes.
+[[nodiscard]] inline Duration lifetime_of(const Connection& handshake) {
+  return handshake.can_be_revived() ? Stragglers::patience : 128s;
+}
+
 // The ring of a gate's latest handshakes, which bounds what a SYN flood can cost.
 //
 // At the gate it can cost `capacity` records, and never an established one. At the balancers it can cost this gate's

@@ -48,6 +48,9 @@ class Host {
   // Aborts the connection: the server gets an error, and the kernel sends the phone a RST.
   virtual void destroy_socket(const Flow& flow) = 0;
 
+  // Whether the kernel's answer to a SYN that ends a `time_wait` follows from the old connection's numbers.
+  [[nodiscard]] virtual bool numbers_follow_time_wait() const = 0;
+
   // Leaves a flow that has no socket in `time_wait`, as if a connection had ended at these numbers. It may fail.
   virtual void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) = 0;
 

@@ -19,7 +19,7 @@ Opener::Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper,
       handshakes_(table, stragglers_) {}
 
 void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
-  offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
+  if (revives_) offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
 }
 
 bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash, ByteView bytes) {

@@ -9,7 +9,8 @@ namespace hover {
 // Sees a connection from its SYN until the kernel has taken its ACK.
 //
 // A phone that has had a SYN-ACK believes that it is connected. Linux forgets the handshake after 63 s, or 7 s in a
-// flood, and would then reset the phone. The gate's record lasts longer, and holds all that it takes to begin again.
+// flood, and would then reset the phone. The gate's record lasts longer, and holds all that it takes to begin again,
+// if this gate saw the SYN and the kernel is not too old.
 class Opener {
  public:
   Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper, Host& host);
@@ -48,6 +49,7 @@ class Opener {
   Host& host_;
   Stragglers stragglers_;
   Handshakes handshakes_;
+  bool revives_ = host_.numbers_follow_time_wait();
   RecentOffers offers_;
   uint32_t opened_ = 0;
   uint64_t revived_ = 0;

@@ -67,7 +67,7 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
     const Connection* connection = table_.find(visit.ref);
     const Duration age = now - visit.began;
     const bool unfinished = connection != nullptr && connection->in_handshake() && !connection->phone_reset;
-    if (unfinished && age < handshake_lifetime && attend(*connection, age, for_kernel)) {
+    if (unfinished && age < patience && attend(*connection, age, for_kernel)) {
       const Duration gap = connection->can_be_revived() ? 2 * age : std::min(2 * age, longest_watchful_gap);
       visits_.push({now + gap, visit.began, visit.ref});
     } else {
@@ -84,7 +84,7 @@ bool Stragglers::attend(const Connection& handshake, Duration age, std::vector<B
   ++questions_;
   const SocketState socket = host_.socket_state(handshake.flow);
   if (socket == SocketState::handshake) {
-    if (age < earliest_surrender || (age > last_syn_ack && handshake.can_be_revived())) remind(handshake);
+    if (handshake.can_be_revived() ? age > last_syn_ack : age < earliest_surrender) remind(handshake);
     if (needs_no_keeping) return true;
     if (!keep(handshake)) return false;
     for_kernel.push_back(build_repeated_syn(service_, handshake));

@@ -10,16 +10,15 @@
 
 namespace hover {
 
-// A handshake can be finished for this long, which is about as long as TCP waits for an established peer.
-inline constexpr Duration handshake_lifetime = 15min;
-
 // Sees to handshakes whose last ACK is overdue. Their phones may believe that they are connected and say nothing more,
 // so the gate asks for the ACK again: Linux never repeats a cookie, and stops repeating any other SYN-ACK after 31 s.
-// A handshake whose SYN this gate did not see cannot be revived, so for that one it keeps the kernel waiting.
+// For one that cannot be revived (gate/opener.hpp) it also keeps the kernel waiting.
 //
 // Both are rationed, since most stragglers may be a flood's.
 class Stragglers {
  public:
+  // About as long as TCP waits for the peer of an established connection.
+  static constexpr Duration patience = 15min;
   // Linux sends its last SYN-ACK at this age and then waits for 32 s. A repeated SYN starts that wait again.
   static constexpr Duration last_syn_ack = 31s;
   static constexpr double reminders_per_second = 5'000;

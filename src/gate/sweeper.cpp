@@ -94,7 +94,7 @@ void Sweeper::check(Connection& connection, SocketState socket, Instant now) {
     return table_.erase(connection);
   } else if (connection.phase == Phase::open ||
              (connection.phase == Phase::accepted && socket != SocketState::handshake &&
-              time_in_phase(connection, now) > handshake_lifetime)) {
+              time_in_phase(connection, now) > lifetime_of(connection))) {
     enter(connection, Phase::closed, now);
   }
   if (gone && connection.phase == Phase::closed && connection.phone_waits()) reset_phone(connection);

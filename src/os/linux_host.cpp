@@ -12,7 +12,6 @@
 #include <optional>
 
 #include "os/fd.hpp"
-#include "os/time_wait.hpp"
 
 namespace hover {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "gate/host.hpp"
 #include "os/netlink.hpp"
-#include "os/tun.hpp"
+#include "os/time_wait.hpp"
 
 namespace hover {
 
@@ -15,6 +15,7 @@ class LinuxHost : public Host {
   [[nodiscard]] SocketFacts socket_facts(const Flow& flow) override;
   [[nodiscard]] std::vector<Flow> open_sockets() override;
   void destroy_socket(const Flow& flow) override;
+  [[nodiscard]] bool numbers_follow_time_wait() const override { return linux_numbers_follow_time_wait(); }
   void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override;
   void receive(ByteView packet) override { std::ignore = tun_.write(packet); }
 

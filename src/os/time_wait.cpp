@@ -1,6 +1,7 @@
 #include "os/time_wait.hpp"
 
 #include <netinet/tcp.h>
+#include <sys/utsname.h>
 
 #include <cstring>
 
@@ -27,6 +28,12 @@ void set_next(int socket, int queue, uint32_t next) {
 }
 
 }  // namespace
+
+bool linux_numbers_follow_time_wait() {
+  utsname system{};
+  checked(uname(&system), "read the kernel's version");
+  return strverscmp(system.release, "6.10") >= 0;
+}
 
 // In repair mode, which is meant for restoring checkpoints, a socket binds beside the listener, connects with no SYN,
 // and takes its FIN for sent. If the gate dies here, it vanishes as silently.

@@ -22,6 +22,7 @@ class ServerKernel : public Host {
   [[nodiscard]] SocketState socket_state(const Flow& flow) override;
   [[nodiscard]] std::vector<Flow> open_sockets() override;
   void destroy_socket(const Flow& flow) override;
+  [[nodiscard]] bool numbers_follow_time_wait() const override { return true; }
   void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override;
 
   bool listening = true;

@@ -1,5 +1,7 @@
 """The ways in which real TCP resets a connection behind a balancer that owns by 5-tuple alone."""
 
+import platform
+import re
 import time
 
 import pytest
@@ -170,6 +172,8 @@ def test_a_syn_that_got_a_cookie_and_then_a_socket_connects_by_either(wire, cook
 @pytest.fixture
 def impatient(wire):
     """The kernels give a handshake up after 3 s, as they do after 7 in a flood."""
+    if [int(part) for part in re.findall(r"\d+", platform.release())[:2]] < [6, 10]:
+        pytest.skip("a gate revives handshakes from Linux 6.10 on")
     wire.set_on_backends("ipv4/tcp_synack_retries", 1)
     yield
     wire.set_on_backends("ipv4/tcp_synack_retries", 5)

@@ -37,6 +37,15 @@ TEST_F(LookupTest, AHandshakeSurvivesItsBalancerAndItsBackendsDrain) {
   EXPECT_EQ(status(call.backend).connections, 1);
 }
 
+TEST_F(LookupTest, AnExactResetIsNotLostWithAStaleOneJustBeforeIt) {
+  const Call call = connect(Call(0));
+  run_for(1s);
+  Segment stale = call.from_phone(tcp::rst);
+  stale.seq -= 1328;
+  EXPECT_EQ(send(1, stale), std::nullopt);
+  EXPECT_EQ(send(1, call.from_phone(tcp::rst)), call.backend);
+}
+
 TEST_F(LookupTest, ACrashedBackendsPacketsReachNoOtherHost) {
   const auto calls = connect_many(100);
   backends[2].machine.reset();

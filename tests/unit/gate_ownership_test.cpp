@@ -120,7 +120,7 @@ TEST_F(GateTest, ADraggedOutHandshakeIsNotTimedUnlessItsCookieNeedsTheEcho) {
   const Call with_socket = dial(Call(0));
   const Call with_cookie = dial(Call(2));
   backends[0].host.handshakes.push_back(with_socket.flow);
-  backends[0].host.revives = false;
+  backends[0].host.has_room_for_time_wait = false;
   run_for(3s);
   send(0, with_socket.from_phone());
   EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, 0);
@@ -137,7 +137,7 @@ TEST_F(GateTest, ASynFloodIsBoundedAndEvictsNoConnection) {
   }
   EXPECT_EQ(status(0).handshakes, Handshakes::capacity);
   EXPECT_EQ(offer(call.from_phone()), Gate::Admission::deliver);
-  run_for(handshake_lifetime + 2s);
+  run_for(130s);
   EXPECT_EQ(status(0).handshakes, 0);
 }
 

@@ -131,7 +131,7 @@ TEST_F(RevivalTest, TheSecondSynAckBeginsNoHandshakeThoughItsConnectionIsAlready
 }
 
 TEST_F(RevivalTest, AKernelThatMakesNoTimeWaitStillGetsTheAckWhichMayHoldACookie) {
-  host().revives = false;
+  host().has_room_for_time_wait = false;
   EXPECT_EQ(send(0, forgotten().from_phone()), 0);
   EXPECT_TRUE(host().revivals.empty());
 }

@@ -16,6 +16,12 @@ struct StragglerTest : ::testing::Test, SmallFleet {
     return call;
   }
 
+  void use_old_kernel() {
+    backends[0].host.old_kernel = true;
+    start_gate(0);
+    run_for(1500ms);
+  }
+
   // Handshakes that the gate knows only from its kernel, because it has lost its state since.
   std::vector<Call> inherit(uint32_t count) {
     std::vector<Call> calls;
@@ -41,7 +47,7 @@ struct StragglerTest : ::testing::Test, SmallFleet {
 };
 
 TEST_F(StragglerTest, ACookiesPhoneIsAskedForItsAckUntilTheKernelHasIt) {
-  backends[0].host.revives = false;
+  backends[0].host.has_room_for_time_wait = false;
   const Call call = dial(Call(0));
   const Bytes reminder = reminders_within(2s).at(0);
   EXPECT_EQ(parsed(reminder).outbound_flow(), call.flow);
@@ -57,13 +63,30 @@ TEST_F(StragglerTest, ACookiesPhoneIsAskedForItsAckUntilTheKernelHasIt) {
 TEST_F(StragglerTest, AFakeSynsCookieDrawsSixRemindersInAll) {
   dial(Call(0));
   EXPECT_EQ(reminders_within(3min).size(), 5);
-  EXPECT_EQ(reminders_within(handshake_lifetime).size(), 1);
+  EXPECT_EQ(reminders_within(Stragglers::patience).size(), 1);
 }
 
-TEST_F(StragglerTest, APhoneIsAskedTwiceMoreBeforeAFloodedKernelGivesUp) {
+TEST_F(StragglerTest, APhoneIsAskedOnceTheKernelHasStoppedAsking) {
+  dial_with_socket(0);
+  EXPECT_EQ(reminders_within(50s).size(), 0);
+  EXPECT_EQ(reminders_within(Stragglers::patience).size(), 3);
+}
+
+TEST_F(StragglerTest, AnOldKernelsPhoneIsAskedTwiceMoreBeforeAFloodMakesItGiveUp) {
+  use_old_kernel();
   dial_with_socket(0);
   EXPECT_EQ(reminders_within(6500ms).size(), 2);
-  EXPECT_EQ(reminders_within(40s).size(), 0) << "the kernel is still asking";
+  EXPECT_EQ(reminders_within(3min).size(), 0);
+}
+
+TEST_F(StragglerTest, AnOldKernelIsKeptWaitingAndKeepsItsCookies) {
+  use_old_kernel();
+  const Call with_cookie = dial(Call(1));
+  dial_with_socket(0);
+  EXPECT_EQ(syns_within(30s), 0);
+  EXPECT_EQ(send(0, with_cookie.from_phone()), 0);
+  EXPECT_TRUE(backends[0].host.revivals.empty());
+  EXPECT_EQ(syns_within(160s), 10);
 }
 
 TEST_F(StragglerTest, AFloodDrawsARationOfReminders) {
@@ -118,7 +141,7 @@ TEST_F(StragglerTest, FewHandshakesAreKeptAndNoneForEver) {
   inherit(100);
   run_for(3min);
   EXPECT_EQ(syns_within(16s), 32);
-  run_for(handshake_lifetime);
+  run_for(Stragglers::patience);
   EXPECT_EQ(status(0).handshakes, 0);
   EXPECT_EQ(syns_within(1min), 0);
 }

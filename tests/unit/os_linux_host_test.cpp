@@ -53,17 +53,18 @@ void choose_a_sequence_number(const Address& phone) {
   const std::vector<Packet> sent = segments_from(tun);
   ASSERT_EQ(sent.size(), 2);
   EXPECT_EQ(std::tuple(sent[0].flags, sent[0].seq, sent[0].ack), std::tuple(tcp::ack, chosen - 65'537, 6));
-  EXPECT_EQ(std::tuple(sent[1].flags, sent[1].seq, sent[1].ack), std::tuple(tcp::syn | tcp::ack, chosen, 8));
+  EXPECT_EQ(std::tuple(sent[1].flags, sent[1].ack), std::tuple(tcp::syn | tcp::ack, 8));
+  EXPECT_EQ(sent[1].seq == chosen, host.numbers_follow_time_wait());
   EXPECT_FALSE(Fd(accept(listener.get(), nullptr, nullptr))) << "the server sees nothing of the old connection";
 
   Segment ack = from_phone(service, flow, 8, tcp::ack);
-  ack.ack = chosen + 1;
+  ack.ack = sent[1].end_seq();
   host.receive(build_segment(ack));
   EXPECT_EQ(host.socket_state(flow), SocketState::open);
   EXPECT_TRUE(Fd(accept(listener.get(), nullptr, nullptr)));
 }
 
-TEST(KernelHost, ASynThatEndsAMadeUpTimeWaitIsAnsweredWithTheNumberThatTheGateChose) {
+TEST(KernelHost, ASynThatEndsAMadeUpTimeWaitIsAnsweredWithTheNumberThatTheGateChoseUnlessLinuxIsOld) {
   if (!has_capability(CAP_SYS_ADMIN)) GTEST_SKIP() << "a network namespace takes CAP_SYS_ADMIN";
   for (const char* phone : {"198.51.100.7", "2001:db8:1::7"})
     std::thread(choose_a_sequence_number, *parse_address(phone)).join();

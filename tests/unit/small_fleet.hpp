@@ -82,8 +82,9 @@ struct FakeHost : Host {
     return flows;
   }
   void destroy_socket(const Flow& flow) override { std::erase(sockets, flow); }
+  [[nodiscard]] bool numbers_follow_time_wait() const override { return !old_kernel; }
   void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override {
-    if (revives) time_wait = {flow, sent_next, received_next};
+    if (has_room_for_time_wait) time_wait = {flow, sent_next, received_next};
   }
   void receive(ByteView bytes) override {
     const Packet packet = parsed(bytes);
@@ -105,7 +106,8 @@ struct FakeHost : Host {
 
   std::optional<TimeWait> time_wait;
   std::vector<Revival> revivals;
-  bool revives = true;
+  bool old_kernel = false;
+  bool has_room_for_time_wait = true;
   bool has_room = true;
   SocketFacts facts;  // Of every socket.
   std::vector<Flow> sockets;
