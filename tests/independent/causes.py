@@ -45,7 +45,8 @@ def router_faults(record, at):
 
 def causes(record, call, journey):
     """Why a packet did not arrive: the radio, the router or some faults. If none, the fleet lost it unprovoked."""
-    last, homes = journey.last, {backend for _, backend in call.homes()}
+    last = journey.last
+    homes = {call.backend} if call.acceptances and call.acceptances[0].at < journey.at else call.offered_to
     if last.place == "lost":
         return [RADIO]
     if last.place == "host" and journey.to_phone:

@@ -85,7 +85,7 @@ def timestamps_never_go_back(record, seen):
     """
     for at, phone, newest, value in record.backwards:
         call, *others = record.calls_of[phone]
-        if others or len(homes := {server.split("@")[0] for _, server in call.offers}) != 1:
+        if others or len(homes := call.offered_to) != 1:
             continue
         if at < min(covered_until(record, call), call.ended):
             losses = [fault for fault in record.outages(*homes)

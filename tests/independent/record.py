@@ -100,6 +100,10 @@ class Call:
             each.released == inf for each in self.acceptances)
 
     @property
+    def offered_to(self):
+        return {server.split("@")[0] for _, server in self.offers}
+
+    @property
     def backend(self):
         return self.acceptances[0].backend if self.acceptances else None
 

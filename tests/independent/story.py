@@ -77,7 +77,7 @@ def own_events(call):
 
 
 def surroundings(record, call):
-    backends = {server.split("@")[0] for _, server in call.offers}
+    backends = call.offered_to
     balancers = {each.node for each in packets_of(record, call) if each.place == "balancer"}
     faults = [fault for backend in backends for fault in record.outages(backend)] + [
         fault for fault in record.faults if not fault.target or any(
