@@ -345,15 +345,16 @@ class Record:
             fault.overlaps(unmuted, began + FLOODED_S) for fault in self.outages(backend))
 
     def crowded_out(self, call):
-        """When a flooded kernel gave this handshake up, having had no ACK for 7 s."""
+        """When a flooded kernel gave this handshake up, having had no ACK for 7 s or more."""
         if call.acceptances or not call.homes():
             return inf
         began = call.homes()[0][0]
-        flooded = any(fault.keys.get("kind") == "syn" and fault.overlaps(began - FLOODED_S, began + FLOODED_S + 1)
-                      for fault in self.faults)
+        unheard_until = max(began + FLOODED_S + 1, call.unmuted or 0)
+        floods = [fault.began for fault in self.faults
+                  if fault.keys.get("kind") == "syn" and fault.overlaps(began - FLOODED_S, unheard_until)]
         heard = any(each.phone == call.phone and each.depth == "kernel" and began < each.at < began + FLOODED_S
-                    for each in self.foreign if flooded)
-        return began + FLOODED_S if flooded and not heard else inf
+                    for each in self.foreign if floods)
+        return max(began + FLOODED_S, min(floods)) if floods and not heard else inf
 
     def awaited(self):
         """The calls that still owe the final check an answer."""
