@@ -25,12 +25,12 @@ HOVER_INLINE void write_outer_headers(uint8_t* ip, Ipv4 from, Ipv4 to, FlowHash 
   // "Don't fragment" makes the identification free to be zero (RFC 6864).
   const uint32_t words[] = {0x4500'0000 | (outer_size + size), 0x0000'4000, 64U << 24 | protocol::udp << 16, from.value,
                             to.value};
-  uint32_t sum = 0;
+  uint64_t sum = 0;
   for (int i = 0; i < 5; ++i) {
     store32(ip + 4 * i, words[i]);
-    sum += (words[i] >> 16) + (words[i] & 0xffff);
+    sum += words[i];
   }
-  store16(ip + 10, checksum(sum));
+  store16(ip + 10, checksum((sum >> 16) + (sum & 0xffff)));
 
   // The source port varies by flow, so that the receiver's network card spreads the load.
   uint8_t* udp = ip + 20;

@@ -18,12 +18,13 @@ struct Claim {
   uint32_t bits = 0;
 
   // `hash_high` is FlowHash::high().
+  HOVER_INLINE static uint32_t bucket_for(uint32_t hash_high) { return hash_high >> rest_bits; }
   HOVER_INLINE static Claim exact(uint32_t hash_high) {
     const uint32_t plain = hash_high & ~1U;
     return {(plain & rest_mask) == 0 ? plain | 2 : plain};
   }
 
-  [[nodiscard]] HOVER_INLINE uint32_t bucket() const { return bits >> rest_bits; }
+  [[nodiscard]] HOVER_INLINE uint32_t bucket() const { return bucket_for(bits); }
   [[nodiscard]] HOVER_INLINE Claim whole_bucket() const { return {bits & ~rest_mask}; }
   [[nodiscard]] HOVER_INLINE bool is_whole_bucket() const { return (bits & rest_mask) == 0; }
 

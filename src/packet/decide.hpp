@@ -121,7 +121,8 @@ HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
 template <typename View>
 HOVER_INLINE Verdict follow(const View& view, BackendId backend, Route route, Evidence evidence) {
   Verdict verdict = forward(view.tables(), backend, route, evidence);
-  if (route.silent && view.credits().doubts.spend()) verdict.errand = Errand::best_effort_lookup;
+  if (route.silent && view.credits().doubts.spend()) [[unlikely]]
+    verdict.errand = Errand::best_effort_lookup;
   return verdict;
 }
 
@@ -133,18 +134,21 @@ HOVER_INLINE bool may_carry_stamp(const Tables& tables, const Packet& packet) {
 template <typename View>
 HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival) {
   const Tables& tables = view.tables();
-  const Claim claim = Claim::exact(arrival.hash.high());
   const BackendId named = read_stamp(arrival.packet.timestamp_echo, arrival.hash);
-  const Route stamp_route = may_carry_stamp(tables, arrival.packet) ? tables.route(named) : Route{};
-  if (stamp_route.next_hop && !tables.foreign_buckets.contains(claim.bucket())) {
-    return follow(view, named, stamp_route, Evidence::stamp);
+  const bool may_be_stamped = may_carry_stamp(tables, arrival.packet);
+  if (may_be_stamped && !tables.foreign_buckets.contains(Claim::bucket_for(arrival.hash.high()))) [[likely]] {
+    const Route route = tables.route(named);
+    if (route.next_hop) [[likely]]
+      return follow(view, named, route, Evidence::stamp);
   }
   if (const Tracked entry = find_tracked(view, arrival.hash, arrival.packet.seq)) {
     const Route route = tables.route(entry.backend());
     if (route.next_hop) return follow(view, entry.backend(), route, Evidence::tracked);
   }
-  if (stamp_route.next_hop && !may_be_claimed(view, claim.foreign())) {
-    return follow(view, named, stamp_route, Evidence::stamp);
+  if (may_be_stamped) {
+    const Route route = tables.route(named);
+    const Claim foreign = Claim::exact(arrival.hash.high()).foreign();
+    if (route.next_hop && !may_be_claimed(view, foreign)) return follow(view, named, route, Evidence::stamp);
   }
   return ask_for_lookup(view, arrival);
 }

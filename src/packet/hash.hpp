@@ -29,9 +29,8 @@ class SipHash {
   HOVER_INLINE uint64_t finish(uint64_t rest, uint64_t length) {
     add(rest | length << 56);
     v2_ ^= 0xff;
-    round();
-    round();
-    round();
+#pragma GCC unroll 1  // Unrolled, the rounds are interleaved until BPF runs out of registers.
+    for (int i = 0; i < 3; ++i) round();
     return v0_ ^ v1_ ^ v2_ ^ v3_;
   }
 

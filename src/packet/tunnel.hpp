@@ -39,9 +39,7 @@ struct Label {
 HOVER_INLINE bool is_labelled(uint8_t first_byte) { return first_byte >> 6 == 0; }
 
 HOVER_INLINE void write_label(uint8_t* at, const Label& label, bool inner_is_ipv4) {
-  at[0] = (label_size - 4) / 4;
-  at[1] = inner_is_ipv4 ? protocol::ipv4 : protocol::ipv6;
-  store16(at + 2, 0);
+  store32(at, (label_size - 4) / 4 << 24 | (inner_is_ipv4 ? protocol::ipv4 : protocol::ipv6) << 16);
   store16(at + 4, index_of(label.backend));
   at[6] = static_cast<uint8_t>(label.leg) << 4 | static_cast<uint8_t>(label.evidence);
   at[7] = label.attempt;

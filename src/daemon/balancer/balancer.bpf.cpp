@@ -123,8 +123,9 @@ HOVER_INLINE bool is_usual_ipv6(const uint8_t* ip, const uint8_t* end) {
 
 constexpr int unusual = -1;
 
-// The same as balance_frame(), but compiled knowing the layout, which removes most of the parser.
-HOVER_INLINE int balance_usual_frame(Job job) {
+// The same as balance_frame(), but compiled knowing the layout, which removes most of the parser. That takes the
+// optimiser two passes, and a function gets them only if it is not HOVER_INLINE: one alone, and one in its caller.
+int balance_usual_frame(Job job) {
   Label label;
   if (!job.holds_ip() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
   Arrival arrival;
