@@ -33,13 +33,13 @@ HOVER_INLINE uint16_t with_word_replaced(uint16_t old, uint32_t from, uint32_t t
 
 // Overwrites `size` bytes at any offset in a TCP header, and corrects its checksum.
 inline void rewrite_tcp(uint8_t* tcp, uint32_t offset, const uint8_t* bytes, uint32_t size) {
-  uint32_t sum = static_cast<uint16_t>(~load16(tcp + 16));
-  for (uint32_t i = 0; i < size; ++i) {
-    const uint32_t shift = (offset + i) % 2 == 0 ? 8 : 0;
-    sum += static_cast<uint16_t>(~(tcp[offset + i] << shift)) + (bytes[i] << shift);
-    tcp[offset + i] = bytes[i];
+  uint16_t sum = load16(tcp + 16);
+  for (uint32_t at = offset; at < offset + size; ++at) {
+    const int shift = at % 2 == 0 ? 8 : 0;
+    sum = with_word_replaced(sum, tcp[at] << shift, bytes[at - offset] << shift);
+    tcp[at] = bytes[at - offset];
   }
-  store16(tcp + 16, checksum(sum));
+  store16(tcp + 16, sum);
 }
 
 }  // namespace hover
