@@ -175,17 +175,22 @@ class Bench {
     const ShippedProgram shipped(workload);
     Contender ours(Contender::Kind::windhover, shipped.program_fd(), workload);
     std::optional<Contender> other = rival_for(workload);
-    const auto timer = [&](Contender& contender, size_t cores) {
-      return [&, cores] {
-        return forward_over_veth(contender, workload, std::span(cpus_).first(cores), time_per_round) / 1e6;
+    const auto timer = [&](Contender& contender, size_t cores, Crossings crossings = Crossings::two) {
+      return [&, cores, crossings] {
+        return forward_over_veth(contender, workload, std::span(cpus_).first(cores), crossings, time_per_round) / 1e6;
       };
     };
     Contender bare(Contender::Kind::bare, harness_.program_fd("forward_barely"), workload);
-    std::vector<Entrant> entrants = {{"windhover", timer(ours, 1)}, {"bare", timer(bare, 1)}};
-    if (other) entrants.push_back({"beside", timer(*other, 1)});
+    const auto xdp_entrants = [&](Crossings crossings) {
+      std::vector<Entrant> all = {{"windhover", timer(ours, 1, crossings)}, {"bare", timer(bare, 1, crossings)}};
+      if (other) all.push_back({"beside", timer(*other, 1, crossings)});
+      return all;
+    };
+    std::vector<Entrant> entrants = xdp_entrants(Crossings::two);
     Contender nftables(Contender::Kind::nftables, -1, workload);
     if (!options_.quick) entrants.push_back({"nftables", timer(nftables, 1)});
     report_["veth_mpps_per_core"] = race("veth", "M packets/s", entrants)[0];
+    race("veth_one_crossing", "M packets/s", xdp_entrants(Crossings::one));
     for (size_t cores = 2; !options_.quick && cores <= 8 && cores <= cpus_.size(); cores *= 2) {
       race(fmt::format("veth_{}_cores", cores), "M packets/s", {{"windhover", timer(ours, cores)}});
     }

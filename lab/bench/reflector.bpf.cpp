@@ -8,27 +8,60 @@
 using namespace hover;
 using namespace hover::lab;
 
+// One program to jump to.
+struct ProgramSlot {
+  int (*type)[BPF_MAP_TYPE_PROG_ARRAY];
+  int (*key_size)[sizeof(uint32_t)];
+  int (*value_size)[sizeof(uint32_t)];
+  int (*max_entries)[1];
+};
+
 extern "C" {
 
 [[gnu::section(".maps")]] MappedValue loop_map;
+[[gnu::section(".maps")]] ProgramSlot slot;
+[[gnu::section(".maps")]] ProgramSlot slot_frags;
 
-[[gnu::section("xdp")]] int reflect(xdp_md* context) {
+}  // extern "C"
+
+namespace {
+
+// Checks and counts a frame that a balancer has sent, and makes it the next flow's. False once the loop has stopped.
+HOVER_INLINE bool renew(xdp_md* context) {
   auto* loop = only_value<Loop>(&loop_map);
   const Frame sent(context);
   const uint8_t* outer = sent.begin + ethernet_size;
-  if (loop == nullptr || loop->running == 0 || outer + 29 > sent.end) return XDP_DROP;
+  if (loop == nullptr || loop->running == 0 || outer + 29 > sent.end) return false;
   const uint32_t destination = load32(outer + 16);
   if (call<long>(BPF_FUNC_xdp_adjust_head, context, is_labelled(outer[28]) ? tunnel_overhead : outer_size) != 0)
-    return XDP_DROP;
+    return false;
 
   const Frame frame(context);
   uint8_t* ip = frame.begin + ethernet_size;
-  if (frame.begin + frame_size > frame.end) return XDP_DROP;
-  store16(frame.begin + 12, 0x0800);
+  if (frame.begin + frame_size > frame.end) return false;
+  store16(frame.begin + 12, ethertype_ipv4);
   loop->misplaced += destination == load32(ip + Draw::backend_at) ? 0 : 1;
   loop->draws[loop->forwarded++ % Loop::size].write(ip);
-  return XDP_TX;
+  return true;
 }
+
+// A frame that has only just been put into the loop is not yet in a tunnel, and is not counted.
+HOVER_INLINE int renew_and_jump(xdp_md* context, ProgramSlot& balancer) {
+  const Frame frame(context);
+  const bool is_new = frame.end - frame.begin == frame_size;
+  if (is_new || renew(context)) call<long>(BPF_FUNC_tail_call, context, &balancer, 0U);
+  return XDP_DROP;
+}
+
+}  // namespace
+
+extern "C" {
+
+[[gnu::section("xdp")]] int reflect(xdp_md* context) { return renew(context) ? XDP_TX : XDP_DROP; }
+
+// These hand the frame to the balancer on the same end of the veth. A program can jump only to one of its own kind.
+[[gnu::section("xdp")]] int feed(xdp_md* context) { return renew_and_jump(context, slot); }
+[[gnu::section("xdp.frags")]] int feed_frags(xdp_md* context) { return renew_and_jump(context, slot_frags); }
 
 // For a balancer that rewrites the destination in the kernel's stack, and so needs a right checksum and MAC address.
 // Its choice of backend is its own secret, so this checks only that it made one.

@@ -1,5 +1,6 @@
 #include "lab/bench/veth_loop.hpp"
 
+#include <bpf/bpf.h>
 #include <linux/if_packet.h>
 #include <sys/socket.h>
 
@@ -45,10 +46,10 @@ void balance_by_nftables(const NetNamespace& network, const std::string& device)
   network.set("netfilter/nf_conntrack_checksum", "0");
 }
 
-// One core's veth pair: the balancer at the near end, and a reflector at the far one.
+// One core's veth pair, with the balancer and the reflector.
 class Circuit {
  public:
-  Circuit(const NetNamespace& network, Contender& contender, uint32_t part, uint32_t parts) {
+  Circuit(const NetNamespace& network, Contender& contender, Crossings crossings, uint32_t part, uint32_t parts) {
     const std::string near = fmt::format("near{}", part);
     const std::string far = fmt::format("far{}", part);
     network.ip(
@@ -59,6 +60,10 @@ class Circuit {
     if (contender.kind() == Contender::Kind::nftables) {
       balance_by_nftables(network, near);
       attach_xdp(far_index_, reflector_.program_fd("reflect_nat"));
+    } else if (crossings == Crossings::one) {
+      const int feeder = feeder_for(contender.program_fd());
+      attach_xdp(device_index(near), feeder);
+      attach_xdp(far_index_, feeder);
     } else {
       attach_xdp(device_index(near), contender.program_fd());
       attach_xdp(far_index_, reflector_.program_fd("reflect"));
@@ -89,6 +94,17 @@ class Circuit {
   }
 
  private:
+  // The kernel does not say whether a program takes frames in several buffers, but only one slot will accept it.
+  [[nodiscard]] int feeder_for(int balancer_fd) const {
+    const auto put_in = [&](const char* slot) {
+      const uint32_t key = 0;
+      return bpf_map_update_elem(reflector_.map_fd(slot), &key, &balancer_fd, BPF_ANY);
+    };
+    if (put_in("slot") == 0) return reflector_.program_fd("feed");
+    checked(put_in("slot_frags"), "chain the XDP program to the reflector");
+    return reflector_.program_fd("feed_frags");
+  }
+
   BpfObject reflector_ = load_reflector();
   Mapping memory_{reflector_.map_fd("loop_map"), sizeof(Loop)};
   Loop& loop_ = *reinterpret_cast<Loop*>(memory_.bytes().data());
@@ -98,13 +114,13 @@ class Circuit {
 }  // namespace
 
 double forward_over_veth(Contender& contender, const Workload& workload, std::span<const unsigned> cpus,
-                         Duration time) {
+                         Crossings crossings, Duration time) {
   const NetNamespace network = NetNamespace::create();
   const NetNamespace::Visit visit(network);
   network.set("ipv6/conf/default/disable_ipv6", "1");
   std::list<Circuit> circuits;
   for (const unsigned cpu : cpus) {
-    Circuit& circuit = circuits.emplace_back(network, contender, circuits.size(), cpus.size());
+    Circuit& circuit = circuits.emplace_back(network, contender, crossings, circuits.size(), cpus.size());
     std::async(std::launch::async, &Circuit::start, &circuit, workload.frame(tcp::ack), cpu).get();
   }
 
