@@ -1,9 +1,13 @@
 // The shortcut against its slow twin, the gate alone; and the kernel's copy of it against the threads'.
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
+#include <sys/socket.h>
 
 #include <random>
 
 #include "daemon/gate/kernel_shortcut.hpp"
+#include "lab/fleet/net_namespace.hpp"
 #include "unit/frames.hpp"
 #include "unit/small_fleet.hpp"
 
@@ -253,6 +257,33 @@ TEST_F(KernelCopy, PassesTheSamePacketsWithTheSameBytes) {
   EXPECT_TRUE(std::ranges::equal(backends[0].loan_memory->bytes(), memory.bytes()));
   EXPECT_GT(kernel.counts().delivered, 1000);
   EXPECT_GT(kernel.counts().returned, 1000);
+}
+
+// A test run cannot carry a tag, so this sends over a loopback device, which stands in for the TUN device too.
+TEST_F(KernelCopy, AFrameWithAVlanTagGoesTheLongWay) {
+  const Bytes segment = build_segment(connect_many(1, false)[0].from_phone());
+  std::ranges::copy(backends[0].loan_memory->bytes(), memory.bytes().begin());
+  const auto network = lab::NetNamespace::create();
+  const lab::NetNamespace::Visit visit(network);
+  network.ip("link set lo up\n");
+  attach_filter(1, Side::ingress, 1, kernel.program_fd(Side::ingress));
+
+  const Fd wire(checked(socket(AF_PACKET, SOCK_RAW, __builtin_bswap16(ETH_P_IP)), "open a packet socket"));
+  const timeval patience{.tv_sec = 10};
+  checked(setsockopt(wire.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience), "set a timeout");
+  const auto what_ip_gets_of = [&](Bytes frame) {
+    const sockaddr_ll loopback{.sll_family = AF_PACKET, .sll_ifindex = 1};
+    checked(sendto(wire.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&loopback),
+                   sizeof loopback),
+            "send a frame");
+    frame.resize(checked(recv(wire.get(), frame.data(), frame.size(), 0), "receive a frame"));
+    return Bytes(frame.begin() + 14, frame.end());
+  };
+  const Bytes datagram = in_udp(balancer, backend_address(0), labelled({}, segment));
+  Bytes frame = in_ethernet(datagram);
+  EXPECT_EQ(what_ip_gets_of(frame), segment);
+  frame.insert(frame.begin() + 12, {0x81, 0x00, 0, 7});
+  EXPECT_EQ(what_ip_gets_of(frame), datagram);
 }
 
 }  // namespace
