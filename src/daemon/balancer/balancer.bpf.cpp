@@ -140,10 +140,10 @@ HOVER_INLINE int balance_frame(Job job) {
   if (!job.holds_ip()) return XDP_PASS;
   Label label;
   if (const Drop fault = job.open_tunnel(label); fault != Drop::none) return job.drop(fault);
-  // Keeps `arrival` in memory. Split into registers, its fields would all be spilled again at each of the parser's
-  // exits.
+  // Keeps both in memory. Split into registers, their fields would all be spilled again at each of the parser's exits,
+  // and the verifier would have more states to tell apart.
   Arrival arrival;
-  asm volatile("" : : "r"(&arrival) : "memory");
+  asm volatile("" : : "r"(&arrival), "r"(&label) : "memory");
   return balance_packet(job, arrival, label, Seek::except_in_syns);
 }
 
