@@ -42,31 +42,45 @@ def resets(record):
             yield call, "a deadline", server.released, call.ended
 
 
-def reset_met_a_fault(record, call, who, sent):
-    """Whether the last RST, or the ACK that challenged it, was lost to the radio or to a fault within a second.
+def outages_from(record, call, at):
+    """The outage of its gate at that time, if any, and those that followed with under a second between."""
+    for fault in sorted(record.outages(call.backend)):
+        if fault.overlaps(at - 1, at + 1):
+            at = max(at, fault.ended)
+            yield fault
 
-    A gate that is out lets no RST leave. One that has just probed a socket has used up its kernel's challenge.
-    """
-    journeys = [each for each in journeys_of(record, call) if each.at < sent + 1]
-    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == (who != "its phone")),
-               default=inf)
-    found = [cause for each in journeys if each.at >= last and not each.arrived for cause in causes(record, call, each)]
-    if not any(each.at > last for each in journeys) and (who == "its phone" or last == inf):
-        found += record.outages(call.backend)
-    return any(cause == RADIO or cause != ROUTER and cause.overlaps(sent - 1, sent + 1) for cause in found)
+
+def reset_was_lost(record, call, to_phone, due):
+    """Whether the radio or a fault took the last RST, or the ACK that challenged it. A gate must repeat its own."""
+    journeys = [each for each in journeys_of(record, call) if each.at < due + 1]
+    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == to_phone), default=inf)
+    lost = [each for each in journeys if each.at >= last and not each.arrived
+            and not (to_phone and each.to_phone and each.last.place == "kernel")]
+    found = [cause for each in lost for cause in causes(record, call, each)]
+    if not to_phone and not any(each.at > last for each in journeys):
+        found += record.outages(call.backend)  # A starting gate's probe has used up the kernel's challenge.
+    return any(cause == RADIO or cause != ROUTER and cause.overlaps(due - 1, due + 1) for cause in found)
 
 
 def resets_arrive(record, seen):
-    """TCP never repeats a RST, so one that was lost to a fault is counted and not judged."""
+    """TCP never repeats a RST, so one that was lost on its way is counted and not judged.
+
+    One that could not leave a server is due when the gate is back, unless that ran in threads and lost its state.
+    """
     for call, who, sent, known in resets(record):
-        if record.end - sent > LONGEST_WAIT_S or known < inf:
+        to_phone = who != "its phone"
+        outages = list(outages_from(record, call, sent)) if to_phone else []
+        due = max([sent, *(fault.ended for fault in outages)])
+        if record.end - due > LONGEST_WAIT_S or known < inf:
             seen[f"reset by {who}"] += 1
-            if record.running_time(sent, min(known, record.end)) <= LONGEST_WAIT_S:
+            if record.running_time(due, min(known, record.end)) <= LONGEST_WAIT_S:
                 continue
-            if reset_met_a_fault(record, call, who, sent):
-                seen[f"reset by {who} in a fault, and the other end did not learn of it"] += 1
+            if reset_was_lost(record, call, to_phone, due):
+                seen[f"reset by {who}, with the RST lost on its way"] += 1
+            elif record.options["engine"] == "udp" and any(fault.lost_state for fault in outages):
+                seen[f"reset by {who}, and forgotten with the gate's state"] += 1
             else:
-                yield Breach(call, f"reset by {who} at {sent:.3f}, which was known at {known:.3f}", sent, sent + 10)
+                yield Breach(call, f"reset by {who} at {sent:.3f}, which was known at {known:.3f}", sent, due + 10)
 
 
 def ahead_of_the_clock(record, call, value, at):
