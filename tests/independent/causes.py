@@ -26,10 +26,14 @@ def cuts(fault, balancer):
     return fault.action in ("kill", "pause") and fault.hits(balancer)
 
 
+def felt(fault, at):
+    """However soon a balancer's fault ends on record, the router needs three missed hellos to notice a kill."""
+    return fault.overlaps(at - HELD_S, at + HELD_S) or fault.action == "kill" and 0 < at - fault.in_force < CATCH_UP_S
+
+
 def balancer_faults(record, balancer, at):
     """Its own, and while it needs a detour, those of the peers that might carry it."""
-    near = [fault for fault in record.faults if fault.overlaps(at - HELD_S, at + HELD_S)]
-    own = [fault for fault in near if cuts(fault, balancer)]
+    own = [fault for fault in record.faults if felt(fault, at) and cuts(fault, balancer)]
     detours = [fault for fault in own if "backend" in fault.target + fault.keys.get("from_", "")
                and at > fault.in_force + RECOVERY_S]
     peers = [fault for fault in record.faults if detours and fault.target.startswith("balancer")
@@ -40,7 +44,7 @@ def balancer_faults(record, balancer, at):
 def router_faults(record, at):
     """Those that leave the router no link to the balancer that it chose, or no balancer until one has caught up."""
     return [fault for fault in record.faults if any(cuts(fault, each) for each in BALANCER_NAMES)
-            and fault.overlaps(at - (RECOVERY_S if fault.target.startswith("balancer:0-") else HELD_S), at + HELD_S)]
+            and (felt(fault, at) or fault.target.startswith("balancer:0-") and fault.overlaps(at - RECOVERY_S, at))]
 
 
 def causes(record, call, journey):
