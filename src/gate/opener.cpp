@@ -22,6 +22,26 @@ void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
   if (revives_) offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
 }
 
+bool Opener::intercept(Connection& known, const Packet& segment) {
+  if (!known.in_handshake() || known.phone_reset) return false;
+  const bool ends_made_up_connection = segment.seq == known.position.sent_next - 1 - time_wait_step;
+  if (!segment.has(tcp::syn)) return ends_made_up_connection;
+
+  // With a cookie the kernel knows of no handshake, and answers any SYN afresh. A repeat of the same one is too late
+  // once the phone has chosen. Another may be a stray from the 5-tuple's last user, so it must come twice: a new phone
+  // sends it again, and answers the reminder with a RST.
+  const bool same_syn = segment.ack == known.position.received_next;
+  const bool too_late = known.phase == Phase::accepted && segment.end_seq() != known.position.sent_next;
+  if (same_syn ? !too_late : known.challenged) return false;
+  known.challenged = known.challenged || !same_syn;
+  if (host_.socket_state(known.flow) == SocketState::handshake) {
+    dismiss_socket(known.flow, segment.ack);
+    known.refused = true;
+  }
+  stragglers_.remind(known);
+  return true;
+}
+
 bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash, ByteView bytes) {
   if (!known.in_handshake() || known.position.received_next != segment.ack) return false;
   // Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
@@ -59,13 +79,13 @@ Drop Opener::finish(Connection& connection, const Packet& packet, std::span<uint
   if (in_order && takes_latest && overdue && connection.can_be_revived() && !revive(connection, packet, socket)) {
     return Drop::out_of_order;
   }
-  if (socket == SocketState::handshake) {
-    // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
-    if (!takes_latest) stragglers_.clear_way_for_cookie(connection);
-    // With a socket there, a phone whose first segments were lost need not wait to send them again.
-    const bool fits = takes_latest && !after(connection.position.received_next, packet.seq);
-    return fits ? hand_over(connection, packet, bytes, now) : Drop::out_of_order;
+  // With a socket there, a phone whose first segments were lost need not wait to send them again.
+  if (socket == SocketState::handshake && takes_latest) {
+    return after(connection.position.received_next, packet.seq) ? Drop::out_of_order
+                                                                : hand_over(connection, packet, bytes, now);
   }
+  // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
+  if (socket == SocketState::handshake) dismiss_socket(connection.flow, connection.position.received_next);
   if (connection.phase == Phase::accepted && socket == SocketState::open) {
     table_.enter(connection, Phase::open, now);
     return Drop::none;
@@ -85,9 +105,7 @@ Drop Opener::hand_over(Connection& connection, const Packet& packet, std::span<u
   host_.receive(bytes);
   const SocketState socket = host_.socket_state(connection.flow);
   connection.refused = socket == SocketState::handshake;
-  if (socket != SocketState::open) return Drop::out_of_order;
-  table_.enter(connection, Phase::open, now);
-  return Drop::none;
+  return socket == SocketState::open ? Drop::none : Drop::out_of_order;
 }
 
 // Has a kernel that has forgotten the handshake answer the phone's SYN again, with the number that the phone was given.
@@ -111,9 +129,9 @@ bool Opener::revive(const Connection& connection, const Packet& ack, SocketState
   return socket == SocketState::handshake;
 }
 
-bool Opener::ends_made_up_connection(const Connection& connection, const Packet& segment) {
-  return segment.seq == connection.position.sent_acked - 1 - time_wait_step && segment.end_seq() == segment.seq &&
-         segment.ack == connection.position.received_next - 2;
+// Resets a socket that is in its handshake, in the phone's name.
+void Opener::dismiss_socket(const Flow& flow, uint32_t received_next) {
+  host_.receive(build_from_phone(service_, flow, received_next, tcp::rst));
 }
 
 void Opener::accept(Connection& connection, const Packet& packet, Instant now) {

@@ -17,6 +17,9 @@ class Opener {
 
   void note_syn(const Packet& syn, FlowHash hash, ByteView bytes);
 
+  // Whether the kernel's `segment` must go no further, because it would upset this record's handshake.
+  [[nodiscard]] bool intercept(Connection& known, const Packet& segment);
+
   // Whether the kernel's `segment` belongs to this record's handshake, which it brings up to date if so.
   [[nodiscard]] bool note_repeat(Connection& known, const Packet& segment, FlowHash hash, ByteView bytes);
 
@@ -25,9 +28,6 @@ class Opener {
 
   // Judges a phone's packet, other than a RST, that fits a connection in its handshake. It may change `bytes`.
   [[nodiscard]] Drop finish(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now);
-
-  // Whether the kernel's `segment` is the one that reviving this handshake draws, which is not for the phone.
-  [[nodiscard]] static bool ends_made_up_connection(const Connection& connection, const Packet& segment);
 
   // Adds packets to `for_kernel`. Returns whether more work is due at once.
   bool tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);
@@ -41,6 +41,7 @@ class Opener {
   void note_offer(Connection& connection, const Packet& segment, FlowHash hash, ByteView bytes) const;
   [[nodiscard]] bool revive(const Connection& connection, const Packet& ack, SocketState& socket);
   [[nodiscard]] Drop hand_over(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now);
+  void dismiss_socket(const Flow& flow, uint32_t received_next);
   void accept(Connection& connection, const Packet& packet, Instant now);
 
   const Service& service_;

@@ -88,7 +88,7 @@ void Owner::spoil_cookie(const Packet& packet, std::span<uint8_t> bytes) {
 Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> bytes, Instant now) {
   Connection* known = table_.find(packet.outbound_flow());
   if (packet.has(tcp::rst)) return release_reset(known, packet, hash, now);
-  if (known != nullptr && Opener::ends_made_up_connection(*known, packet)) return Drop::probe_answer;
+  if (known != nullptr && opener_.intercept(*known, packet)) return Drop::probe_answer;
   if (adoption_.hear_handshake(packet) && adopt_handshake(known, packet, hash, bytes, now)) return Drop::probe_answer;
 
   Connection* connection =
@@ -108,6 +108,11 @@ Drop Owner::release_reset(Connection* connection, const Packet& packet, FlowHash
   if (connection == nullptr) return Drop::unproven_reset;
   sweeper_.check_soon(*connection);
   if (!connection->proves_reset(packet.seq)) return Drop::unproven_reset;
+  // One that answered a segment may be from a rival socket that has since been dismissed (Opener::intercept).
+  if (!packet.has(tcp::ack) && ((connection->phase == Phase::accepted && connection->refused) ||
+                                host_.socket_state(connection->flow) == SocketState::open)) {
+    return Drop::unproven_reset;
+  }
   connection->phone_reset = connection->in_handshake();  // Nothing is left of a handshake to linger for.
   connection->server_reset = true;
   return aborts && lender_.has_sent_abort(*connection) ? Drop::repeated_reset : Drop::none;

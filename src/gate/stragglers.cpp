@@ -55,11 +55,6 @@ bool Stragglers::tick(bool closing, Duration elapsed, Instant now, std::vector<B
   credit_ =
       std::min(reminders_per_second, credit_ + reminders_per_second * std::chrono::duration<double>(elapsed).count());
   for (; closing && !visits_.empty(); visits_.pop()) let_go(visits_.top().ref);
-  for (const ConnectionRef ref : std::exchange(to_clear_, {})) {
-    const Connection* handshake = table_.find(ref);
-    if (handshake == nullptr || handshake->phase != Phase::half_open) continue;
-    for_kernel.push_back(build_from_phone(service_, handshake->flow, handshake->position.received_next, tcp::rst));
-  }
 
   for (questions_ = 0; !visits_.empty() && visits_.top().due <= now && questions_ < max_questions;) {
     const Visit visit = visits_.top();

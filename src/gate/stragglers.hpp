@@ -30,9 +30,6 @@ class Stragglers {
   // Asks the phone for its ACK, if the ration allows.
   void remind(const Connection& handshake);
 
-  // Has the kernel drop its socket for this handshake, so that it will take an earlier cookie.
-  void clear_way_for_cookie(const Connection& handshake) { to_clear_.push_back(table_.ref_to(handshake)); }
-
   // Whether the kernel is being kept waiting for this handshake. If so, its record is this class's to end.
   [[nodiscard]] bool keeps(ConnectionRef ref) const { return kept_.contains(ref.serial); }
 
@@ -60,7 +57,6 @@ class Stragglers {
   Host& host_;
   std::priority_queue<Visit, std::vector<Visit>, std::greater<>> visits_;
   absl::flat_hash_set<uint32_t> kept_;  // Serials.
-  std::vector<ConnectionRef> to_clear_;
   std::vector<Bytes> reminders_;
   double credit_ = reminders_per_second;
   int questions_ = 0;  // To the kernel, in this tick.

@@ -232,6 +232,19 @@ def test_a_handshake_that_the_kernel_gave_up_for_want_of_room_finishes_when_ther
     assert [phone.ask(via=1) for phone in reversed(phones)] == [("backend:0", "hello")] * len(phones)
 
 
+@TIMESTAMPS
+def test_a_cookies_ack_that_meets_the_socket_of_a_repeated_syn_is_not_reset(wire, cookies, timestamps):
+    wire.activate(0)
+    phone = wire.puppet(timestamps=timestamps)
+    cookie = phone.syn(via=0)
+    wire.set_on_backends("ipv4/tcp_syncookies", 1)
+    wire.lab.do("pause", "gate:0", "for_s=0.5")  # So that it takes both packets before it reads the kernel's answers.
+    phone.send_syn(via=0)
+    phone.believe(cookie)
+    phone.send(via=0)
+    assert phone.ask(via=0) == ("backend:0", "hello")
+
+
 def test_an_unfinished_handshake_outlives_its_gates_state(wire):
     wire.activate(0)
     phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]

@@ -46,6 +46,8 @@ TEST_F(GateTest, AResetLeavesOnlyAtTheRecordedPosition) {
   Call stranger(2);
   EXPECT_FALSE(reply(stranger, tcp::rst));
   Call call = connect(Call(0));
+  EXPECT_FALSE(reply(call, tcp::rst)) << "an open socket sends none, so it is another's";
+  backends[0].host.sockets.clear();
   ++call.server_seq;
   EXPECT_FALSE(reply(call, tcp::rst));
   --call.server_seq;
@@ -123,7 +125,7 @@ TEST_F(GateTest, ADraggedOutHandshakeIsNotTimedUnlessItsCookieNeedsTheEcho) {
   backends[0].host.has_room_for_time_wait = false;
   run_for(3s);
   send(0, with_socket.from_phone());
-  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, 0);
+  EXPECT_EQ(parsed(backends[0].host.received.back()).timestamp_echo, 0);
   send(0, with_cookie.from_phone());
   EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, with_cookie.clock);
 }

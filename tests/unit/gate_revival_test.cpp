@@ -46,7 +46,7 @@ TEST_F(RevivalTest, TheKernelIsBroughtToTheNumbersAndOptionsThatThePhoneHolds) {
   start_gate(0, true);
   run_for(1s);
   EXPECT_EQ(send(0, call.from_phone()), 0);
-  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, 0);
+  EXPECT_EQ(parsed(host().received.back()).timestamp_echo, 0);
 
   const auto& [time_wait, syn] = host().revivals.at(0);
   EXPECT_EQ(time_wait.sent_next + 65'537, call.server_seq - 1);

@@ -107,6 +107,7 @@ struct Lent : ::testing::Test, SmallFleet {
 TEST_F(Lent, TheGateProvesAResetAtThePositionThatTheShortcutReached) {
   const Call earlier = call;
   for (int i = 0; i < 10; ++i) ASSERT_EQ(talk(call), 2);
+  backends[0].host.sockets.clear();
   Call stale = earlier;
   EXPECT_FALSE(reply(stale, tcp::rst));
   EXPECT_TRUE(reply(call, tcp::rst));

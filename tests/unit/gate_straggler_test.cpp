@@ -120,7 +120,7 @@ TEST_F(StragglerTest, AGateThatLostItsStateLearnsAHandshakeAndKeepsItAtOnce) {
   EXPECT_EQ(syns_within(600ms), 0) << "the kernel would ignore it so soon after the probe";
   EXPECT_EQ(syns_within(1500ms), 1);
   EXPECT_EQ(send(0, call.from_phone()), 0);
-  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, 0);
+  EXPECT_EQ(parsed(backends[0].host.received.back()).timestamp_echo, 0);
 }
 
 TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayToTheCookieThatThePhoneTook) {
@@ -129,12 +129,35 @@ TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayToTheCookieThatThePhone
   later.server_seq += 1'000'000;
   later.clock += 165;
   EXPECT_TRUE(reply(later, tcp::syn | tcp::ack));
-  EXPECT_FALSE(send(0, call.from_phone()));
-  run_for(10ms);
-  EXPECT_EQ(flags_of(backends[0].delivered.back()), tcp::rst);
-  backends[0].host.handshakes.clear();
   EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_TRUE(backends[0].host.handshakes.empty());
   EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo % 64, call.clock % 64);
+}
+
+TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayThoughTheCookiesAckHasAlreadyMetIt) {
+  Call call = dial_with_socket(0);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  Call rival = call;
+  rival.server_seq += 1'000'000;
+  EXPECT_FALSE(reply(rival, tcp::syn | tcp::ack));
+  EXPECT_TRUE(backends[0].host.handshakes.empty());
+  EXPECT_FALSE(reply(call, tcp::rst)) << "the rival's answer to the ACK";
+  EXPECT_EQ(reminders_within(0s).size(), 1);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(status(0).connections, 1);
+}
+
+TEST_F(StragglerTest, AStraySynOfTheTuplesLastUserDoesNotEndAHandshakeButOneThatComesAgainDoes) {
+  for (const int syns : {1, 2}) {
+    const Call call = dial(Call(syns));
+    Call other = call;
+    other.phone_seq += 1'000'000;
+    other.server_seq += 1'000'000;
+    EXPECT_FALSE(reply(other, tcp::syn | tcp::ack));
+    EXPECT_EQ(parsed(reminders_within(0s).at(0)).ack, call.phone_seq);
+    EXPECT_TRUE(syns == 1 || reply(other, tcp::syn | tcp::ack));
+    EXPECT_EQ(send(0, call.from_phone()).has_value(), syns == 1);
+  }
 }
 
 TEST_F(StragglerTest, FewHandshakesAreKeptAndNoneForEver) {

@@ -89,7 +89,9 @@ struct FakeHost : Host {
   void receive(ByteView bytes) override {
     const Packet packet = parsed(bytes);
     if (packet.opens()) revivals.push_back({std::exchange(time_wait, {}).value(), {bytes.begin(), bytes.end()}});
-    if (!has_room) return;
+    received.emplace_back(bytes.begin(), bytes.end());
+    if (packet.has(tcp::rst)) std::erase(handshakes, packet.inbound_flow());
+    if (!has_room || packet.has(tcp::rst)) return;
     std::erase(handshakes, packet.inbound_flow());
     (packet.opens() ? handshakes : sockets).push_back(packet.inbound_flow());
   }
@@ -106,6 +108,7 @@ struct FakeHost : Host {
 
   std::optional<TimeWait> time_wait;
   std::vector<Revival> revivals;
+  std::vector<Bytes> received;
   bool old_kernel = false;
   bool has_room_for_time_wait = true;
   bool has_room = true;
