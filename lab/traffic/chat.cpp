@@ -6,8 +6,9 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
-#include <iostream>
+#include <vector>
 
 #include "lab/check/record_file.hpp"
 #include "lab/scenario/scenario.hpp"
@@ -19,6 +20,13 @@ namespace hover::lab {
 namespace {
 
 constexpr int accepts_per_turn = 256;
+
+// Forks. The new process ends with its parent.
+bool is_new_process() {
+  if (checked(fork(), "fork a chat server") != 0) return false;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  return true;
+}
 
 // The address that this host uses towards the fabric. Connecting a UDP socket sends nothing.
 uint32_t own_address() {
@@ -35,6 +43,7 @@ Fd listen_on_both_families() {
   Fd listener(checked(socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
   set_option(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(listener.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(listener.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_abortive_close(listener, true);
   const sockaddr_in6 any{.sin6_family = AF_INET6, .sin6_port = htons(vip_port)};
@@ -43,7 +52,19 @@ Fd listen_on_both_families() {
   return listener;
 }
 
-// One of a chat server's processes. They share the listener.
+// The busiest phones dial first. If each process filled up before the next began, the first would have a third of a
+// dense backend's messages. So there are enough processes from the start, and the kernel deals the phones out to their
+// listeners. This returns once in each.
+Fd fork_listeners(const Scenario& scenario) {
+  std::vector<Fd> listeners(1 + (scenario.traffic.connections / scenario.fleet.backends / connection_capacity()));
+  std::ranges::generate(listeners, listen_on_both_families);
+  for (; listeners.size() > 1; listeners.pop_back()) {
+    if (is_new_process()) break;
+  }
+  return std::move(listeners.back());
+}
+
+// One of a chat server's processes.
 class ChatProcess {
  public:
   ChatProcess(const RoleSetup& role, const Fd& listener, Duration gathering_time)
@@ -56,7 +77,7 @@ class ChatProcess {
     epoll_.add(listener_, EPOLLIN, listener_.get());
   }
 
-  // Returns only in a new process, which it forks when this one is full for the first time.
+  // Returns only in a new process, which it forks to share the listener when this one is first full.
   void serve() {
     for (bool forked = false;;) {
       for (const epoll_event& event : epoll_.wait(3600 * one_second)) handle(static_cast<int>(event.data.u64));
@@ -65,7 +86,7 @@ class ChatProcess {
         accepting_ = !full();
         epoll_.change(listener_, accepting_ ? uint32_t{EPOLLIN} : 0, listener_.get());
       }
-      if (full() && !std::exchange(forked, true) && checked(fork(), "fork a chat server") == 0) return;
+      if (full() && !std::exchange(forked, true) && is_new_process()) return;
     }
   }
 
@@ -138,13 +159,9 @@ class ChatProcess {
 }  // namespace
 
 int run_chat(const RoleSetup& role) {
-  const TrafficPlan traffic = load_scenario(role.folder.scenario(), role.plan.scale).traffic;
-  const Fd listener = listen_on_both_families();
-  std::cout << "ready\n" << std::flush;
-  for (;;) {
-    ChatProcess(role, listener, traffic.gathering_time()).serve();
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-  }
+  const Scenario scenario = load_scenario(role.folder.scenario(), role.plan.scale);
+  const Fd listener = fork_listeners(scenario);
+  for (;;) ChatProcess(role, listener, scenario.traffic.gathering_time()).serve();
 }
 
 }  // namespace hover::lab
