@@ -18,6 +18,8 @@ namespace {
 
 // Rounds are no shorter than this, so that a busy router works in batches and is not woken for each packet.
 constexpr Duration shortest_round = 250us;
+// A router that is behind takes replies first. Losing one wastes all the work that led to it, and both ends retransmit.
+constexpr int reply_batches_per_round = 16;
 constexpr Duration greetings_every = 1ms;
 constexpr Duration probes_every = 20ms;
 constexpr Duration tally_every = 100ms;
@@ -73,7 +75,8 @@ void Forwarder::run(const std::stop_token& stop) {
 
     release_held();
 
-    bool more = read_gates();
+    bool more = true;
+    for (int batches = 0; more && batches < reply_batches_per_round; ++batches) more = read_gates();
     more |= read_phones(with_timestamps_fd);
     more |= read_phones(without_timestamps_fd);
     if (more) continue;
