@@ -121,7 +121,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                  [&](const Poll& poll) { answer_poll(*received, poll, now); },
                  [&](const Lookup& lookup) {
                    ++stats_.lookups;
-                   channel_.reply(*received, answer_lookup(lookup, now));
+                   if (const auto answer = answer_lookup(lookup, now)) channel_.reply(*received, *answer);
                  },
                  [&](const SetRequest& request) { exchange_.serve(*received, request); },
                  [&](const SetPart& part) {
@@ -136,16 +136,16 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 
 // A phone's RST to the loser of a SYN race has the 5-tuple and sequence number of the winner's connection, whose
 // packets must reach no other host. The lookup holds all that such a RST says, so it is rebuilt here and not sent for.
-LookupAnswer Gate::answer_lookup(const Lookup& lookup, Instant now) {
-  const LookupAnswer answer = owner_.answer(lookup);
-  if (lookup.proof != Proof::seq || answer.ownership != Ownership::half_open) return answer;
+std::optional<LookupAnswer> Gate::answer_lookup(const Lookup& lookup, Instant now) {
+  const auto answer = owner_.answer(lookup);
+  if (!answer || lookup.proof != Proof::seq || answer->ownership != Ownership::half_open) return answer;
   Bytes reset = build_from_phone(service_, lookup.flow, lookup.seq, tcp::rst);
   Packet packet;
   if (parse(reset.data(), reset.data() + reset.size(), packet) == Drop::none &&
       owner_.admit(packet, reset, now) == Drop::none) {
     for_kernel_.push_back(std::move(reset));
   }
-  return {lookup.serial};
+  return LookupAnswer{lookup.serial};
 }
 
 void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {

@@ -89,7 +89,7 @@ class Gate {
   [[nodiscard]] bool awaits_id(Instant now) const;
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
-  [[nodiscard]] LookupAnswer answer_lookup(const Lookup& lookup, Instant now);
+  [[nodiscard]] std::optional<LookupAnswer> answer_lookup(const Lookup& lookup, Instant now);
   void answer_poll(const Received& message, const Poll& poll, Instant now);
   void choose_stamp();
   void check_listeners();

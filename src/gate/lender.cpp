@@ -45,9 +45,9 @@ void Lender::lend(Connection& connection, bool passes) {
   loan->terms.set(terms.pack());
 }
 
-bool Lender::has_sent_abort(const Connection& connection) const {
+bool Lender::leaves_resets_to_shortcut(const Connection& connection) const {
   const Loan* loan = loan_of(connection);
-  return loan != nullptr && loan->abort_sent.get() != 0;
+  return loan != nullptr && loan->resets_sent.get() != 0;
 }
 
 void Lender::recall(const Connection& connection) {
@@ -83,7 +83,7 @@ Loan* Lender::open_loan(Connection& connection) {
   Loan& loan = loans_.loan(number);
   loan.flow = connection.flow;
   loan.terms.set(0);
-  loan.abort_sent.set(0);
+  loan.resets_sent.set(0);
   loan.sent_next.reset(connection.position.sent_next);
   loan.received_next.reset(connection.position.received_next);
   loan.window.reset(connection.position.window);

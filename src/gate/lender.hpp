@@ -27,8 +27,8 @@ class Lender {
   // Makes or renews the loan. Unless `passes`, it is only kept up to date, and the shortcut leaves its packets alone.
   void lend(Connection& connection, bool passes);
 
-  // Whether the shortcut has itself sent the phone the RST with which the socket ended.
-  [[nodiscard]] bool has_sent_abort(const Connection& connection) const;
+  // Whether the shortcut itself sends this connection's RSTs to the phone.
+  [[nodiscard]] bool leaves_resets_to_shortcut(const Connection& connection) const;
 
   // Ends the loan, when the record ends.
   void recall(const Connection& connection);

@@ -115,7 +115,7 @@ Drop Owner::release_reset(Connection* connection, const Packet& packet, FlowHash
   }
   connection->phone_reset = connection->in_handshake();  // Nothing is left of a handshake to linger for.
   connection->server_reset = true;
-  return aborts && lender_.has_sent_abort(*connection) ? Drop::repeated_reset : Drop::none;
+  return lender_.leaves_resets_to_shortcut(*connection) ? Drop::repeated_reset : Drop::none;
 }
 
 // A cookie keeps its options in its timestamp's low bits, which a socket that came after it must not overwrite.
@@ -185,11 +185,13 @@ Connection* Owner::note_segment(Connection* connection, const Packet& packet, Fl
   return connection;
 }
 
-LookupAnswer Owner::answer(const Lookup& lookup) {
+std::optional<LookupAnswer> Owner::answer(const Lookup& lookup) {
   const Connection* connection = find_fitting(lookup);
-  if (connection == nullptr) return {lookup.serial};
-  return {lookup.serial, connection->phase == Phase::half_open ? Ownership::half_open : Ownership::established,
-          connection->stamped};
+  if (connection == nullptr && adoption_.awaits(lookup.flow)) return std::nullopt;
+  if (connection == nullptr) return LookupAnswer{lookup.serial};
+  return LookupAnswer{lookup.serial,
+                      connection->phase == Phase::half_open ? Ownership::half_open : Ownership::established,
+                      connection->stamped};
 }
 
 bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {

@@ -21,7 +21,8 @@ class Owner {
   // Learns from a segment that the kernel sends, and judges whether it may leave.
   [[nodiscard]] Drop release(const Packet& packet, FlowHash hash, std::span<uint8_t> bytes, Instant now);
 
-  [[nodiscard]] LookupAnswer answer(const Lookup& lookup);
+  // None while the socket has yet to answer a probe. The balancer then holds its packets, and asks again.
+  [[nodiscard]] std::optional<LookupAnswer> answer(const Lookup& lookup);
 
   // Adds packets to `for_kernel`. Returns whether more work is due at once.
   bool tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);

@@ -61,7 +61,7 @@ struct alignas(64) Loan {
   Ratchet received_next;
   Ratchet window;
   uint8_t window_scale;
-  Shared<uint8_t> abort_sent;  // By the shortcut in the kernel, so the gate need not.
+  Shared<uint8_t> resets_sent;  // By the shortcut in the kernel, so the gate need not.
 
   // `sent_acked` is read first and written last, so that it is never seen ahead of `sent_next`.
   [[nodiscard]] HOVER_INLINE Position position() const {

@@ -18,7 +18,7 @@ struct Passage {
   uint32_t rewrite_at = 0;  // From the start of the IP header.
   uint32_t old_word = 0;
   uint32_t new_word = 0;
-  Loan* aborted = nullptr;  // Set for a socket's own RST, which the gate must hear of but would let leave.
+  Loan* reset = nullptr;  // Set for a RST that the gate must hear of, but would let leave.
 };
 
 struct ShortcutCounts {
@@ -89,9 +89,7 @@ HOVER_INLINE bool is_expected_echo(const Loan& loan, const Terms& terms, uint32_
   Loan* loan = loans.find(packet.outbound_flow(), hash.high());
   if (loan == nullptr) return {};
   Position position = loan->position();
-  if (packet.has(tcp::rst)) {
-    return {.hash = hash, .aborted = packet.has(tcp::ack) && position.stands_at(packet.seq) ? loan : nullptr};
-  }
+  if (packet.has(tcp::rst)) return {.hash = hash, .reset = position.stands_at(packet.seq) ? loan : nullptr};
 
   const Terms terms = Terms::unpack(loan->terms.get());
   if (!detail::in_force(loans, terms) || terms.timestamps != (packet.timestamp_at != 0)) return {};

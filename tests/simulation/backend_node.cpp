@@ -29,7 +29,7 @@ void BackendNode::boot() {
   device_delay_ = world.dice.one_of<Duration>({20us, 2ms});
   kernel_ = std::make_unique<ServerKernel>(world, address(), [this](Bytes packet) {
     if (shortcut_in_kernel_ && shortcut_out(packet)) return;
-    if (shortcut_in_kernel_) copy_abort(packet);
+    if (shortcut_in_kernel_) copy_reset(packet);
     after(device_delay_, [this, queued = std::move(packet)]() mutable { pass_outbound(queued); });
   });
   start(Disk::kept);
@@ -94,12 +94,12 @@ bool BackendNode::shortcut_out(Bytes& packet) {
   return true;
 }
 
-void BackendNode::copy_abort(const Bytes& packet) {
+void BackendNode::copy_reset(const Bytes& packet) {
   if (!loans_) return;
   Packet parsed;
   if (Loan* loan =
-          shortcut_outbound(*loans_, packet.data(), std::to_address(packet.end()), packet.size(), parsed).aborted) {
-    loan->abort_sent.set(1);
+          shortcut_outbound(*loans_, packet.data(), std::to_address(packet.end()), packet.size(), parsed).reset) {
+    loan->resets_sent.set(1);
     world.network.send(address(), router_address, Port::data, packet);
   }
 }

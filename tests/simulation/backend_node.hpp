@@ -24,7 +24,7 @@ class BackendNode : public Process {
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
   bool shortcut_in(Ipv4 source, Bytes& datagram);
   bool shortcut_out(Bytes& packet);
-  void copy_abort(const Bytes& packet);
+  void copy_reset(const Bytes& packet);
   void pass_inbound(Ipv4 source, Bytes& datagram);
   void pass_outbound(Bytes& packet);
   void tick_gate();

@@ -139,6 +139,17 @@ TEST_F(Restart, OnlyASocketThatItsServerHasClosedIsPromptedToTryAgain) {
   }
 }
 
+TEST_F(Restart, APacketThatComesBeforeTheProbeIsHeldUntilItsAnswer) {
+  start_gate(0, true);
+  EXPECT_EQ(send(0, call.from_phone()), std::nullopt);
+  run_for(20ms);
+  EXPECT_FALSE(reply(call));
+  backend.delivered.clear();
+  run_for(100ms);
+  ASSERT_EQ(backend.delivered.size(), 1);
+  EXPECT_EQ(parsed(backend.delivered[0]).seq, call.phone_seq);
+}
+
 TEST_F(Restart, AnUploadResumesFromAWindowThatOnlyTheLostLoanKnew) {
   Segment resent = call.from_phone();
   resent.seq -= 2'000'000;

@@ -205,11 +205,11 @@ struct KernelCopy : ::testing::Test, SmallFleet {
 
   static FleetConfig without_routers() { return {.backend_connections = BackendNode::loan_capacity}; }
 
-  // The kernel's program also sends a copy of an abort, and says so in the loan.
-  static void note_abort(const LoanTable& loans, ByteView sent) {
+  // The kernel's program also sends a copy of a RST, and says so in the loan.
+  static void note_reset(const LoanTable& loans, ByteView sent) {
     Packet packet;
-    Loan* loan = shortcut_outbound(loans, sent.data(), std::to_address(sent.end()), sent.size(), packet).aborted;
-    if (loan != nullptr) loan->abort_sent.set(1);
+    Loan* loan = shortcut_outbound(loans, sent.data(), std::to_address(sent.end()), sent.size(), packet).reset;
+    if (loan != nullptr) loan->resets_sent.set(1);
   }
 
   // Returns whether the program passed `frame`, and leaves the result there.
@@ -241,7 +241,7 @@ TEST_F(KernelCopy, PassesTheSamePacketsWithTheSameBytes) {
       Bytes sent = damage(chatter.from_server(call));
       Bytes frame = sent;
       const bool left = take_shortcut_out(loans, sent).has_value();
-      if (!left) note_abort(loans, sent);
+      if (!left) note_reset(loans, sent);
       ASSERT_EQ(run(Side::egress, frame), left);
       ASSERT_EQ(Bytes(frame.begin() + (left ? 14 : 0), frame.end()), sent);
       if (left && call.timestamps) call.echo = timestamp_of(sent);

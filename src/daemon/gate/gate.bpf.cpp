@@ -22,7 +22,7 @@ constexpr int long_way = TC_ACT_UNSPEC;     // Leaves the packet to any other fi
 constexpr uint32_t headers_size = 40 + 60;  // IPv6, and TCP with all its options.
 constexpr uint32_t tcp_checksum_at = 16;
 constexpr uint32_t longest_ip_packet = 0xffff;
-constexpr uint32_t copy_of_abort = 1;  // In a packet's tc_index, which TCP leaves zero.
+constexpr uint32_t copy_of_reset = 1;  // In a packet's tc_index, which TCP leaves zero.
 
 // Brings the first `size` bytes in reach: a payload is kept in pages of its own, and some cards put the headers there.
 HOVER_INLINE Frame reach(__sk_buff* buffer, uint32_t size) {
@@ -103,10 +103,10 @@ HOVER_INLINE int pass_inbound(__sk_buff* buffer, const LoanTable& loans, Shortcu
   return call<int>(BPF_FUNC_redirect, constants.tun, uint64_t{BPF_F_INGRESS});
 }
 
-// TCP never repeats an abort, and there may be no process to pass it on. So a copy comes round and leaves from here.
-HOVER_INLINE int send_copy_of_abort(__sk_buff* buffer, Loan& loan) {
-  loan.abort_sent.set(1);
-  buffer->tc_index = copy_of_abort;
+// TCP never repeats a RST, and there may be no process to pass it on. So a copy comes round and leaves from here.
+HOVER_INLINE int send_copy_of_reset(__sk_buff* buffer, Loan& loan) {
+  loan.resets_sent.set(1);
+  buffer->tc_index = copy_of_reset;
   call<long>(BPF_FUNC_clone_redirect, buffer, constants.tun, 0ULL);
   return long_way;
 }
@@ -116,9 +116,8 @@ HOVER_INLINE int pass_outbound(__sk_buff* buffer, const LoanTable& loans, Shortc
   const Frame frame = reach(buffer, headers_size);
   Packet packet;
   const Passage passage = shortcut_outbound(loans, frame.begin, frame.end, buffer->len, packet);
-  if (passage.aborted != nullptr && buffer->tc_index != copy_of_abort)
-    return send_copy_of_abort(buffer, *passage.aborted);
-  if (!passage.passes && passage.aborted == nullptr) return long_way;
+  if (passage.reset != nullptr && buffer->tc_index != copy_of_reset) return send_copy_of_reset(buffer, *passage.reset);
+  if (!passage.passes && passage.reset == nullptr) return long_way;
   counts.returned += buffer->gso_segs > 1 ? buffer->gso_segs : 1;
   if (!rewrite_outbound(buffer, packet, passage)) return TC_ACT_SHOT;
   if (constants.router_count != 0 && !wrap_for_router(buffer, packet, passage.hash)) return TC_ACT_SHOT;
