@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "fleet/build_packet.hpp"
+#include "gate/tcp_options.hpp"
 
 namespace hover {
 namespace {
@@ -23,9 +24,9 @@ void Adoption::hasten(const Flow& flow) {
   if (awaits(flow)) round_.push_back(flow);
 }
 
-bool Adoption::hear(const Packet& segment, Connection& connection) {
+bool Adoption::hear(const Packet& segment, std::span<uint8_t> bytes, Connection& connection) {
   const auto found = unheard_.find(segment.outbound_flow());
-  if (found == unheard_.end() || !found->second || segment.end_seq() != segment.seq) return false;
+  if (found == unheard_.end() || !found->second || segment.end_seq() != segment.seq) return true;
   const SocketFacts socket = *found->second;
   handshaking_.erase(found->first);
   unheard_.erase(found);
@@ -36,6 +37,10 @@ bool Adoption::hear(const Packet& segment, Connection& connection) {
   connection.server_finished = connection.server_finished || socket.sent_fin;
   connection.phone_finished = connection.phone_finished || socket.received_fin;
   undo_backoffs(connection.flow, first_unacknowledged, socket.orphan_backoffs);
+  if (!socket.awaits_window) return false;  // A restart should not wake every phone's radio.
+
+  // The phone may have opened its window while no gate ran. A segment that is one behind makes it say so again.
+  rewrite_word(segment, bytes, segment.transport_at + 4, segment.seq - 1);
   return true;
 }
 

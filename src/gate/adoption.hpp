@@ -31,9 +31,10 @@ class Adoption {
 
   [[nodiscard]] bool awaits(const Flow& flow) const { return !unheard_.empty() && unheard_.contains(flow); }
 
-  // Returns whether the kernel's `segment` answers a probe. No other will do: a retransmission or a keepalive stands
-  // behind what the phone has been sent, so the phone's ACKs would never fit. If so, this completes the record.
-  bool hear(const Packet& segment, Connection& connection);
+  // If the kernel's `segment` answers a probe, completes the record. No other will do: a retransmission or a keepalive
+  // stands behind what the phone has been sent, so the phone's ACKs would never fit.
+  // Returns whether the segment, which this may rewrite in `bytes`, is for the phone.
+  [[nodiscard]] bool hear(const Packet& segment, std::span<uint8_t> bytes, Connection& connection);
 
   // Whether the kernel's `segment` is the first ACK since its socket was probed as a handshake.
   bool hear_handshake(const Packet& segment);

@@ -22,6 +22,7 @@ struct SocketFacts {
   SocketState state = SocketState::none;
   bool sent_fin = false;
   bool received_fin = false;
+  bool awaits_window = false;
   uint8_t orphan_backoffs = 0;  // If the server has closed it: how often its retransmission timeout has doubled.
   uint32_t unacknowledged = 0;  // Of what it has sent.
 };

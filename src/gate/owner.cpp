@@ -95,9 +95,9 @@ Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> byte
       packet.has(tcp::syn) ? note_syn_ack(known, packet, hash, bytes, now) : note_segment(known, packet, hash, now);
   if (connection == nullptr) return Drop::table_full;
   stamp(*connection, packet, hash, bytes);
-  const bool answers_probe = adoption_.hear(packet, *connection);
+  const bool for_phone = adoption_.hear(packet, bytes, *connection);
   lend(*connection, hash);
-  return answers_probe ? Drop::probe_answer : Drop::none;  // A restart should not wake every phone's radio.
+  return for_phone ? Drop::none : Drop::probe_answer;
 }
 
 // A socket that is aborted before it has answered a probe gives its numbers in its RST. The kernel's other RSTs only

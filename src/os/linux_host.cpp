@@ -61,14 +61,17 @@ tcp_info info_in(const nlmsghdr& answer) {
 }
 
 SocketFacts facts_in(const nlmsghdr& answer) {
+  constexpr uint8_t window_probe_timer = 4;  // See sock_diag(7).
   const inet_diag_msg& socket = socket_in(answer);
   const tcp_info info = info_in(answer);
   const auto is_in = [&](auto... states) { return ((socket.idiag_state == states) || ...); };
   const bool finishing = is_in(BPF_TCP_FIN_WAIT1, BPF_TCP_CLOSING, BPF_TCP_LAST_ACK);
+  const bool awaits_window = socket.idiag_timer == window_probe_timer;
   return {.state = state_of(socket),
           .sent_fin = (finishing && info.tcpi_notsent_bytes == 0) || is_in(BPF_TCP_FIN_WAIT2),
           .received_fin = is_in(BPF_TCP_CLOSE_WAIT, BPF_TCP_CLOSING, BPF_TCP_LAST_ACK),
-          .orphan_backoffs = finishing && socket.idiag_inode == 0 ? info.tcpi_backoff : uint8_t{0},
+          .awaits_window = awaits_window,
+          .orphan_backoffs = finishing && socket.idiag_inode == 0 && !awaits_window ? info.tcpi_backoff : uint8_t{0},
           .unacknowledged = socket.idiag_wqueue - std::min(socket.idiag_wqueue, info.tcpi_notsent_bytes)};
 }
 

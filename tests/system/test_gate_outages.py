@@ -55,3 +55,19 @@ def test_a_closed_socket_whose_last_try_fell_in_an_outage_still_delivers(wire, t
             assert call.lines.read() == f"{call.backend} goodbye\n"
     finally:
         wire.set_on_backends("ipv4/tcp_orphan_retries", 0)
+
+
+@pytest.mark.parametrize("wire", ["udp"], indirect=True)  # A shortcut in the kernel would pass the window.
+def test_a_window_that_opened_in_an_outage_is_heard_of(wire):
+    probes, size = 4, 2_000_000  # Linux's own 15 would take 10 minutes.
+    [call] = wire.calls(1)
+    call.connection.sendall(f"blob {size}\n".encode())
+    eventually(lambda: on_backends(wire, "ss -to | grep persist"))
+    wire.set_on_backends("ipv4/tcp_retries2", probes)
+    try:
+        with gates_dead(wire):
+            head = call.connection.recv(size)
+            eventually(lambda: on_backends(wire, f"ss -to | grep 'persist,.*,{probes})'"), patience_s=120)
+        assert head.decode() + call.lines.readline() == f"{call.backend} {'x' * size}\n"
+    finally:
+        wire.set_on_backends("ipv4/tcp_retries2", 15)

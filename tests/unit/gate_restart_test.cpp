@@ -139,6 +139,14 @@ TEST_F(Restart, OnlyASocketThatItsServerHasClosedIsPromptedToTryAgain) {
   }
 }
 
+TEST_F(Restart, APhoneWhoseWindowWasClosedIsAskedForItAgain) {
+  backend.host.facts.awaits_window = true;
+  start_gate(0);
+  run_for(1s);
+  EXPECT_EQ(parsed(reply(call).value()).seq, call.server_seq - 1);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+}
+
 TEST_F(Restart, APacketThatComesBeforeTheProbeIsHeldUntilItsAnswer) {
   start_gate(0, true);
   EXPECT_EQ(send(0, call.from_phone()), std::nullopt);
