@@ -92,4 +92,4 @@ Nothing broke. [scenarios.md](../docs/scenarios.md#harsh-scenarios-on-eight-core
 
 `--seed 962389957 --seconds 100 --rtt-ms 200` of the independent check still lost one handshake in its last run. Its gate was killed twice, and was
 down for 4.5 of its first 7 s. Two balancers failed in between, and a flood made the kernel give up while the gate was down. More tries in
-those 7 s would help, and would enlarge a flood's reflection.
+those 7 s would help, and would enlarge a flood's reflection. The gate later learned to [revive such handshakes](reviving-handshakes.md).
