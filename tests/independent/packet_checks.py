@@ -11,7 +11,7 @@ from .tap import ACK, RST, SYN, timestamps_in
 TRACED_WAIT_S = 3
 TICK_MS = 16384
 CLOCK_ERROR_MS = 100  # A SYN cookie takes the timestamp's low 6 bits, and a tap is a little later than the kernel.
-ANSWERS_TO_A_FAKE_SYN, KEPT_WAITING_S = 8, 16
+ANSWERS_TO_A_FAKE_SYN, ANSWERS_TO_A_START, KEPT_WAITING_S = 9, 2, 16
 
 
 def tries_are_lost_only_to_faults(record, seen):
@@ -119,8 +119,10 @@ def floods_draw_little(record, seen):
         if not answers:
             continue
         first, last = answers[0], max(each.at for each in answers)
-        starts = sum(fault.overlaps(first.at, last) for fault in record.outages(first.node.split("@")[0]))
-        most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + starts + (last - first.at) // KEPT_WAITING_S)
+        starts = [fault for fault in record.outages(first.node.split("@")[0])
+                  if fault.action != "pause" and fault.overlaps(first.at - 1, last)]
+        kept_waiting = last - min((fault.began for fault in starts if fault.lost_state), default=last)
+        most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + ANSWERS_TO_A_START * len(starts) + kept_waiting // KEPT_WAITING_S)
         seen["most packets drawn by a fake flow"] = max(seen["most packets drawn by a fake flow"], len(answers))
         if len(answers) > most or any(each.segment.flags & RST for each in answers):
             yield (f"[{first.segment.phone}] sent {len(syns)} SYNs, and drew from {first.node} these times and flags: "

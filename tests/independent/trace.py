@@ -179,10 +179,15 @@ class Journey:
         return place in route and route.index(place) + 1 == route.index(seen.place)
 
 
+def turn(seen):
+    """A TC filter can send a copy of a kernel's packet on its way before the tap on `hover0` sees the original."""
+    return seen.at - (0.002 if seen.place == "kernel" and seen.to_phone else 0)
+
+
 def journeys(sightings):
     """Packets that look alike are told apart by time: a sighting belongs to the latest that it can."""
     found, alike = [], defaultdict(list)
-    for seen in (each for each in sightings if each.segment):
+    for seen in sorted((each for each in sightings if each.segment), key=turn):
         segment = seen.segment
         earlier = alike[seen.to_phone, segment.flags, segment.sequence, segment.ack, segment.size]
         if journey := next((each for each in reversed(earlier) if each.leads_to(seen)), None):
