@@ -21,7 +21,7 @@ Adoption::Adoption(const Service& service, Host& host) : service_(service), host
 }
 
 void Adoption::hasten(const Flow& flow) {
-  if (awaits(flow)) round_.push_back(flow);
+  if (awaits(flow)) hastened_.push_back(flow);
 }
 
 bool Adoption::hear(const Packet& segment, std::span<uint8_t> bytes, Connection& connection) {
@@ -66,11 +66,14 @@ bool Adoption::tick(Instant now, std::vector<Bytes>& for_kernel) {
       return std::tuple(flow.phone.head, flow.phone.tail, flow.phone_port, flow.service_port);
     });
   }
-  for (size_t done = 0; done < probes_per_tick && !round_.empty(); ++done, round_.pop_back()) {
-    next_round_ = now + round_interval;
-    if (unheard_.contains(round_.back())) probe(round_.back(), for_kernel);
+  if (!round_.empty()) next_round_ = now + round_interval;
+  for (size_t done = 0; done < probes_per_tick; ++done) {
+    std::vector<Flow>& queue = hastened_.empty() ? round_ : hastened_;
+    if (queue.empty()) return false;
+    if (awaits(queue.back())) probe(queue.back(), for_kernel);
+    queue.pop_back();
   }
-  return !round_.empty();
+  return true;
 }
 
 void Adoption::probe(const Flow& flow, std::vector<Bytes>& for_kernel) {

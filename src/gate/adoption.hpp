@@ -52,6 +52,7 @@ class Adoption {
   // Those of them that were in a handshake when last asked about, and whether each has answered as one.
   absl::flat_hash_map<Flow, bool> handshaking_;
   std::vector<Flow> round_;
+  std::vector<Flow> hastened_;
   std::vector<Bytes> prompts_;
   Instant next_round_;
 };

@@ -158,6 +158,19 @@ TEST_F(Restart, APacketThatComesBeforeTheProbeIsHeldUntilItsAnswer) {
   EXPECT_EQ(parsed(backend.delivered[0]).seq, call.phone_seq);
 }
 
+TEST_F(Restart, AnUnansweredProbeIsRepeatedWhileAnotherPhoneKeepsAsking) {
+  const Call silent = connect(Call(2));
+  start_gate(0, true);
+  run_for(100ms);
+  backend.delivered.clear();
+  for (int tries = 0; tries < 10; ++tries) {
+    send(0, call.from_phone());
+    run_for(100ms);
+  }
+  EXPECT_TRUE(std::ranges::any_of(backend.delivered,
+                                  [&](const Bytes& probe) { return parsed(probe).inbound_flow() == silent.flow; }));
+}
+
 TEST_F(Restart, AnUploadResumesFromAWindowThatOnlyTheLostLoanKnew) {
   Segment resent = call.from_phone();
   resent.seq -= 2'000'000;
