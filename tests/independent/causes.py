@@ -9,6 +9,7 @@ HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when
 RECOVERY_S = 2  # For a gate that has lost its state (docs/guarantees.md), and for a detour (docs/architecture.md).
 CATCH_UP_S = 1  # For any other gate to probe its sockets, and for a new balancer to get its claims.
 RADIO, ROUTER = "the radio", "the lab's router, in no fault"
+HANDSHAKE = "an unfinished handshake, which takes only its first segment"
 
 
 def gate_faults(record, backend, start, end):
@@ -47,14 +48,21 @@ def router_faults(record, at):
             and (felt(fault, at) or fault.target.startswith("balancer:0-") and fault.overlaps(at - RECOVERY_S, at))]
 
 
+def is_first(segment, call):
+    return (segment.sequence - 1) % 2**32 in call.first_numbers.values()
+
+
 def causes(record, call, journey):
-    """Why a packet did not arrive: the radio, the router or some faults. If none, the fleet lost it unprovoked."""
+    """Why a packet did not arrive: one of the reasons above, or some faults. If none, the fleet lost it unprovoked."""
     last = journey.last
-    homes = {call.backend} if call.acceptances and call.acceptances[0].at < journey.at else call.offered_to
+    early = not call.acceptances or last.at < call.acceptances[0].at
+    homes = call.offered_to if early else {call.backend}
     if last.place == "lost":
         return [RADIO]
     if last.place == "host" and journey.to_phone:
         return [ROUTER]
+    if last.place == "host" and early and journey.segment.size and not is_first(journey.segment, call):
+        return [HANDSHAKE]  # A kernel that sent a SYN cookie would answer any other with a RST.
     if last.place == "phone":
         return router_faults(record, last.at) or [ROUTER]
     if last.place in ("host", "kernel"):

@@ -5,6 +5,7 @@ from math import inf
 from .breach import Breach
 from .causes import RADIO, ROUTER, causes, journeys_of, packets_of
 from .checks import LONGEST_WAIT_S
+from .record import Fault
 from .stream_checks import covered_until, waits_of
 from .tap import ACK, RST, SYN, timestamps_in
 
@@ -59,7 +60,7 @@ def reset_was_lost(record, call, to_phone, due):
     found = [cause for each in lost for cause in causes(record, call, each)]
     if not to_phone and not any(each.at > last for each in journeys):
         found += record.outages(call.backend)  # A starting gate's probe has used up the kernel's challenge.
-    return any(cause == RADIO or cause != ROUTER and cause.overlaps(due - 1, due + 1) for cause in found)
+    return any(cause == RADIO or isinstance(cause, Fault) and cause.overlaps(due - 1, due + 1) for cause in found)
 
 
 def resets_arrive(record, seen):
