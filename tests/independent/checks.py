@@ -60,30 +60,27 @@ def bytes_are_right(record, seen):
         yield f"nobody dialled {acceptance}"
 
 
-def shared_a_cookie(record, call):
-    """Whether the taps prove the lab's artefact: its hosts have one cookie secret, so two can choose one number.
-
-    Each accepting kernel must have sent a SYN-ACK with the very number that the phone took, and only one host may ever
-    have sent the phone a byte.
-    """
-    packets = [each for each in packets_of(record, call) if each.segment]
-    taken = next((each.segment.ack - 1 for each in packets if each.place in ("phone", "lost") and not each.to_phone
-                  and each.segment.flags & ACK), inf) % 2**32
+def chose_one_number(call, packets):
+    """Whether different hosts accepted the call, and each one's kernel had offered the number that the phone took."""
+    taken = next((each.segment.ack for each in packets if each.place in ("phone", "lost") and not each.to_phone
+                  and each.segment.flags & ACK), None)
     choosers = {each.node for each in packets if each.place == "kernel" and each.to_phone
-                and (each.segment.flags, each.segment.sequence) == (SYN | ACK, taken)}
-    senders = {each.node for each in packets if each.place == "host" and each.to_phone and each.segment.size}
+                and each.segment.flags == SYN | ACK and (each.segment.sequence + 1) % 2**32 == taken}
     return (len({each.backend for each in call.acceptances}) == len(call.acceptances)
-            and all(each.server in choosers for each in call.acceptances)
-            and senders == answerers(call) == {call.acceptances[0].server})
+            and all(each.server in choosers for each in call.acceptances))
 
 
 def one_server_accepts(record, seen):
-    for call in record.calls.values():
-        if len(call.acceptances) > 1:
-            if shared_a_cookie(record, call):
-                seen["accepted by two servers that chose the same SYN cookie, and answered by one"] += 1
-            else:
-                yield Breach(call, f"served as {call.acceptances}")
+    """The lab's hosts share a cookie secret. What the taps prove to be its doing is set apart, if one host answered."""
+    for call in (call for call in record.calls.values() if len(call.acceptances) > 1):
+        packets = [each for each in packets_of(record, call) if each.segment]
+        senders = {each.node for each in packets if each.place == "host" and each.to_phone and each.segment.size}
+        alike = chose_one_number(call, packets)
+        if alike and senders == answerers(call) == {call.acceptances[0].server}:
+            seen["accepted by two servers that chose the same SYN cookie, and answered by one"] += 1
+        else:
+            yield Breach(call, f"accepted by {[each.server for each in call.acceptances]}, which chose "
+                               f"{'the same SYN cookie' if alike else 'other numbers'}; {sorted(senders)} answered")
 
 
 def least_mss(call):

@@ -3,6 +3,7 @@
 import copy
 import os
 import shlex
+import shutil
 from collections import Counter
 
 from . import checks, trial, verdict
@@ -34,9 +35,11 @@ def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
         forged.stalls = []
         forge(forged)
         assert any(check(forged, seen.copy())), f"{check.__name__} missed a forged breach"
+    shutil.rmtree(record.folder)  # The captures take a gigabyte.
 
 
 def test_plain_maglev_is_caught(tmp_path):
     record = trial.run(tmp_path, trial.parser().parse_args(["--rival", "maglev", "--seconds", "0", "--load", "0.2"]))
     for check in (checks.connections_stay, checks.no_other_kernel_gets_data, checks.crashes_leave_no_strays):
         assert any(check(record, Counter())), f"{check.__name__} passed plain Maglev"
+    shutil.rmtree(record.folder)
