@@ -49,7 +49,7 @@ We killed the gate of 200,000 connections at 20,000 packets/s to see what the la
 of the wait was 135 ms where it had been 328, and the longest 1.4 s where it had been 1.2 (one run each).
 
 Handing the old loans to the next process would close that gap. We left it, because it needs `CAP_SYS_ADMIN` or a pinned
-map, and makes the layout a stored format.
+map, and makes the layout a stored format. [It was closed later](lost-tails.md), in another way.
 
 ## What went wrong on the way
 

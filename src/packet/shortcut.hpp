@@ -2,7 +2,7 @@
 // in the gate's packet threads, or in the kernel. What it does not pass it leaves untouched, and the gate judges it.
 //
 // It passes only what the gate would, so the gate's rules stay the only ones: handshakes, FINs, RSTs, late ACKs and
-// whatever would change a claim all go the long way.
+// whatever would change a claim all go the long way. In the kernel a copy of a proven RST passes as well.
 #pragma once
 
 #include "packet/loan.hpp"

@@ -149,6 +149,7 @@ TEST_F(Restart, APhoneWhoseWindowWasClosedIsAskedForItAgain) {
 
 TEST_F(Restart, APacketThatComesBeforeTheProbeIsHeldUntilItsAnswer) {
   start_gate(0, true);
+  run_for(1s);
   EXPECT_EQ(send(0, call.from_phone()), std::nullopt);
   run_for(20ms);
   EXPECT_FALSE(reply(call));

@@ -12,7 +12,8 @@ namespace hover {
 // The gate's BPF programs, loaded but not yet attached, and the loans that they read.
 //
 // They stay attached when their process ends, and go on passing the connections that were lent to them. The next
-// process replaces them, with loans of its own, so two versions never share a layout.
+// process replaces them, with loans of its own, so two versions never share a layout. It cannot read theirs: that
+// would take CAP_SYS_ADMIN.
 class KernelShortcut {
  public:
   struct Devices {
