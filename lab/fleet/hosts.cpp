@@ -73,7 +73,7 @@ Hosts::Marks Hosts::kill(const Nodes& nodes, DiskState disk) {
   return mark_anew(nodes);
 }
 
-// A backend's gate dies before its server, so no FIN or RST can leave the host.
+// A backend is cut off before its server dies, so no FIN or RST can leave the host.
 void Hosts::halt(const Nodes& nodes) {
   const std::vector<FabricHost> backends = backends_among(nodes);
   network_.silence(backends);

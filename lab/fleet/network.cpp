@@ -102,6 +102,9 @@ void Network::silence(std::span<const FabricHost> hosts) {
   std::string commands;
   for (const FabricHost& host : hosts) commands += fmt::format("route delete {}/32\n", ipv4_text(host.address));
   if (!hosts.empty()) fabric_.ip(commands);
+  // With no route to it, this drops what the host sends too.
+  for (const FabricHost& host : hosts)
+    fabric_.set(fmt::format("ipv4/conf/{}/rp_filter", fabric_device_of(host.node)), "1");
 }
 
 void Network::remove(std::span<const FabricHost> hosts) {

@@ -29,7 +29,7 @@ class Network {
 
   // Makes each host a fresh namespace and plugs it in.
   void add(std::span<const FabricHost> hosts);
-  // At once, nothing reaches these hosts any more, and no error comes back.
+  // At once, nothing reaches or leaves these hosts any more, and no error comes back.
   void silence(std::span<const FabricHost> hosts);
   void remove(std::span<const FabricHost> hosts);
 

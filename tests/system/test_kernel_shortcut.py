@@ -1,5 +1,7 @@
 """The gate's shortcut in the kernel, under real TCP."""
 
+import select
+
 import pytest
 
 from conftest import eventually
@@ -59,3 +61,14 @@ def test_switching_stamps_makes_no_phone_drop_a_segment(wire):
         for _ in range(20):
             assert all(call.works() for call in calls)
     assert wire.lab.sh("phone", "nstat -asz TcpExtPAWSEstab | awk 'NR > 1 { print $2 }'") == "0"
+
+
+def test_the_labs_crash_of_a_host_is_silent_though_the_shortcut_passes_resets(wire):
+    [call] = wire.calls(1)
+    assert call.works()
+    wire.lab.do("pause", call.backend)
+    call.connection.sendall(b"unread, so the server's death draws a RST\n")
+    wire.lab.do("kill", call.backend)
+    wire.lab.do("start", call.backend)
+    eventually(lambda: metric(wire, call.backend, "accepting") == 1)
+    assert not select.select([call.connection], [], [], 0)[0]
