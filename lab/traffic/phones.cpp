@@ -27,6 +27,8 @@ constexpr double dials_per_crowd_second = 5'000;
 constexpr double dials_per_core_second = 1'500;
 // A handshake and a first message cost about as much as this many packets, with room for the others' keepalives.
 constexpr double packets_per_dial = 16;
+// Any faster, and the final check would queue in the router and make the tail of the run's waits.
+constexpr double checks_per_router_second = 6'000;
 constexpr double longest_check_round_seconds = 60;
 constexpr Micros pace_interval = 100 * one_millisecond;
 constexpr Micros opening_slack = 60 * one_second;
@@ -119,8 +121,8 @@ class Conductor {
   }
 
   void finish() {
-    cues_.check_round_s =
-        std::clamp(static_cast<double>(phones_) / comfortable_rate(), 0.1, longest_check_round_seconds);
+    const double checks_per_s = std::min(comfortable_rate(), checks_per_router_second);
+    cues_.check_round_s = std::clamp(static_cast<double>(phones_) / checks_per_s, 0.1, longest_check_round_seconds);
     cues_.phase = RunPhase::final_check;
     owes_done_ = true;
   }
