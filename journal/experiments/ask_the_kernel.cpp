@@ -5,7 +5,7 @@
 
 #include "fleet/text.hpp"
 #include "lab/fleet/net_namespace.hpp"
-#include "os/sock_diag.hpp"
+#include "os/linux_host.hpp"
 #include "os/wait.hpp"
 
 using namespace hover;
@@ -26,7 +26,8 @@ int main() {
     ends.emplace_back(accept(listener.get(), nullptr, nullptr));
   }
 
-  LinuxHost host(service);
+  const TunQueue unused("unused", TunQueue::Lifetime::process);
+  LinuxHost host(service, unused);
   for (int round = 0; round < 5; ++round) {
     const Instant start = now();
     const std::vector<Flow> flows = host.open_sockets();

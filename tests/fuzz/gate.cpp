@@ -17,6 +17,13 @@ struct PuppetHost : Host {
   SocketState socket_state(const Flow& flow) override { return flow.phone_port == 0 ? SocketState::listening : state; }
   std::vector<Flow> open_sockets() override { return {{sample_segment(true, 0).source, 50'000, 443}}; }
   void destroy_socket(const Flow& /*flow*/) override {}
+  [[nodiscard]] bool numbers_follow_time_wait() const override { return true; }
+  void leave_time_wait(const Flow& /*flow*/, uint32_t /*sent*/, uint32_t /*received*/) override {
+    state = SocketState::time_wait;
+  }
+  void receive(ByteView /*packet*/) override {
+    state = state == SocketState::time_wait ? SocketState::handshake : SocketState::open;
+  }
 
   SocketState state = SocketState::open;
 };

@@ -25,6 +25,7 @@ struct StragglerTest : ::testing::Test, SmallFleet {
   // Handshakes that the gate knows only from its kernel, because it has lost its state since.
   std::vector<Call> inherit(uint32_t count) {
     std::vector<Call> calls;
+    calls.reserve(count);
     for (uint32_t i = 0; i < count; ++i) calls.push_back(dial_with_socket(i));
     start_gate(0);
     run_for(1s);
