@@ -7,7 +7,7 @@ got their last bytes, and one phone's FIN never came. An abort or a deadline's R
 outage near it. And timestamps went back when a gate died between two switches.
 
 One stream in 10,000 is too rare to trace, so [a stress](experiments/lost_tails.py) runs 120 streams a second through three gates
-that are each out for about 40% of the time: killed, stopped or paused, with a kept, old or empty disk. It captures both ends.
+that are each out for about a third of the time: killed, stopped or paused, with a kept, old or empty disk. It captures both ends.
 All figures are from 7 cores of a busy 32-core AMD EPYC virtual machine, on Linux 7.3, with up to four runs at once.
 
 ## Lost tails

@@ -18,6 +18,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, TextIO
 
 BACKENDS = 3
 STREAMS_PER_S = 60  # From each of the two kinds of phone.
@@ -25,69 +26,74 @@ PATIENCE_S = {"close": 125, "abort": 30}
 FIRST_PORT = {"phone": 10_000, "phone-no-timestamps": 35_000}
 RECORD = struct.Struct("d100s")
 
+Bursts = list[tuple[float, int]]  # A pause, and then a write of that size.
 
-def draw_bursts(draw):
+
+def draw_bursts(draw: random.Random) -> Bursts:
     paced = [(draw.uniform(0, 0.4), draw.choice([1, 100, 1400, 12_000])) for _ in range(draw.randrange(5, 60))]
     return draw.choice([paced, paced, [(draw.choice([0, 1.5]), draw.randrange(1, 600_000))]])
 
 
-async def play(reader, writer, bursts, ending, deaf_s):
+async def play(log: TextIO, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, bursts: Bursts,
+               ending: str, deaf_s: int) -> None:
     """Writes, and then aborts, or reads to the end with or without a FIN of its own."""
-    async def read():
+    got, outcome = 0, "ended"
+
+    async def read() -> None:
+        nonlocal got
         await asyncio.sleep(deaf_s)
         while data := await reader.read(1 << 18):
-            writer.got += len(data)
+            got += len(data)
 
-    writer.got, reading = 0, asyncio.create_task(read())
-    for pause, size in bursts:
-        await asyncio.sleep(pause)
-        writer.write(bytes(size))
-        await writer.drain()
-    if ending == "abort":
-        reading.cancel()
-        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        return writer.transport.abort()
-    if ending == "close":
-        writer.write_eof()
-    await reading
-    writer.close()
-
-
-async def end_of_stream(log, port, reader, writer, *part):
-    outcome = "ended"
+    reading = asyncio.create_task(read())
     try:
-        await play(reader, writer, *part)
+        for pause, size in bursts:
+            await asyncio.sleep(pause)
+            writer.write(bytes(size))
+            await writer.drain()
+        if ending == "abort":
+            reading.cancel()
+            writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            writer.transport.abort()
+        else:
+            if ending == "close":
+                writer.write_eof()
+            await reading
+            writer.close()
     except OSError as error:
         outcome = type(error).__name__
-    print(port, outcome, writer.got, f"{time.monotonic():.3f}", file=log, flush=True)
+    print(port, outcome, got, f"{time.monotonic():.3f}", file=log, flush=True)
 
 
-async def serve(folder):
+async def serve(folder: Path) -> None:
     log = open(folder / f"{os.environ['HOVER_NODE']}.ends", "w")
 
-    async def answer(reader, writer):
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         bursts, ending = json.loads(await reader.readline())
         writer.write(b"\n")
-        await end_of_stream(log, writer.get_extra_info("peername")[1], reader, writer, bursts, ending, 0)
+        await play(log, writer.get_extra_info("peername")[1], reader, writer, bursts, ending, 0)
 
     await (await asyncio.start_server(answer, "0.0.0.0", int(os.environ["HOVER_PORT"]), backlog=4096)).serve_forever()
 
 
-async def dial(folder, seconds, seed, ending):
+async def dial(folder: Path, seconds: str, seed: str, ending: str) -> None:
     node = os.environ["HOVER_NODE"]
-    draw, log, due = random.Random(f"{seed} {node}"), open(folder / f"{node}.ends", "w"), open(folder / f"{node}.due", "w")
+    draw = random.Random(f"{seed} {node}")
+    log, due = open(folder / f"{node}.ends", "w"), open(folder / f"{node}.due", "w")
 
-    async def stream(port, own, servers, deaf_s):
+    async def stream(port: int, own: Bursts, servers: Bursts, deaf_s: int) -> None:
         reader, writer = await asyncio.open_connection(os.environ["HOVER_VIP4"], int(os.environ["HOVER_PORT"]),
                                                        local_addr=("0.0.0.0", port))
         writer.write(json.dumps([servers, ending]).encode() + b"\n")
         await reader.readline()
         print(port, *(sum(size for _, size in bursts) for bursts in (servers, own)), file=due, flush=True)
-        await end_of_stream(log, port, reader, writer, own, "hold" if ending == "abort" else ending, deaf_s)
+        await play(log, port, reader, writer, own, "hold" if ending == "abort" else ending, deaf_s)
 
     streams = []
     for number in range(int(seconds) * STREAMS_PER_S):
-        parts = draw.choice([([], draw_bursts(draw)), ([], draw_bursts(draw)), (draw_bursts(draw), [])])
+        manners: list[tuple[Bursts, Bursts]] = [
+            ([], draw_bursts(draw)), ([], draw_bursts(draw)), (draw_bursts(draw), [])]
+        parts = draw.choice(manners)
         if ending == "abort":
             parts = [], [*draw_bursts(draw), (draw.choice([0, 1]), 0)]
         streams.append(asyncio.create_task(stream(FIRST_PORT[node] + number, *parts, draw.choice([0, 0, 0, 3]))))
@@ -96,7 +102,7 @@ async def dial(folder, seconds, seed, ending):
     os._exit(0)
 
 
-def capture(folder, device):
+def capture(folder: Path, device: str) -> None:
     tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3))
     tap.setsockopt(socket.SOL_SOCKET, 33, 1 << 28)  # SO_RCVBUFFORCE
     tap.setsockopt(socket.SOL_SOCKET, 35, 1)  # SO_TIMESTAMPNS
@@ -109,7 +115,7 @@ def capture(folder, device):
             file.write(RECORD.pack(whole + nanoseconds / 1e9 - offset, data))
 
 
-def watch_sockets(folder):
+def watch_sockets(folder: Path) -> None:
     with open(folder / f"{os.environ['HOVER_NODE']}.sockets", "w") as file:
         while True:
             for line in subprocess.check_output(["ss", "-tnoiOH", "exclude", "time-wait"], text=True).splitlines():
@@ -117,14 +123,14 @@ def watch_sockets(folder):
             time.sleep(2)
 
 
-def run(program, folder, engine, seconds, seed, ending):
-    def lab(verb, *words):
-        return [program, verb, "--dir", folder / "lab", *words]
+def run(program: str, folder: Path, engine: str, seconds: str, seed: str, ending: str) -> None:
+    def lab(verb: str, *words: str) -> list[str]:
+        return [program, verb, "--dir", str(folder / "lab"), *words]
 
-    def part(name, *words):
+    def part(name: str, *words: str) -> list[str]:
         return [sys.executable, os.path.abspath(__file__), name, str(folder), *words]
 
-    def harry(backend):
+    def harry(backend: int) -> None:
         draw, gate = random.Random(f"{seed} {backend}"), f"gate:{backend}"
         until = time.monotonic() + int(seconds)
         while time.monotonic() < until:
@@ -146,7 +152,8 @@ def run(program, folder, engine, seconds, seed, ending):
         for node in *backends, *FIRST_PORT:
             subprocess.Popen(lab("exec", node, "--", *part("capture", "wan0" if node in FIRST_PORT else "hover0")))
             subprocess.Popen(lab("exec", node, "--", *part("watch_sockets")))
-        phones = [subprocess.Popen(lab("exec", node, "--", *part("dial", seconds, seed, ending))) for node in FIRST_PORT]
+        phones = [subprocess.Popen(lab("exec", node, "--", *part("dial", seconds, seed, ending)))
+                  for node in FIRST_PORT]
         with ThreadPoolExecutor() as pool:
             list(pool.map(harry, range(BACKENDS)))
         for each in phones:
@@ -159,18 +166,20 @@ def run(program, folder, engine, seconds, seed, ending):
     (judge_aborts if ending == "abort" else judge)(folder)
 
 
-def rows(folder, pattern):
+def rows(folder: Path, pattern: str) -> dict[str, list[str]]:
     return {line.split()[0]: line.split()[1:] for path in folder.glob(pattern) for line in open(path)}
 
 
-def judge_aborts(folder):
-    told, counts = rows(folder, "phone*.ends"), Counter()
+def judge_aborts(folder: Path) -> None:
+    told, counts = rows(folder, "phone*.ends"), Counter[tuple[str, bool]]()
     for path in folder.glob("backend*.ends"):
         faults = [line.split() for line in open(path.with_suffix(".faults"))]
         for port, (_, _, at) in rows(folder, path.name).items():
             began, back = next(((began, back) for began, back in zip(faults[::2], faults[1::2])
-                                if float(began[0]) - 1 < float(at) < float(back[0]) + 1), (None, None))
-            when = "clear of any outage" if not began else "near a pause" if began[2] == "pause" else f"near a restart, {back[3]}"
+                                if float(began[0]) - 1 < float(at) < float(back[0]) + 1), ([], []))
+            when = "clear of any outage"
+            if began:
+                when = "near a pause" if began[2] == "pause" else f"near a restart, {back[3]}"
             counts[when, port in told] += 1
             if port not in told and counts[when, False] <= 5:
                 print("not told:", port, at, when)
@@ -178,7 +187,7 @@ def judge_aborts(folder):
         print(f"{when}: {counts[when, False]} of {counts[when, False] + counts[when, True]} phones were not told")
 
 
-def judge(folder):
+def judge(folder: Path) -> None:
     due, ends = rows(folder, "*.due"), (rows(folder, "phone*.ends"), rows(folder, "backend*.ends"))
     lost = [port for port, sizes in due.items()
             if any(end.get(port, [])[:2] != ["ended", size] for end, size in zip(ends, sizes))]
@@ -187,8 +196,9 @@ def judge(folder):
         print(port, "due", due[port], "phone", ends[0].get(port), "server", ends[1].get(port))
 
 
-def trace(folder, port):
-    lines, first = [], {}
+def trace(folder: Path, port: str) -> None:
+    lines: list[tuple[Any, ...]] = []
+    first: dict[int, int] = {}
     for path in folder.glob("*.packets"):
         seen = len(lines)
         for at, data in RECORD.iter_unpack(path.read_bytes()):
@@ -204,7 +214,7 @@ def trace(folder, port):
             if path.with_suffix(".faults").exists():
                 lines += [(float(line.split()[0]), line.split(" ", 1)[1].strip())
                           for line in open(path.with_suffix(".faults"))]
-    for at, *rest in sorted(lines, key=lambda line: line[0]):
+    for at, *rest in sorted(lines, key=lambda line: float(line[0])):
         if len(rest) == 8:
             node, source, target, seq, ack, flags, size, window = rest
             rest = [node, "up  " if source == int(port) else "down", "".join(
