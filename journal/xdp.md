@@ -89,6 +89,58 @@ layouts reached the general parser in a different state. That path now reads the
 A review found that the lease was checked by the count of forwarded packets, so a program that only dropped never stood
 aside. It now counts every frame.
 
+## The last instructions
+
+The stamped row then stood at 4.8 to 5.0 times Katran. First we wanted the ceiling, so we wrote a throwaway program for one
+stamped IPv4 packet and nothing else. It ran 436 instructions to our 550, and was 5 to 11% faster. The rest is the harness (60 ns of
+106), the encapsulation (13) and SipHash (about 15), and no parser can save those.
+
+Copies of one program differed by up to 14 ns, more than the whole prize. The spread stayed when they shared their tables and
+counters, so it follows the code's address, though not its alignment. So each time below is the mean of 6 to 24 copies, interleaved in
+slices of a few thousand packets, and instructions were counted by stepping through the bytecode.
+
+| Step | Instructions run | Time, against the start |
+| --- | --- | --- |
+| The start | 550 | 1 |
+| The outer checksum summed by whole words; the label's first word stored whole | 542 | |
+| The usual path optimised twice; SipHash's last three rounds as a loop; no claim made for a stamp | 501 | 0.96 |
+| **The stamp's route read where it is used** | 478 | 0.93 to 0.96, in three runs |
+| Not kept: that, with the rounds unrolled | 498 | 1% slower |
+| Not kept: the route always read | 483 | 0.96; a tracked packet 3% slower than with the kept one |
+| Not kept: that, with the usual path's faults left to the general one | 476 | 0.94; not worth a second parse |
+| Not kept: SipHash's first half round computed with the key | 464 | under 1% faster than the kept one |
+
+The usual path had tested the layout and then parsed it again, because the optimiser learned the header's length only in its last
+pass over loads. A function that is not forced inline gets one more. `-O3` and other schedulers changed little, and `-Os` made it 612.
+IPv6 gained 9%, a tracked packet 2 to 3% and an ACK flood 4%; a SYN flood and the tables' size are unchanged.
+
+- **The verifier.** The loop took Linux 6.12 from 489,000 steps to 543,000. Keeping the label in memory made it 466,000, and 104,000 on
+  6.1. Without the search for a timestamp it would be 84,000.
+- **The bitmap of foreign buckets.** Leaving it out seemed to save 7%, but that was a cold cache after each change of copy; warm, it
+  is 2%. A summary in front of it would help only a fleet with almost no foreign timestamps, such as the benchmark's, so none was built.
+- **Moving the frame's head before the hash** gained nothing. The two map lookups were left: the kernel inlines them, and libbpf 1.1
+  cannot size global data.
+
+## The veth loop
+
+We suspected the reflector of costing too much, and were wrong. With programs that do nothing at both ends, the round trip takes 118
+of our 171 ns, most of it in the driver's poll loop. Fewer frames in flight (128 or 64) gained 1 to 2%, and 32 lost 4%.
+Four times Katran would leave less time than the bare forwarder often takes, so no program could reach it reliably.
+
+The round trip charges the core for two receives and two transmits, where a card has one of each. So a second loop runs the reflector
+at both ends and has it jump to the balancer. A reflector on another core would also have done that, but by a second core's work, and
+was not built. One interleaved run of 41 rounds, at a load average of 60, tells the harness's share from the program's:
+
+| ns a packet | Round trip | One crossing |
+| --- | --- | --- |
+| Ours, before the steps above | 270 | 173 |
+| Ours, after | 261 | 170 |
+| Bare forwarder | 217 | 139 |
+| Katran | 830 | 730 |
+
+Round by round, the program gained 2 to 4%, and the loop 33%. The second is no gain in the product, so the benchmark reports both
+loops, and `veth_mpps_per_core` is still the round trip.
+
 ## Restarts
 
 | Option | For | Against |
