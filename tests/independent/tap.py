@@ -94,6 +94,9 @@ class Tap:
             phone, flags, size, sequence, *_ = segment
             if depth == "kernel" and not sequence and (flags & SYN or not flags):
                 self.diary.write("probed", phone, at=at)  # By a gate that has just started, and not by the phone.
+            elif depth == "kernel" and (flags, size) == (FIN | ACK, 0) and (
+                    sequence + 2) % 2**32 in self.first_numbers[phone]:
+                self.diary.write("probed", phone, at=at)  # By a gate that revives this kernel's own handshake.
             elif flags & SYN and depth == "kernel":
                 self.first_numbers[phone].append(sequence)
                 self.diary.write("offered", phone, sequence, at=at)
