@@ -34,7 +34,7 @@ the lab's own CPU use to be the limit, since a packet crosses six user-space pro
 That is about 10 µs a datagram, and so a ceiling near 50,000 each way (calculated). A phone's packet and its answer cross
 between machines three times. Whatever the link drops, it drops from polls and etcd too. At 100,000 packets a second on
 thirteen machines the same scenario passed, with a real partition and a power loss added
-([docs/scale.md](../docs/scale.md#machines-that-really-fail)).
+([docs/scale.md](../docs/scale.md#an-eighth-of-the-fleet-at-the-full-rate-on-machines-that-really-fail)).
 
 ## The tunnel: packing
 
@@ -107,6 +107,12 @@ where. On the worst, for 10 s each:
 With XDP a veth has a ring of 256 frames, and the packing tunnel delivers in bursts. The lab now adds that queue. Only the lab's own
 `loss` excuses a wait, so the run stands as a failure; that the queue mends it is likely, and not shown. The rehearsal at 2.1 million
 had a third of the rate on each balancer, and so could not find this.
+
+A second run at that size would have taken about 500 core-hours, which we did not have. But the drops depended on one balancer's rate and
+not on the fleet's size, so we ran an eighth of the fleet at the same 125,000 packets a second on each balancer, for 8 core-hours a run.
+It passed, and passed again with a real partition and a power loss, which at times left three balancers for the six's load. The longest
+wait was 2.7 s. This should have been the rehearsal: keep each node's load and shrink the fleet, and not the other way round. It says
+nothing of costs that grow with the fleet, such as polls and claims, and we did not run it without the queue.
 
 ## A balancer's start
 
