@@ -1,6 +1,7 @@
 // What a gate relies on in the real kernel, in a namespace of its own. tools/on_debian_kernel.sh runs it on Linux 6.1.
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -10,6 +11,7 @@
 #include "os/linux_host.hpp"
 #include "os/routing.hpp"
 #include "os/socket.hpp"
+#include "os/wait.hpp"
 
 namespace hover {
 namespace {
@@ -34,40 +36,86 @@ std::vector<Packet> segments_from(const TunQueue& tun) {
   return segments;
 }
 
-void choose_a_sequence_number(const Address& phone) {
-  ASSERT_EQ(unshare(CLONE_NEWNET), 0);
-  const Flow flow{phone, 40'000, 443};
-  DeviceRouting("lo").bring_up(65'536, 1000);
-  const TunQueue tun("gate", TunQueue::Lifetime::process);
-  DeviceRouting routing("gate");
-  routing.bring_up(1400, 100);
-  routing.add_address(service.address_for(flow));
-  routing.capture_to(phone);
-  const Fd listener = listen_on_both_families();
-  LinuxHost host(service, tun);
+// A listener behind a TUN device, in a new namespace for the calling thread.
+struct Server {
+  explicit Server(const Address& phone) : flow{phone, 40'000, 443} {
+    DeviceRouting("lo").bring_up(65'536, 1000);
+    DeviceRouting routing("gate");
+    routing.bring_up(1400, 100);
+    routing.add_address(service.address_for(flow));
+    routing.capture_to(phone);
+  }
 
-  constexpr uint32_t chosen = 1000;  // So the old connection's numbers wrap.
-  host.leave_time_wait(flow, chosen - 65'537, 6);
-  ASSERT_EQ(host.socket_state(flow), SocketState::time_wait);
-  host.receive(build_from_phone(service, flow, 7, tcp::syn));
-  const std::vector<Packet> sent = segments_from(tun);
-  ASSERT_EQ(sent.size(), 2);
-  EXPECT_EQ(std::tuple(sent[0].flags, sent[0].seq, sent[0].ack), std::tuple(tcp::ack, chosen - 65'537, 6));
-  EXPECT_EQ(std::tuple(sent[1].flags, sent[1].ack), std::tuple(tcp::syn | tcp::ack, 8));
-  EXPECT_EQ(sent[1].seq == chosen, host.numbers_follow_time_wait());
-  EXPECT_FALSE(Fd(accept(listener.get(), nullptr, nullptr))) << "the server sees nothing of the old connection";
+  // The phone's SYN had the sequence number 7.
+  Fd finish_handshake(const Packet& syn_ack) {
+    Segment ack = from_phone(service, flow, 8, tcp::ack);
+    ack.ack = syn_ack.end_seq();
+    ack.window = 1000;
+    host.receive(build_segment(ack));
+    return Fd(accept(listener.get(), nullptr, nullptr));
+  }
 
-  Segment ack = from_phone(service, flow, 8, tcp::ack);
-  ack.ack = sent[1].end_seq();
-  host.receive(build_segment(ack));
-  EXPECT_EQ(host.socket_state(flow), SocketState::open);
-  EXPECT_TRUE(Fd(accept(listener.get(), nullptr, nullptr)));
+  int isolated = checked(unshare(CLONE_NEWNET), "make a network namespace");
+  Flow flow;
+  TunQueue tun{"gate", TunQueue::Lifetime::process};
+  Fd listener = listen_on_both_families();
+  LinuxHost host{service, tun};
+};
+
+struct KernelHost : ::testing::Test {
+  void SetUp() override {
+    if (!has_capability(CAP_SYS_ADMIN)) GTEST_SKIP() << "a network namespace takes CAP_SYS_ADMIN";
+  }
+
+  static void for_each_family(auto check) {
+    for (const char* phone : {"198.51.100.7", "2001:db8:1::7"}) {
+      std::thread([&] {
+        Server server(*parse_address(phone));
+        check(server, server.flow, server.host);
+      }).join();
+    }
+  }
+};
+
+TEST_F(KernelHost, ASynThatEndsAMadeUpTimeWaitIsAnsweredWithTheNumberThatTheGateChoseUnlessLinuxIsOld) {
+  for_each_family([](Server& server, const Flow& flow, Host& host) {
+    constexpr uint32_t chosen = 1000;  // So the old connection's numbers wrap.
+    host.leave_time_wait(flow, chosen - 65'537, 6);
+    ASSERT_EQ(host.socket_state(flow), SocketState::time_wait);
+    host.receive(build_from_phone(service, flow, 7, tcp::syn));
+    const std::vector<Packet> sent = segments_from(server.tun);
+    ASSERT_EQ(sent.size(), 2);
+    EXPECT_EQ(std::tuple(sent[0].flags, sent[0].seq, sent[0].ack), std::tuple(tcp::ack, chosen - 65'537, 6));
+    EXPECT_EQ(std::tuple(sent[1].flags, sent[1].ack), std::tuple(tcp::syn | tcp::ack, 8));
+    EXPECT_EQ(sent[1].seq == chosen, host.numbers_follow_time_wait());
+    EXPECT_FALSE(Fd(accept(server.listener.get(), nullptr, nullptr))) << "the server sees nothing of the old one";
+
+    const Fd accepted = server.finish_handshake(sent[1]);
+    EXPECT_TRUE(accepted);
+    EXPECT_EQ(host.socket_state(flow), SocketState::open);
+  });
 }
 
-TEST(KernelHost, ASynThatEndsAMadeUpTimeWaitIsAnsweredWithTheNumberThatTheGateChoseUnlessLinuxIsOld) {
-  if (!has_capability(CAP_SYS_ADMIN)) GTEST_SKIP() << "a network namespace takes CAP_SYS_ADMIN";
-  for (const char* phone : {"198.51.100.7", "2001:db8:1::7"})
-    std::thread(choose_a_sequence_number, *parse_address(phone)).join();
+TEST_F(KernelHost, IcmpErrorsTakeBackTheBackoffsOfASocketThatItsServerHasClosed) {
+  for_each_family([](Server& server, const Flow& flow, Host& host) {
+    host.receive(build_from_phone(service, flow, 7, tcp::syn));
+    const Packet syn_ack = segments_from(server.tun).at(0);
+    ASSERT_EQ(write(server.finish_handshake(syn_ack).get(), "tail", 4), 4);
+
+    SocketFacts facts;
+    while ((facts = host.socket_facts(flow)).state == SocketState::open && facts.orphan_backoffs < 3) {
+      wait_readable({}, 10ms);
+    }
+    ASSERT_EQ(facts.state, SocketState::open);
+    EXPECT_TRUE(facts.sent_fin);
+    EXPECT_EQ(facts.unacknowledged, 5);
+
+    const Bytes prompt = build_unreachable(to_phone(service, flow, syn_ack.end_seq(), tcp::ack));
+    for (int i = 0; i < facts.orphan_backoffs; ++i) host.receive(prompt);
+    const SocketFacts prompted = host.socket_facts(flow);
+    EXPECT_EQ(prompted.state, SocketState::open);
+    EXPECT_LT(prompted.orphan_backoffs, facts.orphan_backoffs);
+  });
 }
 
 }  // namespace
