@@ -63,8 +63,9 @@ class ConnectionTable {
   return std::chrono::duration_cast<std::chrono::seconds>(now.time_since_epoch()).count();
 }
 
+// It can be negative: each thread reads the clock for itself, and another may have been here since.
 [[nodiscard]] inline Duration time_in_phase(const Connection& connection, Instant now) {
-  return std::chrono::seconds(whole_seconds(now) - connection.phase_began_s);
+  return std::chrono::seconds(static_cast<int32_t>(whole_seconds(now) - connection.phase_began_s));
 }
 
 }  // namespace hover

@@ -175,9 +175,12 @@ Connection* Owner::adopt(Connection* known, const Packet& packet, FlowHash hash,
 Connection* Owner::note_segment(Connection* connection, const Packet& packet, FlowHash hash, Instant now) {
   if (connection == nullptr || adoption_.awaits(connection->flow)) connection = adopt(connection, packet, hash, now);
   if (connection == nullptr) return nullptr;
-  // A half-open socket also sends bare ACKs, to challenge a SYN from a new user of its 5-tuple.
-  if (connection->phase == Phase::half_open && host_.socket_state(connection->flow) != SocketState::open) {
-    return connection;
+  // A half-open socket also sends bare ACKs, to challenge a late segment or a SYN from a new user of its 5-tuple.
+  if (connection->awaits_ack()) {
+    const SocketState socket = host_.socket_state(connection->flow);
+    if (connection->phase == Phase::half_open ? socket != SocketState::open : socket == SocketState::handshake) {
+      return connection;
+    }
   }
   if (connection->in_handshake()) table_.enter(*connection, Phase::open, now);
   connection->note_sent(packet);

@@ -87,7 +87,10 @@ void Sweeper::enter(Connection& connection, Phase phase, Instant now) {
 
 void Sweeper::check(Connection& connection, SocketState socket, Instant now) {
   const bool gone = socket == SocketState::listening || socket == SocketState::none;
-  if (socket == SocketState::handshake) connection.refused = true;
+  if (socket == SocketState::handshake && !connection.refused) {
+    connection.refused = true;
+    check_soon(connection);  // Its ACK may have been admitted, and still be on its way to the kernel.
+  }
   if (socket == SocketState::open) {
     if (connection.phase != Phase::open) enter(connection, Phase::open, now);
   } else if (gone && connection.phone_knows_it_ended()) {

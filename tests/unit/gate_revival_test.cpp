@@ -110,6 +110,42 @@ TEST_F(RevivalTest, AnAckThatTheKernelHadNoRoomForIsNotItsLastChance) {
   EXPECT_EQ(status(0).opened, 1);
 }
 
+TEST_F(RevivalTest, AChallengeFromASocketThatHadNoRoomDoesNotPassForTheConnection) {
+  Call call = dial_with({1440}, {1400});
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  run_for(200ms);
+  reply(call);
+  host().handshakes.clear();
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(host().revivals.size(), 1);
+}
+
+TEST_F(RevivalTest, OneThatIsRevivedWhileTheSweepAsksAboutItIsNotReset) {
+  Call call = dial_with({1440}, {1400});
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  run_for(200ms);
+  host().handshakes.clear();
+  EXPECT_FALSE(reply(call, tcp::rst));  // So the next tick asks.
+  host().during_next_survey = [&] {
+    now += 1s;
+    EXPECT_EQ(send(0, call.from_phone()), 0);
+  };
+  backends[0].machine->tick(now);
+  EXPECT_EQ(host().revivals.size(), 1);
+  EXPECT_EQ(backends[0].machine->take_for_phones(), std::vector<Bytes>{});
+  EXPECT_EQ(status(0).connections, 1);
+}
+
+TEST_F(RevivalTest, AnAckThatReachesTheKernelJustAfterTheSweepAskedIsNotLeftAsRefused) {
+  const Call call = dial_with({1440}, {1400});
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  host().during_next_survey = [&] { host().sockets = std::exchange(host().handshakes, {}); };
+  run_for(200ms);
+  host().sockets.clear();  // The server aborts it, and the RST is lost.
+  send(0, call.from_phone());
+  EXPECT_TRUE(host().revivals.empty());
+}
+
 TEST_F(RevivalTest, AConnectionThatTheServerMayHaveHadIsNotOpenedASecondTime) {
   const Call call = dial_with({1440}, {1400});
   EXPECT_EQ(send(0, call.from_phone()), 0);
