@@ -31,8 +31,8 @@ class Adoption {
 
   [[nodiscard]] bool awaits(const Flow& flow) const { return !unheard_.empty() && unheard_.contains(flow); }
 
-  // If the kernel's `segment` answers a probe, completes the record. No other will do: a retransmission or a keepalive
-  // stands behind what the phone has been sent, so the phone's ACKs would never fit.
+  // If the kernel's `segment` answers a probe, completes the record. No other will do: a retransmission stands behind
+  // what the phone has been sent, so the phone's ACKs would never fit.
   // Returns whether the segment, which this may rewrite in `bytes`, is for the phone.
   [[nodiscard]] bool hear(const Packet& segment, std::span<uint8_t> bytes, Connection& connection);
 

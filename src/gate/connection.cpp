@@ -19,9 +19,11 @@ bool Connection::fits(const Lookup& numbers) const {
   switch (numbers.proof) {
     case Proof::seq_and_ack:
       if (in_handshake()) return seq_is_next && (numbers.ack == sent_next || numbers.ack == sent_acked);
-      // An upload whose ACKs were lost resumes a whole window back, and the kernel is silent until it hears that. The
-      // exact ACK makes up for the wide range: a stranger fits one time in 2^34.
-      if (adopted && numbers.ack == sent_next && between(received_next - widest_window, numbers.seq, received_next)) {
+      // An upload whose ACKs were lost resumes a whole window back, and the kernel is silent until it hears that. And
+      // the record is one short if it was made from a keepalive or a window probe, which look like a probe's answer.
+      // The narrow ACK makes up for the wide range: a stranger fits one time in 2^33.
+      if (adopted && between(sent_next, numbers.ack, sent_next + 1) &&
+          between(received_next - widest_window, numbers.seq, received_next + position.reach())) {
         return true;
       }
       return position.expects(numbers.seq) && between(sent_acked - Position::slack, numbers.ack, sent_next);
@@ -58,6 +60,7 @@ void Connection::note_sent(const Packet& packet) {
 }
 
 void Connection::note_received(const Packet& packet) {
+  if (packet.has(tcp::ack) && packet.ack == position.sent_next + 1) ++position.sent_next;  // It was one short.
   position.note_received(packet);
   phone_finished = phone_finished || packet.has(tcp::fin);
   phone_reset = packet.has(tcp::rst);

@@ -29,7 +29,9 @@ Owner::Owner(const Service& service, const FlowKey& key, const GateState& state,
       sweeper_(service, table_, host, [this](Connection& swept) { lend(swept, hash_flow(key_, swept.flow)); }),
       opener_(service, table_, sweeper_, host),
       adoption_(service, host) {
-  for (const Connection& connection : table_.places()) {
+  for (Connection& connection : table_.places()) {
+    // The service has lost its address of this family since, so no packet can be made for this phone.
+    if (connection.phase != Phase::free && !service.address_for(connection.flow)) table_.erase(connection);
     const bool had_socket = connection.phase == Phase::open || connection.phase == Phase::closed;
     if (had_socket && connection.phone_waits() && !adoption_.awaits(connection.flow)) sweeper_.check_soon(connection);
   }

@@ -147,6 +147,31 @@ TEST_F(Restart, APhoneWhoseWindowWasClosedIsAskedForItAgain) {
   EXPECT_EQ(send(0, call.from_phone()), 0);
 }
 
+TEST_F(Restart, APhoneIsHeardThoughAWindowProbeOrKeepaliveWasTakenForTheAnswer) {
+  for (const bool with_state : {true, false}) {
+    talk();
+    start_gate(0, with_state);
+    run_for(1s);
+    Call keepalive = call;
+    --keepalive.server_seq;
+    reply(keepalive);
+    EXPECT_EQ(send(0, call.from_phone()), 0);
+    Call stranger = call;
+    stranger.server_seq += 100'000;
+    EXPECT_EQ(send(0, stranger.from_phone()), std::nullopt);
+  }
+}
+
+TEST_F(Restart, NothingIsSentForAnAddressFamilyThatTheServiceNoLongerHas) {
+  dial(Call(2));
+  config.service.ipv4 = {};
+  backend.host.sockets.clear();
+  start_gate(0, true);
+  run_for(5s);
+  EXPECT_EQ(backend.machine->take_for_phones().size(), 0);
+  EXPECT_EQ(load(0).claims, 0);
+}
+
 TEST_F(Restart, APacketThatComesBeforeTheProbeIsHeldUntilItsAnswer) {
   start_gate(0, true);
   run_for(1s);
