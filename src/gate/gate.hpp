@@ -26,6 +26,7 @@ struct GateStats {
 };
 
 // The gate of one backend, as a state machine. It makes no system call but through Host, and is not thread-safe.
+// But it may be given packets while tick() waits in Host::survey().
 //
 // Give it each control datagram, and each packet from the data port or the TUN device that the shortcut has not passed
 // (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams(), hand the

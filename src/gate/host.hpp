@@ -33,15 +33,17 @@ class Host {
   virtual ~Host() = default;
 
   [[nodiscard]] virtual SocketState socket_state(const Flow& flow) = 0;
-  // The same with more detail, at a higher cost.
-  [[nodiscard]] virtual SocketFacts socket_facts(const Flow& flow) { return {socket_state(flow)}; }
 
-  // The same for many flows. That takes long, so a host may hand the gate packets before it returns.
+  // The states of many flows. That takes long, so a host may hand the gate packets before it returns, and an answer
+  // may be out of date by then.
   [[nodiscard]] virtual std::vector<SocketState> survey(std::span<const Flow> flows) {
     std::vector<SocketState> states;
     for (const Flow& flow : flows) states.push_back(socket_state(flow));
     return states;
   }
+
+  // One flow's state and more, at a higher cost than socket_state().
+  [[nodiscard]] virtual SocketFacts socket_facts(const Flow& flow) { return {socket_state(flow)}; }
 
   // Every flow of the service whose state is `open`, and perhaps those in a `handshake`.
   [[nodiscard]] virtual std::vector<Flow> open_sockets() = 0;

@@ -19,8 +19,9 @@ Offer Offer::of(const Packet& packet, ByteView bytes) {
   Offer offer{.segment_size = default_segment_size, .ecn = (packet.flags & (tcp::ece | tcp::cwr)) == ecn_flags};
   for_each_option(packet, bytes, [&](ByteView option) {
     if (option[0] == tcp_option::mss && option.size() == 4) offer.segment_size = load16(&option[2]);
-    if (option[0] == tcp_option::window_scale && option.size() == 3)
+    if (option[0] == tcp_option::window_scale && option.size() == 3) {
       offer.window_scale = std::min(option[2], max_scale);
+    }
     if (option[0] == tcp_option::sack_permitted) offer.sack = true;
   });
   return offer;

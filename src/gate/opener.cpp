@@ -5,8 +5,11 @@
 namespace hover {
 namespace {
 
-// Linux answers a SYN that ends a TIME_WAIT with a sequence number this far past the old connection's last.
-constexpr uint32_t time_wait_step = 65'537;
+// Where a connection must have ended for Linux to answer the SYN that follows it with this handshake's number.
+uint32_t made_up_end(const Connection& handshake) {
+  constexpr uint32_t time_wait_step = 65'537;
+  return handshake.position.sent_next - 1 - time_wait_step;
+}
 
 }  // namespace
 
@@ -24,8 +27,7 @@ void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
 
 bool Opener::intercept(Connection& known, const Packet& segment) {
   if (!known.in_handshake() || known.phone_reset) return false;
-  const bool ends_made_up_connection = segment.seq == known.position.sent_next - 1 - time_wait_step;
-  if (!segment.has(tcp::syn)) return ends_made_up_connection;
+  if (!segment.has(tcp::syn)) return segment.seq == made_up_end(known);
 
   // With a cookie the kernel knows of no handshake, and answers any SYN afresh. A repeat of the same one is too late
   // once the phone has chosen. Another may be a stray from the 5-tuple's last user, so it must come twice: a new phone
@@ -114,7 +116,7 @@ bool Opener::revive(const Connection& connection, const Packet& ack, SocketState
   const Flow& flow = connection.flow;
   const uint32_t syn_seq = connection.position.received_next - 1;
   if (socket == SocketState::listening) {
-    host_.leave_time_wait(flow, connection.position.sent_next - 1 - time_wait_step, syn_seq - 1);
+    host_.leave_time_wait(flow, made_up_end(connection), syn_seq - 1);
     socket = host_.socket_state(flow);
   }
   if (socket != SocketState::time_wait) return true;

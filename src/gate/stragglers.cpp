@@ -19,14 +19,9 @@ constexpr int max_questions = 128;  // In one tick. Packets wait while the kerne
 
 // A keepalive, which any phone answers with an ACK. A second SYN-ACK would need the options that went into the cookie.
 Bytes build_reminder(const Service& service, const Connection& handshake) {
-  const Flow& flow = handshake.flow;
-  Segment reminder{.source = service.address_for(flow),
-                   .destination = flow.phone,
-                   .source_port = flow.service_port,
-                   .destination_port = flow.phone_port,
-                   .seq = handshake.position.sent_next - 1,
-                   .ack = handshake.position.received_next,
-                   .window = static_cast<uint16_t>(UINT16_MAX >> handshake.window_scale)};
+  Segment reminder = to_phone(service, handshake.flow, handshake.position.sent_next - 1, tcp::ack);
+  reminder.ack = handshake.position.received_next;
+  reminder.window = UINT16_MAX >> handshake.window_scale;
   if (handshake.has_timestamps) reminder.timestamp = {handshake.timestamp_sent, 0};
   return build_segment(reminder);
 }

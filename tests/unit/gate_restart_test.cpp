@@ -1,4 +1,6 @@
 // What a gate makes of the connections that an earlier process left it.
+#include "daemon/gate/loans_file.hpp"
+#include "unit/scratch_fleet.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {
@@ -61,6 +63,24 @@ TEST_F(Restart, LoansOfAnotherLayoutAreIgnored) {
   ++backend.loans().header().layout;
   restart_with_loans();
   EXPECT_FALSE(reply(call, tcp::rst));
+}
+
+TEST_F(Restart, TheLoansFileIsReadOnlyIfItIsWholeAndThenGivesWayToTheNewOne) {
+  const ScratchFleet scratch;
+  const std::filesystem::path path = scratch.root / "loans";
+  const LoansFile file(scratch.root, BackendNode::loan_capacity);
+  const Mapping kept = std::move(*backend.loan_memory);
+  const size_t whole = kept.bytes().size();
+  backend.host.sockets.clear();
+  for (const size_t size : {size_t{0}, whole / 2, whole + 1, whole}) {
+    replace_file(path, kept.bytes());
+    resize_file(path, size);
+    start_gate(0, true);
+    file.map_new().bytes().back() = 7;
+    file.inherit(*backend.machine);
+    EXPECT_EQ(reply(call, abort_flags).has_value(), size == whole) << size;
+    EXPECT_EQ(read_file(path, whole).value().back(), 7);
+  }
 }
 
 TEST_F(Restart, AResetPastWhatThePhoneWasSentIsReplacedByOneAtItsPosition) {

@@ -9,6 +9,7 @@
 
 #include "daemon/gate/gate_lane.hpp"
 #include "daemon/gate/kernel_shortcut.hpp"
+#include "daemon/gate/loans_file.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
@@ -19,8 +20,6 @@ namespace hover {
 namespace {
 
 constexpr const char* device = "hover0";
-constexpr const char* loans_file = "loans";
-constexpr const char* new_loans_file = "loans.new";  // Until the last process's have been read.
 constexpr uint32_t routing_table = 6080;
 constexpr uint32_t device_queue_length = 4096;
 constexpr size_t max_connections = FleetConfig::max_backend_connections;  // The file is sparse.
@@ -62,13 +61,6 @@ std::optional<KernelShortcut> load_kernel_shortcut(const NodeOptions& options) {
   return KernelShortcut(options.fleet, options.address, {device_index(options.interface), device_index(device)});
 }
 
-// The threads' loans are in a file, so that a gate that is killed leaves them to the next.
-Mapping map_new_loans(const NodeOptions& options) {
-  const std::filesystem::path path = options.state_dir / new_loans_file;
-  std::filesystem::remove(path);
-  return {path, LoanTable::size_for(options.fleet.backend_connections)};
-}
-
 // The gate calls its host under the lock. In a storm of handshakes, surveys would hold that for half of the time.
 class YieldingHost final : public LinuxHost {
  public:
@@ -95,7 +87,8 @@ class GateDaemon {
         state_(options.state_dir / "connections", GateState::size_for(max_connections)),
         queues_(open_queues(options.threads)),
         kernel_(load_kernel_shortcut(options)),
-        loans_(kernel_ ? kernel_->map_loans() : map_new_loans(options)),
+        loans_file_(options.state_dir, options.fleet.backend_connections),
+        loans_(kernel_ ? kernel_->map_loans() : loans_file_.map_new()),
         host_(options.fleet.service, queues_.front(), mutex_),
         gate_(options.fleet, keys_, {options.address, boot_id(), random_seed()}, state_.bytes(), loans(), host_, now()),
         shared_{gate_, loans(), mutex_},
@@ -105,7 +98,7 @@ class GateDaemon {
   }
 
   void run() {
-    inherit_loans();
+    loans_file_.inherit(gate_);
     KernelShortcut::detach();
     if (kernel_) kernel_->follow_routes(options_.fleet);
     // Last of all that can fail, since it takes a live server's packets away from the network.
@@ -122,16 +115,6 @@ class GateDaemon {
   }
 
  private:
-  void inherit_loans() {
-    const std::filesystem::path path = options_.state_dir / loans_file;
-    const size_t size = loans_.bytes().size();
-    if (std::filesystem::exists(path) && std::filesystem::file_size(path) == size) {
-      gate_.refresh_records({Mapping(path, size).bytes().data(), options_.fleet.backend_connections});
-    }
-    std::filesystem::remove(path);
-    if (!kernel_) std::filesystem::rename(options_.state_dir / new_loans_file, path);
-  }
-
   // Polls, lookups and ticks have a thread to themselves: in a storm of handshakes they would starve a lane's flows.
   void run_control() {
     WayOut way_out(options_.fleet, lanes_.front().socket());
@@ -153,7 +136,7 @@ class GateDaemon {
       lock.unlock();
 
       control_.send_datagrams(datagrams);
-      // One that is lost is sent again.
+      // A probe that is lost is sent again, and TCP's own timers make up for the others.
       for (const Bytes& packet : for_kernel) std::ignore = queues_.front().write(packet);
       for (const Bytes& packet : for_phones) way_out.add(packet, 0);
       refused = way_out.flush();
@@ -183,6 +166,7 @@ class GateDaemon {
   Mapping state_;
   std::vector<TunQueue> queues_;
   std::optional<KernelShortcut> kernel_;
+  LoansFile loans_file_;
   Mapping loans_;
   SpinningMutex mutex_;
   YieldingHost host_;
