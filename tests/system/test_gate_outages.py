@@ -30,6 +30,14 @@ def gates_dead(wire, disk="kept"):
         eventually(lambda: gates_accepting(wire) == ["hover_gate_accepting 1"] * BACKENDS)
 
 
+def call_whose_window_is_shut(wire, size):
+    [call] = wire.calls(1)
+    call.connection.sendall(f"blob {size}\n".encode())
+    # Until it has backed off, the timer may only be holding back a last short segment.
+    eventually(lambda: on_backends(wire, "ss -tioO | grep 'persist.*backoff'"))
+    return call
+
+
 def test_a_silent_phone_hears_of_an_abort_that_came_while_its_gate_was_dead(wire):
     calls = wire.mixed_calls(1)
     assert all(call.works() and call.works() for call in calls)
@@ -60,9 +68,7 @@ def test_a_closed_socket_whose_last_try_fell_in_an_outage_still_delivers(wire, t
 @pytest.mark.parametrize("wire", ["udp"], indirect=True)  # A shortcut in the kernel would pass the window.
 def test_a_window_that_opened_in_an_outage_is_heard_of(wire):
     probes, size = 4, 2_000_000  # Linux's own 15 would take 10 minutes.
-    [call] = wire.calls(1)
-    call.connection.sendall(f"blob {size}\n".encode())
-    eventually(lambda: on_backends(wire, "ss -to | grep persist"))
+    call = call_whose_window_is_shut(wire, size)
     wire.set_on_backends("ipv4/tcp_retries2", probes)
     try:
         with gates_dead(wire):
@@ -71,3 +77,18 @@ def test_a_window_that_opened_in_an_outage_is_heard_of(wire):
         assert head.decode() + call.lines.readline() == f"{call.backend} {'x' * size}\n"
     finally:
         wire.set_on_backends("ipv4/tcp_retries2", 15)
+
+
+@pytest.mark.parametrize("wire", ["udp"], indirect=True)
+def test_a_phone_is_heard_though_a_window_probe_was_all_that_answered_a_gate_without_state(wire):
+    size = 2_000_000
+    call = call_whose_window_is_shut(wire, size)
+    wire.set_on_backends("ipv4/tcp_invalid_ratelimit", 600_000)  # So only the first gate's probe is answered.
+    try:
+        for _ in range(2):
+            with gates_dead(wire, "empty"):
+                pass
+        call.connection.settimeout(60)
+        assert call.lines.readline() == f"{call.backend} {'x' * size}\n"
+    finally:
+        wire.set_on_backends("ipv4/tcp_invalid_ratelimit", 500)
