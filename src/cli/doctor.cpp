@@ -166,7 +166,8 @@ class Doctor {
     const auto privileged = [](uint16_t port) {
       return port != 0 && port < sysctl_value("net/ipv4/ip_unprivileged_port_start");
     };
-    if (std::ranges::any_of(config_.service.ports, privileged) && !has_capability(CAP_NET_BIND_SERVICE)) {
+    if (patient_.role == "gate" && std::ranges::any_of(config_.service.ports, privileged) &&
+        !has_capability(CAP_NET_BIND_SERVICE)) {
       throw Error("CAP_NET_BIND_SERVICE is missing. Run as root, or by the systemd unit");
     }
     if (!plain_ip_as("gate")) return "CAP_NET_ADMIN and /dev/net/tun";

@@ -47,8 +47,8 @@ def reload_keys(fleet, node):
     fleet.sh(node, f"kill -HUP {pid}")
 
 
-def doctor(fleet, node, config):
-    done = fleet.exec(node, BIN / "hover", "doctor", "--config", config, check=False)
+def doctor(fleet, node, config, *under):
+    done = fleet.exec(node, *under, BIN / "hover", "doctor", "--config", config, check=False)
     faults = dict(line[7:].split(": ", 1) for line in done.stdout.splitlines() if line.startswith("FAULT"))
     assert done.returncode == bool(faults), done.stdout + done.stderr
     return faults
@@ -131,6 +131,18 @@ def test_keys_are_rotated_one_node_at_a_time_without_a_reset(lab):
     assert all(phone.is_connected() for phone in phones)
     assert Phone(fleet).is_connected()
     assert fleet.hover("backend", "drain", phones[0].backend_address)["changed"]
+
+
+def test_doctor_asks_only_a_gate_for_the_right_to_bind_a_low_port(lab, tmp_path):
+    fleet = lab(backends=1)
+    config = tmp_path / "fleet.toml"
+    config.write_text(f"""
+        service = {{ ipv4 = "203.0.113.10", ports = [443] }}
+        network = {{ controllers = ["{fleet.address('control:0')}"], balancers = ["{fleet.address('balancer:0')}"] }}
+        """)
+    without = ("setpriv", "--bounding-set=-net_bind_service", "--inh-caps=-net_bind_service")
+    assert "CAP_NET_BIND_SERVICE" in doctor(fleet, "backend:0", config, *without)["privileges"]
+    assert "privileges" not in doctor(fleet, "balancer:0", config, *without)
 
 
 def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
