@@ -105,6 +105,7 @@ bool run_quick_set() {
 int run_command_line(int argc, char** argv) {
   Campaign campaign;
   unsigned hours = 0;
+  std::string sabotage;
   std::map<std::string, Sabotage> names;
   for (const SabotageCase& broken : sabotages) names[broken.name] = broken.sabotage;
 
@@ -115,11 +116,11 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--hours", hours, "Run each this long, with real deadlines and silences")
       ->check(CLI::Range(1, 10'000));
   app.add_option("--jobs", campaign.jobs, "Threads (default: the cores, up to 8)")->check(CLI::Range(1, 1024));
-  app.add_option("--sabotage", campaign.settings.sabotage, "Break the product on purpose")
-      ->transform(CLI::CheckedTransformer(names));
+  app.add_option("--sabotage", sabotage, "Break the product on purpose")->check(CLI::IsMember(names));
   app.add_flag("--trace", campaign.settings.trace, "Print every fault, change and packet");
   CLI11_PARSE(app, argc, argv);
   campaign.settings.length = hours * 1h;
+  if (!sabotage.empty()) campaign.settings.sabotage = names.at(sabotage);
   return (argc == 1 ? run_quick_set() : run_campaign(campaign)) ? 0 : 1;
 }
 
