@@ -24,8 +24,7 @@ class ControlPort {
     return count == batch_size;
   }
 
-  void send(auto& machine) { send_datagrams(machine.take_datagrams()); }
-  void send_datagrams(std::span<const Datagram> datagrams) { out_.send(datagrams); }
+  void send(std::span<const Datagram> datagrams) { out_.send(datagrams); }
 
   [[nodiscard]] int fd() const { return socket_.fd(); }
 

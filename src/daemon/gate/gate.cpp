@@ -135,7 +135,7 @@ class GateDaemon {
       const auto for_phones = gate_.take_for_phones();
       lock.unlock();
 
-      control_.send_datagrams(datagrams);
+      control_.send(datagrams);
       // A probe that is lost is sent again, and TCP's own timers make up for the others.
       for (const Bytes& packet : for_kernel) std::ignore = queues_.front().write(packet);
       for (const Bytes& packet : for_phones) way_out.add(packet, 0);
