@@ -77,14 +77,14 @@ Drop Opener::finish(Connection& connection, const Packet& packet, std::span<uint
     return Drop::none;
   }
 
+  const bool behind = after(connection.position.received_next, packet.seq);
   SocketState socket = host_.socket_state(connection.flow);
-  if (in_order && takes_latest && overdue && connection.can_be_revived() && !revive(connection, packet, socket)) {
+  if (!behind && takes_latest && overdue && connection.can_be_revived() && !revive(connection, packet, socket)) {
     return Drop::out_of_order;
   }
   // With a socket there, a phone whose first segments were lost need not wait to send them again.
   if (socket == SocketState::handshake && takes_latest) {
-    return after(connection.position.received_next, packet.seq) ? Drop::out_of_order
-                                                                : hand_over(connection, packet, bytes, now);
+    return behind ? Drop::out_of_order : hand_over(connection, packet, bytes, now);
   }
   // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
   if (socket == SocketState::handshake) dismiss_socket(connection.flow, connection.position.received_next);

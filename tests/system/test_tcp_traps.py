@@ -220,6 +220,14 @@ def test_a_silent_phones_handshake_that_the_kernel_gave_up_while_its_gate_was_do
     assert works_everywhere(phone, 0)
 
 
+def test_a_handshake_that_the_kernel_gave_up_finishes_though_its_first_bytes_are_still_missing(wire, impatient):
+    wire.activate(0)
+    for phone in forgotten_handshakes(wire):
+        accepted = f"ss -Htn state established dst [{phone.address}]"
+        eventually(lambda: phone.send(via=1, seq=phone.seq + len("hello\n")) or wire.lab.sh("backend:0", accepted))
+        assert works_everywhere(phone, 0)
+
+
 def test_a_handshake_that_the_kernel_gave_up_for_want_of_room_finishes_when_there_is_some(wire, impatient):
     wire.activate(0)
     [staller] = wire.calls(1)

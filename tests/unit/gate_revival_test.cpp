@@ -77,15 +77,26 @@ TEST_F(RevivalTest, APromptAckIsLeftToItsCookie) {
   EXPECT_TRUE(host().revivals.empty());
 }
 
-TEST_F(RevivalTest, OnlyTheExactAckRevives) {
+TEST_F(RevivalTest, OnlyTheExactAckRevivesAndOnlyFromWithinTheWindow) {
   const Call call = forgotten();
-  for (const auto& [seq, ack] : {std::pair(1, 0), {-1, 0}, {0, 1}, {0, -1}}) {
+  for (const auto& [seq, ack] : {std::pair(70'000, 0), {-1, 0}, {0, 1}, {0, -1}, {1, 1}, {1, -1}}) {
     Segment segment = call.from_phone();
     segment.seq += seq;
     segment.ack += ack;
     EXPECT_FALSE(send(0, segment));
   }
   EXPECT_TRUE(host().revivals.empty());
+}
+
+TEST_F(RevivalTest, APhoneWhoseFirstBytesWereLostIsRevivedByWhatFollowsThem) {
+  const Call call = forgotten();
+  Segment later = call.from_phone();
+  later.seq += 100;
+  host().has_room_for_time_wait = false;
+  EXPECT_FALSE(send(0, later)) << "the listener would reset it";
+  host().has_room_for_time_wait = true;
+  EXPECT_EQ(send(0, later), 0);
+  EXPECT_EQ(parsed(host().revivals.at(0).syn).seq, call.phone_seq - 1);
 }
 
 TEST_F(RevivalTest, APhoneWaitsUnresetWhileTheListenerHasNoRoom) {
