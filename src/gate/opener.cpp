@@ -5,6 +5,9 @@
 namespace hover {
 namespace {
 
+// Longer than copies of one packet are apart, and shorter than the second after which a phone repeats its SYN.
+constexpr Duration challenge_time = 500ms;
+
 // Where a connection must have ended for Linux to answer the SYN that follows it with this handshake's number.
 uint32_t made_up_end(const Connection& handshake) {
   constexpr uint32_t time_wait_step = 65'537;
@@ -25,17 +28,17 @@ void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
   if (revives_) offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
 }
 
-bool Opener::intercept(Connection& known, const Packet& segment) {
+bool Opener::intercept(Connection& known, const Packet& segment, Instant now) {
   if (!known.in_handshake() || known.phone_reset) return false;
   if (!segment.has(tcp::syn)) return segment.seq == made_up_end(known);
 
   // With a cookie the kernel knows of no handshake, and answers any SYN afresh. A repeat of the same one is too late
-  // once the phone has chosen. Another may be a stray from the 5-tuple's last user, so it must come twice: a new phone
-  // sends it again, and answers the reminder with a RST.
+  // once the phone has chosen. Another may be a stray from the 5-tuple's last user, so it must come again later: a new
+  // phone repeats it, and answers the reminder with a RST.
   const bool same_syn = segment.ack == known.position.received_next;
   const bool too_late = known.phase == Phase::accepted && segment.end_seq() != known.position.sent_next;
   if (same_syn ? !too_late : known.challenged) return false;
-  known.challenged = known.challenged || !same_syn;
+  if (!same_syn) challenges_.push_back({now + challenge_time, table_.ref_to(known)});
   if (host_.socket_state(known.flow) == SocketState::handshake) {
     dismiss_socket(known.flow, segment.ack);
     known.refused = true;
@@ -48,8 +51,10 @@ bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash
   if (!known.in_handshake() || known.position.received_next != segment.ack) return false;
   // Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
   if (known.phase == Phase::half_open && known.position.sent_next != segment.end_seq()) {
+    const uint16_t earlier_offer = known.offer();
     known.position.sent_acked = std::exchange(known.position.sent_next, segment.end_seq());
     note_offer(known, segment, hash, bytes);
+    known.offered_alike = known.offer() == earlier_offer;
   }
   return true;
 }
@@ -69,8 +74,8 @@ void Opener::note_offer(Connection& connection, const Packet& segment, FlowHash 
 
 // With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
 Drop Opener::finish(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now) {
+  if (packet.ack != connection.position.sent_next) take_earlier_syn_ack(connection, packet, now);
   const bool in_order = packet.seq == connection.position.received_next;
-  const bool takes_latest = packet.ack == connection.position.sent_next;
   const bool overdue = time_in_phase(connection, now) > 1s || connection.refused;
   if (in_order && !overdue && !connection.adopted && !connection.has_two_syn_acks()) {
     accept(connection, packet, now);
@@ -79,21 +84,29 @@ Drop Opener::finish(Connection& connection, const Packet& packet, std::span<uint
 
   const bool behind = after(connection.position.received_next, packet.seq);
   SocketState socket = host_.socket_state(connection.flow);
-  if (!behind && takes_latest && overdue && connection.can_be_revived() && !revive(connection, packet, socket)) {
+  if (!behind && overdue && connection.can_be_revived() && !revive(connection, packet, socket)) {
     return Drop::out_of_order;
   }
   // With a socket there, a phone whose first segments were lost need not wait to send them again.
-  if (socket == SocketState::handshake && takes_latest) {
+  if (socket == SocketState::handshake) {
     return behind ? Drop::out_of_order : hand_over(connection, packet, bytes, now);
   }
-  // The phone took a cookie, and its repeated SYN then made a socket, which would refuse the cookie.
-  if (socket == SocketState::handshake) dismiss_socket(connection.flow, connection.position.received_next);
   if (connection.phase == Phase::accepted && socket == SocketState::open) {
     table_.enter(connection, Phase::open, now);
     return Drop::none;
   }
   if (in_order) accept(connection, packet, now);
   return in_order ? Drop::none : Drop::out_of_order;
+}
+
+// The phone took a cookie, or a socket that has since expired. Any socket that its repeated SYN made would refuse it.
+void Opener::take_earlier_syn_ack(Connection& connection, const Packet& packet, Instant now) {
+  if (host_.socket_state(connection.flow) == SocketState::handshake) {
+    dismiss_socket(connection.flow, connection.position.received_next);
+  }
+  if (!connection.offered_alike) connection.set_offer(0);
+  accept(connection, packet, now);
+  connection.refused = true;
 }
 
 // The kernel may be about to give this handshake up, so the gate must learn at once whether it took the packet. The
@@ -137,7 +150,6 @@ void Opener::dismiss_socket(const Flow& flow, uint32_t received_next) {
 }
 
 void Opener::accept(Connection& connection, const Packet& packet, Instant now) {
-  if (packet.ack != connection.position.sent_next) connection.set_offer(0);  // It was of the later SYN-ACK.
   connection.position.sent_next = connection.position.sent_acked = packet.ack;
   if (!connection.awaits_ack()) return;
   if (connection.phase == Phase::half_open) ++opened_;
@@ -147,6 +159,9 @@ void Opener::accept(Connection& connection, const Packet& packet, Instant now) {
 }
 
 bool Opener::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
+  for (; !challenges_.empty() && challenges_.front().ends <= now; challenges_.pop_front()) {
+    if (Connection* handshake = table_.find(challenges_.front().ref)) handshake->challenged = true;
+  }
   const bool more = stragglers_.tick(closing, elapsed, now, for_kernel);
   handshakes_.tick(closing, elapsed, now);
   return more;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gate/handshakes.hpp"
 #include "gate/offer.hpp"
 #include "gate/sweeper.hpp"
@@ -18,7 +20,7 @@ class Opener {
   void note_syn(const Packet& syn, FlowHash hash, ByteView bytes);
 
   // Whether the kernel's `segment` must go no further, because it would upset this record's handshake.
-  [[nodiscard]] bool intercept(Connection& known, const Packet& segment);
+  [[nodiscard]] bool intercept(Connection& known, const Packet& segment, Instant now);
 
   // Whether the kernel's `segment` belongs to this record's handshake, which it brings up to date if so.
   [[nodiscard]] bool note_repeat(Connection& known, const Packet& segment, FlowHash hash, ByteView bytes);
@@ -38,7 +40,14 @@ class Opener {
   [[nodiscard]] uint64_t revived() const { return revived_; }
 
  private:
+  // The time that a handshake's phone gets to show itself, when another SYN has come from its 5-tuple.
+  struct Challenge {
+    Instant ends;
+    ConnectionRef ref;
+  };
+
   void note_offer(Connection& connection, const Packet& segment, FlowHash hash, ByteView bytes) const;
+  void take_earlier_syn_ack(Connection& connection, const Packet& packet, Instant now);
   [[nodiscard]] bool revive(const Connection& connection, const Packet& ack, SocketState& socket);
   [[nodiscard]] Drop hand_over(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now);
   void dismiss_socket(const Flow& flow, uint32_t received_next);
@@ -52,6 +61,7 @@ class Opener {
   Handshakes handshakes_;
   bool revives_ = host_.numbers_follow_time_wait();
   RecentOffers offers_;
+  std::deque<Challenge> challenges_;
   uint32_t opened_ = 0;
   uint64_t revived_ = 0;
 };

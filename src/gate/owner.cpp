@@ -90,7 +90,7 @@ void Owner::spoil_cookie(const Packet& packet, std::span<uint8_t> bytes) {
 Drop Owner::release(const Packet& packet, FlowHash hash, std::span<uint8_t> bytes, Instant now) {
   Connection* known = table_.find(packet.outbound_flow());
   if (packet.has(tcp::rst)) return release_reset(known, packet, hash, now);
-  if (known != nullptr && opener_.intercept(*known, packet)) return Drop::probe_answer;
+  if (known != nullptr && opener_.intercept(*known, packet, now)) return Drop::probe_answer;
   if (adoption_.hear_handshake(packet) && adopt_handshake(known, packet, hash, bytes, now)) return Drop::probe_answer;
 
   Connection* connection =
@@ -125,8 +125,7 @@ void Owner::stamp(Connection& connection, const Packet& packet, FlowHash hash, s
   constexpr uint32_t cookie_options = 0x3f;
   const uint32_t earlier_clock = connection.timestamp_sent + connection.clock_lead;
   table_.change(connection, [&](Connection& changed) { stamper_.stamp(changed, hash, packet, bytes); });
-  if (connection.stamped && connection.has_two_syn_acks() &&
-      host_.socket_state(connection.flow) == SocketState::handshake) {
+  if (connection.has_two_syn_acks() && host_.socket_state(connection.flow) == SocketState::handshake) {
     connection.clock_lead -= static_cast<int16_t>((packet.timestamp - earlier_clock) & cookie_options);
   }
 }

@@ -36,20 +36,23 @@ void Stamper::stamp(Connection& connection, FlowHash hash, const Packet& packet,
   if (sent != clock) rewrite_word(packet, bytes, packet.timestamp_at, sent);
 }
 
+// Only the echo tells what a gate whose state is lost had sent: up to the real clock, or the next stamp after it. A
+// middlebox may have shifted the echo past that, and to follow it would push each stamp further ahead than the last.
+void Stamper::catch_up(Connection& connection, FlowHash hash, uint32_t echo) const {
+  const uint32_t clock = connection.timestamp_sent + connection.clock_lead;
+  const uint32_t latest = stamp_ ? stamp_at_or_after(clock, hash, stamp_.id()) : clock + max_backends;
+  const uint32_t seen = stamp_ && between(latest, echo, latest + max_backends) ? latest : echo;
+  if (!after(latest, connection.timestamp_sent) || !between(connection.timestamp_sent, seen, latest)) return;
+  connection.timestamp_sent = seen;
+  connection.clock_lead = static_cast<int16_t>(clock - seen);
+}
+
 // The kernel checks the handshake's echo, and a SYN cookie keeps options in it, so that one is restored exactly. Later
 // ones are zeroed: the kernel then times round trips by sequence numbers, whereas a made-up echo would mislead it.
 void Stamper::unstamp(Connection& connection, FlowHash hash, const Packet& packet, std::span<uint8_t> bytes) const {
   if (packet.timestamp_echo == 0) return;
   connection.foreign_timestamps = StampChoice::of(read_stamp(packet.timestamp_echo, hash)) != stamp_;
-  // Only the echo tells what a gate whose state is lost had sent: up to the real clock, or the next stamp after it.
-  const uint32_t ahead = packet.timestamp_echo - connection.timestamp_sent;
-  // A shifted echo that was trusted that far would push each stamp a step further ahead than the last.
-  const bool trusted = !stamp_ || !connection.foreign_timestamps;
-  const uint32_t most_ahead = std::max(0, connection.clock_lead + (trusted ? int{max_backends} : 0));
-  if (ahead <= most_ahead && !connection.in_handshake()) {
-    connection.timestamp_sent += ahead;
-    connection.clock_lead -= static_cast<int16_t>(ahead);
-  }
+  if (!connection.in_handshake()) catch_up(connection, hash, packet.timestamp_echo);
   if (!connection.stamped) return;
   const uint32_t echo = connection.in_handshake() ? connection.timestamp_sent + connection.clock_lead : 0;
   rewrite_word(packet, bytes, packet.echo_at(), echo);

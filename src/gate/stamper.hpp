@@ -28,6 +28,7 @@ class Stamper {
 
  private:
   [[nodiscard]] uint32_t no_earlier_than_last(const Connection& connection, FlowHash hash, uint32_t timestamp) const;
+  void catch_up(Connection& connection, FlowHash hash, uint32_t echo) const;
 
   StampChoice stamp_;
 };

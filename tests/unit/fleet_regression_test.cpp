@@ -67,6 +67,28 @@ TEST_F(Regression, TimestampsDoNotGoBackWhenAnOldStateMissesASpellWithoutStamps)
   EXPECT_FALSE(after(phone.echo, timestamp_of(reply(call).value())));
 }
 
+TEST_F(Regression, AShiftedEchoPutsStampsOneStepAheadAtMostAndAnOldStateFollowsIt) {
+  Call call = connect(Call(0));
+  const std::span<uint8_t> state = backends[0].memory->bytes();
+  const Bytes old_state(state.begin(), state.end());
+  const uint32_t first = call.echo;
+  for (int round_trip = 0; round_trip < 3; ++round_trip) {
+    call.echo += 5;
+    EXPECT_EQ(send(0, call.from_phone()), 0);
+    reply(call);
+  }
+  Call phone = call;
+  ASSERT_EQ(phone.echo, first + max_backends);
+
+  std::ranges::copy(old_state, state.begin());
+  start_gate(0, true);
+  run_for(1s);
+  reply(call);
+  phone.echo += 5;
+  EXPECT_EQ(send(0, phone.from_phone()), 0);
+  EXPECT_EQ(timestamp_of(reply(call).value()), first + max_backends);
+}
+
 TEST_F(Regression, AResetThatLagsIsLeftForTheLoserOfTheSynRace) {
   Call call = connect(Call(0));
   const Segment lagging = call.from_phone(tcp::rst);

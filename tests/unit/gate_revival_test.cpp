@@ -10,8 +10,9 @@ struct RevivalTest : ::testing::Test, SmallFleet {
   FakeHost& host() { return backends[0].host; }
 
   // The kernel has a socket for it.
-  Call dial_with(const Offer& offer, const Offer& answer) {
+  Call dial_with(const Offer& offer, const Offer& answer, uint32_t server_seq_step = 0) {
     Call call(0);
+    call.server_seq += server_seq_step;
     Segment syn = call.from_phone(tcp::syn);
     offer.add_to(syn);
     EXPECT_EQ(send(0, syn), 0);
@@ -69,6 +70,23 @@ TEST_F(RevivalTest, TheAckWithWhichTheKernelEntersTimeWaitIsNotTakenForTheConnec
 TEST_F(RevivalTest, WhatTheSynAckTurnedDownIsNotOfferedAgain) {
   EXPECT_EQ(send(0, forgotten({8961, 7, true, true}, {1400}).from_phone()), 0);
   EXPECT_EQ(revived_offer(), Offer{4092});
+}
+
+TEST_F(RevivalTest, AnExpiredSocketIsRevivedThoughARepeatedSynHasMadeAnother) {
+  const Offer offer{1440, 7, true, true};
+  const Call call = forgotten(offer, {1400, 9, true, true});
+  dial_with(offer, {1400, 9, true, true}, 1'000'000);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  ASSERT_EQ(host().revivals.size(), 1);
+  EXPECT_EQ(host().revivals[0].from.sent_next + 65'537, call.server_seq - 1);
+}
+
+TEST_F(RevivalTest, ACookieIsNotRevivedWithTheOptionsOfALaterSynAck) {
+  const Offer offer{1440, 7, true, true};
+  const Call call = dial_with(offer, {1400});
+  dial_with(offer, {1400, 9, true, true}, 1'000'000);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_TRUE(host().revivals.empty());
 }
 
 TEST_F(RevivalTest, APromptAckIsLeftToItsCookie) {

@@ -125,6 +125,7 @@ TEST_F(StragglerTest, AGateThatLostItsStateLearnsAHandshakeAndKeepsItAtOnce) {
 }
 
 TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayToTheCookieThatThePhoneTook) {
+  use_old_kernel();  // A newer one revives the handshake, and needs no echo.
   const Call call = dial_with_socket(0);
   Call later = call;
   later.server_seq += 1'000'000;
@@ -133,6 +134,40 @@ TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayToTheCookieThatThePhone
   EXPECT_EQ(send(0, call.from_phone()), 0);
   EXPECT_TRUE(backends[0].host.handshakes.empty());
   EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo % 64, call.clock % 64);
+}
+
+TEST_F(StragglerTest, ACookiesEchoOutlastsASwitchOfStampsBetweenItsRivalsSynAcks) {
+  use_old_kernel();
+  switch_stamps(false);
+  run_for(1s);
+  const Call call = dial_with_socket(0);
+  Call rival = call;
+  rival.server_seq += 1'000'000;
+  rival.clock += 165;
+  Call repeat = rival;
+  EXPECT_TRUE(reply(rival, tcp::syn | tcp::ack));
+  switch_stamps(true);
+  run_for(1s);
+  repeat.clock += 1'000;
+  EXPECT_TRUE(reply(repeat, tcp::syn | tcp::ack));
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo % 64, call.clock % 64);
+}
+
+TEST_F(StragglerTest, AThirdSynAckDoesNotPushOutTheOneThatThePhoneHasShown) {
+  use_old_kernel();
+  const Call call = dial_with_socket(0);
+  Call second = call;
+  second.server_seq += 1'000'000;
+  EXPECT_TRUE(reply(second, tcp::syn | tcp::ack));
+  Segment early = call.from_phone();
+  early.seq += 40;
+  EXPECT_FALSE(send(0, early)) << "a cookie needs the first segment";
+
+  Call third = call;
+  third.server_seq += 2'000'000;
+  EXPECT_FALSE(reply(third, tcp::syn | tcp::ack));
+  EXPECT_EQ(send(0, call.from_phone()), 0);
 }
 
 TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayThoughTheCookiesAckHasAlreadyMetIt) {
@@ -148,7 +183,7 @@ TEST_F(StragglerTest, ASocketThatARepeatedSynMadeGivesWayThoughTheCookiesAckHasA
   EXPECT_EQ(status(0).connections, 1);
 }
 
-TEST_F(StragglerTest, AStraySynOfTheTuplesLastUserDoesNotEndAHandshakeButOneThatComesAgainDoes) {
+TEST_F(StragglerTest, AStraySynOfTheTuplesLastUserDoesNotEndAHandshakeButOneThatComesAgainLaterDoes) {
   for (const int syns : {1, 2}) {
     const Call call = dial(Call(syns));
     Call other = call;
@@ -156,6 +191,8 @@ TEST_F(StragglerTest, AStraySynOfTheTuplesLastUserDoesNotEndAHandshakeButOneThat
     other.server_seq += 1'000'000;
     EXPECT_FALSE(reply(other, tcp::syn | tcp::ack));
     EXPECT_EQ(parsed(reminders_within(0s).at(0)).ack, call.phone_seq);
+    EXPECT_FALSE(reply(other, tcp::syn | tcp::ack)) << "a copy that the network made";
+    reminders_within(1s);
     EXPECT_TRUE(syns == 1 || reply(other, tcp::syn | tcp::ack));
     EXPECT_EQ(send(0, call.from_phone()).has_value(), syns == 1);
   }
