@@ -103,3 +103,23 @@ not, and are mended; only the first has a test of its own:
 1. A gate that is paused for 1 to 2 s across a drain can take a SYN from a balancer that is cut off from the controllers,
    until it fetches the change. The answer lists that gate as `unconfirmed`. By reading.
 2. `under_systemd.sh` is not part of `make test`: it needs an emulator, and downloads a kernel.
+
+## 0.3.0's gate
+
+Linux is Debian's source of 6.12.124, but for `tcp_v4_err` and `tcp_timewait_state_process`, which were read in older versions. The RFCs
+were not opened again. The faults are numbered as in [review.md](review.md#030-three-changes-that-met-in-the-gate).
+
+| Code | Source | Result |
+| --- | --- | --- |
+| Revival | `tcp_timewait_state_process`, `tcp_conn_request`, `inet_csk_get_port`, `__inet_hash_connect` | No mismatch |
+| Finishing a handshake, dismissing a rival | `tcp_check_req`, `reqsk_timer_handler` | Fault 4: it also ACKs a segment that is late or out of the window |
+| The probe and its answer | `tcp_validate_incoming`, `tcp_send_challenge_ack`, `tcp_write_wakeup`, `tcp_xmit_probe_skb` | Fault 1 |
+| The ICMP prompt | `tcp_v4_err`, `tcp_ld_RTO_revert`, `tcp_v6_err`, `tcp_write_timeout`, `tcp_orphan_retries` | No mismatch. The soft error that it leaves matters only at the longest timeout, or when memory is short |
+| A socket's facts | `inet_diag_find_one_icsk`, `inet_sk_diag_fill`, `tcp_diag_get_info` | No mismatch |
+| Which thread reads a revival's segments | `tun_automq_select_queue` | They can be read out of order, which the gate allows for |
+
+The ICMP prompt now has a unit test against the running kernel. It passes for both families on 7.3, and on Debian's 6.1.197 under
+emulation, where the XDP program and the gate's filters also load and pass their unit tests.
+
+Through a whole lab on that kernel, with `--interface`, an abort during a gate's outage reached its phone. The test of a closed socket
+failed there as it stands: it leaves a gate about 6 s to start, and an emulated one took 6 and 9 s. A copy that left it 25 s passed.

@@ -65,3 +65,17 @@ The demo also passes for an ordinary user, if `/dev/net/tun` has the mode that u
 - **Waiting.** The daemons' sources waited for the BPF programs, which waited for every library below. The sanitized unit tests
   ran on one core for 119 s; their longest eighth takes 46 s. pytest dealt out neighbouring tests in runs, such as six
   scenarios to one worker; dealt singly, the durations above come to 246 s on eight workers (calculated).
+
+## 0.3.0's gate
+
+The same walk, over what had changed since 0.2.0.
+
+| Found | Change |
+| --- | --- |
+| Nothing told a reader of `Gate` that packets may arrive in the middle of `tick()` | Its comment, `Host::survey`'s and architecture.md say so |
+| The gate's shell also kept the loans file, where no unit test could reach it | `LoansFile` |
+| A revival's made-up number was worked out twice, and a reminder spelled out what `to_phone` does | Once each |
+| `ControlPort` had two ways to send, and one had no caller | Removed |
+| wire.md's list of files lacked the loans | Added |
+
+The folders still depend one way. Of 25 pairs of places that share six lines, the only real one is still `Segment` and `Packet`.

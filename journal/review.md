@@ -75,3 +75,40 @@ We expected zeroed echoes to slow uploads, since Linux sizes its receive buffer 
 - A lab without root has no capability with which to pass the cap on socket buffers.
 - XDP is not the default, since attaching it resets some network cards. It has run only on veth.
 - A gate counts its kernel's IPv6 router solicitations as `truncated`.
+
+## 0.3.0: three changes that met in the gate
+
+[Revival](reviving-handshakes.md), [ending connections across a restart](lost-tails.md) and the control thread were written at the
+same time. A model that had written none of them read the 1,100 lines together. Each fault has a test that failed before its fix.
+
+1. **A connection could stall for ever after a restart.** A keepalive or a window probe looks like the answer to a starting gate's
+   probe, but is one number behind. If Linux withheld the real answer, as it does within 500 ms of another, no ACK of the phone's ever
+   fitted. An adopted record now admits that one number more. 0.2.0 had this too. Under real TCP the phone read nothing for 60 s; now it
+   reads at once. Waiting for a second answer would not have helped, since the two cannot be told apart.
+2. **The gate could reset a handshake that it had just revived.** The sweep reads the clock, and releases the lock to ask the kernel.
+   A revival in the next second then had an age of minus one, which wrapped to 136 years.
+3. **A gate could crash as it started,** if the service had lost its IPv4 or IPv6 address and packets are plain IP. It made RSTs for
+   the old records, and had no socket to send them by. The test shows the RSTs; the crash is by reading.
+4. **A challenge ACK passed for the connection's first segment** while the listener had no room, and the handshake lost its revival.
+5. **An ACK that was admitted just before the sweep's question** stayed marked as refused, so that a connection which the server had
+   aborted could be revived. The sweep now asks again at the next tick, which leaves a window of that length.
+6. **Only a phone's first segment revived its handshake.** The independent check saw 35 phones wait 3 s for that. Any segment in the
+   window does now, if its ACK is exact.
+7. **`hover doctor` asked a balancer for `CAP_NET_BIND_SERVICE`,** which only a gate uses. No warning or option excused a wrong default.
+
+A test was wrong too. It took the persist timer to mean a shut window, but that timer also holds back a last short segment, and the
+socket then never reached the state under test. It waits for a backoff now, and still fails without the code that it is about.
+
+| Also checked | Result |
+| --- | --- |
+| ThreadSanitizer on three gates of three threads, for 40 s of churn, a flood, restarts and a deadline | 137 reports, all in the loans, which are shared with no lock by design |
+| A record that ends or is replaced during a survey; the order of shutdown | Held |
+| A loans file that is empty, cut short or too long; of another boot or layout | Ignored |
+| One left by 0.3.0 before a spell of 0.2.0 | It is read, and sets records back until their probes are answered. By reading |
+
+Left, all by reading:
+
+- While phones [reach a server by an older way](migration.md), the gate sees none of their ACKs. It then follows a clean close with a RST,
+  once the socket has gone.
+- With the kernel's table of TIME_WAIT sockets full, a handshake cannot be revived, and nothing says so.
+- A revival drops Accurate ECN, which the offer has no bits for.
