@@ -224,12 +224,14 @@ bool Gate::takes_syn(const Flow& flow, Instant now) const {
 
 GateStatus Gate::status(Instant now) const {
   const bool listening = std::ranges::any_of(listeners_, &Listener::listening);
+  // The controller takes a draining gate's first report of nothing for final.
+  const uint32_t unrecorded = membership_.is_draining() && owner_.opener().expects_syn_ack() ? 1 : 0;
   return {.accepting = listening && takes_connections(now),
           .listening = listening,
           .applied = membership_.standing().version.counter,
           .drain = membership_.drain_age(now),
           .connections = owner_.connections(),
-          .handshakes = owner_.table().count(Phase::half_open),
+          .handshakes = std::max(owner_.table().count(Phase::half_open), unrecorded),
           .opened = owner_.opener().opened(),
           .life = state_.header.life};
 }

@@ -8,6 +8,10 @@ namespace {
 // Longer than copies of one packet are apart, and shorter than the second after which a phone repeats its SYN.
 constexpr Duration challenge_time = 500ms;
 
+// The kernel answers a SYN at once, but the answer may wait to be read. A pause of the gate counts as one tick.
+constexpr Duration syn_ack_time = 400ms;
+constexpr Duration longest_tick = 100ms;
+
 // Where a connection must have ended for Linux to answer the SYN that follows it with this handshake's number.
 uint32_t made_up_end(const Connection& handshake) {
   constexpr uint32_t time_wait_step = 65'537;
@@ -25,12 +29,22 @@ Opener::Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper,
       handshakes_(table, stragglers_) {}
 
 void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
+  syn_ack_time_left_ = syn_ack_time;
   if (revives_) offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
 }
 
 bool Opener::intercept(Connection& known, const Packet& segment, Instant now) {
+  // The kernel answered this SYN just before it opened the 5-tuple, perhaps for another, and can no longer honour it.
+  if (segment.has(tcp::syn) && known.is_live() && !known.began_with(segment) &&
+      host_.socket_state(known.flow) == SocketState::open) {
+    return true;
+  }
   if (!known.in_handshake() || known.phone_reset) return false;
-  if (!segment.has(tcp::syn)) return segment.seq == made_up_end(known);
+  if (!segment.has(tcp::syn)) {
+    const bool from_dismissed_socket =
+        known.refused && !known.resembles(segment) && host_.socket_state(known.flow) == SocketState::listening;
+    return from_dismissed_socket || segment.seq == made_up_end(known);
+  }
 
   // With a cookie the kernel knows of no handshake, and answers any SYN afresh. A repeat of the same one is too late
   // once the phone has chosen. Another may be a stray from the 5-tuple's last user, so it must come again later: a new
@@ -159,6 +173,7 @@ void Opener::accept(Connection& connection, const Packet& packet, Instant now) {
 }
 
 bool Opener::tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
+  syn_ack_time_left_ -= std::min({elapsed, longest_tick, syn_ack_time_left_});
   for (; !challenges_.empty() && challenges_.front().ends <= now; challenges_.pop_front()) {
     if (Connection* handshake = table_.find(challenges_.front().ref)) handshake->challenged = true;
   }

@@ -34,6 +34,9 @@ class Opener {
   // Adds packets to `for_kernel`. Returns whether more work is due at once.
   bool tick(bool closing, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel);
 
+  // Whether a handshake may have begun that has no record yet, since that is made from the SYN-ACK.
+  [[nodiscard]] bool expects_syn_ack() const { return syn_ack_time_left_ > Duration{}; }
+
   void set_fleet_size(uint32_t backends) { handshakes_.set_fleet_size(backends); }
   [[nodiscard]] Stragglers& stragglers() { return stragglers_; }
   [[nodiscard]] uint32_t opened() const { return opened_; }
@@ -62,6 +65,7 @@ class Opener {
   bool revives_ = host_.numbers_follow_time_wait();
   RecentOffers offers_;
   std::deque<Challenge> challenges_;
+  Duration syn_ack_time_left_{};
   uint32_t opened_ = 0;
   uint64_t revived_ = 0;
 };

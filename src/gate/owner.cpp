@@ -134,7 +134,6 @@ Connection* Owner::note_syn_ack(Connection* known, const Packet& packet, FlowHas
   if (known != nullptr && opener_.note_repeat(*known, packet, hash, bytes)) return known;
   // A SYN-ACK that was overtaken by the end of its own handshake.
   if (known != nullptr && known->began_with(packet)) return known;
-  if (known != nullptr && known->is_live() && host_.socket_state(known->flow) == SocketState::open) return known;
 
   // One that is older than this process may be near the end of the kernel's patience.
   const bool inherited = adoption_.awaits(packet.outbound_flow());

@@ -14,6 +14,39 @@ TEST_F(Regression, AGateThatLostItsStateIsNotTakenForEmpty) {
   EXPECT_EQ(status(0).connections, 1);
 }
 
+TEST_F(Regression, AGateWhoseKernelHasYetToAnswerASynIsNotTakenForEmpty) {
+  EXPECT_EQ(send(0, Call(0).from_phone(tcp::syn)), 0);
+  set_state(0, BackendState::draining);
+  run_for(10ms);
+  ASSERT_FALSE(status(0).accepting);
+  EXPECT_EQ(status(0).handshakes, 1);
+  now += 1500ms;  // A pause.
+  backends[0].machine->tick(now);
+  EXPECT_EQ(status(0).handshakes, 1);
+  run_for(1s);
+  EXPECT_EQ(status(0).handshakes, 0);
+}
+
+TEST_F(Regression, ASynAckThatTheTuplesLastUserOvertookIsWithheld) {
+  Call next = connect(Call(0));
+  next.phone_seq += 1'000'000;
+  next.server_seq += 1'000'000;
+  EXPECT_FALSE(reply(next, tcp::syn | tcp::ack));
+}
+
+TEST_F(Regression, TheSocketOfAStraySynDoesNotSpeakForTheHandshakeThatItDisplaced) {
+  Call call = dial(Call(0));
+  backends[0].host.handshakes = {call.flow};
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  Call stray = call;
+  stray.phone_seq += 1'000'000;
+  stray.server_seq += 1'000'000'000;
+  EXPECT_FALSE(reply(stray, tcp::syn | tcp::ack));
+  EXPECT_FALSE(reply(stray));
+  EXPECT_FALSE(reply(call, tcp::rst)) << "its answer to the phone's ACK";
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+}
+
 TEST_F(Regression, ARetransmissionDoesNotEndAnAdoption) {
   Call call = connect(Call(0));
   start_gate(0);
