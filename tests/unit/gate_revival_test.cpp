@@ -201,6 +201,18 @@ TEST_F(RevivalTest, AKernelThatMakesNoTimeWaitStillGetsTheAckWhichMayHoldACookie
   EXPECT_TRUE(host().revivals.empty());
 }
 
+TEST_F(RevivalTest, ACookieThatCannotBeRevivedKeepsItsEchoThroughARivalsSynAck) {
+  host().has_room_for_time_wait = false;
+  const Call call = dial_with({1440}, {1400});
+  Call rival = call;
+  rival.server_seq += 1'000'000;
+  rival.clock += 165;
+  EXPECT_TRUE(reply(rival, tcp::syn | tcp::ack));
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_TRUE(host().handshakes.empty());
+  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo % 64, call.clock % 64);
+}
+
 TEST_F(RevivalTest, NothingIsRevivedPastADrainsDeadline) {
   const Call call = forgotten();
   set_state(0, BackendState::draining);
