@@ -98,6 +98,7 @@ std::optional<uint32_t> Gate::handle_outbound(std::span<uint8_t> bytes, Instant 
   Drop fault = parse(bytes.data(), bytes.data() + bytes.size(), packet);
   if (fault == Drop::none && !service_.has_address(packet.source)) fault = Drop::not_service;
   if (fault == Drop::none && awaits_id(now) && !packet.has(tcp::rst)) fault = Drop::no_owner;
+  if (fault == Drop::none && packet.has(tcp::syn) && has_drained()) fault = Drop::no_owner;
   const FlowHash hash = hash_flow(flow_key_, packet.outbound_flow());
   if (fault == Drop::none && packet.kind != PacketKind::fragment) {
     const bool ours = packet.kind == PacketKind::segment && service_.has_port(packet.source_port) && !packet.opens();
@@ -136,9 +137,11 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 
 // A phone's RST to the loser of a SYN race has the 5-tuple and sequence number of the winner's connection, whose
 // packets must reach no other host. The lookup holds all that such a RST says, so it is rebuilt here and not sent for.
+// One at any later number would not end the handshake, and is the winner's alone.
 std::optional<LookupAnswer> Gate::answer_lookup(const Lookup& lookup, Instant now) {
   const auto answer = owner_.answer(lookup);
   if (!answer || lookup.proof != Proof::seq || answer->ownership != Ownership::half_open) return answer;
+  if (lookup.seq != owner_.table().find(lookup.flow)->position.received_next) return LookupAnswer{lookup.serial};
   Bytes reset = build_from_phone(service_, lookup.flow, lookup.seq, tcp::rst);
   Packet packet;
   if (parse(reset.data(), reset.data() + reset.size(), packet) == Drop::none &&
@@ -211,6 +214,16 @@ bool Gate::awaits_id(Instant now) const {
   return state_.header.bypassed == 0 && membership_.standing().version == Version{} && now < caught_up_at_;
 }
 
+uint32_t Gate::handshakes() const {
+  const bool unrecorded = membership_.is_draining() && owner_.opener().expects_syn_ack();
+  return std::max(owner_.table().count(Phase::half_open), unrecorded ? 1U : 0U);
+}
+
+// The controller takes this for final, so from then on a handshake that only the kernel knows of must not finish.
+bool Gate::has_drained() const {
+  return membership_.is_draining() && state_.header.bypassed == 0 && owner_.connections() == 0 && handshakes() == 0;
+}
+
 bool Gate::takes_connections(Instant now) const {
   return membership_.is_active() && now >= caught_up_at_ && now - last_tick_ <= longest_unnoticed_pause;
 }
@@ -224,14 +237,12 @@ bool Gate::takes_syn(const Flow& flow, Instant now) const {
 
 GateStatus Gate::status(Instant now) const {
   const bool listening = std::ranges::any_of(listeners_, &Listener::listening);
-  // The controller takes a draining gate's first report of nothing for final.
-  const uint32_t unrecorded = membership_.is_draining() && owner_.opener().expects_syn_ack() ? 1 : 0;
   return {.accepting = listening && takes_connections(now),
           .listening = listening,
           .applied = membership_.standing().version.counter,
           .drain = membership_.drain_age(now),
           .connections = owner_.connections(),
-          .handshakes = std::max(owner_.table().count(Phase::half_open), unrecorded),
+          .handshakes = handshakes(),
           .opened = owner_.opener().opened(),
           .life = state_.header.life};
 }

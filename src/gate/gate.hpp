@@ -88,6 +88,8 @@ class Gate {
   [[nodiscard]] Drop judge_inbound(const Packet& packet, std::span<uint8_t> bytes, Instant now);
   [[nodiscard]] bool takes_syn(const Flow& flow, Instant now) const;
   [[nodiscard]] bool awaits_id(Instant now) const;
+  [[nodiscard]] uint32_t handshakes() const;
+  [[nodiscard]] bool has_drained() const;
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
   [[nodiscard]] std::optional<LookupAnswer> answer_lookup(const Lookup& lookup, Instant now);

@@ -26,7 +26,8 @@ Opener::Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper,
       sweeper_(sweeper),
       host_(host),
       stragglers_(service, table, host),
-      handshakes_(table, stragglers_) {}
+      handshakes_(table, stragglers_),
+      syn_ack_time_left_(syn_ack_time) {}
 
 void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
   syn_ack_time_left_ = syn_ack_time;
@@ -41,9 +42,8 @@ bool Opener::intercept(Connection& known, const Packet& segment, Instant now) {
   }
   if (!known.in_handshake() || known.phone_reset) return false;
   if (!segment.has(tcp::syn)) {
-    const bool from_dismissed_socket =
-        known.refused && !known.resembles(segment) && host_.socket_state(known.flow) == SocketState::listening;
-    return from_dismissed_socket || segment.seq == made_up_end(known);
+    const bool from_dead_socket = !known.resembles(segment) && host_.socket_state(known.flow) == SocketState::listening;
+    return from_dead_socket || segment.seq == made_up_end(known);
   }
 
   // With a cookie the kernel knows of no handshake, and answers any SYN afresh. A repeat of the same one is too late
@@ -70,6 +70,8 @@ bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash
     note_offer(known, segment, hash, bytes);
     known.offered_alike = known.offer() == earlier_offer;
   }
+  // A gate that was paused reads them all at once, so the handshake may be far older than its record.
+  known.refused = known.refused || known.phase == Phase::half_open;
   return true;
 }
 

@@ -65,7 +65,7 @@ class Opener {
   bool revives_ = host_.numbers_follow_time_wait();
   RecentOffers offers_;
   std::deque<Challenge> challenges_;
-  Duration syn_ack_time_left_{};
+  Duration syn_ack_time_left_;
   uint32_t opened_ = 0;
   uint64_t revived_ = 0;
 };

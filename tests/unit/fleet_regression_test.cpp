@@ -27,6 +27,47 @@ TEST_F(Regression, AGateWhoseKernelHasYetToAnswerASynIsNotTakenForEmpty) {
   EXPECT_EQ(status(0).handshakes, 0);
 }
 
+TEST_F(Regression, ADrainedGateLetsNoHandshakeOfItsKernelsFinish) {
+  set_state(0, BackendState::draining);
+  run_for(1s);
+  Call unknown(0);
+  EXPECT_FALSE(reply(unknown, tcp::syn | tcp::ack));
+  EXPECT_EQ(status(0).handshakes, 0);
+}
+
+TEST_F(Regression, WhatTheTuplesLastUserIsStillSentLeavesACookiesEchoAlone) {
+  const Call call = dial(Call(0));
+  Call last = call;
+  last.server_seq += 1'000'000'000;
+  last.clock += 5;
+  EXPECT_FALSE(reply(last));
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(parsed(backends[0].delivered.back()).timestamp_echo, call.clock);
+}
+
+TEST_F(Regression, SynAcksThatWaitedOutAPauseMayBeOfASocketThatHasExpired) {
+  const Call call = dial(Call(0));
+  Call repeat = call;
+  --repeat.server_seq;
+  EXPECT_TRUE(reply(repeat, tcp::syn | tcp::ack));
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(backends[0].host.revivals.size(), 1);
+}
+
+TEST_F(Regression, TheLoserOfASynRaceRebuildsOnlyTheResetThatEndsItsHandshake) {
+  Call call = dial(Call(0, false));
+  const Segment exact = call.from_phone(tcp::rst);
+  call.phone_seq += 40;
+  run_for(1s);
+  backends[0].delivered.clear();
+  send(0, call.from_phone(tcp::rst));
+  run_for(500ms);
+  EXPECT_TRUE(backends[0].delivered.empty());
+  send(0, exact);
+  run_for(500ms);
+  EXPECT_EQ(backends[0].delivered.size(), 1);
+}
+
 TEST_F(Regression, ASynAckThatTheTuplesLastUserOvertookIsWithheld) {
   Call next = connect(Call(0));
   next.phone_seq += 1'000'000;
