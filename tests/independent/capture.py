@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+from .machine import watch_router
 from .tap import EVERY_PROTOCOL, SOL_PACKET
 
 PACKET_RX_RING, PACKET_VERSION, TPACKET_V2, SO_ATTACH_FILTER = 5, 10, 1, 26
@@ -58,5 +59,6 @@ def start(folder, place, *only):
 
 if __name__ == "__main__":
     start(sys.argv[1], "router", SOURCE_NETWORK, ROUTERS)
+    watch_router(sys.argv[1], "router")
     print("ready", flush=True)
     sys.stdin.read()

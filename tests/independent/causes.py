@@ -3,21 +3,20 @@
 from math import inf
 
 from .fleet import BALANCER_NAMES
+from .tap import ACK, SYN
 from .trace import journeys
 
 HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when a fault strikes.
-RECOVERY_S = 2  # For a gate that has lost its state (docs/guarantees.md), and for a detour (docs/architecture.md).
-CATCH_UP_S = 1  # For any other gate to probe its sockets, and for a new balancer to get its claims.
-RADIO, ROUTER = "the radio", "the lab's router, in no fault"
+HELLOS_S = 0.3  # For the router to miss a dead balancer.
+RECOVERY_S = 2  # For a detour to be found, or a whole fleet of balancers to catch up.
+RADIO, ROUTER = "the radio", "a full queue at the lab's router"
 HANDSHAKE = "an unfinished handshake, which takes only its first segment"
 
 
 def gate_faults(record, backend, start, end):
     """The lab says that a gate is started as soon as it has run the program. It is back when it answers a poll."""
-    def over(fault):
-        back = record.sightings.next_poll_answer(backend, fault.ended)
-        return back + (RECOVERY_S if fault.lost_state else CATCH_UP_S)
-    return [fault for fault in record.outages(backend) if fault.began - HELD_S < end and start < over(fault)]
+    return [fault for fault in record.outages(backend) if fault.began - HELD_S < end
+            and start < record.sightings.next_poll_answer(backend, fault.ended) + HELD_S]
 
 
 def cuts(fault, balancer):
@@ -29,7 +28,8 @@ def cuts(fault, balancer):
 
 def felt(fault, at):
     """However soon a balancer's fault ends on record, the router needs three missed hellos to notice a kill."""
-    return fault.overlaps(at - HELD_S, at + HELD_S) or fault.action == "kill" and 0 < at - fault.in_force < CATCH_UP_S
+    return (fault.overlaps(at - HELD_S, at + HELD_S)
+            or fault.action == "kill" and 0 < at - fault.in_force < HELLOS_S + HELD_S)
 
 
 def balancer_faults(record, balancer, at):
@@ -48,23 +48,39 @@ def router_faults(record, at):
             and (felt(fault, at) or fault.target.startswith("balancer:0-") and fault.overlaps(at - RECOVERY_S, at))]
 
 
+def overflow(record, at):
+    """The router holds a packet for half of the round trip."""
+    late = at + record.options["rtt_ms"] / 2000 + HELD_S
+    return [ROUTER] if any(start < late and at < end for start, end in record.overflows) else []
+
+
 def is_first(segment, call):
     return (segment.sequence - 1) % 2**32 in call.first_numbers.values()
+
+
+def choosers(record, call, ack):
+    """The servers whose kernels offered the number that this acknowledges."""
+    return {each.node for each in packets_of(record, call) if each.place == "kernel" and each.to_phone
+            and each.segment.flags == SYN | ACK and (each.segment.sequence + 1) % 2**32 == ack}
+
+
+def handshake_homes(record, call, segment):
+    return {server.split("@")[0] for server in choosers(record, call, segment.ack)}
 
 
 def causes(record, call, journey):
     """Why a packet did not arrive: one of the reasons above, or some faults. If none, the fleet lost it unprovoked."""
     last = journey.last
     early = not call.acceptances or last.at < call.acceptances[0].at
-    homes = call.offered_to if early else {call.backend}
     if last.place == "lost":
         return [RADIO]
     if last.place == "host" and journey.to_phone:
-        return [ROUTER]
+        return overflow(record, last.at)
     if last.place == "host" and early and journey.segment.size and not is_first(journey.segment, call):
         return [HANDSHAKE]  # A kernel that sent a SYN cookie would answer any other with a RST.
     if last.place == "phone":
-        return router_faults(record, last.at) or [ROUTER]
+        return router_faults(record, last.at) or overflow(record, last.at)
+    homes = handshake_homes(record, call, journey.segment) if early else {call.backend}
     if last.place in ("host", "kernel"):
         homes.add(last.node.split("@")[0])
     found = [fault for home in homes for fault in gate_faults(record, home, journey.at, last.at)]

@@ -4,10 +4,10 @@ from collections import Counter
 from math import inf
 
 from .breach import Breach
-from .causes import packets_of
+from .causes import choosers, packets_of
 from .fleet import BACKENDS, BALANCER_NAMES, SPARE_BACKEND, WEIGHTS, address_of
 from .record import FLOODED_S
-from .tap import ACK, RST, SYN, follows
+from .tap import ACK, RST, follows
 
 LONGEST_WAIT_S = 10
 PROPAGATION_S = 3
@@ -29,9 +29,8 @@ def connections_stay(record, seen):
         until = record.protected_until(call)
         seen["connections"] += 1
         seen["handshakes that no server finished"] += not call.acceptances
-        seen["of those, on a gate that then lost its state"] += not call.acceptances and any(
-            fault.lost_state and fault.began <= until <= fault.ended + FLOODED_S
-            for _, home in call.homes() for fault in record.outages(home))
+        if until < inf and until in (record.cookie_lost(call), record.forgotten(call)) and not record.crash_of(call):
+            seen[f"of those, excused by a gate's loss of state, and ended as: {call.how}"] += 1
         seen["accepted 7 s or more after the phone connected"] += any(
             each.at > call.connected + FLOODED_S for each in call.acceptances)
         seen["answers"] += len(call.answers)
@@ -47,10 +46,6 @@ def connections_stay(record, seen):
         seen["broken, in a handshake that a flooded kernel gave up"] += record.crowded_out(call) < inf
 
 
-def answerers(call):
-    return {line.split()[0] for _, line in call.answers}
-
-
 def bytes_are_right(record, seen):
     for call in record.calls.values():
         due = [f"{each.server} {line}" for each in call.acceptances[:1] for _, line in call.sent]
@@ -60,27 +55,19 @@ def bytes_are_right(record, seen):
         yield f"nobody dialled {acceptance}"
 
 
-def chose_one_number(call, packets):
-    """Whether different hosts accepted the call, and each one's kernel had offered the number that the phone took."""
-    taken = next((each.segment.ack for each in packets if each.place in ("phone", "lost") and not each.to_phone
-                  and each.segment.flags & ACK), None)
-    choosers = {each.node for each in packets if each.place == "kernel" and each.to_phone
-                and each.segment.flags == SYN | ACK and (each.segment.sequence + 1) % 2**32 == taken}
-    return (len({each.backend for each in call.acceptances}) == len(call.acceptances)
-            and all(each.server in choosers for each in call.acceptances))
-
-
 def one_server_accepts(record, seen):
-    """The lab's hosts share a cookie secret. What the taps prove to be its doing is set apart, if one host answered."""
+    """The lab's hosts share a cookie secret. That excuses nothing, but a breach says whether it is the cause."""
     for call in (call for call in record.calls.values() if len(call.acceptances) > 1):
         packets = [each for each in packets_of(record, call) if each.segment]
+        taken = next((each.segment.ack for each in packets if each.place in ("phone", "lost") and not each.to_phone
+                      and each.segment.flags & ACK), None)
+        servers = [each.server for each in call.acceptances]
+        alike = len(set(servers)) == len(servers) and set(servers) <= choosers(record, call, taken)
         senders = {each.node for each in packets if each.place == "host" and each.to_phone and each.segment.size}
-        alike = chose_one_number(call, packets)
-        if alike and senders == answerers(call) == {call.acceptances[0].server}:
-            seen["accepted by two servers that chose the same SYN cookie, and answered by one"] += 1
-        else:
-            yield Breach(call, f"accepted by {[each.server for each in call.acceptances]}, which chose "
-                               f"{'the same SYN cookie' if alike else 'other numbers'}; {sorted(senders)} answered")
+        seen["accepted twice, with the same SYN cookie"] += alike
+        seen["accepted twice, and answered by both"] += len(senders) > 1
+        yield Breach(call, f"accepted by {servers}, which chose {'the same SYN cookie' if alike else 'other numbers'}; "
+                           f"{sorted(senders)} answered")
 
 
 def least_mss(call):
@@ -160,9 +147,10 @@ def drains_end(record, seen):
         waited = any(backend == closure.backend and closure.deadline < at < closure.reopening
                      for at, backend, _ in record.waits)
         for each in record.acceptances.values() if waited else ():
-            if each.backend == closure.backend and each.at < closure.reopening and each.released > closure.deadline:
+            if (each.backend == closure.backend and each.at < closure.reopening and each.released > closure.deadline
+                    and (left := record.held_until(each)) > closure.deadline):
                 seen["closed at a deadline"] += 1
-                late = record.running_time(closure.latest_deadline, each.released)
+                late = record.running_time(closure.latest_deadline, left)
                 seen["latest close past a deadline, s"] = max(seen["latest close past a deadline, s"], late)
                 if late > PAST_DEADLINE_S:
                     yield Breach(record.caller(each.phone, each.at),
@@ -177,9 +165,10 @@ def drained_means_empty(record, seen):
         seen["drains waited for"] += emptied
         for call in record.calls.values() if emptied else ():
             for each in call.acceptances:
-                left = each.at if call.parts else min(each.released, record.end)
-                if each.backend == backend and each.at < reopening and record.running_time(at, left) > NOTICE_S:
-                    yield Breach(call, f"its server held it after --wait returned at {at:.3f}", at, left)
+                if each.backend == backend and each.at < reopening and each.released > at:
+                    left = each.at if call.parts else min(record.held_until(each), record.end)
+                    if record.running_time(at, left) > NOTICE_S:
+                        yield Breach(call, f"its server held it after --wait returned at {at:.3f}", at, left)
 
 
 def ends_own_handshake(segment, call):
@@ -245,9 +234,9 @@ def changes_last(record, seen):
 
 
 def disturbances(record, balancer):
-    """The faults during which this balancer was not reachable."""
-    return [fault for fault in record.faults if fault.target == "control:0-2" or fault.hits(balancer) and (
-        fault.action != "partition" or "backend" not in fault.keys["from_"])]
+    """The faults during which this balancer was not reachable. A lag is none, and nor is a crash of the controllers."""
+    return [fault for fault in record.faults if fault.hits(balancer) and fault.action != "lag"
+            and "backend" not in fault.keys.get("from_", "")]
 
 
 def changes_spread(record, seen):
@@ -268,7 +257,7 @@ def changes_spread(record, seen):
 
 def spares_the_gates(fault):
     """Whether this fault leaves its balancer polling the gates, from which it can fetch a set."""
-    return fault.action == "lag" or "control" in fault.keys.get("from_", "")
+    return fault.target.startswith("balancer") and (fault.action == "lag" or "control" in fault.keys.get("from_", ""))
 
 
 def changes_reach_the_cut_off(record, seen):
@@ -291,7 +280,7 @@ def changes_reach_the_cut_off(record, seen):
 
 def cut_off_balancers_forward(record, seen):
     for fault in record.faults:
-        if fault.action == "partition" and "control" in fault.keys["from_"]:
+        if fault.action == "partition" and spares_the_gates(fault):
             start, end = fault.in_force + 2, fault.began + fault.keys["for_s"]
             if record.running_time(start, end) > 1:
                 seen["balancers cut off"] += 1

@@ -4,12 +4,13 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from .diary import now
-from .fleet import BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, SPARE_BALANCER, persist
+from .fleet import (ALL_BALANCERS, BACKENDS, BALANCER_NAMES, CONTROLLERS, DRAIN_DEADLINE_S, SPARE_BACKEND,
+                    SPARE_BALANCER, persist)
 
 DISKS = ("kept", "empty", "old")
-CONTROLLERS = "control:0-2"
 ALL_BACKENDS = f"backend:0-{SPARE_BACKEND}"
 
 
@@ -66,6 +67,14 @@ class BalancerLives(Lane):
             self.fleet.outage("kill", f"balancer:0-{SPARE_BALANCER - 1}", 0.3, self.random.choice(DISKS))
 
 
+class Patches(BalancerLives):
+    def deck(self):
+        return [*((self.patch, node) for node in self.nodes), (self.restart, "kill", "empty")]
+
+    def patch(self, node):
+        self.fleet.outage("stop", node, self.seconds(1, 3))
+
+
 class BalancerNetwork(Lane):
     def deck(self):
         return [(self.pause,), (self.lag,), (self.isolate,), (self.cut, "router", False), (self.cut, "router", True),
@@ -112,6 +121,22 @@ class ControlPlane(Lane):
         self.strike_after_a_change(self.fleet.spell, "pause", self.leader(), self.seconds(1.5, 3))
 
 
+class SplitControl(ControlPlane):
+    def deck(self):
+        return [(self.cut_leader, False), (self.cut_leader, True), (self.kill_two,), (self.kill_all,)]
+
+    def cut_leader(self, one_way):
+        leader = self.leader()
+        others = ",".join(f"control:{index}" for index in range(3) if f"control:{index}" != leader)
+        self.strike_after_a_change(
+            partial(self.fleet.spell, from_=others, one_way=str(one_way).lower()), "partition", leader,
+            self.seconds(2, 5))
+
+    def kill_two(self):
+        self.strike_after_a_change(self.fleet.outage, "kill", self.random.choice(["control:0-1", "control:1-2"]),
+                                   self.seconds())
+
+
 class Drains(Lane):
     def deck(self):
         return [(self.called_off,), (self.to_the_deadline,)]
@@ -130,6 +155,51 @@ class Drains(Lane):
         self.fleet.outage("kill", node.replace("backend", "gate"), 0.3, self.random.choice(DISKS))
         self.fleet.wait_until_empty("drain", node)
         self.fleet.change("undrain", node)
+
+
+class Deploys(Lane):
+    """The runbook's ways to restart a host and to forget a dead one."""
+
+    def deck(self):
+        return [(self.deploy,), (self.deploy,), (self.drain_unheard,), (self.write_off,)]
+
+    def deploy(self):
+        node = self.node()
+        self.fleet.change("drain", node)
+        self.fleet.wait_until_empty("drain", node)
+        time.sleep(self.seconds(0.5, 1.5))
+        self.fleet.outage("stop", node, self.seconds(0.1, 2), self.random.choice(DISKS))
+        self.fleet.change("undrain", node)
+
+    def drain_unheard(self):
+        """The controllers cannot reach the gate, so the drain must come by way of the balancers."""
+        node = self.node()
+        with self.fleet.fault("partition", node, for_s=6, from_=CONTROLLERS):
+            until = now() + 6
+            self.fleet.change("drain", node)
+            time.sleep(max(0, until - now()))
+        self.fleet.change("undrain", node)
+
+    def write_off(self):
+        node = self.node()
+        with self.fleet.fault("kill", node) as keys:
+            time.sleep(self.seconds())
+            self.fleet.change("remove", node, "--force")
+            time.sleep(self.seconds())
+            keys.update(disk="empty", back=now())
+            self.fleet.do("start", node, disk="empty")
+        self.fleet.change("add", node, "--weight", "1")
+
+
+class BackendNetwork(Lane):
+    rest_s = (2, 6)
+
+    def deck(self):
+        return [(self.cut, False), (self.cut, True)]
+
+    def cut(self, one_way):
+        self.fleet.spell("partition", self.node(), self.seconds(1, 4), from_=ALL_BALANCERS,
+                         one_way=str(one_way).lower())
 
 
 class Membership(Lane):
@@ -275,7 +345,14 @@ def handshakes_in_floods(fleet, options, backends, _):
             Gates(fleet, options, backends[4:6]), Drains(fleet, options, backends[6:7]), Storm(fleet, options)]
 
 
-PLANS = {"all": every_kind, "gates": gates_alone, "floods": handshakes_in_floods}
+def working_day(fleet, options, backends, balancers):
+    """Backends deploy and balancers are patched, while controllers split and floods come."""
+    return [*(Deploys(fleet, options, backends[first:first + 2], twin=first) for first in (0, 2)),
+            BackendNetwork(fleet, options, backends[4:6]), SplitControl(fleet, options, backends[6:7]),
+            Patches(fleet, options, balancers), Weather(fleet, options)]
+
+
+PLANS = {"all": every_kind, "gates": gates_alone, "floods": handshakes_in_floods, "deploys": working_day}
 
 
 def play(fleet, options):

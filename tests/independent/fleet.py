@@ -17,6 +17,7 @@ LAB = Path(os.environ.get("HOVER_BIN", HERE.parents[1] / "build/bin")) / "hover-
 BALANCERS, SPARE_BALANCER = 4, 4
 BACKENDS, SPARE_BACKEND = 8, 8
 BALANCER_NAMES = [f"balancer:{index}" for index in range(SPARE_BALANCER + 1)]
+ALL_BALANCERS, CONTROLLERS = f"balancer:0-{SPARE_BALANCER}", "control:0-2"
 WEIGHTS = (1, 2)
 DRAIN_DEADLINE_S = 8
 PATIENCE_S = 120

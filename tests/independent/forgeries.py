@@ -153,6 +153,14 @@ def lose_a_try(record):
     record.calls = {"forged": replace(call, sent=[(at, "")], answers=[(at + 4, "")])}
 
 
+def ignore_an_ack(record):
+    call, at = survivor(record), record.end + 5
+    segment = Segment(call.phone, ACK, 0, (next(iter(call.first_numbers.values())) + 1) % 2**32, b"", 0, 0)
+    record.end += 10
+    record.sightings = {call.phone: [Sighting(at, "kernel", call.acceptances[0].server, False, segment, "")]}
+    record.calls = {"forged": replace(call, acceptances=[])}
+
+
 def reset_a_fake_flow(record):
     segment = Segment("192.0.2.1 1", RST, 0, 0, b"", 0, 0)
     record.sightings = SimpleNamespace(of_fake_phones=lambda: [[Sighting(0, "host", ELSEWHERE, True, segment, "")]])
@@ -188,6 +196,7 @@ FORGERIES = {
     checks.drained_means_empty: return_early,
     checks.changes_reach_the_cut_off: learn_nothing_when_cut_off,
     packet_checks.tries_are_lost_only_to_faults: lose_a_try,
+    packet_checks.heard_handshakes_finish: ignore_an_ack,
     packet_checks.floods_draw_little: reset_a_fake_flow,
     checks.connections_stay: reset,
     checks.bytes_are_right: answer_twice,

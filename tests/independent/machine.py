@@ -35,6 +35,29 @@ def time_turns(diary, kind, turn):
             diary.flush()
 
 
+def dropped():
+    """Packets that found a socket's or a device's queue full, in this network namespace."""
+    with open("/proc/net/snmp") as snmp, open("/proc/net/dev") as devices:
+        udp = dict(zip(*(line.split() for line in snmp if line.startswith("Udp:"))))
+        return int(udp["RcvbufErrors"]) + sum(int(line.split()[12]) for line in devices if "wan0:" in line)
+
+
+def count_drops(diary):
+    last, before = now(), dropped()
+    while True:
+        time.sleep(TICK_S)
+        at, count = now(), dropped()
+        if count > before:
+            diary.write("overflowed", now(), at=last)
+            diary.flush()
+        last, before = at, count
+
+
+def watch_router(folder, place):
+    """Records when the router's queues overflow. One is on each phones' node, and the rest are on its own."""
+    threading.Thread(target=count_drops, args=(Diary(f"{folder}/{place}+queues.jsonl"),), daemon=True).start()
+
+
 def watch(diary):
     """Records when a sleeping thread is not woken, and when the network lock cannot be had."""
     for kind, turn in (("stalled", lambda: None), ("locked", take_network_lock)):

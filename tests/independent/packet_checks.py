@@ -3,13 +3,13 @@
 from math import inf
 
 from .breach import Breach
-from .causes import RADIO, ROUTER, causes, journeys_of, packets_of
+from .causes import RADIO, ROUTER, causes, gate_faults, handshake_homes, is_first, journeys_of, packets_of
 from .checks import LONGEST_WAIT_S
 from .record import Fault
 from .stream_checks import covered_until, waits_of
 from .tap import ACK, RST, SYN, timestamps_in
 
-TRACED_WAIT_S = 3
+TRACED_WAIT_S, ACCEPT_S = 3, 3
 TICK_MS = 16384
 CLOCK_ERROR_MS = 100  # A SYN cookie takes the timestamp's low 6 bits, and a tap is a little later than the kernel.
 ANSWERS_TO_A_FAKE_SYN, ANSWERS_TO_A_START, KEPT_WAITING_S = 9, 2, 16
@@ -20,12 +20,34 @@ def tries_are_lost_only_to_faults(record, seen):
     for call in (call for call in record.calls.values() if call.acceptances):
         waits = [(since, end) for since, start, end in waits_of(record, call) if end - start > TRACED_WAIT_S]
         for journey in journeys_of(record, call) if waits else ():
-            if journey.is_try and not journey.arrived and any(since <= journey.at < end - 1 for since, end in waits):
+            if journey.is_try and not journey.arrived and any(
+                    since <= journey.at < end - 1 and journey.last.at < end for since, end in waits):
                 seen["tries lost in long waits"] += 1
                 seen["of those, by the lab's router"] += (found := causes(record, call, journey)) == [ROUTER]
                 if not found:
                     yield Breach(call, f"a try was lost at {journey.at:.3f}, in no fault", journey.at, journey.at)
                     break
+
+
+def heard_handshakes_finish(record, seen):
+    """A lost ACK excuses every wait, and a gate's later loss of state ends the cover. Neither may hide a deaf gate."""
+    for call in record.calls.values():
+        accepted = min((each.at for each in call.acceptances), default=inf)
+        if call.connected == inf or accepted < call.connected + 1:
+            continue
+        until = min(accepted, record.protected_until(call), call.ended, record.end)
+        for journey in journeys_of(record, call):
+            at, segment = journey.at, journey.segment
+            if journey.to_phone or segment.flags & (SYN | RST | ACK) != ACK or not is_first(segment, call):
+                continue
+            if at < until and (journey.arrived or not causes(record, call, journey)) and not any(
+                    gate_faults(record, home, at, at + ACCEPT_S) for home in handshake_homes(record, call, segment)):
+                seen["late handshakes that were heard"] += 1
+                late = record.running_time(at, until)
+                seen["longest from then until accepted, s"] = max(seen["longest from then until accepted, s"], late)
+                if late > ACCEPT_S:
+                    yield Breach(call, f"its ACK of {at:.3f} met no fault, and was not accepted", at, at + ACCEPT_S)
+                break
 
 
 def resets(record):
@@ -121,7 +143,7 @@ def floods_draw_little(record, seen):
             continue
         first, last = answers[0], max(each.at for each in answers)
         starts = [fault for fault in record.outages(first.node.split("@")[0])
-                  if fault.action != "pause" and fault.overlaps(first.at - 1, last)]
+                  if fault.action in ("kill", "stop") and fault.overlaps(first.at - 1, last)]
         kept_waiting = last - min((fault.began for fault in starts if fault.lost_state), default=last)
         most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + ANSWERS_TO_A_START * len(starts) + kept_waiting // KEPT_WAITING_S)
         seen["most packets drawn by a fake flow"] = max(seen["most packets drawn by a fake flow"], len(answers))

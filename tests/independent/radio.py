@@ -13,6 +13,7 @@ import sys
 
 from . import capture
 from .diary import Diary, now
+from .machine import watch_router
 from .tap import RST, SYN, arrivals, segment_of, timestamps_in
 
 # A socket with the first mark loses all that it sends but its SYN. With the second its bare ACKs have no timestamp.
@@ -57,6 +58,7 @@ class Radio:
         if loss:
             nft(f"add rule netdev radio loss numgen random mod 10000 < {round(loss * 10000)} fwd to lost")
         self.tap = arrivals()
+        watch_router(folder, os.environ["HOVER_NODE"])
         for place, device in (("phone", "wan0"), ("lost", "lost")):
             capture.start(folder, f"{place}@{os.environ['HOVER_NODE']}", capture.DEVICE, socket.if_nametoindex(device))
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from math import inf
 
-from .fleet import DRAIN_DEADLINE_S, SPARE_BACKEND
+from .fleet import ALL_BALANCERS, CONTROLLERS, DRAIN_DEADLINE_S, SPARE_BACKEND
 from .terms import Terms
 from .trace import Sightings
 
@@ -117,7 +117,7 @@ class Record:
         self.faults, self.changes, self.listings, self.stalls, self.foreign, self.waits = [], [], [], [], [], []
         self.forwarded, self.finals, self.log = defaultdict(list), {}, []
         self.unmatched, self.offers, self.locks, self.end = [], [], [], 0
-        self.steered, self.cookies, self.missed = [], defaultdict(list), 0
+        self.steered, self.cookies, self.missed, self.overflows = [], defaultdict(list), 0, []
         self.options, self.audit, self.losses, self.backwards, self.switches = {}, {}, defaultdict(list), [], []
 
     def update(self):
@@ -260,6 +260,9 @@ class Record:
     def on_locked(self, _, at, until):
         self.locks.append((at, until))
 
+    def on_overflowed(self, _, at, until):
+        self.overflows.append((at, until))
+
     def on_log(self, _, at, entries):
         self.log = entries
 
@@ -276,6 +279,12 @@ class Record:
         """The seconds between two times, less those in which this machine did not run a process that was due."""
         return end - start - sum(max(0, min(end, until) - max(start, at)) for at, until in self.stalls)
 
+    def out_of_reach(self, change):
+        """Whether a gate did not confirm a drain, and a fault kept it from the controllers. Their word will not do."""
+        cuts = [fault for fault in self.faults if fault.hits(change.backend) and fault.keys.get("from_") == CONTROLLERS]
+        return change.answer["unconfirmed"] and any(
+            fault.overlaps(change.asked - 1, change.acknowledged) for fault in self.outages(change.backend) + cuts)
+
     def find_closures(self):
         spare = f"backend:{SPARE_BACKEND}"
         for change in [Change(0, 0, "remove", spare, ["--force"], {"unconfirmed": []}), *self.changes]:
@@ -283,13 +292,13 @@ class Record:
                 ends = [(each.asked, each.acknowledged) for each in self.changes if each.asked > change.asked
                         and each.backend == change.backend and each.op in ("add", "undrain")]
                 forced = "--force" in change.extra
-                grace, deadline = 3 if forced or change.answer["unconfirmed"] else 0, 0 if forced else DRAIN_DEADLINE_S
+                grace, deadline = 3 if forced or self.out_of_reach(change) else 0, 0 if forced else DRAIN_DEADLINE_S
                 yield Closure(change.backend, change.acknowledged + grace, change.asked + deadline,
                               inf if forced else change.acknowledged + deadline, *min(ends, default=(inf, inf)))
 
     def until_started(self, fault):
         """A gate cannot open its device while the kernel's network lock is held, so a kill lasts until it is free."""
-        for at, until in self.locks if fault.action != "pause" else ():
+        for at, until in self.locks if fault.action in ("kill", "stop") else ():
             if at - 0.25 < fault.ended < until:
                 fault = fault._replace(ended=until)
         return fault
@@ -297,7 +306,8 @@ class Record:
     def outages(self, backend):
         gate = backend.replace("backend", "gate")
         return [self.until_started(fault) for fault in self.faults
-                if fault.action in ("kill", "stop", "pause") and (fault.hits(backend) or fault.hits(gate))]
+                if (fault.action in ("kill", "stop", "pause") or fault.keys.get("from_") == ALL_BALANCERS)
+                and (fault.hits(backend) or fault.hits(gate))]
 
     def lost(self, call, start, end):
         """Whether the radio lost one of this call's packets meanwhile, or one that was then on its way."""
@@ -315,6 +325,11 @@ class Record:
                     return fault
         return None
 
+    def held_until(self, acceptance):
+        """A server that crashes does not say that it has let go."""
+        return min([acceptance.released, *(fault.in_force for fault in self.faults if fault.action == "kill"
+                                           and fault.target == acceptance.backend and acceptance.at < fault.in_force)])
+
     def protected_until(self, call):
         """When the first promise stopped covering this call, by the limits that docs/guarantees.md sets to it."""
         crash = self.crash_of(call)
@@ -322,11 +337,13 @@ class Record:
         for at, backend in call.homes():
             ends += [closure.deadline for closure in self.closures if closure.backend == backend
                      and closure.deadline < closure.reopened and at < closure.reopening]
-            # An unfinished handshake may go with its gate's state, if the kernel was answering with cookies.
-            if not call.acceptances and any(start - 0.1 < at < end for start, end in self.cookies[backend]):
-                ends += [fault.began for fault in self.outages(backend)
-                         if fault.lost_state and at < fault.in_force]
-        return min(*ends, self.forgotten(call))
+        return min(*ends, self.cookie_lost(call), self.forgotten(call))
+
+    def cookie_lost(self, call):
+        """When an unfinished handshake went with its gate's state, if the kernel was answering with cookies."""
+        return min((fault.began for at, backend in (() if call.acceptances else call.homes())
+                    if any(start - 0.1 < at < end for start, end in self.cookies[backend])
+                    for fault in self.outages(backend) if fault.lost_state and at < fault.in_force), default=inf)
 
     def forgotten(self, call):
         """When a dragged handshake was left with neither a flooded kernel's memory of it nor its gate's."""

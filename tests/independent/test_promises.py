@@ -14,7 +14,7 @@ from .scripts import MANNERS
 EVIDENCE = ["calls during a drain", "closed at a deadline", "calls that sent after their backend's crash",
             "changes seen in force at a balancer", "shares judged", "balancers cut off", "connections explained",
             "drains waited for", "tries lost in long waits", "fake flows", "handshakes whose terms were compared",
-            "reset by its server", "reset by its phone", "reset by a deadline",
+            "late handshakes that were heard", "reset by its server", "reset by its phone", "reset by a deadline",
             "streams to their end: through a gate's outage", "streams to their end: on a reused port",
             "streams to their end: dragged", *(f"streams to their end: {manner}" for manner in MANNERS[:6]),
             *(f"kept to the end: {manner} IPv{version} {node}" for manner in ("busy", "silent") for version in (4, 6)

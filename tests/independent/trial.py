@@ -5,7 +5,7 @@ import time
 
 from . import audit, faults
 from .diary import now
-from .fleet import PATIENCE_S, Fleet, persist
+from .fleet import CONTROLLERS, PATIENCE_S, Fleet, persist
 from .record import Record
 
 NODES = ("phone", "phone-no-timestamps")
@@ -41,7 +41,7 @@ def start_phones(fleet, options):
 def final_check(fleet, phones, patience_s):
     for each in phones:
         print("final", file=each.stdin, flush=True)
-    fleet.outage("kill", faults.CONTROLLERS, 0)
+    fleet.outage("kill", CONTROLLERS, 0)
     fleet.settle()
     fleet.diary.write("log", persist(lambda: fleet.hover("log", "--limit", "10000"), "the log")["log"])
     fleet.diary.flush()

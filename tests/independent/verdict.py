@@ -12,8 +12,8 @@ CHECKS = [checks.connections_stay, checks.bytes_are_right, checks.one_server_acc
           checks.cut_off_balancers_forward, checks.shares_are_fair, checks.silent_gates_are_left_out,
           checks.phones_connect, stream_checks.streams_are_whole, stream_checks.streams_keep_moving,
           stream_checks.waits_end_with_outages, stream_checks.kernel_passes_without_gate,
-          packet_checks.tries_are_lost_only_to_faults, packet_checks.resets_arrive,
-          packet_checks.timestamps_never_go_back, packet_checks.floods_draw_little,
+          packet_checks.tries_are_lost_only_to_faults, packet_checks.heard_handshakes_finish,
+          packet_checks.resets_arrive, packet_checks.timestamps_never_go_back, packet_checks.floods_draw_little,
           audit.fleet_recovers, audit.operator_is_told_the_truth]
 
 
