@@ -142,10 +142,14 @@ def floods_draw_little(record, seen):
         if not answers:
             continue
         first, last = answers[0], max(each.at for each in answers)
-        starts = [fault for fault in record.outages(first.node.split("@")[0])
+        backend = first.node.split("@")[0]
+        starts = [fault for fault in record.outages(backend)
                   if fault.action in ("kill", "stop") and fault.overlaps(first.at - 1, last)]
-        kept_waiting = last - min((fault.began for fault in starts if fault.lost_state), default=last)
-        most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + ANSWERS_TO_A_START * len(starts) + kept_waiting // KEPT_WAITING_S)
+        returns = [each.reopening for each in record.closures
+                   if each.backend == backend and max(first.at, each.deadline) < each.reopening < last]
+        kept_waiting = last - min([*returns, *(fault.began for fault in starts if fault.lost_state)], default=last)
+        most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + ANSWERS_TO_A_START * (len(starts) + len(returns))
+                            + kept_waiting // KEPT_WAITING_S)
         seen["most packets drawn by a fake flow"] = max(seen["most packets drawn by a fake flow"], len(answers))
         if len(answers) > most or any(each.segment.flags & RST for each in answers):
             yield (f"[{first.segment.phone}] sent {len(syns)} SYNs, and drew from {first.node} these times and flags: "
