@@ -32,14 +32,16 @@ def felt(fault, at):
             or fault.action == "kill" and 0 < at - fault.in_force < HELLOS_S + HELD_S)
 
 
-def balancer_faults(record, balancer, at):
-    """Its own, and while it needs a detour, those of the peers that might carry it."""
+def balancer_faults(record, balancer, homes, at):
+    """Its own, and while it needs a detour, those of the peers that might carry it and of the gate that they seek."""
     own = [fault for fault in record.faults if felt(fault, at) and cuts(fault, balancer)]
     detours = [fault for fault in own if "backend" in fault.target + fault.keys.get("from_", "")
                and at > fault.in_force + RECOVERY_S]
     peers = [fault for fault in record.faults if detours and fault.target.startswith("balancer")
              and not fault.hits(balancer) and fault.overlaps(at - RECOVERY_S, at + HELD_S)]
-    return [fault for fault in own if fault not in detours] + peers
+    gates = [fault for home in homes if detours for fault in record.outages(home)
+             if fault.overlaps(at - RECOVERY_S, at)]
+    return [fault for fault in own if fault not in detours] + peers + gates
 
 
 def router_faults(record, at):
@@ -86,7 +88,7 @@ def causes(record, call, journey):
     found = [fault for home in homes for fault in gate_faults(record, home, journey.at, last.at)]
     if last.place in ("balancer", "bounce"):
         found += [fault for hop in journey.hops if hop.place == "balancer"
-                  for fault in balancer_faults(record, hop.node, last.at)]
+                  for fault in balancer_faults(record, hop.node, homes, last.at)]
     return [fault for index, fault in enumerate(found) if fault not in found[:index]]
 
 

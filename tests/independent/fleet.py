@@ -105,7 +105,10 @@ class Fleet:
         self.diary.write("change", now(), op, backend, extra, answer, at=asked)
 
     def wait_until_empty(self, op, backend):
-        answer = self.hover("backend", op, address_of(backend), "--wait", timeout=self.longest_drain_s)
+        """The command gives up after 5 s without a quorum, and says to run it again."""
+        deadline, answer = now() + self.longest_drain_s, None
+        while answer is None and (left := deadline - now()) > 0.1:
+            answer = self.hover("backend", op, address_of(backend), "--wait", timeout=left)
         self.diary.write("waited", backend, answer is not None)
 
     def settle(self):

@@ -76,13 +76,14 @@ def outages_from(record, call, at):
 def reset_was_lost(record, call, to_phone, due):
     """Whether the radio or a fault took the last RST, or the ACK that challenged it. A gate must repeat its own."""
     journeys = [each for each in journeys_of(record, call) if each.at < due + 1]
-    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == to_phone), default=inf)
+    last = max((each.at for each in journeys if each.segment.flags & RST and each.to_phone == to_phone
+                and not is_first(each.segment, call)), default=inf)  # That one answers another backend's handshake.
     lost = [each for each in journeys if each.at >= last and not each.arrived
             and not (to_phone and each.to_phone and each.last.place == "kernel")]
     found = [cause for each in lost for cause in causes(record, call, each)]
     if not to_phone and not any(each.at > last for each in journeys):
         found += record.outages(call.backend)  # A starting gate's probe has used up the kernel's challenge.
-    return any(cause == RADIO or isinstance(cause, Fault) and cause.overlaps(due - 1, due + 1) for cause in found)
+    return any(cause == RADIO or isinstance(cause, Fault) and cause.overlaps(last - 1, last + 1) for cause in found)
 
 
 def resets_arrive(record, seen):
