@@ -10,7 +10,6 @@ HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when
 HELLOS_S = 0.3  # For the router to miss a dead balancer.
 RECOVERY_S = 2  # For a detour to be found, or a whole fleet of balancers to catch up.
 RADIO, ROUTER = "the radio", "a full queue at the lab's router"
-HANDSHAKE = "an unfinished handshake, which takes only its first segment"
 
 
 def gate_faults(record, backend, start, end):
@@ -73,15 +72,13 @@ def handshake_homes(record, call, segment):
 def causes(record, call, journey):
     """Why a packet did not arrive: one of the reasons above, or some faults. If none, the fleet lost it unprovoked."""
     last = journey.last
-    early = not call.acceptances or last.at < call.acceptances[0].at
     if last.place == "lost":
         return [RADIO]
     if last.place == "host" and journey.to_phone:
         return overflow(record, last.at)
-    if last.place == "host" and early and journey.segment.size and not is_first(journey.segment, call):
-        return [HANDSHAKE]  # A kernel that sent a SYN cookie would answer any other with a RST.
     if last.place == "phone":
         return router_faults(record, last.at) or overflow(record, last.at)
+    early = not call.acceptances or last.at < call.acceptances[0].at
     homes = handshake_homes(record, call, journey.segment) if early else {call.backend}
     if last.place in ("host", "kernel"):
         homes.add(last.node.split("@")[0])

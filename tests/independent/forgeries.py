@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from . import audit, checks, packet_checks, stream_checks
 from .fleet import address_of
 from .record import Fault, Foreign
-from .tap import ACK, RST, Segment
+from .tap import ACK, RST, SYN, Segment
 from .trace import Sighting
 
 ELSEWHERE = "backend:99@0"
@@ -155,9 +155,10 @@ def lose_a_try(record):
 
 def ignore_an_ack(record):
     call, at = survivor(record), record.end + 5
-    segment = Segment(call.phone, ACK, 0, (next(iter(call.first_numbers.values())) + 1) % 2**32, b"", 0, 0)
+    offer, ack = Segment(call.phone, SYN | ACK, 0, 0, b"", 1, 0), Segment(call.phone, ACK, 0, 1, b"", 1, 0)
     record.end += 10
-    record.sightings = {call.phone: [Sighting(at, "kernel", call.acceptances[0].server, False, segment, "")]}
+    record.sightings = {call.phone: [Sighting(at, "kernel", call.acceptances[0].server, each is offer, each, "")
+                                     for each in (offer, ack)]}
     record.calls = {"forged": replace(call, acceptances=[])}
 
 

@@ -38,10 +38,11 @@ def heard_handshakes_finish(record, seen):
         until = min(accepted, record.protected_until(call), call.ended, record.end)
         for journey in journeys_of(record, call):
             at, segment = journey.at, journey.segment
-            if journey.to_phone or segment.flags & (SYN | RST | ACK) != ACK or not is_first(segment, call):
+            if journey.to_phone or segment.flags & (SYN | RST | ACK) != ACK or at >= until:
                 continue
-            if at < until and (journey.arrived or not causes(record, call, journey)) and not any(
-                    gate_faults(record, home, at, at + ACCEPT_S) for home in handshake_homes(record, call, segment)):
+            homes = handshake_homes(record, call, segment)
+            if homes and (journey.arrived or not causes(record, call, journey)) and not any(
+                    gate_faults(record, home, at, at + ACCEPT_S) for home in homes):
                 seen["late handshakes that were heard"] += 1
                 late = record.running_time(at, until)
                 seen["longest from then until accepted, s"] = max(seen["longest from then until accepted, s"], late)
