@@ -1,9 +1,148 @@
-# The last independent check
+# The independent check
 
-It was made from the documents alone, by a model that had read neither the product nor the lab.
-[The manual](../tests/independent/README.md) lists the promises and the rule that checks each.
+It was made from the documents alone, by models that had read neither the product nor the lab.
+[The manual](../tests/independent/README.md) lists the promises and the rule that checks each. This page has the check of 0.3.0,
+and then [that of 0.2.0](#the-check-of-020).
 
-## What the earlier check lacked
+## The review of the rules
+
+The last checker changed its rules after seeing failures, so a new one reviewed each change. The test was whether a rule is still as
+strict as the promises and the documents.
+
+| Change | Verdict |
+| --- | --- |
+| A double accept is set apart if the cookies were the same (f92d760) | **Reverted.** The documents excuse it, but promise 1 does not |
+| A lost try is excused for 1 s after a gate is back, or 2 s without its state (d89231d) | **Reverted** to 0.25 s. No document gives that grace |
+| Any loss between the phones and the fleet is the lab's router's (fc0f18f) | **Narrowed.** It would have hidden balancers that all withdrew. The router does drop in the final check's burst, so a loss is excused only when the kernel counted an overflow of its queues |
+| The outage of any backend that had the SYN explains a handshake's loss (d16d307) | **Narrowed** to backends that offered the number that the phone took |
+| A killed balancer explains losses for 1 s (110d08a) | **Narrowed** to 0.55 s: three hellos, and a queue |
+| Only a handshake's first segment need get through (8417813) | **Reverted.** The documents say "when that phone is heard", and the gate now does so |
+| A dragged handshake is excused by a flood at any time, if its gate lost its state (24988a8) | Accepted, as documented. But a later loss of state could hide a failed revival, so `heard_handshakes_finish` is new |
+| An abort is due when the gate is back (2fe48f2) | Accepted: it is stricter than 0.2.0's rule. The documents ask more of a shortcut in the kernel, which is not checked |
+| A fake SYN may draw nine packets, and two for each start (8acf5ae) | Accepted. It is the documents' bound, and no promise sets one |
+| A revival's FIN is no stray (5a9ac09) | Accepted. It is one exact number, on a kernel that had the SYN, and a forwarded FIN still shows at the host |
+| Four of the six gates in `--faults floods` keep their state (fc0f18f) | Accepted. Less is excused on those, and two still lose it |
+
+Three older exemptions were looser than the lab's definitions, and went. A crash of all controllers restarted the 3 s of propagation,
+and so did a lag. And a draining gate got 3 s on the product's own word that it was `unconfirmed`; now a fault must explain that.
+The allowances for a stalled machine stay. 8 of the trials below had a stall or a held lock, of 1.6 s in all at most.
+
+The promises that had no trial were a deploy that restarts the host, a drain that the controllers cannot deliver, a backend
+that is cut from every balancer, and a split control plane. `--faults deploys` has them.
+
+The reviewer also loosened rules after failures, all before the final trials:
+
+- A fake SYN may draw more after its backend returns from a deadline, as [floods.md](../docs/floods.md) now says.
+- A balancer that needs a detour has 2 s to find one to a gate that has just come back. That is part of the grace reverted above.
+- Four mistakes were mended, which the table of trials marks *checker*. A fifth failed one of `make test`'s trials: a RST's lost challenge
+  was looked for at the end of a later outage.
+
+The last checker's own trials of 0.3.0 were not written down, and their records are lost. It reported, **unverified**: 18 double
+accepts, of which 15 were shown to be the shared cookie secret and 3 had the same cookie with both servers answering; waits of 12 to 14 s
+from faults and TCP's backoff; and 72 handshakes lost when a gate lost its state in a flood.
+
+## What it found
+
+The names are those of the last column in the tables of trials.
+
+| Cause | What happens | Outcome |
+| --- | --- | --- |
+| crossing | A repeated SYN crosses a cookie's ACK. The gate ended the kernel's new handshake, but the phone's ACK and data died with it, and the server accepted only on the next try, 3 s later | Fixed in d7b101a |
+| rebuilt | A gate with a stale handshake rebuilt each RST that a lookup asked about, and gave it to its kernel: 40 times for one connection of a crashed backend. Seen in one of `make test`'s trials on c64b10f | Fixed in 639391b |
+| draw | A fake SYN drew 10 to 12 packets, when its backend came back from a drain's deadline | The documents' bound was raised |
+| cookie | The lab's hosts share a SYN cookie secret. A repeated SYN draws the same number from a second backend, and the phone's ACK fits both. Either or both accept, get the data and answer. Phones have read the wrong server's answer, been reset, and had the wrong window scale | Documented; against promise 1. Hosts with kernels of their own were not tried |
+| state | A gate loses its state, and its kernel has no memory of a handshake either. The phone, which thinks itself connected, hangs or is reset. The commonest cases are excused, and counted under *Lost* | Documented; against promise 1 as the phone sees it |
+| backoff | Two or three of TCP's tries each meet a balancer's fault, and a phone without timestamps waits over 10 s | Documented; the lab would count it as broken |
+| window | A phone is silent from before stamps were switched on, and its backend crashes. Its old timestamp names another backend, whose host gets the packet and bounces it. This was 50 s after the crash | Documented; against promise 3 |
+| abort | A gate with `--interface` loses its state and is killed again 52 ms after its start. A server's abort in that outage never reaches the phone | Open |
+| unasked | A gate came back twice with its state, in a flood, and did not ask a silent phone on a reused port for its ACK | Open |
+| challenge | A phone's RST follows a lost segment, and the server's challenge goes to the next phone on that port | TCP's own |
+| router | The lab's router drops packets in the final check's burst | The lab's; now measured |
+
+`hover status` also showed a controller as ready for over a second after it was killed. [operations.md](../docs/operations.md) now says that it lags.
+
+## How often two servers accept
+
+Over every trial of 0.3.0 on this page. The captures show the same cookie from both kernels in 112 of the 112.
+
+| Faults | Trials | Connections | Accepted twice | One in | Answered by both |
+| --- | --- | --- | --- | --- | --- |
+| No floods (`gates`) | 10 | 733,328 | 0 |  | 0 |
+| Some floods (`all`, `deploys`) | 31 | 2,188,095 | 1 | 2,200,000 | 0 |
+| SYN floods most of the time | 9 | 633,376 | 14 | 45,000 | 0 |
+| The same, with every SYN repeated (rtt 1015) | 4 | 279,288 | 97 | 2,900 | 49 |
+| All | 54 | 3,834,087 | 112 | 34,000 | 49 |
+
+## The trials before the final commit
+
+Each had a new random seed, 100 s of faults and four cores of a 32-core AMD EPYC virtual machine; two of them shared theirs. A row gives the verdict of the rules
+as they then stood. Where a rule had many breaches, the causes are from a sample of their stories. *Lost* counts the handshakes that a gate's loss of state excuses, and is blank where they were not yet counted.
+
+| Commit | Seed | Engine | Stamps | Flags | Connections | Faults | Lost | Breaches | Causes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5a9ac09 | 907176430 | xdp | on |  | 73,190 | 223 |  | waits 1 | backoff |
+| 5a9ac09 | 1548576657 | udp | switch | rtt 60, loss 0.01 | 72,586 | 212 |  | floods 2 | draw |
+| 5a9ac09 | 3783678464 | xdp | on | deploys, rtt 30 | 74,331 | 157 |  | drains 1349, empty 1305 | checker: a crashed server was thought to hold on |
+| 5a9ac09 | 1421251384 | xdp | off | floods, rtt 100, loss 0.02, drag 20 | 68,544 | 98 |  | twice 3 | cookie |
+| 5a9ac09 | 4232019352 | udp | off |  | 69,759 | 222 |  | tries 1 | checker: a packet was held until after the abort |
+| 5a9ac09 | 519988501 | xdp | switch | rtt 100, loss 0.02 | 69,299 | 196 |  | tries 1 | router |
+| 5a9ac09 | 988531864 | udp | on | gates, rtt 40, loss 0.02, drag 80 | 78,025 | 150 |  | pass |  |
+| 5a9ac09 | 1703353466 | udp | switch | deploys, rtt 80, loss 0.01 | 69,050 | 150 |  | strays 6 | window |
+| 5a9ac09 | 235987970 | udp | on | floods, rtt 1015 | 70,404 | 100 |  | twice 42, other kernel 3, whole 2, halts 1, tries 536, heard 19 | cookie; crossing; router (535), and one try not traced |
+| 5a9ac09 | 196341002 | xdp | switch | gates, rtt 60, drag 40 | 73,209 | 140 |  | pass |  |
+| 5a9ac09 | 397552092 | xdp | on | floods, rtt 1015 | 72,664 | 98 |  | bytes 1, twice 6, waits 1, tries 1155, heard 16 | cookie; crossing; router |
+| 5a9ac09 | 834156179 | xdp | off | rtt 200, loss 0.01 | 67,619 | 219 |  | pass |  |
+| 5a9ac09 | 46423898 | udp | on | rtt 20 | 70,617 | 214 |  | pass |  |
+| 5a9ac09 | 98382608 | udp | off | floods, rtt 100, loss 0.02, drag 20 | 69,998 | 99 |  | twice 4, tries 3, floods 3 | cookie; router; draw |
+| 5a9ac09 | 79511987 | xdp | switch | deploys, rtt 150, loss 0.02, drag 30 | 69,944 | 149 |  | terms 1, tries 25 | cookie; router |
+| 5a9ac09 | 356132031 | udp | off | gates, rtt 100, loss 0.03, drag 40 | 71,791 | 140 |  | pass |  |
+| 5a9ac09 | 2433186690 | xdp | on | gates, drag 80 | 73,974 | 147 |  | resets 1 | abort |
+| 5a9ac09 | 3562713944 | udp | off | deploys | 71,461 | 154 |  | pass |  |
+| 5a9ac09 | 1099563617 | xdp | switch | floods, rtt 50, drag 40 | 71,098 | 87 | 54 | pass |  |
+| 5a9ac09 | 4018489708 | xdp | on | rtt 100, loss 0.03 | 68,983 | 222 | 13 | pass |  |
+| 5a9ac09 | 2897428092 | udp | switch | rtt 300, drag 30 | 74,416 | 210 | 11 | waits 1, halts 1, floods 3 | backoff; draw |
+| 5a9ac09 | 3514073564 | udp | on |  | 69,629 | 222 | 0 | pass |  |
+| 5a9ac09 | 1219700870 | udp | on | floods, rtt 200, loss 0.02 | 72,635 | 95 | 170 | pass |  |
+| 5a9ac09 | 3005092818 | udp | on | deploys, rtt 200, loss 0.02 | 69,970 | 157 | 0 | pass |  |
+| 5a9ac09 | 580097215 | xdp | off | gates, rtt 200, loss 0.02, drag 20 | 72,152 | 146 | 0 | pass |  |
+| 5a9ac09 | 3741856050 | xdp | switch |  | 72,143 | 213 | 0 | waits 1 | backoff |
+| 5a9ac09 | 3827636988 | udp | switch | gates, rtt 100 | 73,424 | 129 | 0 | pass |  |
+| 5a9ac09 | 1214238720 | xdp | off | floods | 69,783 | 96 | 9 | pass |  |
+| c64b10f | 2960754202 | udp | on |  | 73,145 | 221 | 0 | drains 1 | checker: `--wait` found no quorum for 5 s, and was not run again |
+| c64b10f | 2001870846 | xdp | on | floods, rtt 300, loss 0.02, drag 20 | 70,038 | 99 | 99 | pass |  |
+| c64b10f | 1918807492 | udp | switch | gates, rtt 60, loss 0.02, drag 40 | 70,207 | 138 | 0 | pass |  |
+| c64b10f | 2475562734 | xdp | off | deploys, rtt 60, loss 0.01 | 70,223 | 152 | 0 | pass |  |
+| c64b10f | 830931752 | xdp | switch | rtt 50, loss 0.01 | 68,622 | 214 | 11 | twice 1, tries 1, heard 1 | cookie; state; checker: a detour to a gate just back |
+| c64b10f | 3768985307 | udp | off | floods, rtt 30, drag 60 | 69,239 | 101 | 69 | pass |  |
+| c64b10f | 1070189371 | udp | switch | deploys, rtt 20 | 72,055 | 150 | 0 | pass |  |
+| c64b10f | 2830009288 | udp | off | rtt 150, loss 0.02, drag 20 | 68,280 | 215 | 63 | resets 1 | checker: another handshake's RST was taken for the abort |
+| c64b10f | 410489316 | xdp | on | gates, rtt 200, loss 0.03, drag 80 | 74,464 | 149 | 0 | stay 1, heard 1, resets 1 | state; challenge |
+| c64b10f | 1882557817 | xdp | off | floods, rtt 1015 | 68,579 | 98 | 562 | bytes 1, twice 31, waits 1, tries 1, heard 14 | cookie; crossing; state |
+| c64b10f | 1579969406 | xdp | on | deploys | 71,932 | 155 | 0 | pass |  |
+| c64b10f | 2887326651 | udp | switch | rtt 100, loss 0.01 | 73,006 | 199 | 1 | pass |  |
+| c64b10f | 1624624975 | udp | on | gates, rtt 1015 | 69,612 | 136 | 0 | pass |  |
+| 13da1a6 | 3053706400 | xdp | off |  | 68,510 | 217 | 2 | pass |  |
+| 13da1a6 | 103008750 | xdp | switch | gates, rtt 30, loss 0.01 | 76,470 | 140 | 0 | pass |  |
+| 13da1a6 | 4004869279 | udp | on | rtt 40 | 73,149 | 209 | 1 | pass |  |
+| c64b10f | 678037925 | udp | on | floods, rtt 100, loss 0.01, drag 30 | 72,839 | 101 | 68 | stay 1, twice 5, waits 1, heard 1 | cookie; state, and unasked |
+| 13da1a6 | 4018209958 | udp | off | deploys, rtt 300, loss 0.03 | 68,770 | 153 | 0 | pass |  |
+| 13da1a6 | 3977519186 | xdp | switch | rtt 300, loss 0.02 | 66,949 | 210 | 27 | stay 1 | state |
+| c64b10f | 3624418660 | xdp | on | rtt 20, drag 60 | 69,726 | 214 | 54 | pass |  |
+| 13da1a6 | 3972432838 | xdp | on |  | 72,036 | 222 | 1 | pass |  |
+| 13da1a6 | 548512059 | udp | on | floods, rtt 1015 | 67,641 | 95 | 190 | twice 18, other kernel 8, resets 1 | cookie; challenge |
+| 13da1a6 | 1336890463 | udp | on |  | 69,755 | 227 | 0 | pass |  |
+| 13da1a6 | 1285354100 | xdp | off | floods, rtt 100, loss 0.02, drag 20 | 69,202 | 96 | 53 | twice 2 | cookie |
+| 13da1a6 | 1996721032 | xdp | on | deploys, rtt 100, loss 0.01 | 68,451 | 159 | 0 | pass |  |
+| 13da1a6 | 1414439088 | udp | switch | rtt 30 | 70,489 | 217 | 0 | pass |  |
+
+`make test`'s own trial (seed 1, 40 s) ran four times on two cores. Both runs on c64b10f failed, one by *rebuilt* and one by the checker's
+fifth mistake. Both on 13da1a6 passed.
+
+## The check of 0.2.0
+
+The outcomes are as they stood at that release.
+
+### What the earlier check lacked
 
 Its rules matched the five promises, and three new seeds and its one failing seed all passed. But it sent only short messages,
 lost no packets, never stopped or paused a gate alone, and so hardly touched the shortcut. Its taps had three blind spots: they
@@ -12,7 +151,7 @@ sat behind the TC filters, took a gate's probes for phones' SYNs, and judged no 
 So it gained streams, loss, dragged handshakes, harried gates and eight rules. The loss is its own and not the lab's, because a
 wait is excused only if one of that connection's packets was lost, and the lab does not say which it lost.
 
-## What it found
+### What it found
 
 | Finding | Seeds | Outcome |
 | --- | --- | --- |
@@ -29,7 +168,7 @@ wait is excused only if one of that connection's packets was lost, and the lab d
 | They went back on a kept disk, when the gate was killed just after `stamps off` | 2469173771, 3107090866 | Open. No wait passed its limit |
 | An abort just after a gate's outage is never told to the phone | 339492583, 2440855376, 4111806405 | Documented |
 
-## The widest check
+### The widest check
 
 On 38a8238, 32 trials made 1,974,362 connections, 41,388 of them streams, through 5,268 faults. 13 trials
 passed every rule. Six seeds were new, and the rest had failed before. No accepted connection was reset or given a wrong byte.
@@ -86,7 +225,7 @@ The other names in the tables are short for the manual's rules. `gates` is `--fa
 | 38a8238 | 2469173771 | udp | switch | 100 s, rtt 30 | 69,841 | 196 | 1.0 | strays 2 |
 | 38a8238 | 1427628897 | udp | off | 100 s, rtt 100, loss 0.01 | 64,094 | 209 | 2.2 | stay 1 |
 
-## On the final code, with cores to spare
+### On the final code, with cores to spare
 
 The product's author ran the checker, unchanged, once more after the last fix: six new seeds, and the two that had lost a stream's
 tail. Each trial had four cores. They made 553,163 connections through 1,650 faults, and five of the eight passed every rule.
@@ -107,7 +246,7 @@ The two old seeds passed, which does not explain their failures: a seed does not
 | 69a7fd9 | 2342582985 | udp | on | 100 s | 68,250 | 209 | 1.5 | pass |
 | 69a7fd9 | 4279937289 | udp | on | 100 s | 69,228 | 200 | 1.9 | pass |
 
-## The other trials
+### The other trials
 
 Each row gives the verdict of the checker as it then stood. These breaches were the checker's own mistakes, and it was mended:
 
@@ -170,7 +309,7 @@ The trials on fb122cb ran five at once.
 | fb122cb | 3121269319 | xdp | on | 40 s, gates | 40,157 | 85 | 2.8 | pass |
 | 98a1861 | 3030338321 | xdp | switch | 40 s, rtt 30 | 31,333 | 80 | 0.0 | pass |
 
-## Tried once, outside the trials
+### Tried once, outside the trials
 
 On 7ce85d7, with both engines: Fast Open and Multipath TCP are not negotiated; a drain that is repeated keeps its deadline, and
 closes 100 connections over 4 s; `undrain` cancels it; a backend's graceful stop ends all its connections within a second;
