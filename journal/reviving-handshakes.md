@@ -27,7 +27,7 @@ limit on its SYN queue. The gate makes a socket in repair mode at the right numb
 the SYN. The phone's own segment finishes the handshake. Nothing of this outlives that moment.
 
 It costs 62 to 109 µs (five rounds of 3,000, on one core of a shared machine, with the accept), flat up to 15,000 open sockets. Only an
-exact ACK that is over a second late pays it, so a flood of fake addresses never does.
+exact ACK that is over a second late, or follows a repeated SYN-ACK, pays it, so a flood of fake addresses never does.
 
 The SYN's options are needed again, and the record is made from the SYN-ACK. A small table holds each SYN's offer until then. The
 offer packs into 16 bits, which stand where the window will, so the state file's format did not change.

@@ -43,10 +43,46 @@ The first seven have a test in `tests/unit/fleet_regression_test.cpp`. The last 
 | 9 | 1 of 100,000 | A crashed backend's RST waited in a lookup. The 5-tuple's next user had sequence numbers in the same megabyte, joined that lookup, and took the RST along to its own gate | Packets share a lookup only if their ACKs are close too |
 
 While stamping, the gate must not trust every echo: a middlebox that adds 5 would push the stamp 16 s further ahead with each round
-trip (reasoned, not run). So one stall of up to 16 s is left: a gate that is stamping, started from an old state file, behind
-such a middlebox, on a connection that was stamped ahead since. No seed has shown it.
+trip. We left the stall that follows from that, since no seed had shown it. It is fault 14 below.
 
 The fuzzers found one: a damaged state file could put 71 in a `bool`. The file now has none.
+
+## A second harvest
+
+With [revival](reviving-handshakes.md) the checker began to hold the fleet to every handshake that a phone believes in. We ran 10,000 seeds, had
+one failure, and took the work for done. Ten times as many gave 14. Each round of fixes was followed by more seeds, some of them new:
+
+| Commit | Seeds | Failed | In promise 3's window | The others |
+| --- | --- | --- | --- | --- |
+| `5a9ac09` | 1 to 100,000 | 14 | 2 | 12: faults 10 to 14 |
+| `b00cc35` | 1 to 200,000 | 7 | 4 | 3: faults 15 to 17 |
+| `13da1a6` | 1 to 400,000 | 13 | 10 | 3: faults 18 to 20 |
+| `639391b` | 200,001 to 600,000 | 12 | 11 | 1, left |
+
+A fix changes the course of a seed, so a seed that passes afterwards proves little. Each fault has a unit test that failed before its fix.
+
+| | Seeds | What happened | Fix |
+| --- | --- | --- | --- |
+| 10 | 17636 and three more | A record holds two SYN-ACKs. The phone's second segment showed that it had taken the first, and the gate dismissed the other's socket, but noted nothing. A third copy of the SYN then pushed the first out | Any segment settles the choice |
+| 11 | 44739, 45516 | A stray SYN had to come twice to end a handshake, and the network made the second | It must come again 500 ms later |
+| 12 | 81596 | Stamps were switched on between two SYN-ACKs of a cookie's rival, and the cookie's echo lost its options | They are kept with stamps off too |
+| 13 | 11480 | The earlier of two SYN-ACKs was always taken for a cookie. It was a socket that had expired | It is revived, if both agreed to the same options |
+| 14 | 21806 and three more | A shifted echo put the stamp one step ahead of the clock, and an old state file forgot that | The gate follows any echo, but only as far as the next stamp after the clock |
+| 15 | 198312 | **A drain was reported finished, and the host rebooted, under a new connection.** A record is made from the SYN-ACK, and the poll came between the SYN and that | A draining gate counts a handshake for 400 ms after its last SYN, pauses aside |
+| 16 | 160855 | The kernel sent a cookie, and then opened the 5-tuple for its last user's late ACK. The phone took the cookie and hung | That SYN-ACK is withheld |
+| 17 | 110579 | A stray SYN's socket was dismissed, but its challenge ACK was still queued, and passed for the connection's first segment | What a dead socket said is withheld |
+| 18 | 367981 | Fault 15 by another road: a SYN-ACK that found no record was repeated a second later | A drained gate lets no SYN-ACK out |
+| 19 | 320027 | Fault 17 by another road: our fix applied only after a dismissal | It applies to every handshake |
+| 20 | 284586 | A paused gate read four SYN-ACKs at once, and took the handshake for new. Its socket had expired | After a repeated SYN-ACK the gate asks the kernel |
+
+As with faults 3 and 7, twice we closed one way in and not the weakness. Fault 18's fix states the rule, that empty is final, and would have
+been the right first fix. Most of these come from one fact: the gate reads the kernel's answer some time after it gave the question, and
+meanwhile gives it others.
+
+Left: in 492399 a gate with stamps off followed a shifted echo past the next stamp, and was restarted from an old file as stamps went on again. To follow that echo
+it would have to go two steps ahead, and each step allows another. The stall ends when the clock catches up.
+
+The seeds in promise 3's window were left failing. The checker could excuse them as it does a middlebox, but they are few, and show that the window is real.
 
 ## Faults in the simulation
 
