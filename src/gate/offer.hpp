@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "fleet/build_packet.hpp"
-#include "packet/hash.hpp"
 
 namespace hover {
 
@@ -30,26 +29,27 @@ struct Offer {
   bool operator==(const Offer&) const = default;
 };
 
-// Holds each SYN's offer for the moment until its SYN-ACK leaves. A later SYN may take its place.
+// Packed offers by a well-mixed key. A later one may take an earlier one's place.
 class RecentOffers {
  public:
-  void remember(FlowHash hash, uint32_t syn_seq, const Offer& offer) {
-    slots_[hash.high() % slots_.size()] = {hash.low() ^ syn_seq, offer.pack()};
-  }
+  explicit RecentOffers(size_t slots) : slots_(slots) {}
 
-  [[nodiscard]] std::optional<Offer> recall(FlowHash hash, uint32_t syn_seq) const {
-    const Slot& slot = slots_[hash.high() % slots_.size()];
-    return slot.offer != 0 && slot.tag == (hash.low() ^ syn_seq) ? std::optional(Offer::unpack(slot.offer))
-                                                                 : std::nullopt;
+  void remember(uint64_t key, uint16_t offer) { slots_[key % slots_.size()] = {tag_of(key), offer}; }
+
+  [[nodiscard]] std::optional<uint16_t> recall(uint64_t key) const {
+    const Slot& slot = slots_[key % slots_.size()];
+    return slot.tag == tag_of(key) ? slot.offer : std::nullopt;
   }
 
  private:
   struct Slot {
     uint32_t tag = 0;
-    uint16_t offer = 0;
+    std::optional<uint16_t> offer;
   };
 
-  std::vector<Slot> slots_{65'536};
+  static uint32_t tag_of(uint64_t key) { return key >> 32; }
+
+  std::vector<Slot> slots_;
 };
 
 }  // namespace hover

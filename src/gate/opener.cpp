@@ -12,6 +12,13 @@ constexpr Duration challenge_time = 500ms;
 constexpr Duration syn_ack_time = 400ms;
 constexpr Duration longest_tick = 100ms;
 
+uint64_t key_of_syn(FlowHash hash, uint32_t seq) { return remix(hash.bits + seq); }
+
+// By the ACK that would answer it.
+uint64_t key_of_syn_ack(const Connection& handshake, uint32_t ack) {
+  return remix(uint64_t{handshake.serial} << 32 | ack);
+}
+
 // Where a connection must have ended for Linux to answer the SYN that follows it with this handshake's number.
 uint32_t made_up_end(const Connection& handshake) {
   constexpr uint32_t time_wait_step = 65'537;
@@ -31,7 +38,7 @@ Opener::Opener(const Service& service, ConnectionTable& table, Sweeper& sweeper,
 
 void Opener::note_syn(const Packet& syn, FlowHash hash, ByteView bytes) {
   syn_ack_time_left_ = syn_ack_time;
-  if (revives_) offers_.remember(hash, syn.seq, Offer::of(syn, bytes));
+  if (revives_) syns_.remember(key_of_syn(hash, syn.seq), Offer::of(syn, bytes).pack());
 }
 
 bool Opener::intercept(Connection& known, const Packet& segment, Instant now) {
@@ -65,10 +72,9 @@ bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash
   if (!known.in_handshake() || known.position.received_next != segment.ack) return false;
   // Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
   if (known.phase == Phase::half_open && known.position.sent_next != segment.end_seq()) {
-    const uint16_t earlier_offer = known.offer();
+    earlier_syn_acks_.remember(key_of_syn_ack(known, known.position.sent_next), known.offer());
     known.position.sent_acked = std::exchange(known.position.sent_next, segment.end_seq());
     note_offer(known, segment, hash, bytes);
-    known.offered_alike = known.offer() == earlier_offer;
   }
   // A gate that was paused reads them all at once, so the handshake may be far older than its record.
   known.refused = known.refused || known.phase == Phase::half_open;
@@ -84,8 +90,15 @@ Connection* Opener::begin(Connection record, const Packet& segment, FlowHash has
 
 void Opener::note_offer(Connection& connection, const Packet& segment, FlowHash hash, ByteView bytes) const {
   connection.set_offer(0);
-  const auto offer = offers_.recall(hash, segment.ack - 1);
-  if (offer && segment.has(tcp::syn)) connection.set_offer(offer->agreed_by(Offer::of(segment, bytes)).pack());
+  const auto offer = syns_.recall(key_of_syn(hash, segment.ack - 1));
+  if (offer && segment.has(tcp::syn)) {
+    connection.set_offer(Offer::unpack(*offer).agreed_by(Offer::of(segment, bytes)).pack());
+  }
+}
+
+void Opener::recall_syn_ack(Connection& connection, uint32_t ack) const {
+  if (connection.phase != Phase::half_open || ack == connection.position.sent_next) return;
+  if (earlier_syn_acks_.recall(key_of_syn_ack(connection, ack))) connection.position.sent_acked = ack;
 }
 
 // With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
@@ -120,7 +133,7 @@ void Opener::take_earlier_syn_ack(Connection& connection, const Packet& packet, 
   if (host_.socket_state(connection.flow) == SocketState::handshake) {
     dismiss_socket(connection.flow, connection.position.received_next);
   }
-  if (!connection.offered_alike) connection.set_offer(0);
+  connection.set_offer(earlier_syn_acks_.recall(key_of_syn_ack(connection, packet.ack)).value_or(0));
   accept(connection, packet, now);
   connection.refused = true;
 }

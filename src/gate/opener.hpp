@@ -28,6 +28,9 @@ class Opener {
   // Records a new handshake, by the kernel's `segment`. Null if there is no room for it.
   [[nodiscard]] Connection* begin(Connection record, const Packet& segment, FlowHash hash, ByteView bytes);
 
+  // A record holds the numbers of two SYN-ACKs. If `ack` answers one before those, this puts its number back.
+  void recall_syn_ack(Connection& connection, uint32_t ack) const;
+
   // Judges a phone's packet, other than a RST, that fits a connection in its handshake. It may change `bytes`.
   [[nodiscard]] Drop finish(Connection& connection, const Packet& packet, std::span<uint8_t> bytes, Instant now);
 
@@ -63,7 +66,8 @@ class Opener {
   Stragglers stragglers_;
   Handshakes handshakes_;
   bool revives_ = host_.numbers_follow_time_wait();
-  RecentOffers offers_;
+  RecentOffers syns_{65'536};              // For the moment until each one's SYN-ACK leaves.
+  RecentOffers earlier_syn_acks_{16'384};  // Of handshakes that have had another since.
   std::deque<Challenge> challenges_;
   Duration syn_ack_time_left_;
   uint32_t opened_ = 0;

@@ -58,6 +58,7 @@ Drop Owner::admit(const Packet& packet, std::span<uint8_t> bytes, Instant now) {
 // A record lags behind whatever an earlier process's shortcut passed, until the kernel has answered a probe.
 Connection* Owner::find_fitting(const Lookup& numbers) {
   Connection* connection = table_.find(numbers.flow);
+  if (connection != nullptr && numbers.proof == Proof::seq_and_ack) opener_.recall_syn_ack(*connection, numbers.ack);
   if (connection != nullptr && connection->fits(numbers)) return connection;
   adoption_.hasten(numbers.flow);
   return nullptr;

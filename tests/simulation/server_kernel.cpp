@@ -66,7 +66,10 @@ void ServerKernel::send_cookie(const Incoming& syn) {
 }
 
 uint32_t ServerKernel::cookie(const Flow& flow, uint32_t phone_isn, Instant now) const {
-  return remix(hash_flow(secret_, flow).bits + (uint64_t{phone_isn} << 32) + now.time_since_epoch() / cookie_period);
+  // Most seeds are shorter than a period, so each flow's turns at a time of its own.
+  const FlowHash hash = hash_flow(secret_, flow);
+  const Duration clock = now.time_since_epoch() + cookie_period + hash.low() % (cookie_period / 1ms) * 1ms;
+  return remix(hash.bits + (uint64_t{phone_isn} << 32) + clock / cookie_period);
 }
 
 // Linux would take some wrong echoes, and give the connection the wrong options. Here they all draw a RST.

@@ -86,7 +86,22 @@ TEST_F(RevivalTest, ACookieIsNotRevivedWithTheOptionsOfALaterSynAck) {
   const Call call = dial_with(offer, {1400});
   dial_with(offer, {1400, 9, true, true}, 1'000'000);
   EXPECT_EQ(send(0, call.from_phone()), 0);
-  EXPECT_TRUE(host().revivals.empty());
+  EXPECT_EQ(revived_offer(), Offer{1440});
+}
+
+TEST_F(RevivalTest, ThePhoneMayTakeAnyOfManySynAcks) {
+  for (uint32_t taken = 0; taken < 4; ++taken) {
+    host().sockets.clear();
+    host().handshakes.clear();
+    start_gate(0);
+    run_for(1s);
+    std::vector<Call> answers;
+    for (uint32_t i = 0; i < 4; ++i) answers.push_back(dial_with({1440}, {1400}, i * 1'000'000));
+    Segment stranger = answers[taken].from_phone();
+    stranger.ack += 500'000;
+    EXPECT_FALSE(send(0, stranger));
+    EXPECT_EQ(send(0, answers[taken].from_phone()), 0) << taken;
+  }
 }
 
 TEST_F(RevivalTest, APromptAckIsLeftToItsCookie) {
