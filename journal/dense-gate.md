@@ -9,7 +9,7 @@ the wait, and `gate-kestrel`, which hardly loads the machine, had 113 to 233 ms 
 
 ## Steps
 
-The numbers in this table **come only from the commit messages**. Their runs were not kept, and no step was timed alone at full size.
+The numbers in this table **come only from the commit messages**. We have no record of their runs, and no figure for one step alone at full size.
 
 | Commit | Where | What was wrong | Change |
 | --- | --- | --- | --- |
@@ -39,8 +39,17 @@ The last column is how long its cores waited for the host, summed over that run 
 Two more runs after, on another such machine, passed with 209 and 118 ms at the 99th percentile, having waited 29 and 11 s.
 
 We had expected the old code to fail and the new to pass. Each passed two of three, and the two failures were the two runs that
-waited longest for the host. What did change is that a million connections open in half the time, that all of them connect in time,
-and that on a quiet host the tail is a fifth to a seventh as long.
+waited longest for the host.
+
+To tell the gate's share from the lab's, the new lab then ran both products in turn, four times each. All eight runs passed.
+
+| In the new lab | Opening, s | Connected in time | p99, ms, in order | Waited, s, in order | `gate-kestrel`'s p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 47-58 | 99.94-99.96% | 1,327, 199, 83, 39 | 283, 50, 17, 8 | 3.3-3.5 |
+| `639391b` | 23 | all | 688, 109, 95, 311 | 54, 19, 12, 10 | 3.2-3.4 |
+
+So **the gate's gain is the opening**: half the time, and no phone late, where 0.2.0 used half of the 0.1% that may be. **Both shorter tails
+are the lab's**, and no gain in the product. The last pair, 39 against 311 ms on an equally quiet host, is a reason to look again; the other three do not bear it out.
 
 | `gate-kestrel`, three runs each | Process | BPF programs | Median wait, ms | p99 | Memory, MB |
 | --- | --- | --- | --- | --- | --- |
@@ -49,7 +58,7 @@ and that on a quiet host the tail is a fifth to a seventh as long.
 | Threads, before | 12.3-12.5% | | 3.0-3.1 | 60-172 | 11.2-11.8 |
 | Threads, after | 10.5-12.5% | | 2.6-3.0 | 4.4-4.7 | 12.3-12.5 |
 
-That tail was the lab's own queue, so its going is no gain in the product. The gate had also gained its control thread,
+Since 0.2.0 the gate had also gained its control thread,
 [revived handshakes](reviving-handshakes.md) and the `loans` file. Together they cost no CPU that these runs can see, and under 1 MB here. A dense
 gate went from 247 MB to between 243 and 261.
 
@@ -62,9 +71,9 @@ try: three runs in the kernel, one with threads, and `million.toml`, which had n
   noisy host. We profiled the routers at a quarter of the size. They spend 89% in system calls, because a packet's whole way, through the
   fabric, the balancer, the gate and the server's TCP input, runs inside their `sendmmsg` (62%), and the phone's TCP input inside their
   `write` (18%). The gate's inbound program is 4%. So there is little to win in the lab's own code, or in the gate's.
-- **With threads**, the run that passed took 24.5 cores, 6.1 of them the gate's. At 1.5 times the cost that is 37 cores, and 9 for a gate
-  of eight threads (calculated). The three runs that failed had 105,511, 281,932 and 691,137 waits over 10 s, in the order of their waits
-  for the host: 96, 220 and 665 s. In the worst, one phone was reset before any server had accepted it; we did not find out why.
+- **With threads**, the run that passed took 25 cores, 6.1 of them the gate's. At 1.5 times the cost that is 37 cores, and 9 for a gate
+  of eight threads (calculated). The first three runs that failed had 105,511, 281,932 and 691,137 waits over 10 s, in the order of their waits
+  for the host: 96, 220 and 665 s. In the worst, one phone was reset before any server had accepted it; we did not find out why. A fourth had 80,287.
 - **`million.toml`** took 26 cores where it passed, so about 39 on the other. There it reached 60% of its rate.
 
 ## The balancer, timed again
@@ -75,6 +84,8 @@ Katran to 4.0**, since Katran went from 796 to 372 ns and we from 117 to 91. We 
 and now had 500,000, but with 10 million it was 3.9 to 4.8. The ACK flood fell from 3.9 to 2.6. Katran's time is cache misses and
 ours is mostly the harness, so a busy host flatters us. [A program for one packet alone](xdp.md#the-last-instructions) was 5 to 11% faster
 than ours, and the row needs 19%.
+
+On the slower machine the round trip made 5.4 M, and the bare forwarder 6.0. So whether 6 M is met depends on the machine.
 
 ## What is left
 
