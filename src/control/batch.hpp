@@ -11,7 +11,7 @@ class Batch {
   // `fleet` is the newest signed set that any node is known to hold, or null.
   Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds);
 
-  // The outcome lacks its version, which is known only after the commit.
+  // The outcome's version has no hash of the content, which is known only after the commit.
   Outcome add(const Change& change);
 
   // Only reads, if there is nothing to write.
