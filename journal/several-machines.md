@@ -67,6 +67,7 @@ later ones, but a cluster of two could be grown by a few at a time. So the first
 | 86, 594 | XDP | 2,100,000, no faults | Passed, with 2 million connections and 600 backends. Machines were up to 79% busy at 55,000 each, so we planned on 42,000 |
 | 146, 1,074 | XDP | `storm.toml` | **Passed** |
 | 192, 1,442 | XDP | 6,000,000 | Reached the rate and **failed**: [1,056 waits over 10 s](#the-waits-at-six-million) |
+| 40, 320 | XDP | 1,000,000 | **Passed**, with 0.3.0's gate, in 16 minutes. No machine was over 67% busy |
 
 One rehearsal hung as well: machines that began the next run while the first still judged the last took its beacons for their own.
 

@@ -58,6 +58,7 @@ one failure, and took the work for done. Ten times as many gave 14. Each round o
 | `b00cc35` | 1 to 200,000 | 7 | 4 | 3: faults 15 to 17 |
 | `13da1a6` | 1 to 400,000 | 13 | 10 | 3: faults 18 to 20 |
 | `639391b` | 200,001 to 600,000 | 12 | 11 | 1, left |
+| `0a74b44` | 600,001 to 1,000,000 | 13 | 10 | 2 stalls, left, and 1 of the model's |
 
 A fix changes the course of a seed, so a seed that passes afterwards proves little. Each fault has a unit test that failed before its fix.
 
@@ -81,6 +82,20 @@ meanwhile gives it others.
 
 Left: in 492399 a gate with stamps off followed a shifted echo past the next stamp, and was restarted from an old file as stamps went on again. To follow that echo
 it would have to go two steps ahead, and each step allows another. The stall ends when the clock catches up.
+
+The two stalls of the last round are the same kind: a middlebox hid the echo, and the gate had lost its state while ahead of the clock.
+
+**One that the simulation missed.** [The independent check](independent-check.md) lost 111 handshakes, in two bunches exactly 60 s apart. A cookie's
+minute had turned between a SYN and its repeat, and a third SYN had made a socket, all before the phone's first ACK arrived. Fault 10's fix needed that ACK.
+
+| Option | Outcome |
+| --- | --- |
+| Withhold a third number | not built: a phone that lost the first two would get no answer for 15 minutes |
+| Rewrite later SYN-ACKs to the first number | not built: a cookie and a socket can agree to different options, and the ACK would not say which it took |
+| Keep earlier numbers, with their options, in a small table beside the records | chosen. It also replaced fault 13's "same options" bit. A restart forgets it, and leaves two numbers |
+
+We blamed the model's cookies, whose minute never turned in a short seed, and made it turn. The old gate still passed 50,000 seeds with that, but for
+promise 3's window. The model's round trips are under a second, so three SYNs are rarely in flight. Only a unit test and the independent check hold this one.
 
 The seeds in promise 3's window were left failing. The checker could excuse them as it does a middlebox, but they are few, and show that the window is real.
 
