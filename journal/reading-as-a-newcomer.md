@@ -83,10 +83,9 @@ The folders still depend one way. Of 25 pairs of places that share six lines, th
 ## One drain, again
 
 A walk from `hover backend drain` to the gate's sweep. architecture.md named no file on the way, and stopped before the gate. It also had etcd
-holding whole sets, and gates fetching every change. Those are mended, as is a comment that denied `Batch::add`'s outcome a version. Left as they are:
+holding whole sets, and gates fetching every change. Those are mended, as is a comment that denied `Batch::add`'s outcome a version.
+A field that the controller set for nobody is gone, and a function has a truer name. Left as they are:
 
-- The controller fills in `Poll::members`, which a gate reads only in a balancer's poll.
 - A set's epoch and counter are paired by hand in `Committer`, `Controller` and `Batch`, the last with an `age_of` of its own.
 - `api_client.cpp` both finds the controllers and their credentials, and races requests among them.
-- `standing_of` in `roster.cpp` returns a `Posting`, and has nothing to do with the gate's `Standing`.
 - `hover` works out `waited_ms` once, so its own retries, for 5 s at most, do not backdate a drain. The deadline is then late, never early.

@@ -92,7 +92,7 @@ minute had turned between a SYN and its repeat, and a third SYN had made a socke
 | --- | --- |
 | Withhold a third number | not built: a phone that lost the first two would get no answer for 15 minutes |
 | Rewrite later SYN-ACKs to the first number | not built: a cookie and a socket can agree to different options, and the ACK would not say which it took |
-| Keep earlier numbers, with their options, in a small table beside the records | chosen. It also replaced fault 13's "same options" bit. A restart forgets it, and leaves two numbers |
+| Keep earlier numbers, with their options, in a small table beside the records | chosen. A restart forgets it, and leaves two numbers. We first let it replace fault 13's "same options" bit too, and a review showed that only the bit outlives a restart |
 
 We blamed the model's cookies, whose minute never turned in a short seed, and made it turn. The old gate still passed 50,000 seeds with that, but for
 promise 3's window. The model's round trips are under a second, so three SYNs are rarely in flight. Only a unit test and the independent check hold this one.

@@ -115,7 +115,6 @@ void GateWatch::backdate(Ipv4 address, uint64_t newest_drain, Instant requested)
 void GateWatch::poll(Gate& gate, Instant now) {
   Poll poll = poll_for(*set_, gate.backend);
   poll.serial = ++gate.polled;
-  poll.members = members_;
   poll.drain = DrainAge::since(gate.backend.drain, gate.drain_seen, now);
   channel_.send(gate.backend.address, poll);
 }

@@ -15,7 +15,7 @@ class UnknownBackend : public Error {
   using Error::Error;
 };
 
-Posting standing_of(const Backend& backend) {
+Posting posting_of(const Backend& backend) {
   return backend.is_member() ? Posting{backend.state, backend.weight} : Posting{};
 }
 
@@ -191,8 +191,8 @@ Effect compare_sets(const BackendSet& before, const BackendSet& after) {
   for (size_t index = 0; index < after.backends.size(); ++index) {
     const Backend& backend = after.backends[index];
     const bool known = index < before.backends.size() && before.backends[index].address == backend.address;
-    const Posting old = known ? standing_of(before.backends[index]) : Posting{};
-    if (old != standing_of(backend)) effect.changed.push_back({backend.address, old, standing_of(backend)});
+    const Posting old = known ? posting_of(before.backends[index]) : Posting{};
+    if (old != posting_of(backend)) effect.changed.push_back({backend.address, old, posting_of(backend)});
   }
   effect.count = effect.changed.size();
   return effect;

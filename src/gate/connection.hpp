@@ -31,12 +31,13 @@ struct Connection {
   bool phone_finished : 1 = false;
   bool server_finished : 1 = false;
   bool phone_reset : 1 = false;
-  bool spoke : 1 = false;         // The kernel has sent something since the last sweep.
-  bool adopted : 1 = false;       // Its handshake was not seen, so its window scale and earlier windows are unknown.
-  bool refused : 1 = false;       // The kernel has not taken the ACK, as when its queue is full, or may not take it.
-  bool server_reset : 1 = false;  // A RST has left for the phone.
-  bool challenged : 1 = false;    // In its handshake, and has had its time to answer for its 5-tuple to another SYN.
-  uint8_t loan_way = 0;           // Its cell in its row of this process's loans, counted from 1. Zero if it has none.
+  bool spoke : 1 = false;          // The kernel has sent something since the last sweep.
+  bool adopted : 1 = false;        // Its handshake was not seen, so its window scale and earlier windows are unknown.
+  bool refused : 1 = false;        // The kernel has not taken the ACK, as when its queue is full, or may not take it.
+  bool server_reset : 1 = false;   // A RST has left for the phone.
+  bool challenged : 1 = false;     // In its handshake, and has had its time to answer for its 5-tuple to another SYN.
+  bool offered_alike : 1 = false;  // Its two SYN-ACKs agreed to the same options, so offer() holds for either.
+  uint8_t loan_way = 0;            // Its cell in its row of this process's loans, counted from 1. Zero if it has none.
 
   [[nodiscard]] bool in_handshake() const { return phase == Phase::half_open || phase == Phase::accepted; }
   [[nodiscard]] bool has_two_syn_acks() const {

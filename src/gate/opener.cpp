@@ -72,9 +72,11 @@ bool Opener::note_repeat(Connection& known, const Packet& segment, FlowHash hash
   if (!known.in_handshake() || known.position.received_next != segment.ack) return false;
   // Its cookie may differ, and the phone answers whichever SYN-ACK reached it first.
   if (known.phase == Phase::half_open && known.position.sent_next != segment.end_seq()) {
-    earlier_syn_acks_.remember(key_of_syn_ack(known, known.position.sent_next), known.offer());
+    const uint16_t earlier_offer = known.offer();
+    earlier_syn_acks_.remember(key_of_syn_ack(known, known.position.sent_next), earlier_offer);
     known.position.sent_acked = std::exchange(known.position.sent_next, segment.end_seq());
     note_offer(known, segment, hash, bytes);
+    known.offered_alike = known.offer() == earlier_offer;
   }
   // A gate that was paused reads them all at once, so the handshake may be far older than its record.
   known.refused = known.refused || known.phase == Phase::half_open;
@@ -98,7 +100,10 @@ void Opener::note_offer(Connection& connection, const Packet& segment, FlowHash 
 
 void Opener::recall_syn_ack(Connection& connection, uint32_t ack) const {
   if (connection.phase != Phase::half_open || ack == connection.position.sent_next) return;
-  if (earlier_syn_acks_.recall(key_of_syn_ack(connection, ack))) connection.position.sent_acked = ack;
+  if (const auto offer = earlier_syn_acks_.recall(key_of_syn_ack(connection, ack))) {
+    connection.position.sent_acked = ack;
+    connection.offered_alike = *offer == connection.offer();
+  }
 }
 
 // With SYN cookies the kernel has no socket until it takes the exact ACK, and any other segment would draw a fatal RST.
@@ -133,7 +138,9 @@ void Opener::take_earlier_syn_ack(Connection& connection, const Packet& packet, 
   if (host_.socket_state(connection.flow) == SocketState::handshake) {
     dismiss_socket(connection.flow, connection.position.received_next);
   }
-  connection.set_offer(earlier_syn_acks_.recall(key_of_syn_ack(connection, packet.ack)).value_or(0));
+  if (!connection.offered_alike) {
+    connection.set_offer(earlier_syn_acks_.recall(key_of_syn_ack(connection, packet.ack)).value_or(0));
+  }
   accept(connection, packet, now);
   connection.refused = true;
 }

@@ -104,6 +104,38 @@ TEST_F(RevivalTest, ThePhoneMayTakeAnyOfManySynAcks) {
   }
 }
 
+TEST_F(RevivalTest, TheFirstOfThreeSynAcksIsRevivedOnceWithItsOwnOptions) {
+  const Offer offer{1440, 7, true, true};
+  const Call call = dial_with(offer, {1400});
+  const Call second = dial_with(offer, {1400, 9}, 1'000'000);
+  dial_with(offer, {1400, 9, true, true}, 2'000'000);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_FALSE(send(0, second.from_phone()));
+  ASSERT_EQ(host().revivals.size(), 1);
+  EXPECT_EQ(host().revivals[0].from.sent_next + 65'537, call.server_seq - 1);
+  EXPECT_EQ(revived_offer(), Offer{1440});
+}
+
+TEST_F(RevivalTest, TheEarlierOfTwoLikeSynAcksIsRevivedAfterARestart) {
+  const Call call = dial_with({1440}, {1400});
+  dial_with({1440}, {1400}, 1'000'000);
+  start_gate(0, true);
+  run_for(1s);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_EQ(host().revivals.size(), 1);
+}
+
+TEST_F(RevivalTest, TheEarlierOfTwoUnlikeSynAcksIsLeftToItsCookieAfterARestart) {
+  const Offer offer{1440, 7, true, true};
+  const Call call = dial_with(offer, {1400});
+  dial_with(offer, {1400, 9, true, true}, 1'000'000);
+  start_gate(0, true);
+  run_for(1s);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+  EXPECT_TRUE(host().revivals.empty());
+}
+
 TEST_F(RevivalTest, APromptAckIsLeftToItsCookie) {
   const Call call = dial(Call(0));
   EXPECT_EQ(send(0, call.from_phone()), 0);
