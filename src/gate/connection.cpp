@@ -28,6 +28,8 @@ bool Connection::fits(const Lookup& numbers) const {
       }
       return position.expects(numbers.seq) && between(sent_acked - Position::slack, numbers.ack, sent_next);
     case Proof::seq:
+      // Only an exact RST ends a handshake (RFC 5961, section 3.2). Another may be from the 5-tuple's last user.
+      if (phase == Phase::half_open) return numbers.seq == received_next;
       // The kernel would ignore a RST that lags, and it may be meant for the loser of this connection's SYN race.
       return seq_is_next;
     case Proof::quoted_seq:

@@ -137,11 +137,9 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 
 // A phone's RST to the loser of a SYN race has the 5-tuple and sequence number of the winner's connection, whose
 // packets must reach no other host. The lookup holds all that such a RST says, so it is rebuilt here and not sent for.
-// One at any later number would not end the handshake, and is the winner's alone.
 std::optional<LookupAnswer> Gate::answer_lookup(const Lookup& lookup, Instant now) {
   const auto answer = owner_.answer(lookup);
   if (!answer || lookup.proof != Proof::seq || answer->ownership != Ownership::half_open) return answer;
-  if (lookup.seq != owner_.table().find(lookup.flow)->position.received_next) return LookupAnswer{lookup.serial};
   Bytes reset = build_from_phone(service_, lookup.flow, lookup.seq, tcp::rst);
   Packet packet;
   if (parse(reset.data(), reset.data() + reset.size(), packet) == Drop::none &&

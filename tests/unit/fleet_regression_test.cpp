@@ -54,6 +54,15 @@ TEST_F(Regression, SynAcksThatWaitedOutAPauseMayBeOfASocketThatHasExpired) {
   EXPECT_EQ(backends[0].host.revivals.size(), 1);
 }
 
+TEST_F(Regression, ALateResetOfTheTuplesLastUserDoesNotEndAHandshakeInWhoseWindowItFalls) {
+  const Call call = dial(Call(0));
+  Segment late = call.from_phone(tcp::rst);
+  late.seq += 1'549;
+  EXPECT_FALSE(send(0, late));
+  run_for(200ms);
+  EXPECT_EQ(send(0, call.from_phone()), 0);
+}
+
 TEST_F(Regression, TheLoserOfASynRaceRebuildsOnlyTheResetThatEndsItsHandshake) {
   Call call = dial(Call(0, false));
   const Segment exact = call.from_phone(tcp::rst);
