@@ -111,8 +111,8 @@ had a third of the rate on each balancer, and so could not find this.
 
 A second run at that size would have taken about 500 core-hours, which we did not have. But the drops depended on one balancer's rate and
 not on the fleet's size, so we ran an eighth of the fleet at the same 125,000 packets a second on each balancer, for 8 core-hours a run.
-It passed, and passed again with a real partition and a power loss, which at times left four balancers to carry it all. The longest
-wait was 2.7 s. This should have been the rehearsal: keep each node's load and shrink the fleet, and not the other way round. It says
+It passed, and passed again with a real partition and a power loss, which at times left four balancers to carry it all. A third run, on later code, passed
+too. The longest wait was 2.7 s, and the p99.9 on a failed balancer 1,016 and 1,032 ms. This should have been the rehearsal: keep each node's load and shrink the fleet, and not the other way round. It says
 nothing of costs that grow with the fleet, such as polls and claims, and we did not run it without the queue.
 
 ## A balancer's start

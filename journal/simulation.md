@@ -59,6 +59,7 @@ one failure, and took the work for done. Ten times as many gave 14. Each round o
 | `13da1a6` | 1 to 400,000 | 13 | 10 | 3: faults 18 to 20 |
 | `639391b` | 200,001 to 600,000 | 12 | 11 | 1, left |
 | `0a74b44` | 600,001 to 1,000,000 | 13 | 10 | 2 stalls, left, and 1 of the model's |
+| `395df2c` | 1,000,001 to 1,270,000 | 6 | 3 | 2 of fault 21, and 1 left |
 
 A fix changes the course of a seed, so a seed that passes afterwards proves little. Each fault has a unit test that failed before its fix.
 
@@ -75,6 +76,7 @@ A fix changes the course of a seed, so a seed that passes afterwards proves litt
 | 18 | 367981 | Fault 15 by another road: a SYN-ACK that found no record was repeated a second later | A drained gate lets no SYN-ACK out |
 | 19 | 320027 | Fault 17 by another road: our fix applied only after a dismissal | It applies to every handshake |
 | 20 | 284586 | A paused gate read four SYN-ACKs at once, and took the handshake for new. Its socket had expired | After a repeated SYN-ACK the gate asks the kernel |
+| 21 | 1153904, 1162101 | The new user of a 5-tuple drew a number within 64 KB of the last, whose late RST then ended its handshake | Only an exact RST does |
 
 As with faults 3 and 7, twice we closed one way in and not the weakness. Fault 18's fix states the rule, that empty is final, and would have
 been the right first fix. Most of these come from one fact: the gate reads the kernel's answer some time after it gave the question, and
@@ -83,7 +85,12 @@ meanwhile gives it others.
 Left: in 492399 a gate with stamps off followed a shifted echo past the next stamp, and was restarted from an old file as stamps went on again. To follow that echo
 it would have to go two steps ahead, and each step allows another. The stall ends when the clock catches up.
 
-The two stalls of the last round are the same kind: a middlebox hid the echo, and the gate had lost its state while ahead of the clock.
+The two stalls at `0a74b44` are the same kind: a middlebox hid the echo, and the gate had lost its state while ahead of the clock.
+
+In 1004556 every balancer was dead and every controller frozen when a drained host rebooted. Balancers came back with empty disks, and fetched the older
+set from other gates. Nothing that ran knew of the drain. The gate could keep its standing across a reboot, but an empty disk would do the same harm.
+
+Each round still found something new, about once in 100,000 seeds, so more are likely.
 
 **One that the simulation missed.** [The independent check](independent-check.md) lost 111 handshakes, in two bunches exactly 60 s apart. A cookie's
 minute had turned between a SYN and its repeat, and a third SYN had made a socket, all before the phone's first ACK arrived. Fault 10's fix needed that ACK.
