@@ -90,14 +90,17 @@ class Fleet:
         with self.fault(action, target, for_s=round(seconds, 2), **keys):
             time.sleep(seconds)
 
-    def hover(self, *words, timeout=PATIENCE_S):
-        """Returns the command's answer, or None if it failed."""
+    def attempt(self, *words, timeout=PATIENCE_S):
         done = subprocess.run(self.command("exec", "operator", "--", "timeout", timeout, "hover", *words, "--json"),
                               capture_output=True, text=True)
-        if done.returncode == 0:
-            return json.loads(done.stdout)
-        self.diary.write("refused", words, done.stderr[-300:])
-        return None
+        if done.returncode:
+            self.diary.write("refused", words, done.stderr[-300:])
+        return done
+
+    def hover(self, *words):
+        """Returns the command's answer, or None if it failed."""
+        done = self.attempt(*words)
+        return None if done.returncode else json.loads(done.stdout)
 
     def change(self, op, backend, *extra):
         asked = now()
@@ -105,11 +108,12 @@ class Fleet:
         self.diary.write("change", now(), op, backend, extra, answer, at=asked)
 
     def wait_until_empty(self, op, backend):
-        """The command gives up after 5 s without a quorum, and says to run it again."""
-        deadline, answer = now() + self.longest_drain_s, None
-        while answer is None and (left := deadline - now()) > 0.1:
-            answer = self.hover("backend", op, address_of(backend), "--wait", timeout=left)
-        self.diary.write("waited", backend, answer is not None)
+        """The command gives up after 5 s without a quorum, and says to run it again. Any other failure stands."""
+        deadline = now() + self.longest_drain_s
+        while True:
+            done = self.attempt("backend", op, address_of(backend), "--wait", timeout=max(0.1, deadline - now()))
+            if done.returncode != 1 or "no controller gave an answer" not in done.stderr or now() > deadline:
+                return self.diary.write("waited", backend, done.returncode == 0)
 
     def settle(self):
         """Waits for all three controllers to have a quorum, and records the set that they list."""

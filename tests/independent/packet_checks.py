@@ -1,6 +1,7 @@
 """The promises that are judged by following packets. They work as those of checks.py do."""
 
-from math import inf
+from collections import defaultdict
+from math import inf, sqrt
 
 from .breach import Breach
 from .causes import RADIO, ROUTER, causes, gate_faults, handshake_homes, is_first, journeys_of, packets_of
@@ -8,6 +9,7 @@ from .checks import LONGEST_WAIT_S
 from .record import Fault
 from .stream_checks import covered_until, waits_of
 from .tap import ACK, RST, SYN, timestamps_in
+from .trace import FAKE_SAMPLE
 
 TRACED_WAIT_S, ACCEPT_S = 3, 3
 TICK_MS = 16384
@@ -68,7 +70,7 @@ def resets(record):
 
 def outages_from(record, call, at):
     """The outage of its gate at that time, if any, and those that followed with under a second between."""
-    for fault in sorted(record.outages(call.backend)):
+    for fault in sorted(record.halts(call.backend)):
         if fault.overlaps(at - 1, at + 1):
             at = max(at, fault.ended)
             yield fault
@@ -83,7 +85,7 @@ def reset_was_lost(record, call, to_phone, due):
             and not (to_phone and each.to_phone and each.last.place == "kernel")]
     found = [cause for each in lost for cause in causes(record, call, each)]
     if not to_phone and not any(each.at > last for each in journeys):
-        found += record.outages(call.backend)  # A starting gate's probe has used up the kernel's challenge.
+        found += record.halts(call.backend)  # A starting gate's probe has used up the kernel's challenge.
     return any(cause == RADIO or isinstance(cause, Fault) and cause.overlaps(last - 1, last + 1) for cause in found)
 
 
@@ -135,8 +137,20 @@ def timestamps_never_go_back(record, seen):
                 yield Breach(call, f"a timestamp went back by {(newest - value) % 2**32} at {at:.3f}", at - 17, at)
 
 
+def too_many_kept(record, server, spans):
+    """A gate keeps 32 handshakes waiting, and one for each 64 connections. A sample may be four deviations over."""
+    held = [each for each in record.acceptances.values() if each.server == server]
+    for start, end in spans:
+        connections = max(sum(each.at < at < each.released for each in held) for at in (start, end))
+        due = (32 + connections / 64) / FAKE_SAMPLE
+        if (count := sum(first <= end <= last for first, last in spans)) > due + 4 * sqrt(due):
+            yield f"{server} kept about {count * FAKE_SAMPLE} fake handshakes waiting at {end:.3f}"
+            return
+
+
 def floods_draw_little(record, seen):
     """What a fake flow's address is sent, by docs/floods.md: never a RST, and nothing unless it sent a SYN."""
+    kept = defaultdict(list)
     for sightings in record.sightings.of_fake_phones():
         answers = [each for each in sightings if each.place == "host" and each.to_phone]
         syns = [each for each in sightings if each.place == "host" and not each.to_phone and each.segment.flags == SYN]
@@ -147,12 +161,17 @@ def floods_draw_little(record, seen):
         backend = first.node.split("@")[0]
         starts = [fault for fault in record.outages(backend)
                   if fault.action in ("kill", "stop") and fault.overlaps(first.at - 1, last)]
-        returns = [each.reopening for each in record.closures
-                   if each.backend == backend and max(first.at, each.deadline) < each.reopening < last]
+        returns = {each.reopening for each in record.closures if each.backend == backend and each.latest_deadline < inf
+                   and max(first.at, each.deadline) < each.reopening < last}
         kept_waiting = last - min([*returns, *(fault.began for fault in starts if fault.lost_state)], default=last)
-        most = len(syns) * (ANSWERS_TO_A_FAKE_SYN + ANSWERS_TO_A_START * (len(starts) + len(returns))
-                            + kept_waiting // KEPT_WAITING_S)
+        usual = len(syns) * (ANSWERS_TO_A_FAKE_SYN + ANSWERS_TO_A_START * (len(starts) + len(returns)))
+        most = usual + len(syns) * (kept_waiting // KEPT_WAITING_S)
+        if len(answers) > usual:
+            kept[first.node].append((first.at, last))
         seen["most packets drawn by a fake flow"] = max(seen["most packets drawn by a fake flow"], len(answers))
         if len(answers) > most or any(each.segment.flags & RST for each in answers):
             yield (f"[{first.segment.phone}] sent {len(syns)} SYNs, and drew from {first.node} these times and flags: "
                    f"{[(round(each.at, 3), each.segment.flags) for each in answers]}")
+    for server, spans in kept.items():
+        seen["fake flows that drew more, as if kept waiting"] += len(spans)
+        yield from too_many_kept(record, server, spans)

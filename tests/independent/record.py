@@ -283,7 +283,7 @@ class Record:
         """Whether a gate did not confirm a drain, and a fault kept it from the controllers. Their word will not do."""
         cuts = [fault for fault in self.faults if fault.hits(change.backend) and fault.keys.get("from_") == CONTROLLERS]
         return change.answer["unconfirmed"] and any(
-            fault.overlaps(change.asked - 1, change.acknowledged) for fault in self.outages(change.backend) + cuts)
+            fault.overlaps(change.asked - 1, change.acknowledged) for fault in self.halts(change.backend) + cuts)
 
     def find_closures(self):
         spare = f"backend:{SPARE_BACKEND}"
@@ -303,11 +303,15 @@ class Record:
                 fault = fault._replace(ended=until)
         return fault
 
-    def outages(self, backend):
+    def halts(self, backend):
+        """The faults in which its gate did not run."""
         gate = backend.replace("backend", "gate")
         return [self.until_started(fault) for fault in self.faults
-                if (fault.action in ("kill", "stop", "pause") or fault.keys.get("from_") == ALL_BALANCERS)
-                and (fault.hits(backend) or fault.hits(gate))]
+                if fault.action in ("kill", "stop", "pause") and (fault.hits(backend) or fault.hits(gate))]
+
+    def outages(self, backend):
+        return self.halts(backend) + [fault for fault in self.faults
+                                      if fault.keys.get("from_") == ALL_BALANCERS and fault.hits(backend)]
 
     def lost(self, call, start, end):
         """Whether the radio lost one of this call's packets meanwhile, or one that was then on its way."""

@@ -20,6 +20,7 @@ POLL_ANSWER, LOOKUP, LOOKUP_ANSWER = 6, 7, 8
 EVIDENCE = ("table", "tracking", "stamp", "lookup")
 MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 UDP_PAYLOAD, LABEL = 28, 12
+FAKE_SAMPLE = 8  # One fake flow in so many is judged, to save time.
 
 # `place` is one of the two routes' places, `lost` (by the radio), `bounce`, `lookup` or `answer`.
 # The last two have no segment. Their note is the balancer, and the sequence number or the answer's code.
@@ -137,8 +138,8 @@ class Sightings:
         return sorted(self.read(key_of(phone)), key=lambda each: each.at)
 
     def of_fake_phones(self):
-        """One flow in eight, to save time."""
-        return (list(self.read(key)) for key in [key for key in self.index if not key.startswith(PHONES)][::8])
+        keys = [key for key in self.index if not key.startswith(PHONES)]
+        return (list(self.read(key)) for key in keys[::FAKE_SAMPLE])
 
 
 @dataclass
