@@ -96,6 +96,7 @@ TEST_F(RevivalTest, ThePhoneMayTakeAnyOfManySynAcks) {
     start_gate(0);
     run_for(1s);
     std::vector<Call> answers;
+    answers.reserve(4);
     for (uint32_t i = 0; i < 4; ++i) answers.push_back(dial_with({1440}, {1400}, i * 1'000'000));
     Segment stranger = answers[taken].from_phone();
     stranger.ack += 500'000;
