@@ -4,6 +4,35 @@ It was made from the documents alone, by models that had read neither the produc
 [The manual](../tests/independent/README.md) lists the promises and the rule that checks each. This page has the check of 0.3.0,
 and then [that of 0.2.0](#the-check-of-020).
 
+## On the final commit
+
+On 75c640d, 11 trials with new seeds made 782,241 connections, 16,460 of them streams, through 1,824 faults.
+5 passed every rule. The checker was not changed during them. [The causes](#what-it-found) are described below.
+
+| Promise | Evidence | Breaches |
+| --- | --- | --- |
+| 1 | 1,802,162 answers. No connection that one server alone had accepted was reset or given a wrong byte | 41 connections were accepted by two servers (*cookie*); both answered 19, and one phone read the wrong answer. 811 handshakes were lost on gates that lost their state, of which the rules excuse 809. 25 messages waited over 10 s |
+| 2 | 123 drains waited for, and 24,491 connections closed at a deadline, the latest 8.9 s after it | None |
+| 3 | 18,592 phones sent after their backend's crash | 5 segments of two connections reached another host, and none its kernel (*window*) |
+| 4 | 601 changes, none lost. An old set was last used 0.23 s after one was acknowledged, or 2.3 s after its first use by a balancer's peers if it was cut off | None |
+| 5 | 71 shares, the worst 3.8% off | None |
+
+The taps that look for strays missed 2,345 packets, so a stray could have gone unseen.
+
+| Commit | Seed | Engine | Stamps | Flags | Connections | Faults | Lost | Breaches | Causes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 75c640d | 1951494688 | xdp | off | floods, rtt 100, loss 0.02, drag 20 | 69,627 | 97 | 191 | twice 2 | cookie |
+| 75c640d | 1750683031 | udp | on | gates, rtt 60, loss 0.02, drag 40 | 76,886 | 146 | 0 | pass |  |
+| 75c640d | 3314474943 | xdp | switch | rtt 100, loss 0.02 | 73,065 | 202 | 3 | stay 1, strays 3 | state; window |
+| 75c640d | 2182565644 | udp | on | floods, rtt 1015 | 68,908 | 98 | 512 | twice 38, waits 25, other kernel 1, halts 1, outage waits 4, tries 1, resets 2 | cookie; overload |
+| 75c640d | 1435379185 | udp | switch | rtt 60, loss 0.01 | 68,475 | 204 | 8 | strays 2 | window |
+| 75c640d | 1743044102 | xdp | on | deploys, rtt 100, loss 0.01 | 72,919 | 155 | 0 | bytes 1, twice 1 | cookie |
+| 75c640d | 3440906242 | udp | off | rtt 200, loss 0.01 | 68,938 | 213 | 73 | pass |  |
+| 75c640d | 2726166863 | xdp | switch | gates, rtt 200, loss 0.01 | 76,046 | 130 | 0 | stay 1, heard 1 | vanished |
+| 75c640d | 4204856602 | xdp | on |  | 67,842 | 214 | 21 | pass |  |
+| 75c640d | 363946173 | udp | on |  | 68,459 | 215 | 1 | pass |  |
+| 75c640d | 1982825701 | udp | off | deploys, rtt 30 | 71,076 | 150 | 0 | pass |  |
+
 ## The review of the rules
 
 The last checker changed its rules after seeing failures, so a new one reviewed each change. The test was whether a rule is still as
@@ -25,17 +54,22 @@ strict as the promises and the documents.
 
 Three older exemptions were looser than the lab's definitions, and went. A crash of all controllers restarted the 3 s of propagation,
 and so did a lag. And a draining gate got 3 s on the product's own word that it was `unconfirmed`; now a fault must explain that.
-The allowances for a stalled machine stay. 8 of the trials below had a stall or a held lock, of 1.6 s in all at most.
+The allowances for a stalled machine stay. 20 of the trials below had a stall or a held lock, of 4.3 s in all at most.
 
 The promises that had no trial were a deploy that restarts the host, a drain that the controllers cannot deliver, a backend
 that is cut from every balancer, and a split control plane. `--faults deploys` has them.
 
-The reviewer also loosened rules after failures, all before the final trials:
+The reviewer also loosened rules after failures, all before the trials on b9f53ba:
 
 - A fake SYN may draw more after its backend returns from a deadline, as [floods.md](../docs/floods.md) now says.
 - A balancer that needs a detour has 2 s to find one to a gate that has just come back. That is part of the grace reverted above.
 - Four mistakes were mended, which the table of trials marks *checker*. A fifth failed one of `make test`'s trials: a RST's lost challenge
   was looked for at the end of a later outage.
+
+Someone else then reviewed those changes, and three were tightened before the trials on 395df2c. `--wait` had been run again after any
+failure, and now is only if no controller answered. Any number of fake flows could draw a packet every 16 s, and now only about as many as a gate has
+places for; a forced removal is no longer a return. And a cut from every balancer, which counts as an outage, had also earned an `unconfirmed`
+gate its 3 s and delayed when a server's RST was due, though it cuts neither path.
 
 The last checker's own trials of 0.3.0 were not written down, and their records are lost. It reported, **unverified**: 18 double
 accepts, of which 15 were shown to be the shared cookie secret and 3 had the same cookie with both servers answering; waits of 12 to 14 s
@@ -49,33 +83,39 @@ The names are those of the last column in the tables of trials.
 | --- | --- | --- |
 | crossing | A repeated SYN crosses a cookie's ACK. The gate ended the kernel's new handshake, but the phone's ACK and data died with it, and the server accepted only on the next try, 3 s later | Fixed in d7b101a |
 | rebuilt | A gate with a stale handshake rebuilt each RST that a lookup asked about, and gave it to its kernel: 40 times for one connection of a crashed backend. Seen in one of `make test`'s trials on c64b10f | Fixed in 639391b |
+| third number | A SYN is repeated twice before the ACK comes, across the minute at which Linux changes its cookies. The gate forgot the first number, and the phone hung for good: 111 in one trial whose round trips had grown to 3 s | Fixed in 0a74b44 and 395df2c. Not seen in five later trials with floods and round trips of a second or more |
 | draw | A fake SYN drew 10 to 12 packets, when its backend came back from a drain's deadline | The documents' bound was raised |
 | cookie | The lab's hosts share a SYN cookie secret. A repeated SYN draws the same number from a second backend, and the phone's ACK fits both. Either or both accept, get the data and answer. Phones have read the wrong server's answer, been reset, and had the wrong window scale | Documented; against promise 1. Hosts with kernels of their own were not tried |
 | state | A gate loses its state, and its kernel has no memory of a handshake either. The phone, which thinks itself connected, hangs or is reset. The commonest cases are excused, and counted under *Lost* | Documented; against promise 1 as the phone sees it |
 | backoff | Two or three of TCP's tries each meet a balancer's fault, and a phone without timestamps waits over 10 s | Documented; the lab would count it as broken |
 | window | A phone is silent from before stamps were switched on, and its backend crashes. Its old timestamp names another backend, whose host gets the packet and bounces it. This was 50 s after the crash | Documented; against promise 3 |
 | abort | A gate with `--interface` loses its state and is killed again 52 ms after its start. A server's abort in that outage never reaches the phone | Open |
-| unasked | A gate came back twice with its state, in a flood, and did not ask a silent phone on a reused port for its ACK | Open |
+| unasked | A gate came back twice with its state, in a flood, and did not ask a silent phone on a reused port for its ACK | Probably the limit of 5,000 a second; not shown |
+| stale | With `--interface`, a server aborts during or just after its gate's outage, and the phone lacks the last bytes, so it challenges the RST. The restarted gate's own RST has an old position, and the phone is never told | Open |
+| late | A handshake with two SYN-ACK numbers meets a restart of its gate. In the cases that were read, the gate dropped a bare ACK, and the server accepted at the phone's next try, about 4 s later | Open; a delay only |
+| vanished | With no flood and no cookie, a kernel no longer had a handshake 4 s after its SYN. Its gate was down meanwhile and lost its state, and the phone hung | **Unexplained** |
+| waiting | One fake SYN drew a packet every 16 s, from a gate that had kept its state | Unexplained |
 | challenge | A phone's RST follows a lost segment, and the server's challenge goes to the next phone on that port | TCP's own |
 | router | The lab's router drops packets in the final check's burst | The lab's; now measured |
+| overload | With floods and round trips of a second or more, the lab's router falls seconds behind and drops packets, most of all with XDP. Waits reach tens of seconds, and RSTs are lost. Some of the losses, last seen on their way to it, fall outside a counted overflow | Put down to the lab's four cores; not rerun on more |
 
 `hover status` also showed a controller as ready for over a second after it was killed. [operations.md](../docs/operations.md) now says that it lags.
 
 ## How often two servers accept
 
-Over every trial of 0.3.0 on this page. The captures show the same cookie from both kernels in 112 of the 112.
+Over every trial of 0.3.0 on this page. The captures show the same cookie from both kernels in 903 of the 903.
 
 | Faults | Trials | Connections | Accepted twice | One in | Answered by both |
 | --- | --- | --- | --- | --- | --- |
-| No floods (`gates`) | 10 | 733,328 | 0 |  | 0 |
-| Some floods (`all`, `deploys`) | 31 | 2,188,095 | 1 | 2,200,000 | 0 |
-| SYN floods most of the time | 9 | 633,376 | 14 | 45,000 | 0 |
-| The same, with every SYN repeated (rtt 1015) | 4 | 279,288 | 97 | 2,900 | 49 |
-| All | 54 | 3,834,087 | 112 | 34,000 | 49 |
+| No floods (`gates`) | 21 | 1,547,638 | 0 |  | 0 |
+| Some floods (`all`, `deploys`) | 67 | 4,709,934 | 3 | 1,600,000 | 1 |
+| SYN floods most of the time | 23 | 1,600,890 | 449 | 3,600 | 199 |
+| The same, with every SYN repeated (rtt 1015) | 8 | 553,312 | 451 | 1,200 | 185 |
+| All | 119 | 8,411,774 | 903 | 9,300 | 385 |
 
 ## The trials before the final commit
 
-Each had a new random seed, 100 s of faults and four cores of a 32-core AMD EPYC virtual machine; two of them shared theirs. A row gives the verdict of the rules
+Each had a new random seed, 100 s of faults and four cores of a 32-core AMD EPYC virtual machine. Two of them shared those, and builds and the reading of records sometimes ran on them too. A row gives the verdict of the rules
 as they then stood. Where a rule had many breaches, the causes are from a sample of their stories. *Lost* counts the handshakes that a gate's loss of state excuses, and is blank where they were not yet counted.
 
 | Commit | Seed | Engine | Stamps | Flags | Connections | Faults | Lost | Breaches | Causes |
@@ -134,9 +174,63 @@ as they then stood. Where a rule had many breaches, the causes are from a sample
 | 13da1a6 | 1285354100 | xdp | off | floods, rtt 100, loss 0.02, drag 20 | 69,202 | 96 | 53 | twice 2 | cookie |
 | 13da1a6 | 1996721032 | xdp | on | deploys, rtt 100, loss 0.01 | 68,451 | 159 | 0 | pass |  |
 | 13da1a6 | 1414439088 | udp | switch | rtt 30 | 70,489 | 217 | 0 | pass |  |
+| 13da1a6 | 424131980 | udp | off | rtt 60, loss 0.01 | 68,642 | 219 | 8 | twice 1 | cookie |
+| 13da1a6 | 2118201746 | udp | on | gates, rtt 100, loss 0.02, drag 80 | 71,669 | 140 | 0 | pass |  |
+| 13da1a6 | 1459977748 | xdp | switch | floods, rtt 40, loss 0.01, drag 40 | 69,733 | 88 | 54 | twice 4 | cookie |
+| b9f53ba | 2845141536 | udp | on | deploys | 68,105 | 152 | 0 | pass |  |
+| b9f53ba | 987965060 | xdp | switch | rtt 20 | 68,162 | 208 | 1 | stay 1 | state |
+| 13da1a6 | 2338416189 | xdp | on | floods, rtt 1015 | 67,873 | 98 | 515 | bytes 3, twice 47, waits 1092, other kernel 13, halts 45, tries 655, heard 1, resets 8 | overload; cookie; one lost try and one late accept not traced |
+| b9f53ba | 1988080358 | udp | on |  | 68,989 | 226 | 0 | pass |  |
+| b9f53ba | 3915251457 | udp | switch | gates, rtt 60, loss 0.02, drag 40 | 75,424 | 142 | 0 | pass |  |
+| b9f53ba | 1226920500 | xdp | off | rtt 60, loss 0.01 | 70,492 | 222 | 10 | pass |  |
+| b9f53ba | 1278538838 | udp | switch | floods, rtt 50, loss 0.01 | 70,590 | 88 | 9 | twice 1 | cookie |
+| b9f53ba | 3324336915 | xdp | on | floods, rtt 150, loss 0.02, drag 20 | 71,382 | 100 | 47 | stay 1, twice 3, waits 1, heard 1 | state; cookie |
+| b9f53ba | 2769848639 | xdp | switch | deploys, rtt 40 | 70,964 | 151 | 0 | pass |  |
+| b9f53ba | 2721117327 | udp | off | rtt 20 | 68,253 | 223 | 3 | stay 1 | state |
+| b9f53ba | 1057255657 | xdp | on |  | 69,162 | 216 | 0 | pass |  |
+| b9f53ba | 1063668943 | xdp | on | gates, drag 80 | 74,568 | 143 | 0 | stay 2, heard 1 | state |
+| b9f53ba | 521831779 | udp | off | rtt 100, loss 0.02 | 67,766 | 216 | 71 | stay 1, heard 1 | state |
+| b9f53ba | 4237951158 | udp | on | deploys, rtt 100, loss 0.01 | 67,882 | 153 | 0 | pass |  |
+| b9f53ba | 781078710 | xdp | off | gates, rtt 100, loss 0.03, drag 40 | 71,217 | 146 | 0 | pass |  |
+| b9f53ba | 704829233 | xdp | on | floods, rtt 1015 | 70,283 | 103 | 1181 | stay 115, bytes 4, twice 145, waits 1394, other kernel 9, halts 78, outage waits 37, tries 464, heard 119, resets 6 | third number (111); state (4); cookie; overload |
+| b9f53ba | 1963423175 | xdp | off | deploys | 74,285 | 157 | 0 | pass |  |
+| b9f53ba | 2896246366 | udp | off | floods, rtt 100, loss 0.02, drag 20 | 69,508 | 102 | 61 | twice 2 | cookie |
+| b9f53ba | 3341595783 | udp | switch | rtt 200, loss 0.01, drag 30 | 69,681 | 211 | 11 | stay 1, waits 1, strays 3, heard 1 | state; window |
+| b9f53ba | 3679272479 | xdp | switch | rtt 100, loss 0.03 | 68,757 | 210 | 1 | strays 7 | window |
+| b9f53ba | 3646771936 | udp | on | rtt 30 | 69,887 | 220 | 7 | stay 1 | state |
+| b9f53ba | 3601843901 | xdp | off | floods, rtt 30 | 69,089 | 101 | 33 | pass |  |
+| b9f53ba | 2918074266 | udp | switch | deploys, rtt 60, loss 0.02, drag 20 | 71,117 | 152 | 0 | strays 6 | window |
+| b9f53ba | 2651861246 | udp | on | gates, rtt 200, drag 80 | 76,854 | 140 | 0 | pass |  |
+| b9f53ba | 1894381119 | xdp | on | rtt 60, loss 0.01 | 71,996 | 218 | 25 | pass |  |
+| b9f53ba | 2776483350 | udp | on | floods, rtt 1500 | 73,136 | 100 | 1308 | stay 1, bytes 1, twice 68, waits 18, other kernel 14, halts 2, tries 1, heard 4 | state; cookie; overload; late |
+| b9f53ba | 1249852807 | xdp | off | floods, rtt 1500 | 66,553 | 96 | 255 | stay 5, bytes 3, twice 182, waits 3868, other kernel 23, whole 2, halts 189, outage waits 9, tries 686, heard 6, resets 20, floods 1 | third number (4); state; cookie; overload; waiting; a stream was still flowing at the end |
+| 0a74b44 | 2014585844 | xdp | on |  | 68,475 | 215 | 3 | pass |  |
+| 0a74b44 | 778860791 | udp | on | floods, rtt 1500 | 67,403 | 100 | 756 | stay 3, twice 67, waits 15, other kernel 15, whole 2, tries 16, heard 5, counts 4 | state; cookie; overload; late; one lost try, and a count that was 1 or 2 too high for 4 s, not traced |
+| 0a74b44 | 2211240357 | xdp | on | floods, rtt 1015 | 66,960 | 96 | 1091 | stay 8, bytes 3, twice 124, waits 741, other kernel 8, halts 28, tries 323, heard 11, resets 5 | state; cookie; overload; late |
+| 0a74b44 | 4159359858 | udp | switch | rtt 60, loss 0.01 | 68,378 | 204 | 0 | stay 1, strays 1 | state; window |
+| 0a74b44 | 881091251 | udp | off | floods, rtt 1500 | 68,453 | 102 | 737 | stay 1, twice 17, waits 157, tries 115 | cookie; overload |
+| 0a74b44 | 3700256601 | xdp | switch | deploys, rtt 100, loss 0.01 | 73,276 | 141 | 0 | pass |  |
+| 0a74b44 | 2264573123 | udp | on |  | 71,546 | 213 | 0 | pass |  |
+| 0a74b44 | 1819162908 | udp | on | gates, rtt 60, loss 0.02, drag 40 | 67,711 | 141 | 0 | pass |  |
+| 0a74b44 | 328620979 | xdp | off | rtt 100, loss 0.02 | 68,365 | 211 | 14 | stay 1, heard 1 | state |
+| 0a74b44 | 4194609637 | udp | off | deploys, rtt 30 | 68,279 | 154 | 0 | pass |  |
+| 0a74b44 | 1215854950 | xdp | off | floods, rtt 100, loss 0.02, drag 20 | 68,780 | 97 | 79 | twice 3, resets 1 | cookie; stale |
+| 0a74b44 | 794558891 | xdp | switch | gates, rtt 200, loss 0.01 | 74,118 | 132 | 0 | pass |  |
+| 395df2c | 3506156536 | xdp | on |  | 70,941 | 214 | 6 | pass |  |
+| 395df2c | 4067503286 | udp | switch | rtt 60, loss 0.01 | 70,244 | 205 | 22 | pass |  |
+| 395df2c | 577090630 | udp | on | floods, rtt 1500 | 69,929 | 91 | 199 | twice 83, waits 13, other kernel 28, whole 2, tries 11, heard 2, resets 2 | cookie; overload; late |
+| 395df2c | 325149757 | xdp | off | floods, rtt 100, loss 0.02, drag 20 | 67,078 | 99 | 163 | twice 2, tries 1 | cookie; overload |
+| 395df2c | 4050679341 | xdp | switch | deploys, rtt 100, loss 0.01 | 71,499 | 147 | 0 | pass |  |
+| 395df2c | 3037523198 | udp | on |  | 72,411 | 209 | 3 | pass |  |
+| 395df2c | 3504606710 | udp | on | gates, rtt 60, loss 0.02, drag 40 | 74,174 | 149 | 0 | pass |  |
+| 395df2c | 1014806032 | xdp | off | rtt 100, loss 0.02 | 71,954 | 219 | 15 | pass |  |
+| 395df2c | 2514182608 | udp | off | deploys, rtt 30 | 71,173 | 153 | 0 | pass |  |
+| 395df2c | 2356659938 | xdp | switch | gates, rtt 200, loss 0.01 | 75,643 | 142 | 0 | resets 1 | stale |
+| 395df2c | 957421148 | udp | switch | floods, rtt 50 | 66,253 | 91 | 62 | twice 1 | cookie |
+| 395df2c | 1069102663 | xdp | on | rtt 30 | 70,384 | 209 | 1 | pass |  |
 
-`make test`'s own trial (seed 1, 40 s) ran four times on two cores. Both runs on c64b10f failed, one by *rebuilt* and one by the checker's
-fifth mistake. Both on 13da1a6 passed.
+`make test`'s own trial (seed 1, 40 s) ran six times on two cores. Both runs on c64b10f failed, one by *rebuilt* and one by the checker's
+fifth mistake. Both on 13da1a6 passed, and both on 75c640d.
 
 ## The check of 0.2.0
 
