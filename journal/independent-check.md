@@ -109,8 +109,8 @@ Over every trial of 0.3.0 on this page. The captures show the same cookie from b
 | --- | --- | --- | --- | --- | --- |
 | No floods (`gates`) | 21 | 1,547,638 | 0 |  | 0 |
 | Some floods (`all`, `deploys`) | 67 | 4,709,934 | 3 | 1,600,000 | 1 |
-| SYN floods most of the time | 23 | 1,600,890 | 449 | 3,600 | 199 |
-| The same, with every SYN repeated (rtt 1015) | 8 | 553,312 | 451 | 1,200 | 185 |
+| SYN floods most of the time | 18 | 1,255,416 | 32 | 39,000 | 2 |
+| The same, with every SYN repeated (rtt 1015 or 1500) | 13 | 898,786 | 868 | 1,000 | 382 |
 | All | 119 | 8,411,774 | 903 | 9,300 | 385 |
 
 ## The trials before the final commit
