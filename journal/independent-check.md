@@ -6,16 +6,16 @@ and then [that of 0.2.0](#the-check-of-020).
 
 ## On the final commit
 
-On 75c640d, 11 trials with new seeds made 782,241 connections, 16,460 of them streams, through 1,824 faults.
+On 75c640d, 12 trials with new seeds made 851,203 connections, 17,794 of them streams, through 2,031 faults.
 5 passed every rule. The checker was not changed during them. [The causes](#what-it-found) are described below.
 
 | Promise | Evidence | Breaches |
 | --- | --- | --- |
-| 1 | 1,802,162 answers. No connection that one server alone had accepted was reset or given a wrong byte | 41 connections were accepted by two servers (*cookie*); both answered 19, and one phone read the wrong answer. 811 handshakes were lost on gates that lost their state, of which the rules excuse 809. 25 messages waited over 10 s |
-| 2 | 123 drains waited for, and 24,491 connections closed at a deadline, the latest 8.9 s after it | None |
-| 3 | 18,592 phones sent after their backend's crash | 5 segments of two connections reached another host, and none its kernel (*window*) |
-| 4 | 601 changes, none lost. An old set was last used 0.23 s after one was acknowledged, or 2.3 s after its first use by a balancer's peers if it was cut off | None |
-| 5 | 71 shares, the worst 3.8% off | None |
+| 1 | 1,938,469 answers. No connection that one server alone had accepted was reset or given a wrong byte | 42 connections were accepted by two servers (*cookie*); both answered 19, and one phone read the wrong answer. 905 handshakes were lost on gates that lost their state, of which the rules excuse 813. 853 connections waited over 10 s, 828 of them in one trial, in which 173 phones also took over 10 s to connect (*slow router*) |
+| 2 | 133 drains waited for, and 27,575 connections closed at a deadline, the latest 8.9 s after it | None |
+| 3 | 22,637 phones sent after their backend's crash | 5 segments of two connections reached another host, and none its kernel (*window*) |
+| 4 | 664 changes, none lost. An old set was last used 0.23 s after one was acknowledged, or 2.3 s after its first use by a balancer's peers if it was cut off | None |
+| 5 | 77 shares, the worst 3.8% off | None |
 
 The taps that look for strays missed 2,345 packets, so a stray could have gone unseen.
 
@@ -32,6 +32,7 @@ The taps that look for strays missed 2,345 packets, so a stray could have gone u
 | 75c640d | 4204856602 | xdp | on |  | 67,842 | 214 | 21 | pass |  |
 | 75c640d | 363946173 | udp | on |  | 68,459 | 215 | 1 | pass |  |
 | 75c640d | 1982825701 | udp | off | deploys, rtt 30 | 71,076 | 150 | 0 | pass |  |
+| 75c640d | 3369079804 | xdp | off | rtt 30 | 68,962 | 207 | 4 | stay 90, twice 1, waits 828, connect 173, halts 26, tries 430, heard 4368 | slow router; state; cookie |
 
 ## The review of the rules
 
@@ -95,6 +96,7 @@ The names are those of the last column in the tables of trials.
 | late | A handshake with two SYN-ACK numbers meets a restart of its gate. In the cases that were read, the gate dropped a bare ACK, and the server accepted at the phone's next try, about 4 s later | Open; a delay only |
 | vanished | With no flood and no cookie, a kernel no longer had a handshake 4 s after its SYN. Its gate was down meanwhile and lost its state, and the phone hung | **Unexplained** |
 | waiting | One fake SYN drew a packet every 16 s, from a gate that had kept its state | Unexplained |
+| slow router | In one ordinary trial, packets spent up to 11 s between the phones and the router's output, for about 90 s. Each of its 90 lost handshakes had a gate that lost its state. Only a few of its other breaches were read | **Unexplained.** The delay is ahead of the balancers, but with XDP the fleet's work may share the router's CPU. Other load on its cores was not measured |
 | challenge | A phone's RST follows a lost segment, and the server's challenge goes to the next phone on that port | TCP's own |
 | router | The lab's router drops packets in the final check's burst | The lab's; now measured |
 | overload | With floods and round trips of a second or more, the lab's router falls seconds behind and drops packets, most of all with XDP. Waits reach tens of seconds, and RSTs are lost. Some of the losses, last seen on their way to it, fall outside a counted overflow | Put down to the lab's four cores; not rerun on more |
@@ -103,15 +105,15 @@ The names are those of the last column in the tables of trials.
 
 ## How often two servers accept
 
-Over every trial of 0.3.0 on this page. The captures show the same cookie from both kernels in 903 of the 903.
+Over every trial of 0.3.0 on this page. The captures show the same cookie from both kernels in 904 of the 904.
 
 | Faults | Trials | Connections | Accepted twice | One in | Answered by both |
 | --- | --- | --- | --- | --- | --- |
 | No floods (`gates`) | 21 | 1,547,638 | 0 |  | 0 |
-| Some floods (`all`, `deploys`) | 67 | 4,709,934 | 3 | 1,600,000 | 1 |
+| Some floods (`all`, `deploys`) | 68 | 4,778,896 | 4 | 1,200,000 | 1 |
 | SYN floods most of the time | 18 | 1,255,416 | 32 | 39,000 | 2 |
 | The same, with every SYN repeated (rtt 1015 or 1500) | 13 | 898,786 | 868 | 1,000 | 382 |
-| All | 119 | 8,411,774 | 903 | 9,300 | 385 |
+| All | 120 | 8,480,736 | 904 | 9,400 | 385 |
 
 ## The trials before the final commit
 
