@@ -96,7 +96,7 @@ The names are those of the last column in the tables of trials.
 | late | A handshake with two SYN-ACK numbers meets a restart of its gate. In the cases that were read, the gate dropped a bare ACK, and the server accepted at the phone's next try, about 4 s later | Open; a delay only |
 | vanished | With no flood and no cookie, a kernel no longer had a handshake 4 s after its SYN. Its gate was down meanwhile and lost its state, and the phone hung | **Unexplained** |
 | waiting | One fake SYN drew a packet every 16 s, from a gate that had kept its state | Unexplained |
-| slow router | In one ordinary trial, packets spent up to 11 s between the phones and the router's output, for about 90 s. Each of its 90 lost handshakes had a gate that lost its state. Only a few of its other breaches were read | **Unexplained.** The delay is ahead of the balancers, but with XDP the fleet's work may share the router's CPU. Other load on its cores was not measured |
+| slow router | In one ordinary trial, packets spent up to 11 s between the phones and the router's output, for about 90 s. Each of its 90 lost handshakes had a gate that lost its state. Only a few of its other breaches were read | **Unexplained.** The delay is ahead of the balancers, but with XDP the fleet's work may share the router's CPU. Other load on its cores was not measured. Its captures hold no more packets than another trial's, so nothing looped. Run once more to look for the cause, the seed passed with a longest wait of 4.6 s; a seed does not fix the interleaving, so the failure stands |
 | challenge | A phone's RST follows a lost segment, and the server's challenge goes to the next phone on that port | TCP's own |
 | router | The lab's router drops packets in the final check's burst | The lab's; now measured |
 | overload | With floods and round trips of a second or more, the lab's router falls seconds behind and drops packets, most of all with XDP. Waits reach tens of seconds, and RSTs are lost. Some of the losses, last seen on their way to it, fall outside a counted overflow | Put down to the lab's four cores; not rerun on more |
