@@ -176,7 +176,16 @@ constexpr Ownership last_of(Ownership /*tag*/) { return Ownership::established; 
 struct LookupAnswer {
   uint64_t serial = 0;
   Ownership ownership = Ownership::none;
-  bool stamped = false;
+  bool unsure = false;  // With no ownership: it may be a later segment of a handshake that is under way here.
+};
+
+// Tells a gate that no member owns this connection. If the gate can show that it opened it, it resets the phone.
+struct Orphan {
+  Flow flow;
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+  uint32_t timestamp_echo = 0;
+  bool tracked = false;  // The gate once told this balancer that it owned the connection.
 };
 
 // ---- Explaining ----
@@ -197,7 +206,7 @@ struct Explanation {
 
 // A message's type on the wire is its place in this list.
 using Message = std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer,
-                             Explain, Explanation>;
+                             Explain, Explanation, Orphan>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

@@ -194,8 +194,7 @@ std::optional<LookupAnswer> Owner::answer(const Lookup& lookup) {
   if (connection == nullptr && adoption_.awaits(lookup.flow)) return std::nullopt;
   if (connection == nullptr) return LookupAnswer{lookup.serial};
   return LookupAnswer{lookup.serial,
-                      connection->phase == Phase::half_open ? Ownership::half_open : Ownership::established,
-                      connection->stamped};
+                      connection->phase == Phase::half_open ? Ownership::half_open : Ownership::established};
 }
 
 bool Owner::tick(Sweeper::Pace pace, Duration elapsed, Instant now, std::vector<Bytes>& for_kernel) {
