@@ -1,0 +1,65 @@
+#pragma once
+
+#include "fleet/in_force.hpp"
+#include "fleet/set_exchange.hpp"
+
+namespace hover {
+
+// The gate's place in the backend set, as of the newest set that it has acted on.
+struct Enrolment {
+  Version version;
+  Backend entry{.state = BackendState::removed};
+  bool stamps = false;
+};
+
+// Follows this gate's entry in the backend set, and times its drain on the host's own monotonic clock.
+//
+// Give handle() every message, and call tick() every 100 ms or sooner. Whenever take_to_store() yields bytes, write
+// them durably before anything else is sent, and give them to the next process.
+class Member {
+ public:
+  // `life` changes when the host restarts, and with it the meaning of its clock.
+  Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Channel& channel, ByteView stored, uint64_t life,
+         uint64_t seed, Instant now);
+
+  // Returns whether the standing or the settings may have changed. A poll is heard here, but not answered.
+  bool handle(const Received& message, Instant now);
+  void tick(Instant now);
+  void set_keys(const NodeKeys& keys) { exchange_.set_keys(keys.set); }
+
+  [[nodiscard]] std::optional<Bytes> take_to_store();
+
+  // Of the set that it can serve, which a new process has yet to fetch.
+  [[nodiscard]] Version version() const { return exchange_.version(); }
+  [[nodiscard]] const Enrolment& standing() const { return standing_; }
+
+  // The service has no address until the gate knows the fleet's settings.
+  [[nodiscard]] const Service& service() const { return in_force_.service; }
+  [[nodiscard]] const Service& opening() const { return in_force_.opening; }
+  [[nodiscard]] uint32_t mtu() const { return in_force_.mtu; }
+  [[nodiscard]] Duration drain_deadline() const { return in_force_.drain_deadline; }
+
+  [[nodiscard]] bool is_active() const { return standing_.entry.state == BackendState::active; }
+  [[nodiscard]] bool is_draining() const { return standing_.entry.drain != 0; }
+  // Only while it is in touch and up to date: the drain may have been called off without its knowing.
+  [[nodiscard]] bool must_close(Instant now) const;
+  [[nodiscard]] DrainAge drain_age(Instant now) const;
+
+ private:
+  void apply(const SignedSet& set, Instant now);
+  void hear(const Received& message, const Poll& poll, Instant now);
+  [[nodiscard]] bool is_behind(const Poll& poll) const;
+
+  Ipv4 self_;
+  FleetConfig config_;
+  uint64_t life_;
+  SetExchange exchange_;
+  InForce in_force_;
+  Enrolment standing_;
+  Instant drain_began_;
+  bool unstored_ = false;
+  Poll newest_poll_;
+  Instant in_touch_until_;
+};
+
+}  // namespace hover
