@@ -1,7 +1,7 @@
 # Each target first installs the Debian packages that it needs and that are missing (tools/packages.txt).
 #
 #   make            build/bin/hover and build/bin/hover-lab
-#   make demo       a small fleet that keeps real connections through a deploy and a crash
+#   make demo       a small fleet that keeps real connections through a deploy and a crash (runs it by sudo)
 #   make package    build/windhover_VERSION_ARCH.deb
 #   make test       unit tests, the simulation and the system tests
 #   make lint       layout, formatting, clang-tidy, flake8, mypy and shellcheck
@@ -14,24 +14,25 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { fit = int($$2 / 1500000) + 
 FLEETS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 PYTHON := /usr/bin/python3
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 sources = $(shell find src lab tests tools journal -name '*.$(1)')
 CXX_FILES = $(call sources,[ch]pp)
 
-.PHONY: all demo package test lint sanitize format clean root configure configure-sanitize
+.PHONY: all demo package test lint sanitize format clean root kernel configure configure-sanitize
 .NOTPARALLEL:
 
 all: configure
 	cmake --build build -j $(JOBS) --target hover hover-lab
 
-demo: all
-	build/bin/hover-lab demo
+demo: kernel all
+	$(AS_ROOT) build/bin/hover-lab demo
 
 package: configure
 	@tools/install-packages package
 	cmake --build build -j $(JOBS) --target hover
 	cd build && cpack
 
-test: root configure
+test: kernel root configure
 	@tools/install-packages test package
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --verbose --no-tests=error
@@ -45,7 +46,7 @@ lint: configure-sanitize
 	shellcheck .ci/run packaging/debian/* tools/install-packages $(call sources,sh)
 	$(PYTHON) tools/tidy.py build/sanitize --jobs $(JOBS)
 
-sanitize: root configure-sanitize
+sanitize: kernel root configure-sanitize
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --no-tests=error
 
@@ -58,6 +59,11 @@ clean:
 
 root:
 	@[ $$(id -u) = 0 ] || { echo "error: the tests load BPF programs, which takes root. Run: sudo make $(MAKECMDGOALS)" >&2; exit 1; }
+
+kernel:
+	@printf '%s\n' 6.9 $$(uname -r) | sort --version-sort --check=quiet || { \
+	  echo "error: the gate needs Linux 6.9 or later, and this is $$(uname -r)." \
+	    "On Debian 12, run: sudo apt-get install linux-image-6.12-amd64, and reboot" >&2; exit 1; }
 
 configure:
 	@tools/install-packages
