@@ -71,7 +71,7 @@ CLI::App* add_lab_command(CLI::App& app, Arguments& given, const std::string& na
 
 void add_product_flags(CLI::App& command, LabOptions& lab) {
   command.add_option("--stamps", lab.stamps, "Stamps in TCP timestamps")->check(CLI::IsMember({"on", "off"}));
-  command.add_option("--engine", lab.engine, "How balancers forward (default udp)")
+  command.add_option("--engine", lab.engine, "How balancers forward (default xdp)")
       ->check(CLI::IsMember({"xdp", "udp"}));
   command.add_option("--rival", lab.rival, "A rival design in place of Windhover")
       ->check(CLI::IsMember({std::string(maglev_rival), std::string(previous_owner_rival)}));
@@ -91,6 +91,8 @@ void add_up(CLI::App& app, Arguments& given) {
       ->transform(between<int>(1, max_weight));
   up->add_option("--drain-deadline-s", fleet.drain_deadline_s, "Default 600")
       ->transform(between<double>(1, max_seconds));
+  up->add_option("--hello-ms", fleet.hello_ms, "The router drops a balancer that misses three hellos. Default 100")
+      ->transform(between(least_hello_ms, most_hello_ms));
   up->add_option("--rtt-ms", given.path.rtt_ms.high, "Every phone's round trip")->transform(between<double>(0, 5000));
   up->add_option("--loss", given.path.loss, "The share of packets lost between phones and router, each way")
       ->transform(between<double>(0, 1));

@@ -29,8 +29,13 @@ void save_old_disk(const Folder& folder, Node node) {
 }
 
 void change_disk(const Folder& folder, Node node, DiskState disk) {
+  if (node.kind == NodeKind::backend) node.kind = NodeKind::gate;
   if (disk == DiskState::empty) fs::remove_all(folder.disk(node));
   if (disk == DiskState::old) copy_folder(folder.old_disks() / name_of(node), folder.disk(node));
+}
+
+void forget_boot(const Folder& folder, Node backend) {
+  for (const char* file : {"connections", "loans"}) fs::remove(folder.disk({NodeKind::gate, backend.index}) / file);
 }
 
 }  // namespace hover::lab

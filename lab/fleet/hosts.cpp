@@ -37,14 +37,18 @@ void Hosts::start(const Nodes& nodes, DiskState disk) {
   kill(overtaken);
 
   Nodes down;
+  std::vector<FabricHost> booting;
   for (Node node : nodes) {
     if (is_backend(node) && is_up(node)) node = gate_of(node);
     const bool host_is_off = node.kind == NodeKind::gate && !is_up(host_of(node));
     if (is_up(node) || host_is_off) continue;
     change_disk(programs_.folder, node, disk);
     down.push_back(node);
+    if (network_.has(host_of(node))) continue;
+    booting.push_back({node, address(node)});
+    if (is_backend(node)) forget_boot(programs_.folder, node);
   }
-  network_.add(backends_among(down));
+  network_.add(booting);
   note(down, FactKind::started);
   launch(with_gates(down));
 }
@@ -64,11 +68,18 @@ void Hosts::launch(const Nodes& nodes) {
   });
 }
 
-Hosts::Marks Hosts::kill(const Nodes& nodes, DiskState disk) {
+Hosts::Marks Hosts::kill(const Nodes& nodes, DiskState disk, bool balancers_hosts_too) {
   const std::scoped_lock lock(mutex_);
   const Nodes victims = those_up(nodes);
   note(victims, FactKind::killed);
+  std::vector<FabricHost> balancers;
+  for (const Node node : nodes) {
+    if (balancers_hosts_too && node.kind == NodeKind::balancer && network_.has(node))
+      balancers.push_back({node, address(node)});
+  }
+  network_.silence(balancers);
   halt(victims);
+  network_.remove(balancers);
   for (const Node node : nodes) change_disk(programs_.folder, node, disk);
   return mark_anew(nodes);
 }
@@ -92,8 +103,6 @@ void Hosts::halt(const Nodes& nodes) {
     return left.empty();
   });
   network_.remove(backends);
-  // A gate's state is tied to the boot, and namespaces share one.
-  for (const FabricHost& backend : backends) change_disk(programs_.folder, gate_of(backend.node), DiskState::empty);
   for (const Node node : all) units_[node] = {.generation = units_[node].generation, .mark = units_[node].mark + 1};
 }
 
@@ -117,7 +126,7 @@ Hosts::Marks Hosts::begin_stop(const Nodes& nodes, bool after_drain) {
   }
   Nodes paused = running;
   std::erase_if(paused, [&](Node node) { return units_[node].pauses == 0; });
-  signal(paused, SIGCONT);
+  for (const pid_t pid : processes_and_gates_of(paused)) brakes_.resume(pid);
   return mark_anew(nodes);
 }
 
@@ -160,7 +169,7 @@ Hosts::Marks Hosts::pause(const Nodes& nodes) {
   Nodes awake = running;
   std::erase_if(awake, [&](Node node) { return units_[node].pauses++ > 0; });
   note(awake, FactKind::paused);
-  signal(awake, SIGSTOP);
+  for (const pid_t pid : processes_and_gates_of(awake)) brakes_.pause(pid);
   return marks_of(running);
 }
 
@@ -179,13 +188,22 @@ void Hosts::resume(const Marks& paused) {
     std::erase(sleepers, gate);
     if (units_[node].pauses + units_[host_of(node)].pauses == 0) sleepers.push_back(gate);
   }
-  for (const pid_t pid : sleepers) ::kill(pid, SIGCONT);
+  for (const pid_t pid : sleepers) brakes_.resume(pid);
   note(waking, FactKind::resumed);
 }
 
-void Hosts::signal(const Nodes& nodes, int number) {
-  for (const Node node : those_up(with_gates(nodes))) units_[node].process->signal(number);
-  for (const pid_t pid : processes_of(nodes)) ::kill(pid, number);
+void Hosts::starve(const Marks& marks, double share, Instant end) {
+  const std::scoped_lock lock(mutex_);
+  for (const pid_t pid : processes_and_gates_of(unchanged(marks))) brakes_.starve(pid, share, end);
+}
+
+std::set<pid_t> Hosts::processes_and_gates_of(const Nodes& nodes) {
+  const std::vector<pid_t> on_hosts = processes_of(nodes);
+  std::set<pid_t> all(on_hosts.begin(), on_hosts.end());
+  for (const Node node : those_up(nodes)) {
+    if (node.kind == NodeKind::gate) all.insert(units_[node].process->pid());
+  }
+  return all;
 }
 
 // Everything on the nodes' hosts. A gate has no host of its own.
@@ -200,6 +218,7 @@ std::vector<pid_t> Hosts::processes_of(const Nodes& nodes) {
 void Hosts::replace(Node backend) {
   const std::scoped_lock lock(mutex_);
   if (is_up(backend)) kill({backend});
+  change_disk(programs_.folder, backend, DiskState::empty);
   ++units_[backend].generation;
 }
 
@@ -270,6 +289,7 @@ Nodes Hosts::those_up(Nodes nodes) {
 }
 
 Hosts::Marks Hosts::marks_of(const Nodes& nodes) {
+  const std::scoped_lock lock(mutex_);
   Marks marks;
   for (const Node node : nodes) marks[node] = units_[node].mark;
   return marks;

@@ -67,7 +67,8 @@ struct Folder {
   [[nodiscard]] std::filesystem::path fleet() const { return root / "fleet"; }
   [[nodiscard]] std::filesystem::path fleet_config() const { return fleet() / "fleet.toml"; }
   [[nodiscard]] std::filesystem::path disks() const { return root / "disks"; }
-  // A tmpfs that only the lab's processes see. Gates keep their state there, as they do under /run.
+  // A tmpfs that only the lab's processes see. Gates keep their state there, since one disk could not sync for
+  // thousands of hosts.
   [[nodiscard]] std::filesystem::path memory() const { return disks() / "memory"; }
   [[nodiscard]] std::filesystem::path disk(Node node) const {
     return (node.kind == NodeKind::gate ? memory() : disks()) / name_of(node);

@@ -25,6 +25,19 @@ void accept_any_source(const NetNamespace& space) {
   space.set("ipv4/conf/default/rp_filter", "0");
 }
 
+void prepare_for_gate(const NetNamespace& space) {
+  // The device takes the IPv6 packets that the gate unwraps there. With no address, it sends none of its own.
+  space.set("ipv6/conf/eth0/addr_gen_mode", "1");
+  space.set("ipv6/conf/eth0/accept_ra", "0");
+  space.set("ipv6/conf/eth0/disable_ipv6", "0");
+  space.set("ipv4/tcp_syncookies", "1");
+  // A kernel that was built without Multipath TCP has no such setting.
+  if (std::filesystem::exists("/proc/sys/net/mptcp")) space.set("mptcp/enabled", "0");
+  // A card would cut up and checksum what the gate's kernel sends. A veth would leave that to a router's socket.
+  const NetNamespace::Visit visit(space);
+  run_tool({"ethtool", "-K", "eth0", "tx", "off"});
+}
+
 std::string phone_ipv6_text(std::uint32_t address) {
   return fmt::format("{}{:x}:{:x}", phone_prefix6, address >> 16U, address & 0xffffU);
 }
@@ -75,7 +88,11 @@ void Network::configure(const FabricHost& host) const {
   const NetNamespace& space = space_of(host.node);
   accept_any_source(space);
   space.set("ipv4/conf/eth0/rp_filter", "0");
-  space.set("ipv6/conf/eth0/disable_ipv6", "1");
+  if (host.node.kind == NodeKind::backend) {
+    prepare_for_gate(space);
+  } else {
+    space.set("ipv6/conf/eth0/disable_ipv6", "1");
+  }
   space.set("core/somaxconn", "65535");
   space.set("ipv4/tcp_reflect_tos", "1");  // See lab/wire/marks.hpp.
   space.ip(
@@ -90,11 +107,6 @@ void Network::configure(const FabricHost& host) const {
     // The tunnel delivers in bursts, and with XDP a veth has room for 256 frames. A recent kernel lets the rest wait
     // here.
     run_tool({"tc", "qdisc", "add", "dev", fabric_device_of(host.node), "root", "pfifo", "limit", "10000"});
-  }
-  if (host.node.kind == NodeKind::backend && plan_.engine == "xdp") {
-    // A card would cut up and checksum what the gate's kernel sends. A veth would leave that to a router's socket.
-    const NetNamespace::Visit visit(space);
-    run_tool({"ethtool", "-K", "eth0", "tx", "off"});
   }
 }
 

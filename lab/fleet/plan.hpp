@@ -14,10 +14,10 @@ struct Plan {
   int machine = 0;
   // Machines below this number hold only a balancer each. The rest share all other hosts. 0 if all machines share all.
   int balancer_machines = 0;
-  int socket_buckets = 8192;  // in each host's table of TCP connections
-  bool checked = false;       // `run` checks and so needs records; `up` does not
-  std::string engine = "udp";
-  std::string rival;  // empty for the product
+  int socket_buckets = 8192;   // in each host's table of TCP connections
+  bool checked = false;        // `run` checks and so needs records; `up` does not
+  std::string engine = "xdp";  // the balancers'
+  std::string rival;           // empty for the product
 
   [[nodiscard]] int machine_of(Node node) const;
   [[nodiscard]] bool is_local(Node node) const { return machine_of(node) == machine; }

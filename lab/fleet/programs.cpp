@@ -73,7 +73,7 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
                                  "--state-dir",         folder.disk(node)};
   if (control && first_start) words.emplace_back("--bootstrap");
   if (!control) words.insert(words.end(), {"--threads", std::to_string(gate ? gate_threads : balancer_threads)});
-  if (!control && plan.engine == "xdp") words.insert(words.end(), {"--interface", "eth0"});
+  if (gate || (!control && plan.engine == "xdp")) words.insert(words.end(), {"--interface", "eth0"});
   return {words};
 }
 

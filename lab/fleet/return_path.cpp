@@ -12,7 +12,7 @@ namespace hover::lab {
 // Offsets are in bits from the UDP header. They reach the inner IP version and the last 32 bits of the inner
 // destination.
 std::string return_path_rules(const Plan& plan) {
-  // The kernel lets only real root rewrite a packet. On one machine it is enough to pick the socket that gets it.
+  // On one machine it is enough to pick the socket that gets the packet.
   const std::string_view steer = plan.machines > 1 ? "ip daddr set" : "meta l4proto udp tproxy to";
   std::vector<std::string> addresses;
   std::vector<std::string> blocks;

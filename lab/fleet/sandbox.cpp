@@ -29,9 +29,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int reap_every_ms = 20;
-constexpr std::string_view privileges =
-    "Run it as root with CAP_SYS_ADMIN and CAP_NET_ADMIN (in Docker: --privileged), or as a user who may make user "
-    "namespaces and open /dev/net/tun";
+constexpr std::string_view privileges = "Run it as root: with sudo, or in Docker with --privileged";
 
 volatile std::sig_atomic_t launcher_lifeline = -1;
 volatile std::sig_atomic_t launcher_signal = 0;
@@ -47,21 +45,11 @@ void require_capability(unsigned capability, std::string_view name) {
   if ((sets[0].effective >> capability & 1U) == 0) throw Error("the lab lacks {}. {}", name, privileges);
 }
 
-void become_root_of_user_namespace() {
-  const uid_t user = ::geteuid();
-  const gid_t group = ::getegid();
-  require(::unshare(CLONE_NEWUSER) == 0, "make a user namespace");
-  std::ofstream("/proc/self/setgroups") << "deny";
-  std::ofstream("/proc/self/uid_map") << fmt::format("0 {} 1", user);
-  std::ofstream("/proc/self/gid_map") << fmt::format("0 {} 1", group);
-}
-
-void gain_privileges() {
+void require_privileges() {
+  if (::geteuid() != 0) throw Error("the lab needs root, since gates and balancers load BPF programs. {}", privileges);
   require(Fd(::open("/dev/net/tun", O_RDWR | O_CLOEXEC)).get() >= 0, "open /dev/net/tun");
-  if (::geteuid() != 0) become_root_of_user_namespace();
   require_capability(CAP_SYS_ADMIN, "CAP_SYS_ADMIN");
   require_capability(CAP_NET_ADMIN, "CAP_NET_ADMIN");
-  require(::unshare(CLONE_NEWPID) == 0, "make a process namespace");
 }
 
 Fd open_folder(const Folder& folder) {
@@ -141,7 +129,8 @@ int await_sandbox(pid_t init, int lifeline) {
 
 int Sandbox::run(const Folder& folder, Files files, const Body& body) {
   ::closefrom(STDERR_FILENO + 1);  // A detached lab must not hold its caller's pipes and locks.
-  gain_privileges();
+  require_privileges();
+  require(::unshare(CLONE_NEWPID) == 0, "make a process namespace");
   const Fd lock = claim(folder);
   std::array<int, 2> ends{};
   checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a socket pair");

@@ -25,6 +25,8 @@ std::string amounts(const Event& event) {
   switch (event.action) {
     case Action::partition:
       return " from" + describe(event.from) + (event.one_way ? ", one way," : "");
+    case Action::starve:
+      return fmt::format(" to {} of a core", event.cpu);
     case Action::lag:
       return fmt::format(" by {} s", event.delay_s);
     case Action::weight:

@@ -5,6 +5,7 @@
 
 #include "lab/fleet/tasks.hpp"
 #include "lab/run/describe.hpp"
+#include "lab/scenario/event.hpp"
 
 namespace hover::lab {
 namespace {
@@ -112,6 +113,7 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
   if (!rolling) event.targets = lab_.plan.local(event.targets);
   switch (event.action) {
     case Action::kill:
+    case Action::crash:
     case Action::stop:
       shut_down(event, start);
       break;
@@ -120,6 +122,9 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
       break;
     case Action::pause:
       pause(event, start);
+      break;
+    case Action::starve:
+      starve(event, start);
       break;
     case Action::partition:
     case Action::lag:
@@ -154,8 +159,8 @@ void Director::shut_down(const Event& event, Instant start) {
   const auto restart_later = [event, start, &hosts](const Hosts::Marks& down) {
     afterwards(event, start, [down, &hosts] { hosts.start(hosts.unchanged(down)); });
   };
-  if (event.action == Action::kill) {
-    restart_later(hosts.kill(event.targets, event.disk));
+  if (event.action != Action::stop) {
+    restart_later(hosts.kill(event.targets, event.disk, event.action == Action::crash));
     return;
   }
   in_background([stopping = hosts.begin_stop(event.targets), disk = event.disk, restart_later, &hosts] {
@@ -168,6 +173,18 @@ void Director::pause(const Event& event, Instant start) {
   afterwards(event, start, [this, paused] { lab_.hosts.resume(paused); });
   const std::scoped_lock lock(mutex_);
   if (!event.for_s && !paused.empty()) endless_pauses_.push_back(paused);
+}
+
+// It ends with the scenario's duration at the latest. Meanwhile the nodes may start more processes.
+void Director::starve(const Event& event, Instant start) {
+  constexpr Duration look_every = 250ms;
+  Instant end = event.for_s ? start + from_seconds(*event.for_s) : Instant::max();
+  if (lab_.plan.checked) end = std::min(end, lab_.instant_of(lab_.scenario.duration_s));
+  const auto hold = [&hosts = lab_.hosts, marks = lab_.hosts.marks_of(event.targets), share = event.cpu, end] {
+    hosts.starve(marks, share, end);
+    return steady_now() + look_every >= end || hosts.unchanged(marks).empty();
+  };
+  if (!hold()) in_background([hold] { await(from_seconds(max_seconds), hold, look_every); });
 }
 
 void Director::wake(NodeKind kind) {

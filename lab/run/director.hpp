@@ -31,6 +31,7 @@ class Director {
   [[nodiscard]] Event resolved(Event event);
   void shut_down(const Event& event, Instant start);
   void pause(const Event& event, Instant start);
+  void starve(const Event& event, Instant start);
   void break_links(const Event& event, Instant start);
   void patch(const Event& event, Instant start);
 

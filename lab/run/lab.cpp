@@ -166,12 +166,15 @@ void Lab::begin() {
 void Lab::save_old_disks() {
   std::set<Node> wanted;
   for (const Event& event : scenario.events) {
-    if (event.disk == DiskState::old) wanted.insert(event.targets.begin(), event.targets.end());
+    for (const Node node : event.targets) {
+      if (event.disk == DiskState::old) wanted.insert(host_of(node));
+    }
   }
   Nodes nodes;
   for (const NodeKind kind : {NodeKind::control, NodeKind::balancer, NodeKind::gate}) {
     for (const Node node : local(kind)) {
-      if (!plan.checked || wanted.contains(node) || wanted.contains({kind, leader_index})) nodes.push_back(node);
+      if (!plan.checked || wanted.contains(host_of(node)) || wanted.contains({kind, leader_index}))
+        nodes.push_back(node);
     }
   }
   in_parallel(nodes.size(), [&](std::size_t index) { save_old_disk(folder, nodes[index]); });

@@ -63,12 +63,13 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
   if (!options.rival.empty() && (options.engine == "xdp" || options.stamps == "on")) {
     throw Error("--rival: the rivals have neither XDP nor stamps; drop --engine xdp and --stamps on");
   }
+  const std::string default_engine = options.rival.empty() ? "xdp" : "udp";
   Plan plan{.scale = options.scale,
             .machines = std::max(1, static_cast<int>(options.machines.size())),
             .machine = options.machine,
             .balancer_machines = options.balancer_machines,
             .checked = checked,
-            .engine = options.engine,
+            .engine = options.engine.empty() ? default_engine : options.engine,
             .rival = options.rival};
 
   const TrafficPlan& traffic = scenario.traffic;

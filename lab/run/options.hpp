@@ -14,7 +14,7 @@ struct LabOptions {
   std::filesystem::path dir;
   std::string serve;
   std::string stamps;  // "on", "off", or empty for the product's default.
-  std::string engine = "udp";
+  std::string engine;  // "xdp", "udp", or empty for the default: XDP, which the rivals lack.
   std::string rival;
   double scale = 1;
   int routers = 0;           // On each machine that has any. 0 chooses by the load.

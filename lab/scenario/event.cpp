@@ -27,9 +27,11 @@ struct Form {
 const std::vector<Form>& forms() {
   static const std::vector<Form> all{
       {"kill", {"target"}, {"for_s", "disk"}},
+      {"crash", {"target"}, {"for_s", "disk"}},
       {"stop", {"target"}, {"for_s", "disk"}},
       {"start", {"target"}, {"disk"}},
       {"pause", {"target"}, {"for_s"}},
+      {"starve", {"target", "cpu"}, {"for_s"}},
       {"partition", {"target", "from"}, {"for_s", "one_way"}},
       {"lag", {"target", "delay_s"}, {"for_s"}},
       {"add", {"target"}, {}, NodeKind::backend},
@@ -94,6 +96,7 @@ void read_amounts(const TomlTable& table, Event& event) {
   constexpr double least = 0.001;
   if (auto value = table.find("for_s")) event.for_s = value->number(0, max_seconds);
   if (auto value = table.find("disk")) event.disk = static_cast<DiskState>(value->choice({"kept", "empty", "old"}));
+  if (auto value = table.find("cpu")) event.cpu = value->number(least, 1);
   if (auto value = table.find("one_way")) event.one_way = value->boolean();
   if (auto value = table.find("delay_s")) event.delay_s = value->number(0, max_seconds);
   if (auto value = table.find("weight")) event.weight = static_cast<int>(value->integer(1, max_weight));

@@ -26,8 +26,8 @@ auto read_between(const TomlValue& value, Read read) {
 }
 
 FleetPlan read_fleet(const TomlValue& value) {
-  const TomlTable table = value.table(
-      {"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp"});
+  const TomlTable table = value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights",
+                                       "drain_deadline_s", "ecmp", "hello_ms"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;
@@ -46,6 +46,8 @@ FleetPlan read_fleet(const TomlValue& value) {
   }
   if (const auto deadline = table.find("drain_deadline_s")) fleet.drain_deadline_s = deadline->number(1, max_seconds);
   if (const auto ecmp = table.find("ecmp")) fleet.ecmp = static_cast<Ecmp>(ecmp->choice({"modulo", "resilient"}));
+  if (const auto hello = table.find("hello_ms"))
+    fleet.hello_ms = static_cast<int>(hello->integer(least_hello_ms, most_hello_ms));
   return fleet;
 }
 

@@ -17,11 +17,16 @@ namespace hover::lab {
 // The index in `control:leader`, which only the running lab can resolve.
 inline constexpr int leader_index = -1;
 
+inline constexpr int least_hello_ms = 10;
+inline constexpr int most_hello_ms = 10'000;
+
 enum class Action : uint8_t {
   kill,
+  crash,
   stop,
   start,
   pause,
+  starve,
   partition,
   lag,
   add,
@@ -35,6 +40,12 @@ enum class Action : uint8_t {
   flood,
   surge,
 };
+
+// Whether its targets go down.
+[[nodiscard]] constexpr bool shuts_down(Action action) {
+  return action == Action::kill || action == Action::crash || action == Action::stop;
+}
+
 enum class DiskState : uint8_t { kept, empty, old };
 enum class FloodKind : uint8_t { syn, ack, rst };
 enum class Ecmp : uint8_t { modulo, resilient };
@@ -46,6 +57,7 @@ struct Event {
   std::vector<Node> targets;    // In index order.
   std::optional<double> for_s;  // Always set for a flood or a surge. Otherwise unset means until the end.
   DiskState disk = DiskState::kept;
+  double cpu = 0;  // Of one core.
   std::vector<Node> from;
   bool one_way = false;
   double delay_s = 0;
@@ -68,6 +80,7 @@ struct FleetPlan {
   std::vector<int> weights = {1};
   double drain_deadline_s = 600;
   Ecmp ecmp = Ecmp::modulo;
+  int hello_ms = 100;  // The router drops a balancer that misses three.
 
   [[nodiscard]] int weight_of(int backend) const { return weights[static_cast<size_t>(backend) % weights.size()]; }
 };

@@ -98,9 +98,8 @@ Lineup::Lineup(const FleetPlan& fleet)
 }
 
 void Lineup::apply(const Event& event) {
-  const bool ends = event.action == Action::kill || event.action == Action::stop;
   for (const Node node : event.targets) {
-    if (ends && !event.for_s) down.insert(node);
+    if (shuts_down(event.action) && !event.for_s) down.insert(node);
     if (event.action == Action::start) down.erase(node);
     if (event.action == Action::add) outside.erase(node);
     if (event.action == Action::remove) outside.insert(node);

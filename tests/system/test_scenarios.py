@@ -11,7 +11,7 @@ import pytest
 from conftest import SCENARIOS
 
 # These are about size or take minutes, and a small copy would show nothing that the others do not.
-FULL_SIZE_ONLY = {"kestrel-eighth", "kestrel-peak", "long-silence", "million", "storm"}
+FULL_SIZE_ONLY = {"flood-aftermath", "kestrel-eighth", "kestrel-peak", "long-silence", "million", "storm"}
 NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY)
 VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "off")]
 CONNECTIONS = 3000
