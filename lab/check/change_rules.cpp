@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include "lab/check/record_file.hpp"
 #include "lab/check/rules.hpp"
 
 namespace hover::lab {
@@ -23,18 +24,29 @@ struct Inspection {
   int64_t held = 0;
 };
 
-std::vector<Inspection> inspections_of(const BackendHistory& backend, Micros watched_until) {
-  constexpr Micros time_to_close = 15 * one_second;
+using Inspections = absl::flat_hash_map<uint32_t, std::vector<Inspection>>;
+
+// Of each drain whose deadline had passed by `overdue_by`. The clock stands still in `excused`.
+std::vector<Inspection> inspections_of(const BackendHistory& backend, const Spans& excused, Micros overdue_by) {
   const Spans up = ~backend.down;
   std::vector<Inspection> inspections;
   for (const Drain& drain : backend.drains) {
-    const Micros due = backend.out.after_outside(drain.deadline, time_to_close);
+    const Micros due = excused.after_outside(drain.deadline, micros(time_to_close));
     const auto life = up.first_within(due, due);
-    if (life && drain.acknowledged < due && due < drain.end_requested && due <= watched_until) {
+    if (life && drain.acknowledged < due && due < drain.end_requested && drain.deadline <= overdue_by) {
       inspections.push_back({{life->from, due}});
     }
   }
   return inspections;
+}
+
+void count_held(Inspections& inspections, std::span<const ServerEvent> events) {
+  for (const ServerEvent& event : events) {
+    for (Inspection& inspection : inspections[event.backend]) {
+      if (event.at < inspection.since_start.from || event.at > inspection.since_start.to) continue;
+      inspection.held += event.kind == ServerEvent::Kind::accepted ? 1 : -1;
+    }
+  }
 }
 
 bool has_counter(const TableUse& use, const Commit& commit) {
@@ -64,19 +76,11 @@ void judge_new_on_draining(const Run& run, Report& report) {
 }
 
 void judge_open_past_deadline(const Run& run, Report& report) {
-  Micros watched_until = run.history.finished;
-  for (const Call& call : run.evidence.calls.all()) watched_until = std::max(watched_until, call.ended_at());
-
-  absl::flat_hash_map<uint32_t, std::vector<Inspection>> inspections;
+  Inspections inspections;
   for (const auto& [address, backend] : run.history.backends) {
-    inspections[address] = inspections_of(backend, watched_until);
+    inspections[address] = inspections_of(backend, backend.out | backend.unconfirmed, run.history.restored);
   }
-  for (const ServerEvent& event : run.evidence.server_events.all()) {
-    for (Inspection& inspection : inspections[event.backend]) {
-      if (event.at < inspection.since_start.from || event.at > inspection.since_start.to) continue;
-      inspection.held += event.kind == ServerEvent::Kind::accepted ? 1 : -1;
-    }
-  }
+  count_held(inspections, run.evidence.server_events.all());
   int64_t offenders = 0;
   for (const auto& [address, of_backend] : inspections) {
     for (const Inspection& inspection : of_backend) {
@@ -87,6 +91,19 @@ void judge_open_past_deadline(const Run& run, Report& report) {
                                             inspection.held, run.when(inspection.since_start.to)));
     }
   }
+}
+
+// One machine's facts do not show every fault, so all time up to `restored` counts as excused.
+bool holds_overdue(const Scenario& scenario, const Folder& folder, LabTime restored) {
+  const History history({.facts = read_facts(folder)}, micros(scenario.fleet.drain_deadline_s));
+  Inspections inspections;
+  for (const auto& [address, backend] : history.backends) {
+    inspections[address] = inspections_of(backend, Spans(start_of_time, micros(restored)), micros(restored));
+  }
+  count_held(inspections, read_records<ServerEvent>(folder.records()));
+  return std::ranges::any_of(inspections, [](const auto& of_backend) {
+    return std::ranges::any_of(of_backend.second, [](const Inspection& inspection) { return inspection.held > 0; });
+  });
 }
 
 void judge_lost_changes(const Run& run, Report& report) {

@@ -41,11 +41,11 @@ RunEvidence RunEvidence::read(const Folder& folder) {
       };
   RunEvidence evidence;
   evidence.facts = read_facts(folder);
-  std::apply(
-      [&](auto&... holder) { (load(holder), ...); },
-      std::tie(evidence.calls, evidence.stalls, evidence.syns, evidence.syn_acks, evidence.resets, evidence.moves,
-               evidence.losses, evidence.lookups, evidence.server_events, evidence.deliveries, evidence.waits,
-               evidence.wait_bins, evidence.ecmp_changes, evidence.tallies, evidence.table_uses));
+  std::apply([&](auto&... holder) { (load(holder), ...); },
+             std::tie(evidence.calls, evidence.stalls, evidence.syns, evidence.syn_acks, evidence.resets,
+                      evidence.moves, evidence.losses, evidence.lookups, evidence.server_events, evidence.deliveries,
+                      evidence.waits, evidence.wait_bins, evidence.wait_tallies, evidence.ecmp_changes,
+                      evidence.tallies, evidence.table_uses));
   for (const auto& loading : loads) loading.wait();
   for (auto& loading : loads) loading.get();
   return evidence;

@@ -52,6 +52,7 @@ struct RunEvidence {
   std::vector<Delivery> deliveries;
   std::vector<Wait> waits;
   std::vector<WaitBin> wait_bins;
+  std::vector<WaitTally> wait_tallies;
   std::vector<EcmpChange> ecmp_changes;
   std::vector<RouterTally> tallies;
   std::vector<TableUse> table_uses;

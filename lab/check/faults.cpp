@@ -31,6 +31,9 @@ void Faults::note(const Fact& fact, Node node) {
     case FactKind::resumed:
       paused_[node].set(time, fact.kind == FactKind::paused);
       break;
+    case FactKind::lost_disk:
+      lost_disks_.emplace(node, time);
+      break;
     case FactKind::lagged:
       lagged_[node].raise(time);
       break;
@@ -61,6 +64,19 @@ Spans Faults::cut_off(Node host, NodeKind from) const {
     if (peer.kind == from) reaches_some = reaches_some | ~(inert(peer) | spans_of(cuts->second, peer));
   }
   return cut_from_some & ~reaches_some;
+}
+
+Spans Faults::linked(Node host, Node peer) const {
+  const auto cuts = cuts_.find(host);
+  return ~(cuts == cuts_.end() ? Spans() : spans_of(cuts->second, peer));
+}
+
+std::vector<Node> Faults::nodes(NodeKind kind) const {
+  std::vector<Node> found;
+  for (const auto& [node, running] : running_) {
+    if (node.kind == kind) found.push_back(node);
+  }
+  return found;
 }
 
 Spans Faults::spans_of(const Recorders& recorders, Node node) {

@@ -22,6 +22,12 @@ class Faults {
   [[nodiscard]] Spans lagged(Node host) const { return spans_of(lagged_, host); }
   // Cut, in either direction, from at least one node of this kind and from all of those that were working.
   [[nodiscard]] Spans cut_off(Node host, NodeKind from) const;
+  // Not cut in either direction.
+  [[nodiscard]] Spans linked(Node host, Node peer) const;
+  // Those that ever ran.
+  [[nodiscard]] std::vector<Node> nodes(NodeKind kind) const;
+  // When each node's disk was emptied or rolled back.
+  [[nodiscard]] const std::multimap<Node, Micros>& lost_disks() const { return lost_disks_; }
 
  private:
   using Recorders = std::map<Node, SpanRecorder>;
@@ -32,6 +38,7 @@ class Faults {
 
   Recorders running_, crashed_, paused_, lagged_;
   std::map<Node, Recorders> cuts_;
+  std::multimap<Node, Micros> lost_disks_;
 };
 
 }  // namespace hover::lab

@@ -1,6 +1,7 @@
 #include "lab/check/history.hpp"
 
 #include "lab/check/faults.hpp"
+#include "lab/check/quorum_paths.hpp"
 
 namespace hover::lab {
 namespace {
@@ -98,20 +99,30 @@ void read_backend_faults(BackendHistory& backend, Node host, const Spans& tenanc
   backend.uncontrolled = inert | faults.cut_off(host, NodeKind::control) | faults.lagged(host);
 }
 
-// A balancer is in ECMP while any router has it.
-std::map<uint32_t, SpanRecorder> ecmp_memberships(std::vector<EcmpChange> changes) {
+// A balancer's place in the routers' ECMP groups.
+struct Membership {
+  SpanRecorder in_any;
+  SpanRecorder dropped_by_any;
+};
+
+std::map<uint32_t, Membership> ecmp_memberships(std::vector<EcmpChange> changes) {
   std::ranges::stable_sort(changes, {}, &EcmpChange::at);
-  std::map<uint32_t, SpanRecorder> memberships;
+  std::map<uint32_t, Membership> memberships;
   for (const EcmpChange& change : changes) {
-    SpanRecorder& membership = memberships[change.balancer];
-    change.member != 0 ? membership.raise(change.at) : membership.lower(change.at);
+    auto& [in_any, dropped_by_any] = memberships[change.balancer];
+    (change.member != 0 ? in_any : dropped_by_any).raise(change.at);
+    (change.member != 0 ? dropped_by_any : in_any).lower(change.at);
   }
   return memberships;
 }
 
-BalancerHistory read_balancer(Node node, const Spans& in_ecmp, const Faults& faults) {
+BalancerHistory read_balancer(Node node, const Membership& membership, const Faults& faults) {
+  const Spans in_ecmp = membership.in_any.spans();
   BalancerHistory balancer{.reachable = in_ecmp & ~(faults.inert(node) | faults.cut_off(node, NodeKind::control))};
-  for (const Span& span : faults.inert(node) | faults.cut_off(node, NodeKind::router)) {
+  const Spans failed = faults.inert(node) | faults.cut_off(node, NodeKind::router);
+  balancer.disabled = failed | faults.cut_off(node, NodeKind::backend);
+  for (const Span& span : membership.dropped_by_any.spans()) balancer.withdrawals.push_back(span.from);
+  for (const Span& span : failed) {
     if (span.from != start_of_time) balancer.failures.push_back(span.from);
   }
   return balancer;
@@ -120,7 +131,9 @@ BalancerHistory read_balancer(Node node, const Spans& in_ecmp, const Faults& fau
 }  // namespace
 
 History::History(const RunEvidence& evidence, Micros drain_deadline)
-    : began(time_of(evidence.facts, FactKind::begin)), finished(time_of(evidence.facts, FactKind::finish)) {
+    : began(time_of(evidence.facts, FactKind::begin)),
+      finished(time_of(evidence.facts, FactKind::finish)),
+      restored(time_of(evidence.facts, FactKind::restored)) {
   std::map<uint32_t, std::vector<Fact>> facts_by_backend;
   for (const Fact& fact : evidence.facts) {
     if (fact.node.kind == NodeKind::backend && fact.address != 0) facts_by_backend[fact.address].push_back(fact);
@@ -131,14 +144,16 @@ History::History(const RunEvidence& evidence, Micros drain_deadline)
   }
 
   const Faults faults(evidence.facts);
+  const QuorumPaths paths(faults);
   auto tenancy = tenancies(evidence.facts);
   for (const auto& [address, facts] : facts_by_backend) {
     BackendHistory& history = backends[address];
     read_backend(history, facts, drain_deadline);
     read_backend_faults(history, facts.front().node, tenancy[address].spans(), faults);
+    history.unconfirmed = ~paths.from(facts.front().node);
   }
   for (const auto& [address, membership] : ecmp_memberships(evidence.ecmp_changes)) {
-    if (const auto node = host_at(address)) balancers[address] = read_balancer(*node, membership.spans(), faults);
+    if (const auto node = host_at(address)) balancers[address] = read_balancer(*node, membership, faults);
   }
 }
 

@@ -42,6 +42,7 @@ struct BackendHistory {
   Spans crashed;       // Killed or stopped by an event, so that its connections are not expected to last.
   Spans down;          // That, or restarted by a deploy.
   Spans uncontrolled;  // The control plane could not reach its gate in time.
+  Spans unconfirmed;   // It had no path to a quorum, and so could not learn that a drain still stands.
   Spans changing;      // From each request until settling_time after its acknowledgement.
   std::vector<Drain> drains;
   std::vector<Stint> stints;
@@ -53,7 +54,9 @@ struct BackendHistory {
 // What happened to one balancer.
 struct BalancerHistory {
   Spans reachable;
-  std::vector<Micros> failures;  // It was killed, stopped, paused or cut off from the router.
+  std::vector<Micros> failures;     // It was killed, stopped, paused or cut off from the router.
+  std::vector<Micros> withdrawals;  // The routers dropped it.
+  Spans disabled;                   // An event kept it from forwarding.
 };
 
 // An acknowledged commit of the backend set.
@@ -72,6 +75,7 @@ struct History {
 
   Micros began = 0;
   Micros finished = 0;
+  Micros restored = 0;  // The control plane, after the final check.
   absl::btree_map<uint32_t, BackendHistory> backends;
   absl::btree_map<uint32_t, BalancerHistory> balancers;
   std::vector<Commit> commits;  // Since `began`.

@@ -82,10 +82,27 @@ void measure_moves(const Run& run, Report& report) {
   report.lookups = std::ssize(run.evidence.lookups.all());
 }
 
+void measure_withdrawals(const Run& run, Report& report) {
+  // The routers may take three hellos to notice a fault that is already over, and a balancer a second to resume.
+  const Micros aftermath = one_second + 3 * one_millisecond * run.scenario.fleet.hello_ms;
+  for (const auto& [address, balancer] : run.history.balancers) {
+    for (const Micros time : balancer.withdrawals) {
+      if (balancer.disabled.overlaps(time - aftermath, time) || ++report.false_withdrawals > max_examples) continue;
+      report.examples.push_back(fmt::format("false withdrawal: {} at {}", ipv4_text(address), run.when(time)));
+    }
+  }
+}
+
 void measure_waits(const Run& run, Report& report) {
   WaitHistogram all;
   for (const WaitBin& bin : run.evidence.wait_bins) all.add(bin.added, bin.messages);
   report.added_wait_ms = all.summary();
+  for (const WaitTally& tally : run.evidence.wait_tallies) {
+    report.waits_by_second.resize(std::max<size_t>(report.waits_by_second.size(), tally.second + 1));
+    WaitTally& total = report.waits_by_second[tally.second];
+    total = {tally.second, total.messages + tally.messages, total.over_100_ms + tally.over_100_ms,
+             total.over_1_s + tally.over_1_s};
+  }
 
   std::vector<std::pair<Micros, uint32_t>> failures;
   for (const auto& [address, balancer] : run.history.balancers) {

@@ -188,6 +188,15 @@ struct Wait {
   Micros added;  // Beyond the phone's round trip.
 };
 
+// One phone process's answered messages that fell due in one second of the scenario, by their added wait.
+struct WaitTally {
+  static constexpr std::string_view record_name = "waittally";
+  uint32_t second;
+  uint32_t messages;
+  uint32_t over_100_ms;
+  uint32_t over_1_s;
+};
+
 // One bin of a phone process's histogram of all added waits.
 struct WaitBin {
   static constexpr std::string_view record_name = "waitbin";

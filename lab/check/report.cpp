@@ -13,6 +13,17 @@ json::object object_of(const WaitSummary& wait) {
   return {{"p50", wait.p50}, {"p99", wait.p99}, {"p999", wait.p999}, {"max", wait.max}, {"messages", wait.messages}};
 }
 
+json::object object_of(const std::vector<WaitTally>& seconds) {
+  const auto column = [&](uint32_t WaitTally::* count) {
+    json::array values;
+    for (const WaitTally& second : seconds) values.push_back(second.*count);
+    return values;
+  };
+  return {{"messages", column(&WaitTally::messages)},
+          {"over_100_ms", column(&WaitTally::over_100_ms)},
+          {"over_1_s", column(&WaitTally::over_1_s)}};
+}
+
 json::object rows_of(const Report& report) {
   return {
       {"connections", report.connections},
@@ -30,6 +41,7 @@ json::object rows_of(const Report& report) {
       {"connect_success", report.connect_success},
       {"moved", report.moved},
       {"moved_without_lookup", report.moved_without_lookup},
+      {"false_withdrawals", report.false_withdrawals},
       {"added_wait_ms", object_of(report.added_wait_ms)},
       {"moved_wait_ms", object_of(report.moved_wait_ms)},
       {"calls", report.calls},
@@ -62,6 +74,7 @@ int Report::exit_code() const {
 std::string to_json(const Report& report) {
   json::object object{{"name", report.name}, {"ok", report.ok()}};
   for (const auto& row : rows_of(report)) object[row.key()] = row.value();
+  object["waits_by_second"] = object_of(report.waits_by_second);
   object["broken_promises"] = json::value_from(report.broken_promises);
   object["shortfalls"] = json::value_from(report.shortfalls);
   object["examples"] = json::value_from(report.examples);

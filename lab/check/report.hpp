@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/check/records.hpp"
 #include "lab/fleet/layout.hpp"
 #include "lab/scenario/scenario.hpp"
 
@@ -37,13 +38,15 @@ struct Report {
   double connect_success = 1;
   int64_t moved = 0;
   int64_t moved_without_lookup = 0;
+  int64_t false_withdrawals = 0;
   WaitSummary added_wait_ms;
   WaitSummary moved_wait_ms;
 
   int64_t calls = 0;  // Connections that phones attempted.
   int64_t lost_with_backend = 0;
   int64_t lookups = 0;
-  int64_t share_pools = 0;  // Backends, or pools of them, whose share was judged.
+  int64_t share_pools = 0;                 // Backends, or pools of them, whose share was judged.
+  std::vector<WaitTally> waits_by_second;  // From time 0, with none left out.
   std::map<std::string, int64_t> broken_by_cause;
   std::map<std::string, int64_t> resets_by_cause;  // Of those that are broken by a reset.
   std::map<std::string, double> costs;             // Not the checker's: CPU and memory that the runner measured.
@@ -56,6 +59,12 @@ struct Report {
   // 0 if every row holds, 1 if a promise broke, and otherwise 2.
   [[nodiscard]] int exit_code() const;
 };
+
+// How long after its deadline a backend may hold connections.
+inline constexpr std::chrono::seconds time_to_close{15};
+
+// While a run goes on: whether a server of this machine still holds a connection whose drain was overdue at `restored`.
+[[nodiscard]] bool holds_overdue(const Scenario& scenario, const Folder& folder, LabTime restored);
 
 // Judges a run from the records in its folder.
 [[nodiscard]] Report check(const Scenario& scenario, const Folder& folder);

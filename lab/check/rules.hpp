@@ -59,6 +59,7 @@ void judge_shares(const Run& run, Report& report);
 // measures.cpp
 void measure_load(const Run& run, Report& report);
 void measure_moves(const Run& run, Report& report);
+void measure_withdrawals(const Run& run, Report& report);
 void measure_waits(const Run& run, Report& report);
 
 // Applies them all.

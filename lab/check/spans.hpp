@@ -31,6 +31,7 @@ class Spans {
   [[nodiscard]] Spans operator|(const Spans& other) const;
   [[nodiscard]] Spans operator&(const Spans& other) const { return ~(~*this | ~other); }
   [[nodiscard]] Spans operator~() const;
+  bool operator==(const Spans&) const = default;
   // Each span lasts `extra` longer.
   [[nodiscard]] Spans extended(Micros extra) const;
 

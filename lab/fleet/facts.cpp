@@ -12,9 +12,9 @@ namespace hover::lab {
 namespace {
 
 constexpr std::string_view file_prefix = "facts-";
-constexpr std::array<std::string_view, 16> kind_names{
-    "begin", "finish", "killed", "stopping", "stopped",  "started",   "paused",       "resumed",
-    "cut",   "healed", "lagged", "unlagged", "rehashed", "requested", "acknowledged", "listed"};
+constexpr std::array<std::string_view, 18> kind_names{
+    "begin", "finish", "killed", "stopping", "stopped",  "started",   "lost_disk",    "paused",   "resumed",
+    "cut",   "healed", "lagged", "unlagged", "rehashed", "requested", "acknowledged", "restored", "listed"};
 constexpr std::array<std::string_view, 6> change_names{"-", "add", "drain", "undrain", "remove", "weight"};
 
 template <typename Enum>

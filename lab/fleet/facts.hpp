@@ -11,12 +11,13 @@
 namespace hover::lab {
 
 enum class FactKind : std::uint8_t {
-  begin,     // the scenario's time 0
-  finish,    // its duration is over; the final check follows
-  killed,    // noted before the signal
-  stopping,  // noted before SIGTERM
-  stopped,   // the graceful stop is over
-  started,   // noted before the process starts. Nodes that run from the outset have one too, before begin
+  begin,      // the scenario's time 0
+  finish,     // its duration is over; the final check follows
+  killed,     // noted before the signal
+  stopping,   // noted before SIGTERM
+  stopped,    // the graceful stop is over
+  started,    // noted before the process starts. Nodes that run from the outset have one too, before begin
+  lost_disk,  // emptied or rolled back, while the node was down
   paused,
   resumed,
   cut,     // what `node` sends to `peers` is lost; unless `one_way`, the reverse too
@@ -26,6 +27,7 @@ enum class FactKind : std::uint8_t {
   rehashed,
   requested,     // `change` was first sent, for the backend `node` at `address`
   acknowledged,  // and now acknowledged; `value` is the counter of the backend set that holds it
+  restored,      // after the final check: the lab has started and woken every controller
   listed,        // after the final check: the control plane lists `node` at `address`, in the state that `change`
                  // leads to (add: active; drain: draining or drained; remove: leaving), with `weight`
 };

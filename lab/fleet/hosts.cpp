@@ -42,7 +42,7 @@ void Hosts::start(const Nodes& nodes, DiskState disk) {
     if (is_backend(node) && is_up(node)) node = gate_of(node);
     const bool host_is_off = node.kind == NodeKind::gate && !is_up(host_of(node));
     if (is_up(node) || host_is_off) continue;
-    change_disk(programs_.folder, node, disk);
+    change_disks({node}, disk);
     down.push_back(node);
     if (network_.has(host_of(node))) continue;
     booting.push_back({node, address(node)});
@@ -80,7 +80,7 @@ Hosts::Marks Hosts::kill(const Nodes& nodes, DiskState disk, bool balancers_host
   network_.silence(balancers);
   halt(victims);
   network_.remove(balancers);
-  for (const Node node : nodes) change_disk(programs_.folder, node, disk);
+  change_disks(nodes, disk);
   return mark_anew(nodes);
 }
 
@@ -141,7 +141,7 @@ Hosts::Marks Hosts::complete_stop(const Marks& stopping, DiskState disk) {
   const Nodes running = those_up(nodes);
   halt(running);
   note(running, FactKind::stopped);
-  for (const Node node : nodes) change_disk(programs_.folder, node, disk);
+  change_disks(nodes, disk);
   return marks_of(nodes);
 }
 
@@ -269,6 +269,11 @@ std::string Hosts::namespace_path(Node host) {
   const std::scoped_lock lock(mutex_);
   if (!network_.has(host)) throw Error("{0} is down. Start it with `hover-lab do start {0}`", name_of(host));
   return network_.space_of(host).path();
+}
+
+void Hosts::change_disks(const Nodes& nodes, DiskState disk) {
+  if (disk != DiskState::kept) note(nodes, FactKind::lost_disk);
+  for (const Node node : nodes) change_disk(programs_.folder, node, disk);
 }
 
 void Hosts::note(const Nodes& nodes, FactKind kind, ChangeKind change) {

@@ -70,6 +70,7 @@ class Hosts {
   void launch(const Nodes& nodes);
   void halt(const Nodes& nodes);
   void await_exit(const Marks& marks, bool gates_of_backends, Duration patience);
+  void change_disks(const Nodes& nodes, DiskState disk);
   void note(const Nodes& nodes, FactKind kind, ChangeKind change = ChangeKind::none);
   [[nodiscard]] std::vector<pid_t> processes_of(const Nodes& nodes);
   // Those, and the process of each gate among the nodes.

@@ -177,7 +177,7 @@ void Director::pause(const Event& event, Instant start) {
 
 // It ends with the scenario's duration at the latest. Meanwhile the nodes may start more processes.
 void Director::starve(const Event& event, Instant start) {
-  constexpr Duration look_every = 250ms;
+  static constexpr Duration look_every = 250ms;
   Instant end = event.for_s ? start + from_seconds(*event.for_s) : Instant::max();
   if (lab_.plan.checked) end = std::min(end, lab_.instant_of(lab_.scenario.duration_s));
   const auto hold = [&hosts = lab_.hosts, marks = lab_.hosts.marks_of(event.targets), share = event.cpu, end] {

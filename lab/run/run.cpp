@@ -36,6 +36,7 @@ class Run {
   void play();
   void show_progress();
   void final_check();
+  void restore_control_plane();
   void list_backends();
   void complete_records();
 
@@ -54,6 +55,7 @@ void Run::record() {
   figures_["most_open_s"] = to_seconds(steady_now() - serving);
   play();
   final_check();
+  restore_control_plane();
   list_backends();
   complete_records();
 }
@@ -114,14 +116,23 @@ void Run::final_check() {
   lab_.machines->reach(Stage::checked);
 }
 
-// Notes what the control plane holds at the end, for which it must run.
-void Run::list_backends() {
+// Overdue drains may have been waiting for it. Once their servers hold nothing, there is nothing more to see.
+void Run::restore_control_plane() {
   director_.wake(NodeKind::control);
   lab_.links.lift_lags();
   lab_.hosts.start(lab_.local(NodeKind::control));
+  if (lab_.plan.machine == 0) lab_.facts.note({.kind = FactKind::restored});
   director_.settle();
   if (!await(control_patience, [&] { return lab_.api->is_idle(); })) lab_.say("a change was never acknowledged");
   lab_.machines->reach(Stage::settled);
+  const auto all_closed = [&, restored = lab_.clock.now()] {
+    return !holds_overdue(lab_.scenario, lab_.folder, restored);
+  };
+  await(time_to_close, all_closed, 500ms);
+}
+
+// Notes what the control plane holds at the end.
+void Run::list_backends() {
   if (lab_.plan.machine == 0) {
     std::optional<std::map<std::uint32_t, Listing>> listed;
     if (!await(control_patience, [&] { return (listed = lab_.api->list()).has_value(); })) {

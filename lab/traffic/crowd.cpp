@@ -124,6 +124,8 @@ void Crowd::check_some() {
 
   RecordWriter<WaitBin> bins(role_.folder.records());
   for (const WaitBin& bin : histogram_.bins()) bins.write(bin);
+  RecordWriter<WaitTally> tallies(role_.folder.records());
+  for (const WaitTally& tally : tallies_) tallies.write(tally);
   check_done_ = true;
   ++cues_.crowds_checked;
 }
@@ -225,6 +227,13 @@ void Crowd::answered(Phone& phone, Micros due) {
   histogram_.add(added);
   const Micros began_at = cues_.began_at;
   if (outlook_.near_balancer_failure(due - began_at, present - began_at)) waits_.write({due, phone.line.flow, added});
+
+  if (began_at == 0 || due < began_at || due - began_at >= micros(scenario_.duration_s)) return;
+  const auto second = static_cast<size_t>((due - began_at) / one_second);
+  while (tallies_.size() <= second) tallies_.push_back({.second = static_cast<uint32_t>(tallies_.size())});
+  ++tallies_[second].messages;
+  if (added > 100 * one_millisecond) ++tallies_[second].over_100_ms;
+  if (added > one_second) ++tallies_[second].over_1_s;
 }
 
 // One record covers a busy spell: whatever excuses its first long wait excuses the later ones too.

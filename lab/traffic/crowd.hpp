@@ -126,6 +126,7 @@ class Crowd {
   Metronome dials_, messages_, hang_ups_, checks_, sweeps_;
 
   WaitHistogram histogram_;
+  std::vector<WaitTally> tallies_;  // By second.
   RecordWriter<Call> calls_;
   RecordWriter<Stall> stalls_;
   RecordWriter<Wait> waits_;

@@ -74,6 +74,11 @@ def test_a_missing_privilege_is_named(tmp_path):
     assert done.returncode == 2 and "lacks CAP_NET_ADMIN" in done.stderr, done.stderr
 
 
+def test_a_user_is_told_that_the_lab_needs_root():
+    done = subprocess.run(["unshare", "--map-user=1000", BIN / "hover-lab", "demo"], capture_output=True, text=True)
+    assert done.returncode == 2 and "needs root" in done.stderr and "sudo" in done.stderr, done.stderr
+
+
 def test_labs_run_side_by_side_and_down_ends_only_one(lab):
     first, second = lab(backends=1), lab(backends=2)
     lingering = first.popen("phone", "sh", "-c", "echo started; exec sleep 600")
@@ -120,8 +125,7 @@ def test_one_scenario_runs_across_machines(tmp_path):
             machines="$machines $!"
         done
         for machine in $machines; do wait $machine; done"""
-    as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
-    done = subprocess.run(["unshare", *as_root, "--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", script],
+    done = subprocess.run(["unshare", "--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", script],
                           cwd=tmp_path, capture_output=True, text=True, timeout=240)
     assert done.returncode == 0, done.stdout + done.stderr
     report = json.loads((tmp_path / "report.json").read_text())

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import pytest
 from conftest import eventually
 
 # Prints how long a datagram took to arrive, for each that does. Namespaces share the monotonic clock.
@@ -37,6 +38,17 @@ server, held = socket.create_server(("", int(os.environ["HOVER_PORT"]))), []
 while True:
     held.append(server.accept()[0])
     held[-1].send(b"hello")
+"""
+# Spins for three seconds on each line of its input, and prints its share of a core and its longest absence.
+SPIN = """
+import sys, time
+for _ in sys.stdin:
+    began = last = time.monotonic()
+    used, longest = time.process_time(), 0
+    while last < began + 3:
+        now = time.monotonic()
+        longest, last = max(longest, now - last), now
+    print((time.process_time() - used) / (last - began), longest, flush=True)
 """
 
 
@@ -107,6 +119,40 @@ def test_a_gate_is_one_process_and_a_backend_the_whole_host(lab):
     assert states_on(fleet, "backend:0")["hover"] == "T" != states_on(fleet, "backend:0")["hover-lab"]
     assert "hover" not in states_on(fleet, "backend:2") and "hover-lab" in states_on(fleet, "backend:2")
     eventually(lambda: "T" not in states_on(fleet, "backend:1").values())
+
+
+def test_a_starved_process_gets_its_share_and_a_paused_one_none(lab):
+    fleet = lab()
+    fleet.do("starve", "backend:0", "cpu=0.05", "for_s=60")
+    fleet.do("starve", "gate:1", "cpu=0.01", "for_s=1")
+    spinner = fleet.popen("backend:0", sys.executable, "-c", SPIN, stdin=subprocess.PIPE)
+    share, longest_absence_s = map(float, spinner.communicate("\n\n")[0].splitlines()[1].split())
+    assert 0.025 < share < 0.075 and longest_absence_s < 1
+    assert states_on(fleet, "backend:1")["hover"] != "T"
+    fleet.do("pause", "gate:0")
+    eventually(lambda: states_on(fleet, "backend:0")["hover"] == "T")
+    assert {states_on(fleet, "backend:0")["hover"] for _ in range(10)} == {"T"}
+
+
+def test_a_crash_takes_a_balancers_host_and_a_kill_leaves_its_program(lab):
+    fleet = lab(hello_ms=200)
+    fleet.do("kill", "balancer:0")
+    assert "xdp" in fleet.sh("balancer:0", "ip link show eth0")
+    fleet.do("crash", "balancer:0-1")
+    assert "is down" in fleet.exec("balancer:0", "true", check=False).stderr
+    eventually(lambda: not fleet.ecmp())
+    fleet.do("start", "balancer:0-1")
+    eventually(lambda: len(fleet.ecmp()) == 2)
+
+
+@pytest.mark.parametrize("disk, survives", [("kept", True), ("empty", False), ("old", False)])
+def test_a_killed_backend_keeps_its_gates_disk_unless_told_otherwise(lab, disk, survives):
+    fleet = lab()
+    later = f"{fleet.dir}/disks/memory/gate:0/later"
+    fleet.exec("backend:0", "touch", later)
+    fleet.do("kill", "backend:0", f"disk={disk}")
+    fleet.do("start", "backend:0")
+    assert (fleet.exec("backend:0", "test", "-e", later, check=False).returncode == 0) == survives
 
 
 def test_disks_are_kept_emptied_or_rolled_back(lab):

@@ -38,6 +38,7 @@ class Checker : public testing::Test {
     }
     fact(0, FactKind::begin, {});
     fact(duration_s, FactKind::finish, {});
+    fact(duration_s + 1, FactKind::restored, {});
   }
 
   Fact& fact(double at_s, FactKind kind, Node node, ChangeKind what = ChangeKind::none) {
@@ -55,7 +56,15 @@ class Checker : public testing::Test {
     if (what != ChangeKind::weight) listed[index].state = what == ChangeKind::undrain ? ChangeKind::add : what;
   }
 
-  void cut(double at_s, Node node, const std::vector<Node>& peers) { fact(at_s, FactKind::cut, node).peers = peers; }
+  void cut(double at_s, Node node, const std::vector<Node>& peers, double until_s = 1000) {
+    fact(at_s, FactKind::cut, node).peers = peers;
+    fact(until_s, FactKind::healed, node).peers = peers;
+  }
+
+  void down(double from_s, double to_s, Node node) {
+    fact(from_s, FactKind::killed, node);
+    fact(to_s, FactKind::started, node);
+  }
 
   // A connection whose handshake takes 1 ms. Its phone never hears its backend's name.
   FlowId call(double from_s, double to_s, int index, Ending ending = Ending::passed_final_check, int through = 0) {
@@ -110,6 +119,20 @@ class Checker : public testing::Test {
     EXPECT_THAT(result.broken_promises, Contains(StartsWith(row + " ")));
     EXPECT_EQ(result.exit_code(), 1);
     EXPECT_FALSE(boost::json::parse(to_json(result)).at("ok").as_bool());
+  }
+
+  // Backend 0 is drained with a deadline at 30 s. Expects that its time to close runs out at `due_s`.
+  void expect_closing_due_at(double due_s) {
+    change(10, ChangeKind::drain, 0);
+    server_resets(due_s - 0.5, call(1, 2, 0, Ending::vanished), 0);
+    EXPECT_EQ(report().open_past_deadline, 0);
+    server_resets(due_s + 0.5, call(1, 2, 0, Ending::vanished), 0);
+    expect_failure("open_past_deadline");
+  }
+
+  void leaves_ecmp(double from_s, double to_s, int index) {
+    evidence.ecmp_changes.push_back({micros(from_s), address_of(balancer(index)), 0});
+    evidence.ecmp_changes.push_back({micros(to_s), address_of(balancer(index)), 1});
   }
 
   Scenario scenario;
@@ -297,13 +320,65 @@ TEST_F(Checker, AGateOutOfTheControlPlanesReachGetsThreeSeconds) {
 }
 
 TEST_F(Checker, ABackendHasFifteenSecondsInServiceToCloseAfterItsDeadline) {
-  change(10, ChangeKind::drain, 0);
   fact(31, FactKind::paused, backend(0));
   fact(41, FactKind::resumed, backend(0));
-  server_resets(54, call(1, 2, 0, Ending::vanished), 0);
-  EXPECT_EQ(report().open_past_deadline, 0);
-  server_resets(56, call(1, 2, 0, Ending::vanished), 0);
-  expect_failure("open_past_deadline");
+  expect_closing_due_at(55);
+}
+
+TEST_F(Checker, TheTimeToCloseStandsStillWithoutAQuorum) {
+  down(20, 60, control(0));
+  fact(35, FactKind::paused, control(1));
+  fact(40, FactKind::resumed, control(1));
+  cut(42, control(1), {control(2)}, 44);
+  expect_closing_due_at(52);
+}
+
+TEST_F(Checker, LagAndTheLossOfOneControllerExcuseNoLateClose) {
+  down(20, 60, control(0));
+  fact(20, FactKind::lost_disk, control(0));
+  fact(20, FactKind::lagged, backend(0));
+  expect_closing_due_at(45);
+}
+
+TEST_F(Checker, AControllerWithoutItsDiskIsNoPartOfAQuorumUntilItHasMetOne) {
+  down(20, 22, control(0));
+  fact(20, FactKind::lost_disk, control(0));
+  down(21, 40, control(1));
+  down(41, 90, control(2));
+  expect_closing_due_at(55);
+}
+
+TEST_F(Checker, APathToAQuorumMayLeadThroughRunningBalancers) {
+  cut(20, backend(0), {control(0), control(1), control(2), balancer(0)});
+  cut(20, balancer(1), {control(0), control(1), control(2)});
+  down(35, 38, balancer(0));
+  expect_closing_due_at(48);
+}
+
+TEST_F(Checker, APathToAControllerOutsideTheQuorumIsNone) {
+  cut(20, control(0), {control(1), control(2)}, 50);
+  for (const Node host : {backend(0), balancer(0), balancer(1)}) cut(20, host, {control(1), control(2)});
+  expect_closing_due_at(65);
+}
+
+TEST_F(Checker, ADrainThatIsOverdueAtTheEndIsJudgedAfterTheControlPlaneIsRestored) {
+  for (const int index : {0, 1}) down(20, duration_s + 1, control(index));
+  expect_closing_due_at(duration_s + 16);
+}
+
+TEST_F(Checker, AWithdrawalIsFalseUnlessAnEventDisabledThatBalancer) {
+  down(10, 10.1, balancer(0));
+  leaves_ecmp(10.3, 12, 0);
+  cut(20, balancer(0), {{NodeKind::router, 0}}, 25);
+  leaves_ecmp(20.3, 25.1, 0);
+  EXPECT_EQ(report().false_withdrawals, 0);
+  leaves_ecmp(20.3, 21, 1);
+  cut(30, balancer(0), {control(0), control(1), control(2)});
+  // Two routers drop it for one silence.
+  leaves_ecmp(31, 32, 0);
+  leaves_ecmp(31.01, 32.01, 0);
+  EXPECT_EQ(report().false_withdrawals, 2);
+  EXPECT_TRUE(report().ok());
 }
 
 TEST_F(Checker, AnAcknowledgedChangeMustBeListed) {
