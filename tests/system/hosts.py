@@ -86,6 +86,7 @@ class Site:
                         "net.ipv4.conf.all.rp_filter=0")
         for host in hosts:
             self.plug_in(host)
+        self.imitate_network_cards()
         # Over veth a router would hash by a number that the sender's kernel changes at each retransmission.
         self.sh(PHONES, "sysctl -w net.core.txrehash=0")
         self.shell = self.popen(OPERATOR, "bash -e")
