@@ -47,4 +47,20 @@ HOVER_INLINE uint64_t bounded(uint64_t index, uint64_t size) {
   return index < size ? index : 0;
 }
 
+// An allowance that the control thread tops up. Racing spenders may overdraw it a little. Once it is spent it is only
+// read, so a flood does not bounce its cache line between cores.
+class Credit {
+ public:
+  [[nodiscard]] HOVER_INLINE bool spend() {
+    const uint32_t left = left_.get();
+    if (left != 0) left_.set(left - 1);
+    return left != 0;
+  }
+  [[nodiscard]] uint32_t left() const { return left_.get(); }
+  void set(uint32_t left) { left_.set(left); }
+
+ private:
+  Shared<uint32_t> left_;
+};
+
 }  // namespace hover

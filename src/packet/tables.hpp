@@ -35,22 +35,6 @@ struct LiveTable {
   }
 };
 
-// An allowance that the control thread tops up. Racing spenders may overdraw it a little. Once it is spent it is only
-// read, so a flood does not bounce its cache line between cores.
-class Credit {
- public:
-  [[nodiscard]] HOVER_INLINE bool spend() {
-    const uint32_t left = left_.get();
-    if (left != 0) left_.set(left - 1);
-    return left != 0;
-  }
-  [[nodiscard]] uint32_t left() const { return left_.get(); }
-  void set(uint32_t left) { left_.set(left); }
-
- private:
-  Shared<uint32_t> left_;
-};
-
 struct alignas(64) Credits {
   Credit best_effort;  // Lookups for packets that nothing speaks for.
   Credit handshakes;   // Lookups for the ACK that follows a remembered SYN.
