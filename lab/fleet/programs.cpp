@@ -74,6 +74,7 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
   if (control && first_start) words.emplace_back("--bootstrap");
   if (!control) words.insert(words.end(), {"--threads", std::to_string(gate ? gate_threads : balancer_threads)});
   if (gate || (!control && plan.engine == "xdp")) words.insert(words.end(), {"--interface", "eth0"});
+  if (!control && !gate && plan.engine != "xdp") words.insert(words.end(), {"--interface", "none"});
   return {words};
 }
 

@@ -45,6 +45,20 @@ std::optional<RouteFacts> ask_route(Ipv4 destination, Ipv4 source, unsigned flag
   return read_route(netlink);
 }
 
+int read_device_attribute(const nlattr* attribute, void* facts) {
+  DeviceFacts& device = *static_cast<DeviceFacts*>(facts);
+  if (mnl_attr_get_type(attribute) == IFLA_STATS64) {
+    const auto* stats = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute));
+    device.dropped_sends = load<uint64_t>(stats + offsetof(rtnl_link_stats64, tx_dropped));
+  }
+  if (mnl_attr_get_type(attribute) != IFLA_LINKINFO) return MNL_CB_OK;
+  const auto read_kind = [](const nlattr* inner, void* kind) -> int {
+    if (mnl_attr_get_type(inner) == IFLA_INFO_KIND) *static_cast<std::string*>(kind) = mnl_attr_get_str(inner);
+    return MNL_CB_OK;
+  };
+  return mnl_attr_parse_nested(attribute, read_kind, &device.kind);
+}
+
 }  // namespace
 
 std::optional<RouteFacts> route_to(Ipv4 destination, Ipv4 source) { return ask_route(destination, source, 0); }
@@ -70,6 +84,22 @@ uint32_t device_mtu(const std::string& device) {
   device.copy(request.ifr_name, IFNAMSIZ - 1);
   checked(ioctl(probe.get(), SIOCGIFMTU, &request), "read the MTU of " + device);
   return request.ifr_mtu;
+}
+
+std::optional<DeviceFacts> describe_device(const std::string& device) {
+  if (device.empty() || device.size() >= IF_NAMESIZE) return std::nullopt;
+  Netlink netlink(NETLINK_ROUTE);
+  mnl_attr_put_strz(netlink.begin(RTM_GETLINK, NLM_F_ACK, ifinfomsg{}), IFLA_IFNAME, device.c_str());
+  DeviceFacts facts;
+  const int error = netlink.finish([&](const nlmsghdr& answer) {
+    constexpr unsigned has_carrier = 1 << 16;  // IFF_LOWER_UP, whose header clashes with <net/if.h>.
+    const auto* link = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&answer));
+    facts.index = link->ifi_index;
+    facts.running = (link->ifi_flags & has_carrier) != 0;
+    mnl_attr_parse(&answer, sizeof(ifinfomsg), read_device_attribute, &facts);
+  });
+  if (error != 0) return std::nullopt;
+  return facts;
 }
 
 std::optional<long> sysctl_value(const std::string& path) {

@@ -26,6 +26,16 @@ inline constexpr Ipv4 any_phone = {0xcb007101};
 [[nodiscard]] std::optional<std::string> device_with(Ipv4 address);
 [[nodiscard]] uint32_t device_mtu(const std::string& device);
 
+struct DeviceFacts {
+  unsigned index = 0;
+  std::string kind;      // Such as "veth" or "vlan". Empty for a card.
+  bool running = false;  // It is up, and has a carrier.
+  uint64_t dropped_sends = 0;
+};
+
+// Nothing if there is no such device.
+[[nodiscard]] std::optional<DeviceFacts> describe_device(const std::string& device);
+
 // The number in /proc/sys/`path`, or nothing if this kernel has no such setting.
 [[nodiscard]] std::optional<long> sysctl_value(const std::string& path);
 

@@ -53,10 +53,17 @@ ReceiveBatch::ReceiveBatch() {
   for (size_t i = 0; i < batch_size; ++i) {
     vectors_[i] = {buffers_[i].data(), buffers_[i].size()};
     headers_[i] = header_for(sources_[i], vectors_[i]);
+    headers_[i].msg_hdr.msg_control = &notes_[i];
   }
 }
 
+uint8_t ReceiveBatch::tos(size_t i) const {
+  const cmsghdr* note = CMSG_FIRSTHDR(&headers_[i].msg_hdr);
+  return note != nullptr && note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_TOS ? *CMSG_DATA(note) : 0;
+}
+
 size_t ReceiveBatch::receive(const UdpSocket& socket) {
+  for (mmsghdr& header : headers_) header.msg_hdr.msg_controllen = sizeof(Note);
   return std::max(0, recvmmsg(socket.fd(), headers_.data(), batch_size, 0, nullptr));
 }
 

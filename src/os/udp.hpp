@@ -62,7 +62,15 @@ class ReceiveBatch {
   [[nodiscard]] std::span<uint8_t> bytes(size_t i) { return buffers_[i].first(headers_[i].msg_len); }
   [[nodiscard]] Ipv4 source(size_t i) const { return {ntohl(sources_[i].sin_addr.s_addr)}; }
 
+  // The IP header's type of service. Zero unless the socket has IP_RECVTOS.
+  [[nodiscard]] uint8_t tos(size_t i) const;
+
  private:
+  struct alignas(cmsghdr) Note {
+    std::array<uint8_t, CMSG_SPACE(1)> bytes;
+  };
+
+  std::array<Note, batch_size> notes_{};
   PacketBuffers buffers_;
   std::array<sockaddr_in, batch_size> sources_{};
   std::array<iovec, batch_size> vectors_{};

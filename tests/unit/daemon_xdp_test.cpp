@@ -135,6 +135,44 @@ TEST_F(Xdp, TheHostsOwnTrafficAndOversizedPacketsPassUp) {
   }
 }
 
+TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesThePhonesPacket) {
+  constexpr size_t inner_at = 14 + tunnel_overhead;
+  const auto marked = [](Bytes ip, uint8_t ecn) {
+    ip[1] |= ip[0] >> 4 == 4 ? ecn : ecn << 4;
+    if (ip[0] >> 4 == 4) seal_ipv4_header(ip.data(), 20);
+    return ip;
+  };
+  // RFC 6040's figure 4, by inner and outer field: not ECT, ECT(1), ECT(0), CE.
+  constexpr uint8_t dropped = 4;
+  constexpr uint8_t outcomes[4][4] = {{0, 0, 0, dropped}, {1, 1, 1, 3}, {2, 1, 2, 3}, {3, 3, 3, 3}};
+  for (const bool ipv6 : {false, true}) {
+    const Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn));
+    for (uint8_t fields = 0; fields < 16; ++fields) {
+      const uint8_t inner = fields / 4, outer = fields % 4, outcome = outcomes[inner][outer];
+      Bytes frame = in_ethernet(marked(in_udp(router, balancer_address(0), marked(packet, inner)), outer));
+      ASSERT_EQ(run(frame), outcome == dropped ? XDP_DROP : XDP_TX);
+      if (outcome == dropped) continue;
+      EXPECT_EQ(Bytes(frame.begin() + inner_at, frame.end()), marked(packet, outcome));
+    }
+  }
+}
+
+TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
+  const XdpEngine on_veth(TableLayout(config), true);
+  const Mapping its_memory = on_veth.map_tables();
+  std::ranges::copy(memory.bytes(), its_memory.bytes().begin());
+  for (const bool ipv6 : {false, true}) {
+    Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn));
+    Bytes frame = in_ethernet(packet);
+    EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_TX);
+    const uint32_t tcp_at = ipv6 ? 40 : 20, addresses_at = ipv6 ? 8 : 12;
+    store16(&packet[tcp_at + 16],
+            fold(add_words(protocol::tcp + packet.size() - tcp_at, &packet[addresses_at], tcp_at - addresses_at)));
+    frame = in_ethernet(packet);
+    EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_PASS);
+  }
+}
+
 TEST_F(Xdp, AJumboFrameInSeveralBuffersPassesUp) {
   Segment jumbo = calls[50].from_phone();
   jumbo.payload.resize(8'000);

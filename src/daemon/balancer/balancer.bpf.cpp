@@ -1,14 +1,15 @@
 // The XDP engine: packet/decide.hpp between an Ethernet frame coming in and one going back out.
-// Whatever it does not finish itself it passes up untouched, and the socket engine decides it again.
+// Whatever it does not finish itself it passes up, and the socket engine decides it again.
 #include "daemon/balancer/xdp_layout.hpp"
 #include "daemon/bpf_frame.hpp"
 #include "packet/decide.hpp"
+#include "packet/ecn.hpp"
 
 extern "C" {
 
 [[gnu::section(".maps")]] MappedValue tables_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
-[[gnu::section(".rodata")]] extern const volatile hover::XdpSizes sizes = {};
+[[gnu::section(".rodata")]] extern const volatile hover::XdpConstants constants = {};
 
 }  // extern "C"
 
@@ -21,10 +22,11 @@ struct XdpView {
   [[nodiscard]] HOVER_INLINE Tables& tables() const { return *fixed; }
   [[nodiscard]] HOVER_INLINE Credits& credits() const { return fixed->credits[static_cast<int>(Engine::xdp)]; }
   [[nodiscard]] HOVER_INLINE TrackingBucket& bucket(uint32_t index) const {
-    return tracking()[bounded(index, sizes.tracking_buckets)];
+    return tracking()[bounded(index, constants.tracking_buckets)];
   }
   [[nodiscard]] HOVER_INLINE Shared<uint64_t>& filter_word(uint32_t index) const {
-    return reinterpret_cast<Shared<uint64_t>*>(tracking() + sizes.tracking_buckets)[bounded(index, sizes.filter_words)];
+    return reinterpret_cast<Shared<uint64_t>*>(tracking() +
+                                               constants.tracking_buckets)[bounded(index, constants.filter_words)];
   }
 
   [[nodiscard]] HOVER_INLINE TrackingBucket* tracking() const { return reinterpret_cast<TrackingBucket*>(fixed + 1); }
@@ -77,6 +79,11 @@ struct Job {
     return open_datagram(tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, packet_at);
   }
 
+  // The ECN field of the tunnel's header, once open_tunnel() has stepped over it.
+  [[nodiscard]] HOVER_INLINE Ecn outer_ecn() const {
+    return packet_at == ethernet_size ? Ecn::not_ect : ecn_in(frame.begin[ethernet_size + 1]);
+  }
+
   // Only the first buffer of a jumbo frame is in reach, so its packet looks cut short.
   [[nodiscard]] HOVER_INLINE int drop(Drop reason) const {
     if (reason == Drop::truncated) {
@@ -89,6 +96,19 @@ struct Job {
 
   [[nodiscard]] HOVER_INLINE uint16_t ethertype() const { return load16(frame.begin + 12); }
 };
+
+// A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
+// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
+HOVER_INLINE bool may_be_unfinished(const Job& job, const Packet& packet) {
+  const uint8_t* tcp = job.packet() + bounded(packet.transport_at, 256);
+  if (tcp + 18 > job.frame.end) return true;
+  // The sum is the same in either byte order, and an IPv4 address's marker adds nothing to it.
+  const auto halves = [](uint64_t word) { return (word >> 32) + static_cast<uint32_t>(word); };
+  const uint64_t sum = halves(packet.source.head) + halves(packet.source.tail) + halves(packet.destination.head) +
+                       halves(packet.destination.tail) +
+                       __builtin_bswap32(protocol::tcp + packet.length - packet.transport_at);
+  return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
+}
 
 HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& label, Seek seek) {
   Tables& tables = job.tables;
@@ -103,6 +123,7 @@ HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& l
   }
   // A peer or gate on this link would be sent the frame back, and is no router.
   if (label.leg != Leg::to_gate) return XDP_PASS;
+  if (constants.virtual_link != 0 && may_be_unfinished(job, arrival.packet)) return XDP_PASS;
   const int action = send_back(job.context, tables, verdict, arrival, job.packet_at);
   if (action == XDP_TX) ++job.counts.forwarded;
   return action;
@@ -128,6 +149,7 @@ constexpr int unusual = -1;
 int balance_usual_frame(Job job) {
   Label label;
   if (!job.holds_ip() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
+  if (may_change_inner(job.outer_ecn())) return unusual;
   Arrival arrival;
   if (is_usual_ipv4(job.packet(), job.frame.end)) [[likely]]
     return balance_packet(job, arrival, {}, Seek::usual_place);
@@ -140,6 +162,7 @@ HOVER_INLINE int balance_frame(Job job) {
   if (!job.holds_ip()) return XDP_PASS;
   Label label;
   if (const Drop fault = job.open_tunnel(label); fault != Drop::none) return job.drop(fault);
+  if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
   // Keeps both in memory. Split into registers, their fields would all be spilled again at each of the parser's exits,
   // and the verifier would have more states to tell apart.
   Arrival arrival;

@@ -3,15 +3,11 @@
 
 #include <future>
 
-#include "daemon/balancer/beacon.hpp"
+#include "daemon/balancer/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
-#include "daemon/balancer/plain_ip.hpp"
-#include "daemon/balancer/socket_engine.hpp"
-#include "daemon/balancer/xdp_engine.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
-#include "os/routing.hpp"
 
 namespace hover {
 namespace {
@@ -107,19 +103,14 @@ class BalancerDaemon {
       : options_(options),
         folder_(claim_folder(options.state_dir)),
         set_path_(options.state_dir / "backend-set"),
-        layout_(options.fleet),
-        xdp_(options.interface.empty() ? nullptr : std::make_unique<XdpEngine>(layout_)),
-        tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.size())),
-        balancer_(options.fleet, keys, {options.address, random_seed()}, layout_.view(tables_.bytes()),
+        forwarding_(options, referrals_),
+        balancer_(options.fleet, keys, {options.address, random_seed()}, forwarding_.view(),
                   read_stored_set(set_path_, keys), now()),
         control_(options.address),
         metrics_("balancer", options.address, keys),
         packet_socket_(options.address, 0),
-        packets_out_(packet_socket_),
-        plain_(options.fleet.routers.empty() ? open_service_device(options.fleet.service, options.threads)
-                                             : std::vector<TunQueue>()),
-        engine_(options.address, options.threads, plain_, layout_.view(tables_.bytes()), referrals_) {
-    if (options.fleet.routers.empty()) beacon_.emplace();
+        packets_out_(packet_socket_) {
+    forwarding_.start();
   }
 
   void run() {
@@ -154,14 +145,12 @@ class BalancerDaemon {
 
   void tick(Instant time) {
     if (const auto table = builder_.take()) balancer_.handle_table(*table);
-    PacketCounts counts = engine_.counts();
-    if (xdp_) counts += xdp_->counts();
+    PacketCounts counts = forwarding_.counts();
     send_failures_ += packets_out_.take_failures();
     counts.drops.count(Drop::send_failed, send_failures_);
     balancer_.set_engine_counts(counts);
     balancer_.tick(time);
-    if (xdp_) tend_xdp();
-    if (beacon_) beacon_->answer(balancer_.ready());
+    forwarding_.tend(balancer_.ready(), time);
     metrics_.answer([&](Metrics& metrics) { describe(metrics, balancer_.stats()); });
 
     if (std::exchange(was_ready_, balancer_.ready()) != balancer_.ready()) {
@@ -170,12 +159,6 @@ class BalancerDaemon {
                    state.ready ? "ready" : "out of service", state.version.counter, state.load.claims);
     }
     stopped_ = departure_ && departure_->over(counts.forwarded, time);
-  }
-
-  // Until this balancer has caught up, the program of the process before it knows better.
-  void tend_xdp() {
-    renew_lease(layout_.view(tables_.bytes()).tables());
-    if (balancer_.ready() && !std::exchange(attached_, true)) attach_xdp(device_, xdp_->program_fd());
   }
 
   void send() {
@@ -193,25 +176,18 @@ class BalancerDaemon {
   Signals signals_;
   Fd folder_;
   std::filesystem::path set_path_;
-  TableLayout layout_;
-  unsigned device_ = options_.interface.empty() ? 0 : device_index(options_.interface);
-  std::unique_ptr<XdpEngine> xdp_;
-  Mapping tables_;
+  ReferralQueue referrals_;
+  Forwarding forwarding_;
   Balancer balancer_;
   ControlPort control_;
   MessageSender messages_out_{control_.fd()};
   MetricsServer metrics_;
   UdpSocket packet_socket_;
   SendBatch packets_out_;
-  ReferralQueue referrals_;
   TableBuilder builder_;
   LatestWorker keeper_{[this](const SignedSet& set) { write_stored_set(set_path_, set); }};
-  std::vector<TunQueue> plain_;
-  SocketEngine engine_;
-  std::optional<Beacon> beacon_;
   std::optional<Departure> departure_;
   uint64_t send_failures_ = 0;
-  bool attached_ = false;
   bool was_ready_ = false;
   bool stopped_ = false;
 };

@@ -1,5 +1,8 @@
 #include "daemon/balancer/socket_engine.hpp"
 
+#include "os/socket.hpp"
+#include "packet/ecn.hpp"
+
 namespace hover {
 
 SocketEngine::SocketEngine(Ipv4 address, unsigned threads, std::span<const TunQueue> plain, const TableView& view,
@@ -21,7 +24,9 @@ SocketEngine::Worker::Worker(Ipv4 address, const TunQueue* plain, const TableVie
       plain_(plain),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
       out_(address, data_port),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+      thread_([this](const std::stop_token& stop) { run(stop); }) {
+  set_option(listener_.fd(), IPPROTO_IP, IP_RECVTOS, 1);
+}
 
 PacketCounts SocketEngine::Worker::counts() {
   const std::scoped_lock lock(published_mutex_);
@@ -48,9 +53,12 @@ size_t SocketEngine::Worker::take_datagrams() {
       counts_.drops.count(Drop::first_syn);
       continue;
     }
+    const uint8_t* end = datagram.data() + datagram.size();
     Arrival arrival;
-    const Verdict verdict =
-        decide_datagram(view_, in_.source(i), datagram.data(), datagram.data() + datagram.size(), arrival);
+    Verdict verdict = decide_datagram(view_, in_.source(i), datagram.data(), end, arrival);
+    if (verdict.reason == Drop::none && !inherit_ecn(ecn_in(in_.tos(i)), &datagram[arrival.packet_at], end)) {
+      verdict = Verdict::drop(Drop::bad_tunnel);
+    }
     act(verdict, arrival, datagram);
   }
   return count;

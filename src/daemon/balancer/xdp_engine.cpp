@@ -7,30 +7,32 @@
 namespace hover {
 namespace {
 
-constexpr Duration lease = 2min;
+// Outlasts a restart, and the slowest router's notice that the hellos have stopped.
+constexpr Duration lease = 5s;
 constexpr size_t max_tables_size = 512 << 20;  // The verifier's limit on a variable offset.
 
-BpfObject load_program(const TableLayout& layout) {
+BpfObject load_program(const TableLayout& layout, bool virtual_link) {
   if (layout.size() >= max_tables_size) {
     throw Error("sizes: XDP can address {} MiB of tables, not {}; lower tracked_connections or fleet_connections",
                 max_tables_size >> 20, layout.size() >> 20);
   }
-  const XdpSizes sizes{layout.tracking_buckets, 1U << layout.filter_bits};
+  const XdpConstants constants{layout.tracking_buckets, 1U << layout.filter_bits, virtual_link ? 1U : 0U};
   BpfObject object(embedded::balancer_bpf());
   object.set_value_size("tables_map", layout.size());
   object.set_value_size("counts_map", sizeof(XdpCounts));
-  object.set_constants({reinterpret_cast<const uint8_t*>(&sizes), sizeof sizes});
+  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
   object.load();
   return object;
 }
 
 }  // namespace
 
-XdpEngine::XdpEngine(const TableLayout& layout) : object_(load_program(layout)), tables_size_(layout.size()) {}
+XdpEngine::XdpEngine(const TableLayout& layout, bool virtual_link)
+    : object_(load_program(layout, virtual_link)), tables_size_(layout.size()) {}
 
 Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), tables_size_}; }
 
-int XdpEngine::program_fd() const { return object_.program_fd("hover_balance"); }
+int XdpEngine::program_fd() const { return object_.program_fd(program_name); }
 
 PacketCounts XdpEngine::counts() const {
   const auto total = sum_per_cpu<XdpCounts>(object_.map_fd("counts_map"));

@@ -8,13 +8,11 @@
 namespace hover {
 
 // The XDP program, loaded but not yet attached, and the tables that it reads.
-//
-// A program stays attached when its process ends, and goes on forwarding by the tables that it has. The next process
-// fills tables of its own and takes over once it has caught up, so a restart or an upgrade leaves no gap, and two
-// versions never share a layout. A program that nobody takes over stands aside when its lease ends.
 class XdpEngine {
  public:
-  explicit XdpEngine(const TableLayout& layout);
+  static constexpr const char* program_name = "hover_balance";
+
+  explicit XdpEngine(const TableLayout& layout, bool virtual_link = false);
 
   [[nodiscard]] Mapping map_tables() const;
   [[nodiscard]] int program_fd() const;
@@ -25,7 +23,7 @@ class XdpEngine {
   size_t tables_size_;
 };
 
-// Must be called before the first packet, and then at least once a minute.
+// The program stands aside, and passes every frame up, until this is called and from 5 s after the last call.
 void renew_lease(Tables& tables);
 
 }  // namespace hover

@@ -8,9 +8,10 @@ namespace hover {
 
 // The program's read-only data. The verifier treats it as constants, and so can bound the two tables whose size is
 // configured. They follow Tables in one map value: tracking first, then the filter.
-struct XdpSizes {
+struct XdpConstants {
   uint32_t tracking_buckets;
   uint32_t filter_words;
+  uint32_t virtual_link;  // Whether packets may come with checksums that were left for a card to finish.
 };
 
 // What the program counts on each CPU.

@@ -1,0 +1,81 @@
+#include "daemon/balancer/attachment.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/balancer/xdp_engine.hpp"
+#include "fleet/error.hpp"
+#include "os/routing.hpp"
+
+namespace hover {
+namespace {
+
+bool names_a_device(const NodeOptions& options) {
+  return !options.interface.empty() && options.interface != no_interface;
+}
+
+}  // namespace
+
+std::string balancers_device(const NodeOptions& options) {
+  return names_a_device(options) ? options.interface : device_with(options.address).value_or("");
+}
+
+Attachment::Attachment(const NodeOptions& options, std::optional<int> program_fd)
+    : options_(options), program_fd_(program_fd), own_id_(program_fd ? program_id(*program_fd) : 0) {
+  const std::string device = balancers_device(options);
+  const uint32_t held = device.empty() ? 0 : attached_xdp(device_index(device)).id;
+  if (held == 0) return;
+  // Without the right to ask for its name, the program on a device that the operator named is taken to be ours.
+  const std::string name = program_name(held);
+  if (name.empty() ? names_a_device(options) : name == XdpEngine::program_name) predecessor_ = held;
+}
+
+void Attachment::tend(uint64_t sent) {
+  const std::string name = balancers_device(options_);
+  const auto device = describe_device(name);
+  attached_ = false;
+  if (!device || device->index == given_up_on_) return;
+  try {
+    if (const AttachedXdp held = attached_xdp(device->index); program_fd_ && held.id != own_id_) {
+      attach(*device, held);
+      checked_ = {sent, device->dropped_sends};
+      spdlog::info("forwarding in XDP on {}", name);
+    }
+    if (is_virtual_link(*device)) check_sending(*device, sent);
+    attached_ = program_fd_.has_value();
+  } catch (const Error& error) {
+    spdlog::warn("forwarding in threads, not in XDP on {}: {}", name, error.what());
+  }
+  if (!attached_) {
+    given_up_on_ = device->index;
+    remove_ours(*device);
+  }
+  predecessor_ = 0;
+}
+
+// Generic XDP gains little over the threads, and would hide that the driver has none.
+void Attachment::attach(const DeviceFacts& device, AttachedXdp held) const {
+  if (held.id != 0 && held.id != predecessor_) throw Error("the device holds another XDP program, number {}", held.id);
+  if (held.generic) detach_xdp(device.index, held);
+  attach_native_xdp(device.index, *program_fd_);
+}
+
+// A virtual link takes any program, but carries its frames only if the far end polls for them.
+void Attachment::check_sending(const DeviceFacts& device, uint64_t sent) {
+  constexpr uint64_t enough_to_judge = 3;
+  if (sent - checked_.sent < enough_to_judge) return;
+  const Tally before = std::exchange(checked_, {sent, device.dropped_sends});
+  if (device.dropped_sends - before.dropped >= sent - before.sent) {
+    throw Error("the link loses all that XDP sends. Run `ethtool -K DEVICE gro on` at its far end, and restart");
+  }
+}
+
+void Attachment::remove_ours(const DeviceFacts& device) const {
+  try {
+    const AttachedXdp held = attached_xdp(device.index);
+    if (held.id != 0 && (held.id == own_id_ || held.id == predecessor_)) detach_xdp(device.index, held);
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+}  // namespace hover

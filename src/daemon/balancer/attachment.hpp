@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "daemon/node.hpp"
+#include "os/host_facts.hpp"
+#include "os/xdp.hpp"
+
+namespace hover {
+
+// The value of --interface that asks for no XDP.
+inline constexpr std::string_view no_interface = "none";
+
+// The device that the operator named, or else the one that has the balancer's address now. Empty if none has.
+[[nodiscard]] std::string balancers_device(const NodeOptions& options);
+
+// Such a device hands packets to its peer without a card's work.
+[[nodiscard]] inline bool is_virtual_link(const DeviceFacts& device) { return device.kind == "veth"; }
+
+// Keeps the balancer's XDP program on its network device, where the device will have it.
+//
+// A program stays attached when its process ends, and goes on forwarding by the tables that it has. The next process
+// fills tables of its own and takes over once it has caught up, so a restart or an upgrade leaves no gap, and two
+// versions never share a layout. Another application's program is left alone.
+class Attachment {
+ public:
+  // With no program, all that it does is to remove the last process's. Needs CAP_SYS_ADMIN to recognise that one.
+  // Throws Error if the operator named a device that does not exist.
+  Attachment(const NodeOptions& options, std::optional<int> program_fd);
+
+  // Puts the program in its place, unless it is there or has been refused there. `sent` counts the frames that it has
+  // sent so far.
+  void tend(uint64_t sent);
+
+  // Whether the last process's program is still at work.
+  [[nodiscard]] bool has_predecessor() const { return predecessor_ != 0; }
+  [[nodiscard]] bool attached() const { return attached_; }
+
+ private:
+  struct Tally {
+    uint64_t sent = 0;
+    uint64_t dropped = 0;
+  };
+
+  void attach(const DeviceFacts& device, AttachedXdp held) const;
+  void check_sending(const DeviceFacts& device, uint64_t sent);
+  void remove_ours(const DeviceFacts& device) const;
+
+  const NodeOptions& options_;
+  std::optional<int> program_fd_;
+  uint32_t own_id_;
+  uint32_t predecessor_ = 0;
+  unsigned given_up_on_ = 0;  // A device's index. One that is made anew has another.
+  Tally checked_;
+  bool attached_ = false;
+};
+
+}  // namespace hover

@@ -1,0 +1,89 @@
+"""Which engine a balancer runs, on a host that has only it and one device."""
+
+import subprocess
+
+import pytest
+
+from conftest import BIN, eventually
+
+ADDRESS = "10.0.1.1"
+
+
+class Host:
+    def __init__(self, folder):
+        self.folder = folder
+        self.log = folder / "log"
+        self.first = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; read _"], stdin=subprocess.PIPE,
+                                      stdout=subprocess.PIPE)
+        self.first.stdout.readline()
+        self.enter = ["nsenter", "--net", "--target", str(self.first.pid)]
+        self.balancer = None
+        self.sh(f"""{BIN}/hover init --dir {folder}/fleet --ipv4 192.0.2.10 --ports 1883 --controllers 10.0.0.1 \
+                  --balancers {ADDRESS}
+                sysctl net.ipv4.conf.all.forwarding=1
+                ip link set lo up
+                ip link add eth0 up type veth peer wire
+                ip link set wire up
+                ethtool -K wire gro on
+                ip address add {ADDRESS}/24 dev eth0""")
+
+    def sh(self, script):
+        return subprocess.run([*self.enter, "sh", "-ec", script], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def start(self, *options):
+        self.stop()
+        with self.log.open("w") as log:
+            self.balancer = subprocess.Popen(
+                [*self.enter, BIN / "hover", "balancer", "--config", self.folder / "fleet/fleet.toml", "--address",
+                 ADDRESS, "--state-dir", self.folder / "state", "--threads", "1", *options], stdout=log, stderr=log)
+
+    def stop(self):
+        if self.balancer:
+            self.balancer.kill()
+            self.balancer.wait()
+
+    def says(self, words):
+        eventually(lambda: words in self.log.read_text() or self.balancer.poll() is not None)
+        assert self.balancer.poll() is None, self.log.read_text()
+
+    def program(self, device="eth0"):
+        return self.sh(f"ip link show {device}").partition("prog/xdp")[2].strip()
+
+
+@pytest.fixture(name="host")
+def one_host(tmp_path):
+    host = Host(tmp_path)
+    yield host
+    host.stop()
+    host.first.communicate()
+
+
+def test_xdp_is_the_default_and_a_start_without_it_removes_the_program(host):
+    host.start()
+    host.says("forwarding in XDP on eth0")
+    assert "hover_balance" in host.program()
+    host.start("--interface", "none")
+    eventually(lambda: not host.program())
+
+
+@pytest.mark.parametrize("mode", ["xdpgeneric", "xdpdrv"])
+def test_another_applications_program_stays(host, mode):
+    source = '[[gnu::section("xdp")]] int stranger() { return 2; }'
+    host.sh(f"""echo '{source}' | clang-19 -std=c23 -O2 -target bpf -xc -c - -o {host.folder}/stranger.o
+            ip link set eth0 {mode} obj {host.folder}/stranger.o sec xdp""")
+    host.start("--interface", "eth0")
+    host.says("forwarding in threads")
+    assert "stranger" in host.program()
+
+
+def test_a_device_with_only_generic_xdp_gets_none(host):
+    host.sh(f"ip address flush eth0; ip link add br0 up type bridge; ip address add {ADDRESS}/24 dev br0")
+    host.start()
+    host.says("forwarding in threads, not in XDP on br0")
+    assert not host.program("br0")
+
+
+def test_a_named_device_must_exist(host):
+    host.start("--interface", "eth9")
+    assert host.balancer.wait(20) != 0
+    assert "no network device eth9" in host.log.read_text()
