@@ -6,7 +6,7 @@
 #include "fleet/backend_set.hpp"
 #include "fleet/time.hpp"
 #include "packet/claim.hpp"
-#include "packet/parse.hpp"
+#include "packet/numbers.hpp"
 
 namespace hover {
 
@@ -144,13 +144,6 @@ struct PollAnswer {
 
 // ---- Lookups ----
 
-// Which of a packet's numbers a gate can judge it by.
-enum class Proof : uint8_t {
-  seq_and_ack,
-  seq,         // A RST without an ACK.
-  quoted_seq,  // An ICMP error: `seq` is one that the server sent.
-  none,        // An operator asks who holds the 5-tuple.
-};
 constexpr Proof last_of(Proof /*tag*/) { return Proof::none; }
 
 // A packet's headers: "is this yours?"
@@ -164,10 +157,8 @@ struct Lookup {
 
 // What a gate is asked about a packet from a phone.
 [[nodiscard]] inline Lookup lookup_for(const Packet& packet) {
-  const Proof proof = packet.kind == PacketKind::too_big ? Proof::quoted_seq
-                      : packet.has(tcp::ack)             ? Proof::seq_and_ack
-                                                         : Proof::seq;
-  return {.flow = packet.inbound_flow(), .proof = proof, .seq = packet.seq, .ack = packet.ack};
+  const Numbers numbers = Numbers::of(packet);
+  return {.flow = packet.inbound_flow(), .proof = numbers.proof, .seq = numbers.seq, .ack = numbers.ack};
 }
 
 enum class Ownership : uint8_t { none, half_open, established };
@@ -177,6 +168,9 @@ struct LookupAnswer {
   uint64_t serial = 0;
   Ownership ownership = Ownership::none;
   bool unsure = false;  // With no ownership: it may be a later segment of a handshake that is under way here.
+
+  // With ownership the same bit tells an operator that the connection is stamped.
+  [[nodiscard]] bool stamped() const { return ownership != Ownership::none && unsure; }
 };
 
 // Tells a gate that no member owns this connection. If the gate can show that it opened it, it resets the phone.

@@ -133,7 +133,7 @@ json::object flow_json(const FlowReport& report, const SharedSet& set) {
     holders.push_back({{"address", address_json(gate)},
                        {"id", backend != nullptr ? json::value(index_of(backend->id)) : json::value()},
                        {"connection", answer->ownership == Ownership::established ? "established" : "half-open"},
-                       {"stamped", answer->stamped}});
+                       {"stamped", answer->stamped()}});
   }
   const auto opinion_json = [](const auto& entry) {
     const Explanation said = entry.second.value_or(Explanation{});
