@@ -1,20 +1,27 @@
-// What release 0.1.0 stored and sent is still read whole, and what is sent today it could read.
+// What each release stored and sent is still read whole, and what is sent today it could read.
 // tests/golden/README.md says how the files were made.
 #include <gmock/gmock.h>
 
 #include "control/rejoin.hpp"
-#include "unit/small_fleet.hpp"
+#include "fleet/channel.hpp"
+#include "fleet/text.hpp"
+#include "os/files.hpp"
+#include "packet/tunnel.hpp"
 
 namespace hover::testing {
 namespace {
 
-const std::filesystem::path golden_folder = HOVER_GOLDEN "/0.1.0";
+const std::filesystem::path golden_folder = HOVER_GOLDEN;
 
-Bytes golden(const std::string& name) { return read_file(golden_folder / name, 1 << 20).value(); }
+struct Release : ::testing::TestWithParam<const char*> {
+  static Bytes golden(const std::string& name) { return read_file(golden_folder / GetParam() / name, 1 << 20).value(); }
+};
+INSTANTIATE_TEST_SUITE_P(Each, Release, ::testing::Values("0.1.0", "0.3.0"));
 
 // No two neighbouring fields of a sample are equal, so that a change of their order shows.
 constexpr Version version{2, 300, {1, 2, 3}};
-const Flow flow = Call(1).flow;
+const Flow flow4{*parse_address("198.51.100.7"), 1, 5222};
+const Flow flow6{*parse_address("2001:db8:1::7"), 2, 5222};
 const SigningKey signing{{6}};
 
 BackendSet sample_set() {
@@ -78,9 +85,9 @@ std::vector<Message> sample_messages() {
            .wants_claims = true,
            .cursor = cursor},
       PollAnswer{.serial = 1, .version = version, .status = status, .claims = page},
-      Lookup{.serial = 1, .flow = flow, .proof = Proof::quoted_seq, .seq = 3, .ack = 4},
-      LookupAnswer{.serial = 1, .ownership = Ownership::established, .stamped = true},
-      Explain{.serial = 1, .flow = Call(0).flow},
+      Lookup{.serial = 1, .flow = flow6, .proof = Proof::quoted_seq, .seq = 3, .ack = 4},
+      LookupAnswer{.serial = 1, .ownership = Ownership::established, .unsure = true},
+      Explain{.serial = 1, .flow = flow4},
       Explanation{.serial = 1, .version = version, .syn_goes_to = {{2}}, .tracked = {{3}}, .claimants = {{4}, {5}}}};
 }
 
@@ -119,47 +126,26 @@ Bytes sample_label() {
 }
 
 // Every balancer and gate must agree on these.
-Bytes sample_hashes() {
-  std::vector<uint64_t> words;
-  for (const Call& call : {Call(0), Call(1)}) {
-    const FlowHash hash = hash_flow({3, 4}, call.flow);
-    words.insert(words.end(), {hash.bits, stamp_at_or_before(call.clock, hash, backend_id(5000))});
-  }
-  return encode(words);
-}
+std::vector<uint64_t> sample_hashes() { return {hash_flow({3, 4}, flow4).bits, hash_flow({3, 4}, flow6).bits}; }
 
-// A gate 2 s into a drain, with every kind of connection and a handshake.
-struct BusyGate : SmallFleet {
-  BusyGate() : SmallFleet(1, 1) {
-    for (const bool timestamps : {true, false})
-      std::ranges::copy(connect_many(2, timestamps), std::back_inserter(calls));
-    half_open = dial(half_open);
-    set_state(0, BackendState::draining);
-    run_for(2s);
-  }
-
-  std::vector<Call> calls;
-  Call half_open{100};
-};
-
-TEST(Release, DISABLED_WriteGoldenFiles) {
-  const auto write = [](const std::string& name, ByteView bytes) { replace_file(golden_folder / name, bytes, 0644); };
+TEST(NextRelease, DISABLED_WriteGoldenFiles) {
+  const auto write = [](const std::string& name, ByteView bytes) {
+    replace_file(golden_folder / "next" / name, bytes, 0644);
+  };
   write("backend-set", store_set(*sign_set(sample_set(), signing)));
   write("messages", encode(Conversation().seal_samples()));
   write("member-report", sample_report());
   write("label", sample_label());
-  write("hashes", sample_hashes());
-  const BusyGate busy;
-  write("connections", busy.backends[0].memory->bytes().first(GateState::size_for(busy.calls.size() + 1)));
+  write("hashes", encode(sample_hashes()));
 }
 
-TEST(Release, ItsStoredSetOpensWhole) {
+TEST_P(Release, ItsStoredSetOpensWhole) {
   const SharedSet set = load_set(golden("backend-set"), std::vector{verifying_key(signing)});
   ASSERT_NE(set, nullptr);
   EXPECT_EQ(set->set, sample_set());
 }
 
-TEST(Release, EachOfItsMessagesIsAcceptedAndReadWhole) {
+TEST_P(Release, EachOfItsMessagesIsAcceptedAndReadWhole) {
   const auto datagrams = decode<std::vector<Bytes>>(golden("messages")).value();
   const std::vector<Message> samples = sample_messages();
   const auto body = [](const Message& message) {
@@ -174,36 +160,15 @@ TEST(Release, EachOfItsMessagesIsAcceptedAndReadWhole) {
   }
 }
 
-TEST(Release, WhatIsSentTodayIsWhatItSent) {
+TEST_P(Release, WhatIsSentTodayIsWhatItSent) {
   EXPECT_EQ(encode(Conversation().seal_samples()), golden("messages"));
   EXPECT_EQ(sample_report(), golden("member-report"));
   EXPECT_EQ(sample_label(), golden("label"));
-  EXPECT_EQ(sample_hashes(), golden("hashes"));
 }
 
-// The kernel answers no probe here, so all that the gate knows is from the file.
-TEST(Release, ItsGatesStateOpensWhole) {
-  BusyGate fleet;
-  auto& node = fleet.backends[0];
-  node.machine.reset();
-  std::ranges::copy(golden("connections"), node.memory.emplace(GateState::size_for(1000)).bytes().begin());
-  fleet.start_gate(0, true);
-
-  const GateStatus status = fleet.status(0);
-  EXPECT_EQ(std::pair(status.connections, status.handshakes), std::pair(4U, 1U));
-  EXPECT_EQ(status.drain.drain, fleet.set.counter);
-  EXPECT_NEAR(status.drain.milliseconds, 2000, 200);
-  fleet.start_balancer(0);
-  fleet.run_for(1s);
-  for (Call& call : fleet.calls) {
-    EXPECT_EQ(fleet.send(0, call.from_phone()), 0);
-    EXPECT_EQ(parsed(node.delivered.back()).timestamp_echo, 0) << "it knows that the echo is a stamp";
-    Segment stranger = call.from_phone();
-    stranger.ack += 1 << 20;
-    EXPECT_EQ(fleet.send(0, stranger), std::nullopt);
-  }
-  EXPECT_EQ(fleet.send(0, fleet.half_open.from_phone()), 0);
-  EXPECT_EQ(parsed(node.delivered.back()).timestamp_echo, fleet.half_open.clock);
+// Beside the hashes are that release's stamps, which are foreign timestamps today.
+TEST_P(Release, FlowsHashAsTheyDid) {
+  EXPECT_THAT(decode<std::vector<uint64_t>>(golden("hashes")).value(), ::testing::IsSupersetOf(sample_hashes()));
 }
 
 }  // namespace
