@@ -52,6 +52,15 @@ That packet bears the dead connection's first sequence number, but it is the end
 checker to pass it, and took that out again: the promise is stated by 5-tuple and sequence number, and the product can keep
 it as stated ([lab-wire](lab-wire.md)).
 
+## When is a late close the product's fault?
+
+A gate closes at a deadline only on a quorum's word, so the checker must know when one could be had. Asking the controllers who
+leads would excuse the product's own slowness, such as a long election. So it works only from the faults that the lab dealt: who ran, who was cut
+from whom, and who had lost a disk and not yet met a quorum. It allows any chain of running balancers as a path, whether or not the product uses it.
+
+The old rule also skipped any drain whose 15 s ran past the last call. With the control plane down to the end, that would have been all of
+them. The lab now restores the control plane and waits, and stops early only when its servers' own records show nothing held.
+
 ## A wrong guess about shares
 
 We first judged shares from the very first connection, on the grounds that the starting set is no change. Three of 17

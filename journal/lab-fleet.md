@@ -20,7 +20,33 @@ choice, but nginx puts itself into a new session, and a program from `exec` is n
 
 Killing a server closes its sockets, and the kernel sends a FIN or RST for each. Those leave only through the gate. So the
 lab removes the fabric's route to the host, kills the gate, waits for it, and only then kills the server. A restart gets a
-new namespace. Namespaces share a boot id, by which a real gate knows that its state is stale, so the lab deletes the state.
+new namespace, whose cookie tells the gate that this is a new life. Its disk stays, as a real host's does.
+
+## Starving a process
+
+An overload that took 44 machines to show must show on one, so the lab has to make a process slow without making it absent.
+
+| Option | Why not, or why |
+| --- | --- |
+| A cgroup's CPU quota | Not built. Hosts mount the controller in two ways, with different files, and a cgroup has a name, which a killed lab would leave behind |
+| `SCHED_DEADLINE` | Not built. It limits a thread and not a process, and such a thread cannot start another |
+| Niceness | It does nothing on an idle machine |
+| SIGSTOP and SIGCONT, with the slice steered by the process's CPU clock | Chosen |
+
+We first took a period of 10 ms, thinking that shorter was smoother. But stopping and waking threads is charged to the process, and
+at small shares that left it no time to work in, and still overran. The period is now 2 ms divided by the share, from 10 to 100 ms, and a
+debt halves the slices where it used to quarter them. Spinning processes, for 10 s each, with a load average of 25 to 32 on 32 cores:
+
+| Share asked | Threads | Got, and longest absence, at 10 ms | Now |
+| --- | --- | --- | --- |
+| 0.5 | 4 | 0.497, 75 ms | 0.495, 122 ms |
+| 0.1 | 4 | 0.098, 134 ms | 0.100, 60 ms |
+| 0.02 | 1 | 0.020, 253 ms | 0.020, 200 ms |
+| 0.02 | 4 | 0.027, 466 ms | 0.020, 200 ms |
+| 0.005 | 1 | 0.011, 725 ms | 0.005, 300 ms |
+| 0.005 | 4 | 0.048, 315 ms | 0.013, 200 ms |
+
+An absence of several periods is a slice in which the busy machine did not run the process at all.
 
 ## What the kernel would not do
 

@@ -23,17 +23,20 @@ std::optional<Duration> cpu_time_of(pid_t pid) {
 
 }  // namespace
 
+Duration Ration::period(double share) { return std::clamp<Duration>(from_seconds(0.002 / share), 10ms, 100ms); }
+
 Duration Ration::next(double share, Duration used, Duration passed) {
   constexpr double longest_debt_s = 5;
   constexpr double periods_to_settle = 4;
-  constexpr double shortest_slice_s = 1e-6;
-  const double due_s = share * to_seconds(period);
+  constexpr double shortest_slice_s = 100e-6;
+  const double period_s = to_seconds(period(share));
+  const double due_s = share * period_s;
   credit_s_ = std::clamp(credit_s_ + share * to_seconds(passed) - to_seconds(used), -share * longest_debt_s,
                          due_s * periods_to_settle);
   // A debt is paid by running slower. Paid by not running, it would be a pause.
-  const double wanted_s = std::max(due_s + credit_s_ / periods_to_settle, due_s / 4);
+  const double wanted_s = std::max(due_s + credit_s_ / periods_to_settle, due_s / 2);
   const double growth = wanted_s / std::max(to_seconds(used), wanted_s / 2);
-  slice_s_ = slice_s_ == 0 ? due_s : std::clamp(slice_s_ * growth, shortest_slice_s, to_seconds(period));
+  slice_s_ = slice_s_ == 0 ? due_s : std::clamp(slice_s_ * growth, shortest_slice_s, period_s);
   return from_seconds(slice_s_);
 }
 
@@ -70,8 +73,8 @@ void Brakes::deal_slices(pid_t pid) {
     const Duration slice = ration.next(share, *used - *before, now - std::exchange(began, now));
     before = used;
     std::this_thread::sleep_for(slice);
-    if (slice < Ration::period) ::kill(pid, SIGSTOP);
-    std::this_thread::sleep_until(began + Ration::period);
+    if (slice < Ration::period(share)) ::kill(pid, SIGSTOP);
+    std::this_thread::sleep_until(began + Ration::period(share));
   }
 }
 

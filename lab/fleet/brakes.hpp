@@ -12,8 +12,9 @@ namespace hover::lab {
 // How long a starved process may run in each period, so that it gets its share of a core whatever its threads do.
 class Ration {
  public:
-  // Short beside any timeout in the fleet, so that a starved process is slow and never absent.
-  static constexpr Duration period = 10ms;
+  // Long enough that stopping and waking its threads is a small part of the share. Short beside the fleet's timeouts,
+  // so that a starved process is slow and never absent.
+  [[nodiscard]] static Duration period(double share);
 
   // The next slice, given that the process used `used` of CPU in the `passed` since the last call.
   [[nodiscard]] Duration next(double share, Duration used, Duration passed);
