@@ -67,7 +67,7 @@ ShippedProgram::ShippedProgram(Workload& workload)
   tending_ = std::jthread([view](const std::stop_token& stop) {
     for (Allowances allowances(view.tables()); !stop.stop_requested();) {
       std::this_thread::sleep_for(Balancer::tick_interval);
-      allowances.tick(Balancer::tick_interval, now());
+      allowances.tick(Balancer::tick_interval);
       renew_lease(view.tables());
     }
   });

@@ -32,8 +32,9 @@ Workload::Workload(Work work, uint32_t flows, double zipf) : work_(work), zipf_(
   while (flows_.size() < flows) {
     Draw flow = random_phone();
     flow.backend = set_.set.backends[random_() % backends].address;
-    flow.echo =
-        work == Work::stamped ? stamp_at_or_before(random_() | 1U << 31, hash_of(flow), id_of(flow.backend)) : 0;
+    flow.echo = work == Work::stamped
+                    ? Stamp{id_of(flow.backend), static_cast<uint32_t>(random_() | 1)}.write(hash_of(flow))
+                    : 0;
     flows_.push_back(flow);
   }
 }

@@ -10,11 +10,10 @@ class Allowances {
  public:
   explicit Allowances(Tables& tables);
 
-  void tick(Duration elapsed, Instant now);
+  void tick(Duration elapsed);
 
  private:
   Tables& tables_;
-  Instant flooded_until_;
 };
 
 }  // namespace hover

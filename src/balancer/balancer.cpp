@@ -8,9 +8,16 @@ namespace {
 constexpr Duration router_greeting_interval = 100ms;  // Controllers are greeted with the routers.
 constexpr Duration peer_greeting_interval = 250ms;
 
-// A balancer that has not run for this long has missed polls and perhaps changes.
-constexpr Duration longest_unnoticed_pause = 1s;
+// A balancer that has not run at all for as long as a change may take to spread must catch up. One that runs, however
+// slowly, stays in service: its peers are probably as busy.
+constexpr Duration longest_unnoticed_pause = 3s;
 constexpr Duration backlog_time = 200ms;
+
+// Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.
+constexpr Duration longest_paid_tick = 3 * Balancer::tick_interval;
+
+// Of all but polls and their answers.
+constexpr double relays_per_second = 20'000;
 
 }  // namespace
 
@@ -27,7 +34,13 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       lookups_(view, claims_, poller_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
-      last_tick_(now) {
+      relays_(relays_per_second),
+      last_tick_(now),
+      last_ran_(now) {
+  channel_.limit_relays([this](const Envelope& envelope) {
+    if (envelope.type == message_type<Poll>) return poller_.admits_relay(envelope.from);
+    return envelope.type == message_type<PollAnswer> || relays_.spend_share(envelope.from);
+  });
   configure_tables(view.tables(), config, keys.flow, identity.address);
   if (exchange_.adopt(std::move(stored))) follow_set(now);
 }
@@ -72,12 +85,14 @@ void Balancer::hear_greeting(const Received& message, const Greeting& greeting, 
 
 void Balancer::hear_version(const Received& message, const Version& version, bool vouched, Instant now) {
   if (catch_up_) catch_up_->hear(version, vouched, now);
+  if (vouched && version <= exchange_.version()) lookups_.note_vouched(now);
   exchange_.heard(message, version, now);
 }
 
 void Balancer::follow_set(Instant now) {
   new_set_ = exchange_.set();
   poller_.follow(new_set_, now);
+  install_settings(view_.tables(), in_force(new_set_.get(), config_));
   view_.tables().stamps.set(new_set_->set.settings.stamps ? 1 : 0);
 }
 
@@ -89,6 +104,7 @@ void Balancer::handle_table(const BuiltTable& table) {
 }
 
 void Balancer::handle_referral(const Referral& referral, Instant now) {
+  notice_pause(now);
   if (referral.arrival.packet.kind == PacketKind::fragment) {
     gather(referral, now);
   } else {
@@ -106,7 +122,7 @@ void Balancer::look_up(const Referral& referral, Instant now) {
       return outbox_.send(forward(view_.tables(), entry.backend(), route, Evidence::tracked), referral.bytes);
     }
   }
-  lookups_.hold(arrival, referral.bytes, now);
+  lookups_.hold(referral.errand, arrival, referral.bytes, now);
 }
 
 // Routers spread one packet's fragments over several balancers, so these agree on one of themselves to gather them.
@@ -123,17 +139,20 @@ void Balancer::gather(const Referral& referral, Instant now) {
   Verdict verdict = decide_packet(view_, whole->data(), whole->data() + whole->size(), arrival);
   if (arrival.packet.kind == PacketKind::fragment) verdict = Verdict::drop(Drop::bad_fragment);
   if (verdict.next_hop) outbox_.send(verdict, *whole);
-  if (verdict.errand != Errand::none) lookups_.hold(arrival, *whole, now);
+  if (verdict.errand != Errand::none) lookups_.hold(verdict.errand, arrival, *whole, now);
   if (verdict.reason != Drop::none) outbox_.drops.count(verdict.reason);
 }
 
 void Balancer::tick(Instant now) {
   notice_pause(now);
-  allowances_.tick(now - std::exchange(last_tick_, now), now);
+  const Duration elapsed = now - std::exchange(last_tick_, now);
+  const Duration paid = std::min(elapsed, longest_paid_tick);
+  allowances_.tick(elapsed);
+  relays_.earn(paid);
   exchange_.tick(now);
-  poller_.tick(now);
+  poller_.tick(paid, now);
   claims_.tick();
-  lookups_.tick(now);
+  lookups_.tick(paid, now);
   reassembler_.tick(now);
   if (catch_up_ && has_caught_up(now)) {
     catch_up_.reset();
@@ -148,8 +167,7 @@ bool Balancer::has_caught_up(Instant now) const {
 }
 
 void Balancer::notice_pause(Instant now) {
-  if (now - last_tick_ <= longest_unnoticed_pause) return;
-  last_tick_ = now - tick_interval;
+  if (now - std::exchange(last_ran_, now) <= longest_unnoticed_pause) return;
   catch_up_.emplace(now, now + backlog_time);
   poller_.start_over(now);
 }
@@ -158,6 +176,12 @@ void Balancer::withdraw(Instant now) {
   withdrawn_ = true;
   greet_routers_at_ = greet_peers_at_ = now;
   greet(now);
+}
+
+void Balancer::set_fault(std::string fault) {
+  if (fault == fault_) return;
+  fault_ = std::move(fault);
+  greet_routers_at_ = greet_peers_at_ = Instant::min();
 }
 
 void Balancer::greet(Instant now) {

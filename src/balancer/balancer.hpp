@@ -28,6 +28,8 @@ struct BalancerStats {
 // Give it each control datagram and each referral, and call tick() every tick_interval. After any of them, send
 // take_datagrams() to control ports and take_packets() to data ports. When take_new_set() gives a set, store it, and
 // pass its build_table() to handle_table() whenever that is ready.
+//
+// Queue each Lane apart and serve them in turns. Empty Lane::poll_answers before each tick, which judges the gates.
 class Balancer {
  public:
   static constexpr Duration tick_interval = 10ms;
@@ -46,15 +48,21 @@ class Balancer {
   void handle_table(const BuiltTable& table);
   void tick(Instant now);
 
+  // The queue of Lane::poll_answers has overflowed.
+  void handle_lost_answers() { poller_.excuse_misses(); }
+
   // Tells routers and peers to send no more. It goes on forwarding what they still do.
   void withdraw(Instant now);
+
+  // Why this host cannot forward, or empty if it can. The next tick tells routers and peers of a change.
+  void set_fault(std::string fault);
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
 
   // Whether it wants traffic.
-  [[nodiscard]] bool ready() const { return !catch_up_ && !withdrawn_; }
+  [[nodiscard]] bool ready() const { return !catch_up_ && !withdrawn_ && fault_.empty(); }
 
   void set_keys(const NodeKeys& keys);
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
@@ -87,9 +95,12 @@ class Balancer {
   Version table_version_;
   Digest table_digest_{};
   PacketCounts engine_counts_;
+  SharedBudget relays_;
   Instant last_tick_;
+  Instant last_ran_;
   Instant greet_routers_at_;
   Instant greet_peers_at_;
+  std::string fault_;
   bool withdrawn_ = false;
 };
 

@@ -8,6 +8,10 @@ namespace {
 // Of each kind of upkeep. All the buckets take five seconds.
 constexpr uint32_t buckets_per_tick = 512;
 
+FilterEntry entry_for(Claim claim, BackendId gate) {
+  return claim.is_whole_bucket() ? FilterEntry::whole_bucket(claim, gate) : FilterEntry::exact(claim);
+}
+
 }  // namespace
 
 // Each claim lands in three places far from the last one's. Asking for a page's worth at once overlaps the misses.
@@ -15,7 +19,7 @@ constexpr uint32_t buckets_per_tick = 512;
 HOVER_INLINE void ClaimIndex::prefetch(const std::vector<Claim>& claims) const {
   for (const Claim claim : claims) {
     __builtin_prefetch(&buckets_[claim.bucket()]);
-    __builtin_prefetch(&filter_word_of(view_, claim));
+    __builtin_prefetch(&filter_word_of(view_, {claim.bits}));
   }
   for (const Claim claim : claims) __builtin_prefetch(std::to_address(buckets_[claim.bucket()].end()));
 }
@@ -88,10 +92,9 @@ void ClaimIndex::append(BackendId gate, Claim claim) {
   bucket.push_back(cell_for(gate, claim));
   ++size_;
   claimants_[index_of(gate)].has_claimed = true;
-  if (claim.is_whole_bucket()) return;
-  if (claim.is_foreign()) view_.tables().foreign_buckets.assign(claim.bucket(), true);
-  Shared<uint64_t>& word = filter_word_of(view_, claim);
-  word.set(word.get() | filter_mask(claim));
+  const FilterEntry entry = entry_for(claim, gate);
+  Shared<uint64_t>& word = filter_word_of(view_, entry);
+  word.set(word.get() | entry.mask);
 }
 
 void ClaimIndex::mark_untidy(uint32_t bucket) {
@@ -105,13 +108,10 @@ void ClaimIndex::rewrite_filter(uint32_t bucket) {
   const uint32_t count = 1U << (filter_bits - Claim::bucket_bits);
   std::array<uint64_t, 256> words;  // Not zeroed, since only `count` of them are used.
   std::fill_n(words.begin(), count, 0);
-  bool foreign = false;
   for (const Cell cell : buckets_[bucket]) {
-    const Claim claim = cell.claim(bucket);
-    foreign = foreign || claim.is_foreign();
-    if (!claim.is_whole_bucket()) words[(claim.bits >> (32 - filter_bits)) % count] |= filter_mask(claim);
+    const FilterEntry entry = entry_for(cell.claim(bucket), cell.gate());
+    words[(entry.place >> (32 - filter_bits)) % count] |= entry.mask;
   }
-  view_.tables().foreign_buckets.assign(bucket, foreign);
   for (uint32_t i = 0; i < count; ++i) {
     Shared<uint64_t>& word = view_.filter_word(bucket * count + i);
     if (word.get() != words[i]) word.set(words[i]);

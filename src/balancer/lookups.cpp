@@ -1,143 +1,251 @@
 #include "balancer/lookups.hpp"
 
-#include <bit>
-
 #include "balancer/tracking.hpp"
 
 namespace hover {
 namespace {
 
-// A lookup outlasts a poll interval, so that a connection too new to have been claimed is still found. It asks again
-// after 1, 2, 4, 8 and 16 rounds, and gives up after one more.
+using Candidate = Inquiry::Candidate;
+
+// A lookup outlasts a poll interval, so that a connection too new to have been claimed is still found. It waits longer
+// for a live gate's answer, or for the rest of an orphan's proof.
 constexpr Duration round_time = 35ms;
-constexpr uint32_t last_round = 17;
+constexpr uint8_t usual_rounds = 17;
+constexpr uint8_t most_rounds = 60;
+constexpr uint8_t half_open_rounds = 3;
+constexpr uint8_t rounds_until_long_shot = 4;
+constexpr std::array<uint8_t, Inquiry::max_asks> rounds_until_ask = {0, 1, 12};  // From a candidate's first.
+constexpr size_t max_rounds_per_tick = 4'096;
 
-// How soon a later packet may reopen a question that every gate has answered with no.
-constexpr Duration reopen_after = 10ms;
+// How soon a copy of the same packet may reopen a question that every gate has answered with no.
+constexpr Duration reopen_after = 150ms;
 
-// Best effort, then reserved.
-constexpr std::array<size_t, 2> max_pending = {4'096, 32'768};
-constexpr std::array<size_t, 2> max_held_bytes = {2 << 20, 12 << 20};
-constexpr size_t fair_share_of_packets = 32;
+// Questions a second beyond those that begin a lookup: to a gate that has been asked already, to the rest of a bucket's
+// claimants for an orphan's proof, and to those for any other packet, which may end a 0.3.0 gate's handshake.
+constexpr double repeats_per_second = 2'000;
+constexpr double proofs_per_second = 20'000;
+constexpr double long_shots_per_second = 1'000;
+
+// Fair shares. An upload brings a whole window of packets in one round trip, and an abort a burst of RSTs.
+constexpr size_t packets_per_lookup = 32;
+constexpr size_t lookups_per_gate = 1'024;
+constexpr uint8_t lookups_per_flow_per_second = 32;
+constexpr size_t flow_slots = 1 << 16;
+
+// A question's serial is its lookup's key and an edition, which tells its answers from those to an earlier one.
+constexpr int edition_bits = 8;
 
 // Packets share a lookup only if they are of one kind and close in both numbers, and so of one connection.
 // One number alone proves too little for that: of a burst of RSTs, only the last may be exact.
-uint64_t serial_for(const Lookup& question, FlowHash hash) {
-  if (question.proof == Proof::seq) return remix(hash.bits + question.seq + 1);
-  return remix(hash.bits) +
-         (question.ack >> 20 << 14 | question.seq >> 20 << 2 | static_cast<uint32_t>(question.proof));
+uint64_t key_for(const Arrival& arrival) {
+  const Lookup question = lookup_for(arrival.packet);
+  if (question.proof == Proof::seq) return remix(arrival.hash.bits + question.seq + 1) >> edition_bits;
+  const uint32_t numbers = question.ack >> 20 << 14 | question.seq >> 20 << 2 | static_cast<uint32_t>(question.proof);
+  return remix(remix(arrival.hash.bits) + numbers) >> edition_bits;
 }
 
 }  // namespace
 
-void Lookups::hold(const Arrival& arrival, ByteView bytes, Instant now) {
-  Lookup question = lookup_for(arrival.packet);
-  question.serial = serial_for(question, arrival.hash);
-  auto found = pending_.find(question.serial);
+Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, Outbox& outbox)
+    : view_(view),
+      claims_(claims),
+      poller_(poller),
+      outbox_(outbox),
+      rooms_{Room{4'096, 2 << 20}, Room{32'768, 12 << 20}},
+      by_gate_(max_backends),
+      by_flow_(flow_slots),
+      repeats_(repeats_per_second),
+      proofs_(proofs_per_second),
+      long_shots_(long_shots_per_second) {}
+
+// Only a phone's first segment matches a cookie, so an earlier segment begins the lookup anew. So does one that finds
+// the lookup waiting on past its questions.
+void Lookups::hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
+  const uint64_t key = key_for(arrival);
+  const auto found = pending_.find(key);
   if (found == pending_.end()) {
-    const bool reserved = looks_real(arrival);
-    if (!has_room(reserved)) return outbox_.drops.count(Drop::queue_full);
-    found = pending_.emplace(question.serial, Pending{.hash = arrival.hash, .began = now, .reserved = reserved}).first;
-    timers_.push_back({now + round_time, now, question.serial});
-    ++count_.at(reserved);
-    ++started_;
+    if (const Drop refusal = begin(key, errand, arrival, bytes, now); refusal != Drop::none)
+      outbox_.drops.count(refusal);
+    return;
   }
-
   Pending& pending = found->second;
-  if (may_hold_more(pending)) {
-    pending.held.emplace_back(bytes.begin(), bytes.end());
-    held_bytes_.at(pending.reserved) += bytes.size();
+  const bool earlier = after(pending.inquiry.question().seq, arrival.packet.seq);
+  const bool stalled = pending.rounds >= usual_rounds && !pending.inquiry.all_answered();
+  if ((earlier || stalled) && begin(key, errand, arrival, bytes, now) == Drop::none) return;
+  join(pending, arrival, bytes, now);
+}
+
+// Takes over the packets of any lookup with this key, unless it is refused.
+Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
+  uint8_t& begun = by_flow_[arrival.hash.low() % flow_slots];
+  if (begun >= lookups_per_flow_per_second) return Drop::over_budget;
+
+  Pending fresh{.began = now, .posed_at = now};
+  Inquiry& inquiry = fresh.inquiry;
+  inquiry.pose(view_, arrival, next_serial(key));
+  inquiry.gather(view_, claims_);
+  const bool claimed = inquiry.any(&Candidate::claims);
+  const auto is_rival = [&](const Candidate& candidate) { return candidate.claims && !is_silent(candidate.gate); };
+  if (errand == Errand::doubt && claimed && !inquiry.any(is_rival) && !inquiry.ends_handshake()) return Drop::none;
+
+  // The filter on the packet path passes a few fakes that the claims themselves do not.
+  fresh.reserved = claimed || inquiry.ends_handshake() || arrival.bounced;
+  const auto candidates = inquiry.candidates();
+  if (!candidates.empty()) fresh.likeliest = std::ranges::max(candidates, {}, &Candidate::has_evidence).gate;
+  if (const Drop refusal = admit(fresh, errand); refusal != Drop::none) return refusal;
+  ++begun;
+  fresh.number = ++started_;
+  ++rooms_.at(fresh.reserved).lookups;
+  ++by_gate_[index_of(fresh.likeliest)];
+  keep(fresh, bytes);
+  if (const auto former = pending_.find(key); former != pending_.end()) {
+    for (const Bytes& packet : release(former)) keep(fresh, packet);
+  }
+  timers_.push_back({now + round_time, key, fresh.number});
+  ask(pending_.emplace(key, std::move(fresh)).first->second);
+  return Drop::none;
+}
+
+Drop Lookups::admit(const Pending& pending, Errand errand) {
+  const Room& room = rooms_.at(pending.reserved);
+  const size_t own = by_gate_[index_of(pending.likeliest)];
+  // Nothing speaks for a best-effort lookup, so its gate is no party to be fair to.
+  const bool fits = has_fair_room(room.lookups, room.most_lookups, pending.reserved ? own : 0, lookups_per_gate);
+  if (!fits || room.bytes >= room.most_bytes) return Drop::queue_full;
+  const bool paid = pending.reserved || errand == Errand::best_effort_lookup || view_.credits().best_effort.spend();
+  return paid ? Drop::none : Drop::over_budget;
+}
+
+// A gate that there is evidence for may have refused a stale packet, and own the next. Without one the question stays
+// the earliest segment, which is all that a gate whose claim has yet to come could recognise.
+void Lookups::join(Pending& pending, const Arrival& arrival, ByteView bytes, Instant now) {
+  keep(pending, bytes);
+  Inquiry& inquiry = pending.inquiry;
+  const auto is_spent = [](const Candidate& candidate) { return candidate.asks == Inquiry::max_asks; };
+  if (!inquiry.all_answered() || inquiry.any(is_spent)) return;
+  const bool same_place = arrival.packet.seq == inquiry.question().seq;
+  const bool replaces = same_place || inquiry.any(&Candidate::has_evidence);
+  const bool is_news = replaces && !(same_place && arrival.packet.ack == inquiry.question().ack);
+  if (!is_news && now - pending.posed_at < reopen_after) return;
+  if (!repeats_.spend(static_cast<double>(inquiry.candidates().size()))) return;
+
+  const uint64_t serial = next_serial(key_for(arrival));
+  if (replaces) {
+    inquiry.pose(view_, arrival, serial);
   } else {
-    outbox_.drops.count(Drop::queue_full);
+    inquiry.reopen(serial);
   }
-  if (pending.asked.empty() || (pending.all_answered() && now - pending.asked_at >= reopen_after)) {
-    pending.question = question;
-    pending.tracks = question.proof == Proof::seq_and_ack && !arrival.packet.has(tcp::rst);
-    if (may_carry_stamp(view_.tables(), arrival.packet) && !arrival.bounced) {
-      pending.named_by_stamp = read_stamp(arrival.packet.timestamp_echo, arrival.hash);
+  pending.posed_at = now;
+  ask(pending);
+}
+
+void Lookups::keep(Pending& pending, ByteView bytes) {
+  Room& room = rooms_.at(pending.reserved);
+  if (!has_fair_room(room.bytes, room.most_bytes, pending.held.size(), packets_per_lookup)) {
+    return outbox_.drops.count(Drop::queue_full);
+  }
+  pending.held.emplace_back(bytes.begin(), bytes.end());
+  room.bytes += bytes.size();
+}
+
+std::vector<Bytes> Lookups::release(PendingMap::iterator found) {
+  Pending& pending = found->second;
+  std::vector<Bytes> held = std::move(pending.held);
+  Room& room = rooms_.at(pending.reserved);
+  for (const Bytes& bytes : held) room.bytes -= bytes.size();
+  --room.lookups;
+  --by_gate_[index_of(pending.likeliest)];
+  pending_.erase(found);
+  return held;
+}
+
+// Asks the candidates that are new, and again those whose answer is overdue.
+void Lookups::ask(Pending& pending) {
+  for (Candidate& candidate : pending.inquiry.candidates()) {
+    if (candidate.answered || candidate.asks == Inquiry::max_asks) continue;
+    if (candidate.asked) {
+      const bool overdue = pending.rounds >= candidate.first_asked_in + rounds_until_ask.at(candidate.asks);
+      if (!overdue || is_silent(candidate.gate) || !repeats_.spend()) continue;
     }
-    pending.asked.clear();
-    ask(pending, now);
+    if (candidate.asks++ == 0) candidate.first_asked_in = pending.rounds;
+    candidate.asked = true;
+    candidate.answered = !poller_.send(candidate.gate, pending.inquiry.question());
   }
-}
-
-bool Lookups::has_room(bool reserved) const {
-  return count_.at(reserved) < max_pending.at(reserved) && held_bytes_.at(reserved) < max_held_bytes.at(reserved);
-}
-
-// An upload brings a whole window of packets in one round trip. It may fill half the room, and leaves the rest to
-// others.
-bool Lookups::may_hold_more(const Pending& pending) const {
-  const size_t room = max_held_bytes.at(pending.reserved);
-  return held_bytes_.at(pending.reserved) < (pending.held.size() < fair_share_of_packets ? room : room / 2);
-}
-
-// The filter on the packet path passes a few fakes that the claims themselves do not.
-bool Lookups::looks_real(const Arrival& arrival) const {
-  bool real = false;
-  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId /*gate*/, bool exact) { real = real || exact; });
-  view_.tables().recent_syns.recall(arrival.hash, arrival.packet.seq, [&](BackendId /*gate*/) { real = true; });
-  return real;
-}
-
-// Asks the candidates that are new or have not answered.
-void Lookups::ask(Pending& pending, Instant now) {
-  const auto consider = [&](BackendId gate) {
-    if (std::ranges::count(pending.asked, gate, &Asked::gate) == 0) pending.asked.push_back({gate});
-  };
-  claims_.for_each_claimant(pending.hash.high(), [&](BackendId gate, bool /*exact*/) { consider(gate); });
-  view_.tables().recent_syns.recall(pending.hash, pending.question.seq, consider);
-  if (pending.named_by_stamp) consider(*pending.named_by_stamp);
-  if (const Verdict placed = place_syn(view_.tables(), pending.hash); placed.next_hop) consider(placed.label.backend);
-
-  for (Asked& asked : pending.asked) {
-    if (!asked.answered) asked.answered = !poller_.send(asked.gate, pending.question);
-  }
-  pending.asked_at = now;
 }
 
 void Lookups::take(BackendId gate, const LookupAnswer& answer) {
-  const auto found = pending_.find(answer.serial);
+  const auto found = pending_.find(answer.serial >> edition_bits);
   if (found == pending_.end()) return;
   if (answer.ownership == Ownership::established) return finish(found, gate);
 
   // A SYN and its retransmission can reach two backends, so a half-open owner waits for the others' answers.
   Pending& pending = found->second;
   if (answer.ownership == Ownership::half_open) pending.half_open_owner = gate;
-  for (Asked& asked : pending.asked) asked.answered = asked.answered || asked.gate == gate;
-  if (pending.half_open_owner && pending.all_answered()) finish(found, pending.half_open_owner);
+  pending.inquiry.note(gate, answer);
+  if (pending.half_open_owner && pending.inquiry.all_answered()) finish(found, pending.half_open_owner);
 }
 
-void Lookups::tick(Instant now) {
-  for (; !timers_.empty() && timers_.front().due <= now; timers_.pop_front()) {
+void Lookups::tick(Duration elapsed, Instant now) {
+  for (Budget* budget : {&repeats_, &proofs_, &long_shots_}) budget->earn(elapsed);
+  if (now >= next_second_) {
+    next_second_ = now + 1s;
+    std::ranges::fill(by_flow_, 0);
+  }
+  for (size_t played = 0; played < max_rounds_per_tick && !timers_.empty() && timers_.front().due <= now;) {
     const Timer timer = timers_.front();
-    const auto found = pending_.find(timer.serial);
-    if (found == pending_.end() || found->second.began != timer.began) continue;
-    Pending& pending = found->second;
-    ++pending.rounds;
-    if (pending.rounds == last_round || (pending.half_open_owner && pending.rounds > 2)) {
-      finish(found, pending.half_open_owner);
-      continue;
+    timers_.pop_front();
+    const auto found = pending_.find(timer.key);
+    if (found == pending_.end() || found->second.number != timer.number) continue;
+    ++played;
+    if (play_round(found->second)) {
+      timers_.push_back({now + round_time, timer.key, timer.number});
+    } else {
+      finish(found, found->second.half_open_owner);
     }
-    if (std::has_single_bit(pending.rounds)) ask(pending, now);
-    timers_.push_back({now + round_time, timer.began, timer.serial});
   }
 }
 
+// Returns whether the lookup goes on.
+bool Lookups::play_round(Pending& pending) {
+  Inquiry& inquiry = pending.inquiry;
+  if (++pending.rounds >= half_open_rounds && pending.half_open_owner) return false;
+  if (!inquiry.is_wide() && !pending.half_open_owner) widen(pending);
+  inquiry.gather(view_, claims_);
+  ask(pending);
+
+  const bool seeks_proof = inquiry.may_be_orphan() && !poller_.any_silent();
+  const bool knows_every_claimant = poller_.claims_complete_at() > pending.began && vouched_at_ > pending.began;
+  if (seeks_proof && knows_every_claimant && inquiry.is_wide() && inquiry.all_answered() && proofs_.spend()) {
+    inquiry.report_orphan(poller_);
+    return false;
+  }
+  const auto may_yet_answer = [&](const Candidate& one) { return !one.answered && !is_silent(one.gate); };
+  return pending.rounds < (seeks_proof || inquiry.any(may_yet_answer) ? most_rounds : usual_rounds);
+}
+
+// A bucket has several claimants at any time, and one that the cookie does not name is rarely the owner.
+void Lookups::widen(Pending& pending) {
+  Inquiry& inquiry = pending.inquiry;
+  const bool for_proof = inquiry.may_be_orphan() && inquiry.all_answered() && !poller_.any_silent();
+  if (!for_proof && pending.rounds != rounds_until_long_shot) return;
+  double questions = 0;
+  claims_.for_each_claimant(inquiry.hash().high(), [&](BackendId /*gate*/, bool exact) { questions += exact ? 0 : 1; });
+  if ((for_proof ? proofs_ : long_shots_).spend(questions)) inquiry.widen();
+}
+
 void Lookups::finish(PendingMap::iterator found, std::optional<BackendId> owner) {
-  const Pending& pending = found->second;
+  const Inquiry& inquiry = found->second.inquiry;
   const Route route = owner ? view_.tables().route(*owner) : Route{};
-  if (owner && pending.tracks) track(view_, claims_, pending.hash, pending.question.seq, *owner);
-  for (const Bytes& bytes : pending.held) {
-    held_bytes_.at(pending.reserved) -= bytes.size();
+  if (owner && inquiry.expects_reply()) track(view_, claims_, inquiry.hash(), inquiry.question().seq, *owner);
+  for (const Bytes& bytes : release(found)) {
     if (owner && route.next_hop) {
       outbox_.send(forward(view_.tables(), *owner, route, Evidence::lookup), bytes);
     } else {
       outbox_.drops.count(Drop::no_owner);
     }
   }
-  --count_.at(pending.reserved);
-  pending_.erase(found);
 }
+
+uint64_t Lookups::next_serial(uint64_t key) { return key << edition_bits | ++edition_; }
 
 }  // namespace hover

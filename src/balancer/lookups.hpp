@@ -4,69 +4,86 @@
 
 #include <deque>
 
+#include "balancer/inquiry.hpp"
 #include "balancer/outbox.hpp"
-#include "balancer/poller.hpp"
 
 namespace hover {
 
-// The second-chance lookup. It holds a packet that has no evidence, asks every gate that might own it, and tracks and
-// forwards to the one that does. This is the only thing that makes tracking entries.
+// The second-chance lookup. It holds a packet that has no evidence, asks the gates that might own it, and tracks and
+// forwards to the one that does. This is the only thing that makes tracking entries. If it can prove that none does, it
+// tells the gates that may once have, so that one of them can reset the phone.
+//
+// The likely owners are asked at once. Every further question draws on a budget, so silence cannot multiply them.
 class Lookups {
  public:
-  Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, Outbox& outbox)
-      : view_(view), claims_(claims), poller_(poller), outbox_(outbox) {}
+  Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, Outbox& outbox);
 
-  void hold(const Arrival& arrival, ByteView bytes, Instant now);
+  void hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void take(BackendId gate, const LookupAnswer& answer);
-  void tick(Instant now);
+  void tick(Duration elapsed, Instant now);
+
+  // A controller has confirmed that this balancer's set is the newest.
+  void note_vouched(Instant now) { vouched_at_ = now; }
 
   [[nodiscard]] uint64_t started() const { return started_; }
 
  private:
-  struct Asked {
-    BackendId gate;
-    bool answered = false;
-  };
-
   // The packets of one connection that wait for one answer.
   struct Pending {
-    Lookup question;
-    FlowHash hash;
+    Inquiry inquiry;
     std::vector<Bytes> held;
-    std::vector<Asked> asked;
-    std::optional<BackendId> named_by_stamp;
     std::optional<BackendId> half_open_owner;
+    BackendId likeliest{};  // Whose share of the room it takes.
+    uint64_t number = 0;
     Instant began;
-    Instant asked_at;
-    uint32_t rounds = 0;
+    Instant posed_at;
+    uint8_t rounds = 0;
     bool reserved = false;
-    bool tracks = false;  // RSTs and ICMP errors are not followed by more, and make no entry.
-
-    [[nodiscard]] bool all_answered() const { return std::ranges::all_of(asked, &Asked::answered); }
   };
   using PendingMap = absl::flat_hash_map<uint64_t, Pending>;
 
   struct Timer {
     Instant due;
-    Instant began;
-    uint64_t serial;
+    uint64_t key;
+    uint64_t number;
   };
 
-  [[nodiscard]] bool has_room(bool reserved) const;
-  [[nodiscard]] bool may_hold_more(const Pending& pending) const;
-  [[nodiscard]] bool looks_real(const Arrival& arrival) const;
-  void ask(Pending& pending, Instant now);
+  // What pending lookups take up.
+  struct Room {
+    size_t most_lookups;
+    size_t most_bytes;
+    size_t lookups = 0;
+    size_t bytes = 0;
+  };
+
+  [[nodiscard]] Drop begin(uint64_t key, Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
+  [[nodiscard]] Drop admit(const Pending& pending, Errand errand);
+  void join(Pending& pending, const Arrival& arrival, ByteView bytes, Instant now);
+  void keep(Pending& pending, ByteView bytes);
+  [[nodiscard]] std::vector<Bytes> release(PendingMap::iterator found);
+  void ask(Pending& pending);
+  void widen(Pending& pending);
+  [[nodiscard]] bool play_round(Pending& pending);
   void finish(PendingMap::iterator found, std::optional<BackendId> owner);
+  [[nodiscard]] uint64_t next_serial(uint64_t key);
+  [[nodiscard]] bool is_silent(BackendId gate) const { return view_.tables().route(gate).silent; }
 
   TableView view_;
   const ClaimIndex& claims_;
   Poller& poller_;
   Outbox& outbox_;
-  PendingMap pending_;  // By the question's serial.
+  PendingMap pending_;
   std::deque<Timer> timers_;
-  std::array<size_t, 2> count_{};       // Of pending lookups: best effort, reserved.
-  std::array<size_t, 2> held_bytes_{};  // Likewise.
+  std::array<Room, 2> rooms_;      // Best effort, reserved.
+  std::vector<uint16_t> by_gate_;  // Pending lookups, by their likeliest owner.
+  std::vector<uint8_t> by_flow_;   // Lookups begun in this second, by part of the flow's hash.
+  Instant next_second_;
+  Budget repeats_;
+  Budget proofs_;
+  Budget long_shots_;
+  Instant vouched_at_ = Instant::min();
   uint64_t started_ = 0;
+  uint8_t edition_ = 0;
 };
 
 }  // namespace hover

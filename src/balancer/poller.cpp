@@ -5,26 +5,45 @@
 namespace hover {
 namespace {
 
-// A crash is noticed within longest_interval + misses_until_silent * retry_interval, one second. A cut loses packets
-// until the first retry, which also goes by a peer.
+// A crash is noticed within longest_interval + misses_until_silent * retry_interval, one second, or with nothing to
+// spare within longest_interval + longest_silence. A cut loses packets until the first retry, which also goes by a
+// peer.
 constexpr Duration longest_interval = 400ms;
 constexpr Duration retry_interval = 100ms;
 constexpr uint32_t misses_until_detour = 1;
 constexpr uint32_t misses_until_silent = 6;
+constexpr uint32_t missed_turns_until_silent = 3;
+constexpr Duration longest_silence = missed_turns_until_silent * longest_interval;
+
+// As shares of the turns in one second. Together with those they make twice the quiet rate.
+constexpr double spare_rate = 0.85;
+constexpr double spare_burst = 0.15;
+constexpr double least_spare_burst = 8;
+
+// A detoured gate's turns are this much rarer, so that one peer's spare budget can carry all of a balancer's.
+constexpr double detour_stretch = 2.5;
 
 // A gate that is told of a change needs a round trip to fetch it.
 constexpr Duration fetch_time = 20ms;
 
-// These keep the answers within the socket's buffer when thousands of gates have snapshots to send.
-constexpr uint32_t max_polls_per_tick = 512;
+// Turns that have fallen behind are made up a little faster than they come due, and never all at once.
+constexpr double catch_up_pace = 1.25;
+constexpr uint32_t least_turns_per_tick = 16;
+
+// A gate whose claims never stop changing gets 116,000 changes a second, and no more of the thread.
+constexpr uint32_t max_pages_per_tick = 4;
+
+// This keeps the answers within the socket's buffer when thousands of gates have snapshots to send.
 constexpr uint32_t max_hurried = 256;
 
 }  // namespace
 
-bool Poller::Watched::silent() const { return misses > misses_until_silent; }
-
 // A poll that only brought the link up, and is being followed by another, was not missed.
 bool Poller::Watched::overdue() const { return misses > 1 && !queued && !hurried; }
+
+std::optional<Instant> Poller::Watched::time_of(uint32_t poll) const {
+  return serial - poll < sent_at.size() ? std::optional(sent_at.at(poll % sent_at.size())) : std::nullopt;
+}
 
 // Retries and detours multiply the polls, which would keep a congested network or host congested. So a gate whose
 // answers come late, but do come, is given longer.
@@ -58,25 +77,65 @@ void Poller::follow(SharedSet set, Instant now) {
       gate.drain = entry.drain;
       gate.drain_began = now;
     }
-    if (!before || entry.changed_at > before->version.counter) gate.poll_at = now;
+    if (!before || entry.changed_at > before->version.counter) gate.turn_at = now;
   }
+  claims_complete_at_ = Instant::min();
   publish_routes();
 }
 
-void Poller::tick(Instant now) {
-  uint32_t polls = 0;
-  for (size_t scanned = 0; scanned < gates_.size() && polls < max_polls_per_tick; ++scanned) {
-    next_to_scan_ = (next_to_scan_ + 1) % gates_.size();
-    const Watched& gate = gates_[next_to_scan_];
-    if (!gate.address || now < gate.poll_at) continue;
-    poll(backend_id(next_to_scan_), now);
-    ++polls;
+void Poller::tick(Duration elapsed, Instant now) {
+  const double turns_per_second = static_cast<double>(members_.size()) * (1.0s / interval());
+  spare_.resize(spare_rate * turns_per_second, std::max(spare_burst * turns_per_second, least_spare_burst));
+  spare_.earn(elapsed);
+  auto turns =
+      std::max(least_turns_per_tick, static_cast<uint32_t>(catch_up_pace * turns_per_second * (elapsed / 1.0s)));
+
+  claims_complete_at_ = now;
+  any_silent_ = false;
+  for (size_t scanned = 0, index = last_turn_; scanned < gates_.size(); ++scanned) {
+    if (++index >= gates_.size()) index = 0;
+    Watched& gate = gates_[index];
+    if (!gate.address) continue;
+    if (std::exchange(gate.pages, 0) > max_pages_per_tick) {
+      enqueue(backend_id(index));
+    } else if (now >= gate.turn_at && turns > 0) {
+      --turns;
+      last_turn_ = index;
+      take_turn(backend_id(index), now);
+    } else if (now >= gate.retry_at) {
+      retry(backend_id(index), now);
+    }
+    claims_complete_at_ = std::min(claims_complete_at_, gate.complete_at);
+    any_silent_ = any_silent_ || gate.silent;
   }
   poll_queued(now);
   if (routes_stale_) publish_routes();
 }
 
-void Poller::poll(BackendId id, Instant now) {
+// None while the direct way works.
+Ipv4 Poller::relay_for(BackendId id, Instant now) const {
+  const Watched& gate = gates_[index_of(id)];
+  if (gate.direct_misses < misses_until_detour) return {};
+  const bool relay_works = gate.misses < 2 && peers_.reaches(gate.via, id, now);
+  return relay_works ? gate.via : peers_.relay_for(id, gate.serial / 2, now);
+}
+
+// With nothing to spare for trying both ways, turns try each in turn.
+void Poller::take_turn(BackendId id, Instant now) {
+  Watched& gate = gates_[index_of(id)];
+  const Ipv4 relay = relay_for(id, now);
+  const bool paid_for_both = gate.via && gate.misses == 0;  // By the longer wait for this turn.
+  if (!relay || paid_for_both || (!gate.silent && spare_.spend())) return poll(id, {true, relay}, now);
+  poll(id, gate.misses % 2 == 0 ? Ways{} : Ways{false, relay}, now);
+}
+
+void Poller::retry(BackendId id, Instant now) {
+  if (!spare_.has(2)) return;
+  const Ipv4 relay = relay_for(id, now);
+  if (spare_.spend(relay ? 2 : 1)) poll(id, {true, relay}, now);
+}
+
+void Poller::poll(BackendId id, Ways ways, Instant now) {
   Watched& gate = gates_[index_of(id)];
   hurried_ -= std::exchange(gate.hurried, false) ? 1 : 0;
   Poll request = poll_for(*set_, set_->set.backends[index_of(id)]);
@@ -85,24 +144,21 @@ void Poller::poll(BackendId id, Instant now) {
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   request.wants_claims = true;
   request.cursor = gate.cursor;
-  channel_.send(gate.address, request);
+  if (ways.direct) channel_.send(gate.address, request);
+  if (ways.relay) channel_.send(gate.address, request, ways.relay);
 
-  if (gate.direct_misses >= misses_until_detour) {
-    const bool relay_works = gate.misses < 2 && peers_.reaches(gate.via, id, now);
-    const Ipv4 relay = relay_works ? gate.via : peers_.relay_for(id, gate.serial / 2, now);
-    if (relay) channel_.send(gate.address, request, relay);
-  }
-  ++gate.direct_misses;
-  if (++gate.misses == misses_until_silent + 1) {
+  const bool has_missed_turns = gate.misses >= missed_turns_until_silent && now - gate.asked_at >= longest_silence;
+  if (!gate.silent && (gate.misses >= misses_until_silent || has_missed_turns)) {
+    gate.silent = true;
     gate.via = {};
     routes_stale_ = true;
   }
-  if (gate.misses == 1) {
-    gate.asked_at = now;
-    gate.poll_at = now + std::max(gate.patience, retry_interval);
-  } else {
-    gate.poll_at = now + (gate.misses > 4 * misses_until_silent ? longest_interval : retry_interval);
-  }
+  ++gate.direct_misses;
+  if (++gate.misses == 1) gate.asked_at = now;
+  gate.sent_at.at(gate.serial % gate.sent_at.size()) = now;
+  const Duration wait = gate.misses == 1 ? std::max(gate.patience, retry_interval) : retry_interval;
+  gate.retry_at = gate.silent ? Instant::max() : now + wait;
+  gate.turn_at = now + std::max(wait, interval());
 }
 
 void Poller::take(const Received& message, const PollAnswer& answer, Instant now) {
@@ -112,23 +168,26 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   note_way(gate, message.via);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
   if (!after(answer.serial, gate.answered) || after(answer.serial, gate.serial)) return;
-  if (!message.via && answer.serial == gate.answered + 1) gate.note_round_trip(now - gate.asked_at);
+  if (!message.via) gate.note_round_trip(now - gate.time_of(answer.serial).value_or(now - longest_interval));
   gate.answered = answer.serial;
   hurried_ -= std::exchange(gate.hurried, false) ? 1 : 0;
 
-  routes_stale_ = routes_stale_ || !gate.heard || gate.silent() || gate.accepting != answer.status.accepting;
+  routes_stale_ = routes_stale_ || !gate.heard || gate.silent || gate.accepting != answer.status.accepting;
   gate.heard = true;
+  gate.silent = false;
   gate.misses = 0;
   gate.accepting = answer.status.accepting;
   if (gate.drain != 0 && gate.drain == answer.status.drain.drain) answer.status.drain.backdate(gate.drain_began, now);
 
   const Backend& entry = set_->set.backends[index_of(*id)];
   const bool about_to_accept = entry.state == BackendState::active && answer.status.applied < entry.changed_at;
-  gate.poll_at = now + (about_to_accept ? fetch_time : interval());
+  gate.retry_at = about_to_accept ? now + fetch_time : Instant::max();
+  const auto rest = std::chrono::duration_cast<Duration>(interval() * (gate.via ? detour_stretch : 1));
+  if (gate.turn_at > now || gate.via) gate.turn_at = gate.time_of(gate.serial).value_or(now) + rest;
   connections_ -= std::exchange(gate.connections, answer.status.connections);
   connections_ += gate.connections;
   claims_.expect(connections_);
-  note_claims(*id, answer.claims);
+  note_claims(*id, answer);
   poll_queued(now);
 }
 
@@ -139,13 +198,18 @@ void Poller::note_way(Watched& gate, Ipv4 via) {
   routes_stale_ = true;
 }
 
-void Poller::note_claims(BackendId id, const ClaimPage& page) {
+void Poller::note_claims(BackendId id, const PollAnswer& answer) {
   Watched& gate = gates_[index_of(id)];
+  const ClaimPage& page = answer.claims;
   if (page.follows != gate.cursor) return;
   claims_.apply(id, page);
   gate.cursor = page.next;
   if (page.kind == PageKind::delta || !page.more) gate.has_all_claims = true;
-  if (page.more) enqueue(id);
+  if (!page.more) {
+    gate.complete_at = gate.time_of(answer.serial).value_or(gate.complete_at);
+  } else if (page.kind != PageKind::delta || ++gate.pages <= max_pages_per_tick) {
+    enqueue(id);
+  }
 }
 
 void Poller::hurry(Ipv4 address, Instant now) {
@@ -161,24 +225,33 @@ void Poller::poll_queued(Instant now) {
   for (; !queue_.empty() && hurried_ < max_hurried; queue_.pop_front()) {
     Watched& gate = gates_[index_of(queue_.front())];
     if (!std::exchange(gate.queued, false)) continue;
-    poll(queue_.front(), now);
+    poll(queue_.front(), {true, relay_for(queue_.front(), now)}, now);
     gate.hurried = true;
     ++hurried_;
   }
 }
 
+void Poller::excuse_misses() {
+  for (Watched& gate : gates_) {
+    if (gate.silent) continue;
+    gate.misses = 0;
+    if (!gate.via) gate.direct_misses = 0;
+    gate.retry_at = Instant::max();
+  }
+}
+
 void Poller::start_over(Instant now) {
+  excuse_misses();
   for (Watched& gate : gates_) {
     gate.answered = gate.serial;
     gate.has_all_claims = false;
-    gate.misses = std::min(gate.misses, misses_until_silent);
-    gate.poll_at = now;
+    gate.turn_at = now;
   }
 }
 
 bool Poller::caught_up(bool needed) const {
   return std::ranges::all_of(gates_, [&](const Watched& gate) {
-    return !gate.address || gate.has_all_claims || gate.silent() || (needed && gate.overdue());
+    return !gate.address || gate.has_all_claims || gate.silent || (needed && gate.overdue());
   });
 }
 
@@ -219,7 +292,7 @@ void Poller::publish_routes() {
   std::vector<Backend> accepting;
   std::ranges::copy_if(active, std::back_inserter(accepting), [&](const Backend& backend) {
     const Watched& gate = gates_[index_of(backend.id)];
-    return gate.accepting && !gate.silent();
+    return gate.accepting && !gate.silent;
   });
   if (accepting.empty()) accepting = std::move(active);
 
@@ -227,7 +300,7 @@ void Poller::publish_routes() {
   for (const Backend& backend : accepting) accepts[index_of(backend.id)] = true;
   for (size_t index = 0; index < gates_.size(); ++index) {
     const Watched& gate = gates_[index];
-    const Route route{gate.via ? gate.via : gate.address, accepts[index], gate.silent(), bool{gate.via}};
+    const Route route{gate.via ? gate.via : gate.address, accepts[index], gate.silent, bool{gate.via}};
     if (tables_.routes[index].get() != route.pack()) tables_.routes[index].set(route.pack());
   }
   install_standby(tables_, accepting);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "balancer/budget.hpp"
 #include "balancer/claim_index.hpp"
 #include "balancer/peers.hpp"
 #include "fleet/channel.hpp"
@@ -11,8 +12,11 @@ namespace hover {
 // Polls every member's gate. From the answers it keeps the claims, each gate's health and the way to it, and so the
 // routes in the tables.
 //
-// Silence is counted in polls that were sent and not answered, never in time, so a balancer that is paused or busy does
-// not take its own absence for the gates'.
+// Each gate has one turn in each interval, whether it answers or not. Whatever trouble adds to that, here or as a relay
+// for a peer, draws on one spare budget that is smaller than the turns together.
+//
+// Silence is counted in polls that were sent and not answered, never in time alone, so a balancer that is paused or
+// busy does not take its own absence for the gates'.
 class Poller {
  public:
   Poller(Tables& tables, Channel& channel, ClaimIndex& claims, const Peers& peers)
@@ -20,7 +24,13 @@ class Poller {
 
   void follow(SharedSet set, Instant now);
   void take(const Received& message, const PollAnswer& answer, Instant now);
-  void tick(Instant now);
+  void tick(Duration elapsed, Instant now);
+
+  // Answers may have been dropped at this host, so the polls that lack one say nothing about their gates.
+  void excuse_misses();
+
+  // Whether there is room to relay a poll of `peer`'s, and its answer.
+  [[nodiscard]] bool admits_relay(Ipv4 peer) { return spare_.spend_share(peer, 2); }
 
   // Polls the gate at `address`, if there is one, ahead of its turn.
   void hurry(Ipv4 address, Instant now);
@@ -31,6 +41,10 @@ class Poller {
   // Whether every gate has given all its claims, or has been found silent. A balancer that is `needed` stops waiting
   // for a gate at its first missed poll.
   [[nodiscard]] bool caught_up(bool needed) const;
+
+  // Every member has given all the claims that it had at this time. It stands still while one is silent.
+  [[nodiscard]] Instant claims_complete_at() const { return claims_complete_at_; }
+  [[nodiscard]] bool any_silent() const { return any_silent_; }
 
   // Sends to a member's gate by the way that works. Returns false if the id is not a member's.
   bool send(BackendId backend, const Message& message);
@@ -43,32 +57,46 @@ class Poller {
   struct Watched {
     Ipv4 address;  // None unless the id is a member's.
     Ipv4 via;
-    Instant poll_at;
-    Instant asked_at;     // Of the first poll that has no answer.
-    Duration patience{};  // For that answer.
+    Instant turn_at;
+    Instant retry_at = Instant::max();     // A poll before its turn, if the spare budget allows.
+    Instant asked_at;                      // Of the first poll that has no answer.
+    std::array<Instant, 8> sent_at{};      // Of the latest polls, by serial.
+    Instant complete_at = Instant::min();  // When the last poll was sent whose answer left no claim untold.
+    Duration patience{};                   // For an answer, before a retry.
     uint32_t serial = 0;
     uint32_t answered = 0;  // The newest serial that was answered.
     uint32_t misses = 0;    // Polls since the last answer, the one in flight included.
     uint32_t direct_misses = 0;
+    uint32_t pages = 0;  // Of changes to its claims, in this tick.
     uint32_t connections = 0;
     ClaimCursor cursor;
     uint64_t drain = 0;
     Instant drain_began;
     bool heard = false;
+    bool silent = false;
     bool accepting = false;
     bool has_all_claims = false;
     bool queued = false;
     bool hurried = false;
 
-    [[nodiscard]] bool silent() const;
     [[nodiscard]] bool overdue() const;
+    [[nodiscard]] std::optional<Instant> time_of(uint32_t poll) const;
     void note_round_trip(Duration took);
   };
 
+  // The ways that one poll takes.
+  struct Ways {
+    bool direct = true;
+    Ipv4 relay;
+  };
+
   [[nodiscard]] Duration interval() const;
-  void poll(BackendId id, Instant now);
+  [[nodiscard]] Ipv4 relay_for(BackendId id, Instant now) const;
+  void take_turn(BackendId id, Instant now);
+  void retry(BackendId id, Instant now);
+  void poll(BackendId id, Ways ways, Instant now);
   void note_way(Watched& gate, Ipv4 via);
-  void note_claims(BackendId id, const ClaimPage& page);
+  void note_claims(BackendId id, const PollAnswer& answer);
   void enqueue(BackendId id);
   void poll_queued(Instant now);
   void publish_routes();
@@ -83,7 +111,10 @@ class Poller {
   std::deque<BackendId> queue_;  // Gates to poll as soon as there is room.
   uint32_t hurried_ = 0;         // Polls from the queue that are in flight.
   uint64_t connections_ = 0;     // Of all the gates.
-  size_t next_to_scan_ = 0;
+  SharedBudget spare_;
+  Instant claims_complete_at_ = Instant::min();
+  size_t last_turn_ = 0;
+  bool any_silent_ = false;
   bool routes_stale_ = false;
 };
 

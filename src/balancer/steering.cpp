@@ -27,13 +27,18 @@ BuiltTable build_table(const SignedSet& set) {
 void configure_tables(Tables& tables, const FleetConfig& config, const FlowKey& key, Ipv4 self) {
   const TableLayout layout(config);
   tables.key = key;
-  tables.service = config.service;
   tables.self = self;
-  tables.mtu = config.mtu;
   tables.tracking_buckets = layout.tracking_buckets;
   tables.filter_bits = layout.filter_bits;
   for (const Ipv4 router : config.routers) tables.trusted.add(router);
   for (const Ipv4 balancer : config.balancers) tables.trusted.add(balancer);
+  install_settings(tables, in_force(nullptr, config));
+}
+
+void install_settings(Tables& tables, const InForce& settings) {
+  tables.service = settings.service;
+  tables.opening = settings.opening;
+  tables.mtu = settings.mtu;
 }
 
 void install_table(Tables& tables, const BuiltTable& table) {

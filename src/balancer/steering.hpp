@@ -1,8 +1,7 @@
 // The control thread's side of the tables that packets are decided by.
 #pragma once
 
-#include "fleet/backend_set.hpp"
-#include "fleet/fleet_config.hpp"
+#include "fleet/in_force.hpp"
 #include "packet/tables.hpp"
 
 namespace hover {
@@ -32,8 +31,10 @@ struct BuiltTable {
 // Takes up to a tenth of a second, so the daemon calls it on a thread of its own.
 [[nodiscard]] BuiltTable build_table(const SignedSet& set);
 
-// Writes what never changes, and trusts the configured routers and balancers.
+// Writes what never changes and the settings of a node without a set, and trusts the configured routers and balancers.
 void configure_tables(Tables& tables, const FleetConfig& config, const FlowKey& key, Ipv4 self);
+
+void install_settings(Tables& tables, const InForce& settings);
 
 // Fills the idle buffer, then swaps.
 void install_table(Tables& tables, const BuiltTable& table);

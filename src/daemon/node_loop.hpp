@@ -11,18 +11,20 @@
 
 namespace hover {
 
+// Gives `machine` one batch of messages. Returns whether more may be waiting.
+bool receive_messages(const UdpSocket& socket, ReceiveBatch& in, auto& machine) {
+  const size_t count = in.receive(socket);
+  const Instant time = now();
+  for (size_t i = 0; i < count; ++i) machine.handle_message(in.source(i), in.bytes(i), time);
+  return count == batch_size;
+}
+
 // A node's control port, joined to its state machine.
 class ControlPort {
  public:
   explicit ControlPort(Ipv4 address) : socket_(address, control_port), out_(socket_) {}
 
-  // Gives `machine` one batch of messages. Returns whether more may be waiting.
-  bool receive(auto& machine) {
-    const size_t count = in_.receive(socket_);
-    const Instant time = now();
-    for (size_t i = 0; i < count; ++i) machine.handle_message(in_.source(i), in_.bytes(i), time);
-    return count == batch_size;
-  }
+  bool receive(auto& machine) { return receive_messages(socket_, in_, machine); }
 
   void send(std::span<const Datagram> datagrams) { out_.send(datagrams); }
 

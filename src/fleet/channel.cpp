@@ -1,7 +1,5 @@
 #include "fleet/channel.hpp"
 
-#include <boost/mp11/algorithm.hpp>
-
 #include "packet/hash.hpp"
 
 namespace hover {
@@ -31,7 +29,18 @@ std::optional<Message> decode_message(const Opened& opened) {
   });
 }
 
+Lane lane_of(const Envelope& envelope, Ipv4 self) {
+  if (envelope.to != self) return Lane::relays;
+  if (envelope.type == message_type<PollAnswer>) return Lane::poll_answers;
+  return envelope.type == message_type<LookupAnswer> ? Lane::lookup_answers : Lane::changes;
+}
+
 }  // namespace
+
+Lane lane_of(ByteView datagram, Ipv4 self) {
+  const auto opened = open_envelope(datagram);
+  return opened ? lane_of(opened->envelope, self) : Lane::changes;
+}
 
 std::optional<Received> peek(ByteView datagram) {
   const auto opened = open_envelope(datagram);
@@ -41,7 +50,7 @@ std::optional<Received> peek(ByteView datagram) {
   return Received{opened->envelope.from, {}, std::move(*message)};
 }
 
-bool Channel::Link::admit(uint64_t counter) {
+bool Channel::Window::admit(uint64_t counter) {
   constexpr uint64_t window = 64;
   if (counter > newest) {
     seen = counter - newest < window ? seen << (counter - newest) : 0;
@@ -66,6 +75,7 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram) {
 
   if (envelope.to != self_) {
     if (via || !linked(source)) return drop(Drop::untrusted_source);
+    if (admits_relay_ && !admits_relay_(envelope)) return drop(Drop::over_budget);
     outgoing_.push_back({envelope.to, Bytes(datagram.begin(), datagram.end())});
     return std::nullopt;
   }
@@ -81,14 +91,12 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram) {
       return std::nullopt;
     }
     // What the session sent before this was meant for an earlier process at this address, and may have reached it.
-    link = {.sent = link.sent,
-            .offer = next_nonce(),
-            .session = envelope.session,
-            .newest = envelope.counter - 1,
-            .seen = UINT64_MAX};
+    link = {.sent = link.sent, .offer = next_nonce(), .session = envelope.session};
+    link.windows.fill({.newest = envelope.counter - 1, .seen = UINT64_MAX});
   }
-  if (!link.admit(envelope.counter)) return drop(Drop::replayed_message);
-  if (envelope.counter == link.newest) link.echo = envelope.offer;
+  Window& window = link.windows.at(static_cast<size_t>(lane_of(envelope, self_)));
+  if (!window.admit(envelope.counter)) return drop(Drop::replayed_message);
+  if (envelope.counter == std::ranges::max(link.windows, {}, &Window::newest).newest) link.echo = envelope.offer;
   return Received{envelope.from, via, std::move(*message)};
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/mp11/algorithm.hpp>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -25,6 +27,21 @@ struct Envelope {
   uint64_t offer = 0;    // What the receiver must echo to prove that a new session of its own is live.
   uint64_t echo = 0;     // The receiver's last offer.
 };
+
+template <typename Body>
+inline constexpr uint8_t message_type = boost::mp11::mp_find<Message, Body>::value;
+
+// Kinds of datagram that a balancer queues apart, so that none waits behind another.
+enum class Lane : uint8_t {
+  changes,  // And greetings, and all else that is rare.
+  poll_answers,
+  lookup_answers,
+  relays,  // For another node.
+};
+inline constexpr size_t lane_count = 4;
+
+// The lane of a datagram that has come to `self`. Nothing in it has been checked yet.
+[[nodiscard]] Lane lane_of(ByteView datagram, Ipv4 self);
 
 // Bytes for another node's control port.
 struct Datagram {
@@ -57,6 +74,9 @@ class Channel {
 
   void set_keys(std::vector<ControlKey> keys) { keys_ = std::move(keys); }
 
+  // Relays only the datagrams that `admits`.
+  void limit_relays(std::function<bool(const Envelope&)> admits) { admits_relay_ = std::move(admits); }
+
   void send(Ipv4 to, const Message& message, Ipv4 via = {});
   void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
 
@@ -67,15 +87,20 @@ class Channel {
   [[nodiscard]] const DropCounts& drops() const { return drops_; }
 
  private:
+  struct Window {
+    uint64_t newest = 0;  // The greatest counter accepted.
+    uint64_t seen = 0;    // Bit i: `newest - i` was accepted.
+
+    bool admit(uint64_t counter);
+  };
+
   struct Link {
     uint64_t sent = 0;
     uint64_t offer = 0;
     uint64_t echo = 0;
     uint64_t session = 0;  // The other side's; zero until it has proved itself.
-    uint64_t newest = 0;   // The greatest counter accepted.
-    uint64_t seen = 0;     // Bit i: `newest - i` was accepted.
-
-    bool admit(uint64_t counter);
+    // One for each lane that is read here, since lanes overtake each other by any distance.
+    std::array<Window, lane_count - 1> windows{};
   };
 
   [[nodiscard]] bool authentic(ByteView datagram) const;
@@ -90,6 +115,7 @@ class Channel {
   uint64_t nonce_;
   uint64_t session_;
   absl::flat_hash_map<Ipv4, Link> links_;
+  std::function<bool(const Envelope&)> admits_relay_;
   std::vector<Datagram> outgoing_;
   DropCounts drops_;
 };

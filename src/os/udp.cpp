@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 
 #include "fleet/ports.hpp"
@@ -17,6 +18,13 @@ constexpr int send_allowance_bytes = 128 << 20;
 
 mmsghdr header_for(auto& address, iovec& vector) {
   return {.msg_hdr = {.msg_name = &address, .msg_namelen = sizeof address, .msg_iov = &vector, .msg_iovlen = 1}};
+}
+
+std::array<uint32_t, SK_MEMINFO_VARS> memory_of(int socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  checked(getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size), "measure a socket's queue");
+  return memory;
 }
 
 }  // namespace
@@ -43,10 +51,36 @@ UdpSocket::UdpSocket(Ipv4 address, uint16_t port, Sharing sharing)
 }
 
 double UdpSocket::queue_share() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  checked(getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size), "measure a socket's queue");
+  const auto memory = memory_of(fd());
   return static_cast<double>(memory[SK_MEMINFO_RMEM_ALLOC]) / memory[SK_MEMINFO_RCVBUF];
+}
+
+uint32_t UdpSocket::drops() const { return memory_of(fd())[SK_MEMINFO_DROPS]; }
+
+std::vector<UdpSocket> open_lanes(Ipv4 address, uint16_t port) {
+  // Shared sockets would bind beside another process's, and this one does not.
+  std::ignore = UdpSocket(address, port);
+  std::vector<UdpSocket> lanes;
+  while (lanes.size() < lane_count) lanes.emplace_back(address, port, UdpSocket::Sharing::between_threads);
+
+  // lane_of() in classic BPF. A datagram too short for it goes to the first lane.
+  constexpr uint32_t type_at = 1;
+  constexpr uint32_t to_at = 6;
+  const auto choose = [](Lane lane) { return sock_filter BPF_STMT(BPF_RET | BPF_K, static_cast<uint32_t>(lane)); };
+  auto steps = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, to_at),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address.value, 1, 0),
+      choose(Lane::relays),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, type_at),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<PollAnswer>, 0, 1),
+      choose(Lane::poll_answers),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<LookupAnswer>, 0, 1),
+      choose(Lane::lookup_answers),
+      choose(Lane::changes),
+  });
+  set_option(lanes.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{steps.size(), steps.data()},
+             "sort the control port's messages");
+  return lanes;
 }
 
 ReceiveBatch::ReceiveBatch() {

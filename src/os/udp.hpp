@@ -45,9 +45,16 @@ class UdpSocket {
   // How full the receive queue is, from 0 to 1.
   [[nodiscard]] double queue_share() const;
 
+  // How many datagrams the kernel has dropped instead of queueing them. It wraps.
+  [[nodiscard]] uint32_t drops() const;
+
  private:
   Fd fd_;
 };
+
+// Binds a control port as one socket for each Lane, in that order. The kernel sorts what comes, so senders need not
+// know, and a lane that overflows costs the others nothing.
+[[nodiscard]] std::vector<UdpSocket> open_lanes(Ipv4 address, uint16_t port);
 
 // Datagrams read by one system call. They stay valid, and may be changed, until the next read.
 class ReceiveBatch {

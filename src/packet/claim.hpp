@@ -7,9 +7,10 @@ namespace hover {
 
 // A gate's statement that it holds a connection with a certain hash.
 //
-//   | bucket: 18 bits | fingerprint: 13 bits, never zero | foreign timestamp: 1 bit |
+//   | bucket: 18 bits | fingerprint: 13 bits, never zero | unused: 1 bit |
 //
-// With a zero fingerprint it claims the whole bucket, which is how a gate stays findable in a SYN flood.
+// With a zero fingerprint it claims the whole bucket, which is how a gate is found for a handshake.
+// A 0.3.0 gate may set the last bit. It holds and releases the two forms separately, and they match the same hashes.
 struct Claim {
   static constexpr uint32_t bucket_bits = 18;
   static constexpr uint32_t buckets = 1U << bucket_bits;

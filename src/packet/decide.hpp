@@ -2,6 +2,7 @@
 // threads, XDP and the simulation all run this same code. The file builds upward to decide_datagram().
 #pragma once
 
+#include "packet/cookie.hpp"
 #include "packet/stamp.hpp"
 #include "packet/tables.hpp"
 #include "packet/tunnel.hpp"
@@ -11,8 +12,10 @@ namespace hover {
 // Work that a packet makes for the control thread.
 enum class Errand : uint8_t {
   none,
-  reserved_lookup,     // A claim or a recent SYN says that the packet is probably real.
-  best_effort_lookup,  // Nothing does.
+  reserved_lookup,     // A claim, or the evidence that it was bounced on, says that the packet is probably real.
+  handshake_lookup,    // It answers the cookie of a gate that its SYN may have gone to.
+  best_effort_lookup,  // Nothing speaks for it.
+  doubt,               // It has gone to a silent gate. See whether another claims it.
   route_fragment,      // Send it to the balancer that gathers its packet.
   gather_fragment,     // This is that balancer.
 };
@@ -69,15 +72,6 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, const Label&
   return Verdict::drop(Drop::no_backend);
 }
 
-template <typename View>
-HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, const Label& label) {
-  const Verdict verdict = place_syn(view.tables(), arrival.hash, label);
-  if (verdict.next_hop && view.credits().syns.spend()) {
-    view.tables().recent_syns.remember(arrival.hash, arrival.packet.seq + 1, verdict.label.backend);
-  }
-  return verdict;
-}
-
 // The entry for a segment at `seq`, which it moves along as the connection does. A NAT reuses 5-tuples, so an entry
 // that is far from `seq` is another connection's.
 template <typename View>
@@ -101,55 +95,75 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, uint32_t seq)
 }
 
 template <typename View>
+HOVER_INLINE bool filter_holds(const View& view, FilterEntry entry) {
+  return (filter_word_of(view, entry).get() & entry.mask) == entry.mask;
+}
+
+template <typename View>
 HOVER_INLINE bool may_be_claimed(const View& view, Claim claim) {
-  const uint64_t mask = filter_mask(claim);
-  return (filter_word_of(view, claim).get() & mask) == mask;
+  return filter_holds(view, FilterEntry::exact(claim));
+}
+
+// Whether the cookie that a segment answers names the table's choice, or a gate that has answered SYNs in its bucket.
+template <typename View>
+HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
+  bool member = false;
+  bool claims_bucket = false;
+  for_each_cookie_owner(arrival.hash, arrival.packet, [&](BackendId gate) __attribute__((always_inline)) {
+    if (!view.tables().route(gate).next_hop) return;
+    member = true;
+    claims_bucket |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate));
+  });
+  if (!member || claims_bucket) return claims_bucket;
+  const BackendId placed = place_syn(view.tables(), arrival.hash).label.backend;
+  bool is_placed = false;
+  for_each_cookie_owner(arrival.hash, arrival.packet,
+                        [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
+  return is_placed;
 }
 
 // A mid-stream packet with no evidence is never sent on a guess. This is also where a flood of them dies.
 template <typename View>
 HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
   if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) return {.errand = Errand::reserved_lookup};
-  bool follows_syn = false;
-  view.tables().recent_syns.recall(arrival.hash, arrival.packet.seq, [&](BackendId) { follows_syn = true; });
-  if (follows_syn && view.credits().handshakes.spend()) return {.errand = Errand::reserved_lookup};
+  if (may_end_handshake(view, arrival) && view.credits().handshakes.spend()) {
+    return {.errand = Errand::handshake_lookup};
+  }
   if (view.credits().best_effort.spend()) return {.errand = Errand::best_effort_lookup};
   return Verdict::drop(Drop::over_budget);
 }
 
-// A gate that is thought dead still gets its packets, but the evidence for it is checked as well.
+// A gate that is thought dead still gets its packets, but it would bounce none, so the evidence for it is checked.
 template <typename View>
 HOVER_INLINE Verdict follow(const View& view, BackendId backend, Route route, Evidence evidence) {
   Verdict verdict = forward(view.tables(), backend, route, evidence);
   if (route.silent && view.credits().doubts.spend()) [[unlikely]]
-    verdict.errand = Errand::best_effort_lookup;
+    verdict.errand = Errand::doubt;
   return verdict;
 }
 
-HOVER_INLINE bool may_carry_stamp(const Tables& tables, const Packet& packet) {
-  return packet.timestamp_echo != 0 && tables.stamps.get() != 0;
+HOVER_INLINE bool carries_stamp(const Tables& tables, const Arrival& arrival) {
+  return Stamp::is_one(arrival.packet.timestamp_echo, arrival.hash) && tables.stamps.get() != 0;
 }
 
-// A tracking entry outranks a stamp, but only where some gate claims a foreign timestamp can the two disagree.
+// A foreign timestamp passes for a given member's stamp once in 2^24 values. That gate bounces the packet or is silent,
+// and in both cases a tracking entry outranks the stamp.
 template <typename View>
-HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival) {
+HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival, const Label& label) {
   const Tables& tables = view.tables();
-  const BackendId named = read_stamp(arrival.packet.timestamp_echo, arrival.hash);
-  const bool may_be_stamped = may_carry_stamp(tables, arrival.packet);
-  if (may_be_stamped && !tables.foreign_buckets.contains(Claim::bucket_for(arrival.hash.high()))) [[likely]] {
-    const Route route = tables.route(named);
-    if (route.next_hop) [[likely]]
-      return follow(view, named, route, Evidence::stamp);
-  }
+  const BackendId named = Stamp::read(arrival.packet.timestamp_echo, arrival.hash).backend;
+  const Route stamped = carries_stamp(tables, arrival) && !arrival.bounced ? tables.route(named) : Route{};
+  if (stamped.next_hop && !stamped.silent) [[likely]]
+    return forward(tables, named, stamped, Evidence::stamp);
+
   if (const Tracked entry = find_tracked(view, arrival.hash, arrival.packet.seq)) {
     const Route route = tables.route(entry.backend());
-    if (route.next_hop) return follow(view, entry.backend(), route, Evidence::tracked);
+    const bool refuted = arrival.bounced && (label.evidence != Evidence::stamp || label.backend == entry.backend());
+    if (route.next_hop && !refuted) return follow(view, entry.backend(), route, Evidence::tracked);
   }
-  if (may_be_stamped) {
-    const Route route = tables.route(named);
-    const Claim foreign = Claim::exact(arrival.hash.high()).foreign();
-    if (route.next_hop && !may_be_claimed(view, foreign)) return follow(view, named, route, Evidence::stamp);
-  }
+  if (stamped.next_hop) return follow(view, named, stamped, Evidence::stamp);
+  // A rebooted gate may claim nothing. Only evidence gets a packet as far as a bounce, so a flood cannot come this way.
+  if (arrival.bounced) return {.errand = Errand::reserved_lookup};
   return ask_for_lookup(view, arrival);
 }
 
@@ -167,10 +181,13 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
     label.leg = Leg::to_gate;
     return {route.next_hop, label};
   }
-  if (packet.opens()) return decide_syn(view, arrival, label);
+  if (packet.opens()) {
+    if (!view.tables().opening.has_port(packet.destination_port)) return Verdict::drop(Drop::not_service);
+    return place_syn(view.tables(), arrival.hash, label);
+  }
   // An ICMP error quotes the server's sequence number, which only the gate can check.
-  if (arrival.bounced || packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
-  return decide_mid_stream(view, arrival);
+  if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
+  return decide_mid_stream(view, arrival, label);
 }
 
 // Decides the bare IP packet in [begin, end), and fills in `arrival`.

@@ -37,41 +37,13 @@ struct LiveTable {
 
 struct alignas(64) Credits {
   Credit best_effort;  // Lookups for packets that nothing speaks for.
-  Credit handshakes;   // Lookups for the ACK that follows a remembered SYN.
-  Credit doubts;       // Lookups for packets that were sent to a silent gate.
-  Credit syns;         // SYNs to remember.
+  Credit handshakes;   // Lookups for an ACK that answers a likely gate's cookie.
+  Credit doubts;       // Second looks at packets that were sent to a silent gate.
   Credit fragments;
 };
 
 // A packet that XDP passes up is decided again by a socket thread, so each has allowances of its own.
 enum class Engine : uint8_t { sockets, xdp };
-
-// Where the latest SYNs went. This is no evidence that a backend owns anything: it only says whom to ask about the
-// ACK that follows, and that the ACK is worth asking about. A cell is 18 bits of tag and a backend's id.
-class RecentSyns {
- public:
-  HOVER_INLINE void remember(FlowHash hash, uint32_t next_seq, BackendId backend) {
-    auto& row = rows_[hash.low() >> 14];
-    for (int i = ways - 1; i > 0; --i) row[i].set(row[i - 1].get());
-    row[0].set(tag(hash, next_seq) << backend_id_bits | index_of(backend));
-  }
-
-  // Calls `visit(backend)` for each SYN that the segment at `seq` would follow.
-  template <typename Visit>
-  HOVER_INLINE void recall(FlowHash hash, uint32_t seq, Visit visit) const {
-    for (const auto& cell : rows_[hash.low() >> 14]) {
-      const uint32_t word = cell.get();
-      if (word >> backend_id_bits == tag(hash, seq)) visit(backend_id(word));
-    }
-  }
-
- private:
-  static constexpr int ways = 4;
-
-  HOVER_INLINE static uint32_t tag(FlowHash hash, uint32_t seq) { return (hash.high() + seq) * 0x9e3779b1U >> 14 | 1; }
-
-  Shared<uint32_t> rows_[1 << 18][ways];
-};
 
 // A tracking entry: a gate said that the connection with this hash, near this sequence number, is its own.
 struct Tracked {
@@ -97,27 +69,26 @@ struct alignas(64) TrackingBucket {
   Shared<uint64_t> entries[ways];
 };
 
-// The bits that a claim sets in its word of the filter: three, and a fourth if its timestamps are foreign.
-HOVER_INLINE uint64_t filter_mask(Claim claim) {
-  const uint64_t mixed = claim.plain().bits * 0x9e3779b97f4a7c15;
-  const auto bit = [&](int shift) { return uint64_t{1} << (mixed >> shift & 63); };
-  return bit(58) | bit(52) | bit(46) | (claim.is_foreign() ? bit(40) : 0);
-}
+// What the filter holds of a claim. The leading 18 bits of `place` are its bucket, so a word serves one bucket alone.
+struct FilterEntry {
+  uint32_t place = 0;
+  uint64_t mask = 0;  // Three bits of that word.
 
-// The claim buckets that hold a connection whose timestamps are not stamps. At 32 KiB it stays in the cache, so a
-// stamped packet in any other bucket is placed without touching memory.
-class ForeignBuckets {
- public:
-  [[nodiscard]] HOVER_INLINE bool contains(uint32_t bucket) const {
-    return (words_[bucket / 64].get() >> bucket % 64 & 1) != 0;
-  }
+  // Some gate holds a connection with this hash.
+  HOVER_INLINE static FilterEntry exact(Claim claim) { return of(claim.plain().bits); }
 
-  void assign(uint32_t bucket, bool foreign) {
-    if (contains(bucket) != foreign) words_[bucket / 64].set(words_[bucket / 64].get() ^ uint64_t{1} << bucket % 64);
+  // This gate claims the whole of the claim's bucket.
+  HOVER_INLINE static FilterEntry whole_bucket(Claim claim, BackendId gate) {
+    const uint32_t place = claim.whole_bucket().bits | (index_of(gate) * 0x2779 & Claim::rest_mask);
+    return of(uint64_t{1} << 32 | place);
   }
 
  private:
-  Shared<uint64_t> words_[Claim::buckets / 64];
+  HOVER_INLINE static FilterEntry of(uint64_t key) {
+    const uint64_t mixed = key * 0x9e3779b97f4a7c15;
+    const auto bit = [&](int shift) { return uint64_t{1} << (mixed >> shift & 63); };
+    return {static_cast<uint32_t>(key), bit(58) | bit(52) | bit(46)};
+  }
 };
 
 // The tables of fixed size. Zeroed memory is a valid, empty set of them.
@@ -127,22 +98,23 @@ struct Tables {
 
   // Written before the first packet.
   FlowKey key;
-  Service service;
   Ipv4 self;
-  uint32_t mtu;
   uint32_t tracking_buckets;
   uint32_t filter_bits;  // The filter has 2^filter_bits words, and a claim's leading bits pick its word.
+
+  // From the set. A packet that is decided just as they change may be dropped.
+  Service service;
+  Service opening;  // The ports of `service` that take SYNs.
+  uint32_t mtu;
 
   Shared<uint64_t> lease_ns;  // XDP stands aside after this time, by CLOCK_MONOTONIC.
   Shared<uint32_t> stamps;    // Whether gates are writing them.
   Shared<uint64_t> live_table;
   Credits credits[2];  // By Engine.
   TrustedHosts trusted;
-  ForeignBuckets foreign_buckets;
   Shared<uint64_t> routes[max_backends];
   Shared<BackendId> standby[standby_slots];  // Accepting backends by weight, for when most of the table refuses.
   Shared<BackendId> maglev[2][max_slots];
-  RecentSyns recent_syns;
 
   [[nodiscard]] HOVER_INLINE Route route(BackendId id) const { return Route::unpack(routes[index_of(id)].get()); }
 };
@@ -165,8 +137,8 @@ HOVER_INLINE TrackingBucket& bucket_of(const View& view, FlowHash hash) {
 }
 
 template <typename View>
-HOVER_INLINE Shared<uint64_t>& filter_word_of(const View& view, Claim claim) {
-  return view.filter_word(claim.bits >> (32 - view.tables().filter_bits));
+HOVER_INLINE Shared<uint64_t>& filter_word_of(const View& view, FilterEntry entry) {
+  return view.filter_word(entry.place >> (32 - view.tables().filter_bits));
 }
 
 }  // namespace hover

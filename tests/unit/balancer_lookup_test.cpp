@@ -114,13 +114,6 @@ TEST_F(LookupTest, AFloodEvictsNothingAndLeavesRoomForRealLookups) {
   expect_all_arrive(calls, 1);
 }
 
-TEST_F(LookupTest, AHandshakeInASynFloodSurvivesTheStartOfAnAckFlood) {
-  for (uint32_t fake = 0; fake < 10'000; ++fake) std::ignore = send(0, Call(1000 + fake).from_phone(tcp::syn));
-  const Call call = dial(Call(0));
-  for (uint32_t fake = 0; fake < 2'000; ++fake) std::ignore = send(0, Call(20'000 + fake).from_phone());
-  EXPECT_EQ(send(0, call.from_phone()), call.backend);
-}
-
 // One half of a 64-byte segment whose sender uses ECN. Only the second half carries a mark of congestion.
 Bytes half_of(const Segment& segment, uint8_t offset) {
   const bool ipv4 = segment.source.is_ipv4();

@@ -148,7 +148,9 @@ TEST_F(Lent, OnlyABalancerMayUseIt) {
 }
 
 TEST_F(Lent, ConnectionsBeyondItsSizeGoTheLongWayUntilOthersEnd) {
-  std::vector<Call> calls = connect_many(BackendNode::loan_capacity + 100);
+  connect_many(BackendNode::loan_capacity / 2);
+  run_for(200ms);
+  std::vector<Call> calls = connect_many(BackendNode::loan_capacity / 2 + 100);
   EXPECT_EQ(talk(calls.back()), 0);
 
   backend.host.sockets = {calls.back().flow};

@@ -14,9 +14,11 @@ namespace {
 
 constexpr size_t max_stored_set_size = 1 << 20;
 
-// Messages are read before referrals, so that polls queue behind no lookup, but not for ever.
-constexpr int message_batches_per_turn = 16;
-constexpr size_t referrals_per_turn = 128;
+// What each queue gets in one turn of the loop. All have more than their sources can fill in that time, but for the
+// referrals, which are therefore what a busy thread sheds.
+constexpr std::array<int, lane_count> batches_per_turn = {2, 2, 4, 1};  // By Lane.
+constexpr size_t referrals_per_turn = 64;
+constexpr int batches_in_a_full_lane = 256;
 
 // The set can be fetched again, so a file that cannot be used costs only the wait for that.
 SharedSet read_stored_set(const std::filesystem::path& path, const NodeKeys& keys) {
@@ -106,7 +108,7 @@ class BalancerDaemon {
         forwarding_(options, referrals_),
         balancer_(options.fleet, keys, {options.address, random_seed()}, forwarding_.view(),
                   read_stored_set(set_path_, keys), now()),
-        control_(options.address),
+        lanes_(open_lanes(options.address, control_port)),
         metrics_("balancer", options.address, keys),
         packet_socket_(options.address, 0),
         packets_out_(packet_socket_) {
@@ -115,11 +117,17 @@ class BalancerDaemon {
 
   void run() {
     for (Instant tick_at = now(); !stopped_;) {
-      const unsigned readable = wait_readable({control_.fd(), referrals_.fd(), signals_.fd()}, tick_at - now());
-      if ((readable & 1) != 0) take_messages();
-      if ((readable & 2) != 0) take_referrals();
-      if ((readable & 4) != 0) take_signal();
-      if (const Instant time = now(); time >= tick_at) {
+      const unsigned readable = wait_readable(
+          {lanes_[0].fd(), lanes_[1].fd(), lanes_[2].fd(), lanes_[3].fd(), referrals_.fd(), signals_.fd()},
+          tick_at - now());
+      for (size_t lane = 0; lane < lane_count; ++lane) {
+        if ((readable >> lane & 1) != 0) take_messages(lanes_[lane], batches_per_turn.at(lane));
+      }
+      if ((readable >> lane_count & 1) != 0) take_referrals();
+      if ((readable >> lane_count & 2) != 0) take_signal();
+      if (now() >= tick_at) {
+        hear_out_gates();
+        const Instant time = now();
         tick(time);
         tick_at = time + Balancer::tick_interval;
       }
@@ -128,8 +136,17 @@ class BalancerDaemon {
   }
 
  private:
-  void take_messages() {
-    for (int batch = 0; batch < message_batches_per_turn && control_.receive(balancer_); ++batch) send();
+  void take_messages(const UdpSocket& lane, int batches) {
+    for (; batches > 0 && receive_messages(lane, in_, balancer_); --batches) send();
+  }
+
+  // A tick judges the gates by their answers. Nothing is sent meanwhile, so the lane does come to an end.
+  void hear_out_gates() {
+    const UdpSocket& lane = lanes_[static_cast<size_t>(Lane::poll_answers)];
+    for (int batch = 0; batch < batches_in_a_full_lane && receive_messages(lane, in_, balancer_);) ++batch;
+    if (const uint32_t drops = lane.drops(); std::exchange(lost_answers_, drops) != drops) {
+      balancer_.handle_lost_answers();
+    }
   }
 
   void take_referrals() {
@@ -149,6 +166,7 @@ class BalancerDaemon {
     send_failures_ += packets_out_.take_failures();
     counts.drops.count(Drop::send_failed, send_failures_);
     balancer_.set_engine_counts(counts);
+    balancer_.set_fault(forwarding_.fault());
     balancer_.tick(time);
     forwarding_.tend(balancer_.ready(), time);
     metrics_.answer([&](Metrics& metrics) { describe(metrics, balancer_.stats()); });
@@ -179,8 +197,9 @@ class BalancerDaemon {
   ReferralQueue referrals_;
   Forwarding forwarding_;
   Balancer balancer_;
-  ControlPort control_;
-  MessageSender messages_out_{control_.fd()};
+  std::vector<UdpSocket> lanes_;
+  ReceiveBatch in_;
+  MessageSender messages_out_{lanes_.front().fd()};
   MetricsServer metrics_;
   UdpSocket packet_socket_;
   SendBatch packets_out_;
@@ -188,6 +207,7 @@ class BalancerDaemon {
   LatestWorker keeper_{[this](const SignedSet& set) { write_stored_set(set_path_, set); }};
   std::optional<Departure> departure_;
   uint64_t send_failures_ = 0;
+  uint32_t lost_answers_ = 0;
   bool was_ready_ = false;
   bool stopped_ = false;
 };

@@ -8,7 +8,8 @@
 
 namespace hover {
 
-// Carries referrals from the socket threads to the control thread. Reserved lookups have their own room and go first.
+// Carries referrals from the socket threads to the control thread. Each kind has its own room and its share of
+// the thread, and within a kind no flow can use up the room.
 class ReferralQueue {
  public:
   // Empties `referrals`. Returns how many there was no room for.
@@ -17,13 +18,7 @@ class ReferralQueue {
     {
       const std::scoped_lock lock(mutex_);
       for (Referral& referral : referrals) {
-        Line& line = referral.errand == Errand::reserved_lookup ? reserved_ : others_;
-        if (cost_of(referral) > line.room) {
-          ++refused;
-          continue;
-        }
-        line.room -= cost_of(referral);
-        line.waiting.push_back(std::move(referral));
+        if (!line_for(referral.errand).push(referral)) ++refused;
       }
     }
     referrals.clear();
@@ -35,11 +30,10 @@ class ReferralQueue {
     doorbell_.clear();
     std::vector<Referral> referrals;
     const std::scoped_lock lock(mutex_);
-    for (Line* line : {&reserved_, &others_}) {
-      for (; !line->waiting.empty() && referrals.size() < most; line->waiting.pop_front()) {
-        line->room += cost_of(line->waiting.front());
-        referrals.push_back(std::move(line->waiting.front()));
-      }
+    const auto has_work = [](const Line& line) { return !line.waiting.empty(); };
+    while (referrals.size() < most && std::ranges::any_of(lines_, has_work)) {
+      Line& line = lines_.at(turns.at(turn_++ % turns.size()));
+      if (has_work(line)) referrals.push_back(line.pop());
     }
     if (referrals.size() == most) doorbell_.ring();
     return referrals;
@@ -49,16 +43,43 @@ class ReferralQueue {
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
  private:
+  static constexpr size_t packets_per_flow = 32;
+  static constexpr size_t flow_slots = 4'096;
+  static constexpr std::array<size_t, 7> turns = {0, 1, 0, 1, 0, 1, 2};
+
   struct Line {
     size_t room;  // In bytes.
+    size_t used = 0;
     std::deque<Referral> waiting;
+    std::vector<uint32_t> by_flow = std::vector<uint32_t>(flow_slots);
+
+    bool push(Referral& referral) {
+      uint32_t& own = by_flow[referral.arrival.hash.low() % flow_slots];
+      if (!has_fair_room(used + cost_of(referral), room, own, packets_per_flow)) return false;
+      ++own;
+      used += cost_of(referral);
+      waiting.push_back(std::move(referral));
+      return true;
+    }
+
+    Referral pop() {
+      Referral referral = std::move(waiting.front());
+      waiting.pop_front();
+      --by_flow[referral.arrival.hash.low() % flow_slots];
+      used -= cost_of(referral);
+      return referral;
+    }
   };
 
   static size_t cost_of(const Referral& referral) { return sizeof referral + referral.bytes.size(); }
 
+  Line& line_for(Errand errand) {
+    return lines_.at(errand == Errand::reserved_lookup ? 0 : errand == Errand::handshake_lookup ? 1 : 2);
+  }
+
   std::mutex mutex_;
-  Line reserved_{8 << 20};
-  Line others_{1 << 20};
+  std::array<Line, 3> lines_{Line{8 << 20}, Line{2 << 20}, Line{1 << 20}};
+  size_t turn_ = 0;
   Doorbell doorbell_;
 };
 

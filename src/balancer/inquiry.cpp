@@ -1,0 +1,72 @@
+#include "balancer/inquiry.hpp"
+
+namespace hover {
+
+void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t serial) {
+  const Packet& packet = arrival.packet;
+  question_ = lookup_for(packet);
+  hash_ = arrival.hash;
+  expects_reply_ = question_.proof == Proof::seq_and_ack && !packet.has(tcp::rst);
+  named_.clear();
+  for_each_cookie_owner(hash_, packet, [&](BackendId gate) { named_.push_back(gate); });
+
+  if (carries_stamp(view.tables(), arrival)) {
+    timestamp_echo_ = packet.timestamp_echo;
+    consider(view, Stamp::read(packet.timestamp_echo, hash_).backend, &Candidate::stamped);
+  }
+  if (packet.kind == PacketKind::segment) {
+    if (const Tracked entry = find_tracked(view, hash_, packet.seq))
+      consider(view, entry.backend(), &Candidate::tracked);
+  }
+  if (const Verdict placed = place_syn(view.tables(), hash_); placed.next_hop) {
+    consider(view, placed.label.backend);
+    ends_handshake_ = is_named(placed.label.backend);
+  }
+  reopen(serial);
+}
+
+// Any ACK names some gate. If that were enough to ask it, a blind ACK would have to guess only the cookie's seal.
+void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
+  claims.for_each_claimant(hash_.high(), [&](BackendId gate, bool exact) {
+    if (exact) return consider(view, gate, &Candidate::claims);
+    ends_handshake_ = ends_handshake_ || is_named(gate);
+    if (wide_ || is_named(gate)) consider(view, gate);
+  });
+}
+
+void Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::* evidence) {
+  if (!view.tables().route(gate).next_hop) return;
+  auto* found = std::ranges::find(candidates_, gate, &Candidate::gate);
+  Candidate& candidate = found == candidates_.end() ? candidates_.emplace_back(Candidate{gate}) : *found;
+  if (evidence != nullptr) candidate.*evidence = true;
+}
+
+void Inquiry::reopen(uint64_t serial) {
+  question_.serial = serial;
+  for (Candidate& candidate : candidates_) candidate.asked = candidate.answered = false;
+}
+
+void Inquiry::note(BackendId gate, const LookupAnswer& answer) {
+  unsure_ = unsure_ || (answer.unsure && answer.ownership == Ownership::none);
+  auto* found = std::ranges::find(candidates_, gate, &Candidate::gate);
+  if (found != candidates_.end() && answer.serial == question_.serial) found->answered = true;
+}
+
+// A handshake's later segment can match an old connection's claim or entry, but only its own gate's stamp.
+bool Inquiry::is_told_of_orphan(const Candidate& candidate) const {
+  return unsure_ ? candidate.stamped : candidate.has_evidence();
+}
+
+bool Inquiry::may_be_orphan() const {
+  return expects_reply_ && any([&](const Candidate& candidate) { return is_told_of_orphan(candidate); });
+}
+
+void Inquiry::report_orphan(Poller& poller) const {
+  for (const Candidate& candidate : candidates_) {
+    if (!is_told_of_orphan(candidate)) continue;
+    poller.send(candidate.gate,
+                Orphan{question_.flow, question_.seq, question_.ack, timestamp_echo_, candidate.tracked && !unsure_});
+  }
+}
+
+}  // namespace hover

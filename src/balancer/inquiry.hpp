@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "balancer/poller.hpp"
+#include "packet/decide.hpp"
+
+namespace hover {
+
+// One lookup's question, the gates that might own its connection, and what each has said. Lookups decides when to ask.
+class Inquiry {
+ public:
+  static constexpr uint8_t max_asks = 3;
+
+  struct Candidate {
+    BackendId gate;
+    uint8_t asks = 0;
+    uint8_t first_asked_in = 0;  // The lookup's round.
+    bool asked = false;          // The question as it now stands.
+    bool answered = false;
+    // The evidence that it opened the connection.
+    bool claims = false;
+    bool stamped = false;
+    bool tracked = false;
+
+    [[nodiscard]] bool has_evidence() const { return claims || stamped || tracked; }
+  };
+
+  // Makes this packet the question, and takes in the gates that it and the tables point to.
+  void pose(const TableView& view, const Arrival& arrival, uint64_t serial);
+
+  // Takes in the exact claimants, and the bucket's if the cookie names them or the inquiry has been widened.
+  void gather(const TableView& view, const ClaimIndex& claims);
+  void widen() { wide_ = true; }
+
+  // Asks everyone again.
+  void reopen(uint64_t serial);
+
+  // A no counts only for the question as it now stands.
+  void note(BackendId gate, const LookupAnswer& answer);
+
+  // Tells each gate that there is evidence for that nobody owns the connection.
+  void report_orphan(Poller& poller) const;
+
+  [[nodiscard]] bool any(auto test) const { return std::ranges::any_of(candidates_, test); }
+  [[nodiscard]] bool all_answered() const { return std::ranges::all_of(candidates_, &Candidate::answered); }
+  [[nodiscard]] bool ends_handshake() const { return ends_handshake_; }
+  [[nodiscard]] bool may_be_orphan() const;
+  [[nodiscard]] bool is_wide() const { return wide_; }
+  // RSTs and ICMP errors are not followed by more, and are not answered.
+  [[nodiscard]] bool expects_reply() const { return expects_reply_; }
+  [[nodiscard]] const Lookup& question() const { return question_; }
+  [[nodiscard]] FlowHash hash() const { return hash_; }
+  [[nodiscard]] std::span<Candidate> candidates() { return candidates_; }
+
+ private:
+  // Only members are candidates.
+  void consider(const TableView& view, BackendId gate, bool Candidate::* evidence = nullptr);
+  [[nodiscard]] bool is_named(BackendId gate) const { return std::ranges::count(named_, gate) != 0; }
+  [[nodiscard]] bool is_told_of_orphan(const Candidate& candidate) const;
+
+  Lookup question_;
+  FlowHash hash_;
+  uint32_t timestamp_echo_ = 0;
+  absl::InlinedVector<BackendId, 2> named_;  // By the cookie that the question would answer.
+  absl::InlinedVector<Candidate, 2> candidates_;
+  bool expects_reply_ = false;
+  bool ends_handshake_ = false;
+  bool wide_ = false;
+  bool unsure_ = false;
+};
+
+}  // namespace hover

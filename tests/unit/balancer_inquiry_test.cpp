@@ -1,0 +1,204 @@
+// Whom a lookup asks, and when it may say that nobody owns a connection.
+#include "unit/balancer_rig.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct InquiryTest : ::testing::Test, BalancerRig {
+  InquiryTest() : BalancerRig(1, 40) {}
+
+  // The first segment after `gate`'s SYN-ACK, which is the only one that the gate recognises.
+  Segment answer_cookie(size_t gate) {
+    Segment ack = packet;
+    ack.ack = Cookie{backend_id(gate), 5, 9}.write(hash_of(ack), ack.seq - 1) + 1;
+    gates[gate].judge = [ack](const Lookup& lookup) {
+      if (lookup.ack != ack.ack) return LookupAnswer{};
+      return lookup.seq == ack.seq ? LookupAnswer{.ownership = Ownership::half_open} : LookupAnswer{.unsure = true};
+    };
+    return ack;
+  }
+  void claim_bucket(size_t gate) { gates[gate].claims.hold(claim_of(packet).whole_bucket()); }
+  void flood() {
+    for (uint32_t fake = 1; fake < 3'000; ++fake) send(segment(fake));
+  }
+  [[nodiscard]] size_t asks_of(size_t gate) const {
+    return std::ranges::count(gates[gate].asked, flow_of(packet), &Lookup::flow);
+  }
+
+  Segment packet = segment(0);
+  size_t first = other_gate(packet, 1);
+  size_t second = other_gate(packet, 2);
+};
+
+TEST_F(InquiryTest, AHandshakeWithTheTablesChoiceIsFoundInAFlood) {
+  flood();
+  EXPECT_EQ(send(answer_cookie(tables_choice(packet))).errand, Errand::handshake_lookup);
+  EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 1);
+}
+
+TEST_F(InquiryTest, AHandshakeWithABucketsClaimantIsFoundInAFloodAndTheOthersAreNotAsked) {
+  for (const size_t gate : {first, second}) claim_bucket(gate);
+  run_for(500ms);
+  flood();
+  EXPECT_EQ(send(answer_cookie(first)).errand, Errand::handshake_lookup);
+  EXPECT_EQ(gates[first].packets.size(), 1);
+  EXPECT_EQ(asks_of(second), 0);
+}
+
+TEST_F(InquiryTest, ACookieAloneGetsNoGateAsked) {
+  EXPECT_EQ(send(answer_cookie(first)).errand, Errand::best_effort_lookup);
+  run_for(3s);
+  EXPECT_EQ(asks_of(first), 0);
+}
+
+TEST_F(InquiryTest, ABucketClaimThatComesDuringTheLookupIsPickedUpThoughLaterSegmentsFollow) {
+  Segment ack = answer_cookie(first);
+  send(ack);
+  ack.seq += 100;
+  send(ack);
+  claim_bucket(first);
+  run_for(500ms);
+  EXPECT_EQ(gates[first].packets.size(), 2);
+}
+
+TEST_F(InquiryTest, AFirstSegmentThatComesLateIsAskedAboutAtOnceAndDeliveredFirst) {
+  const size_t gate = tables_choice(packet);
+  const Segment ack = answer_cookie(gate);
+  Segment later = ack;
+  later.seq += 100;
+  offer(later);
+  send(ack);
+  EXPECT_EQ(gates[gate].packets, std::vector({build_segment(ack), build_segment(later)}));
+}
+
+TEST_F(InquiryTest, AnOlderGatesHandshakeIsFoundByItsBucketClaimAlone) {
+  claim_bucket(first);
+  gates[first].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = Ownership::half_open}; };
+  run_for(500ms);
+  send(packet);
+  run_for(200ms);
+  EXPECT_EQ(gates[first].packets.size(), 1);
+}
+
+TEST_F(InquiryTest, AnOlderGateMayChangeItsClaimsLastBit) {
+  own(first, packet);
+  run_for(500ms);
+  gates[first].claims.hold({claim_of(packet).bits | 1});
+  gates[first].claims.release(claim_of(packet));
+  run_for(500ms);
+  EXPECT_EQ(send(packet).errand, Errand::reserved_lookup);
+  EXPECT_EQ(gates[first].packets.size(), 1);
+}
+
+TEST_F(InquiryTest, ABareResetReachesTheTablesChoice) {
+  own(first, packet);
+  run_for(500ms);
+  send(segment(0, tcp::rst));
+  EXPECT_EQ(asks_of(tables_choice(packet)), 1);
+}
+
+// `first` has rebooted, and still claims the connection. `second` claims its bucket.
+struct Orphans : InquiryTest {
+  Orphans() {
+    gates[first].claims.hold(claim_of(packet));
+    claim_bucket(second);
+    run_for(500ms);
+  }
+
+  size_t orphans_after(const Segment& sent) {
+    send(sent);
+    run_for(3s);
+    return total(&ScriptedGate::orphans);
+  }
+};
+
+TEST_F(Orphans, TheClaimantIsToldOnceEveryClaimantHasSaidNo) {
+  send(packet);
+  run_for(500ms);
+  EXPECT_EQ(asks_of(second), 1);
+  EXPECT_EQ(total(&ScriptedGate::orphans), 1);
+  ASSERT_EQ(gates[first].orphans.size(), 1);
+  EXPECT_EQ(encode(gates[first].orphans[0]), encode(Orphan{flow_of(packet), packet.seq, packet.ack}));
+  EXPECT_EQ(total(&ScriptedGate::packets), 0);
+}
+
+TEST_F(Orphans, TheTrackedGateIsToldThoughItClaimsNothing) {
+  const Segment other = segment(1);
+  own(3, other);
+  run_for(500ms);
+  send(other);
+  gates[3].claims = ClaimLog(2);
+  gates[3].judge = gates[second].judge;
+  gates[3].bounces = true;
+  run_for(6s);
+  EXPECT_EQ(orphans_after(other), 1);
+  EXPECT_TRUE(gates[3].orphans.at(0).tracked);
+}
+
+TEST_F(Orphans, NobodyIsToldWithoutEvidence) { EXPECT_EQ(orphans_after(segment(1)), 0); }
+
+TEST_F(Orphans, AResetDrawsNone) { EXPECT_EQ(orphans_after(segment(0, tcp::rst | tcp::ack)), 0); }
+
+TEST_F(Orphans, AnOwnerWhoseClaimIsStillOnItsWayIsFoundInstead) {
+  const size_t owner = other_gate(packet, 3);
+  own(owner, packet);
+  EXPECT_EQ(orphans_after(packet), 0);
+  EXPECT_EQ(gates[owner].packets.size(), 1);
+}
+
+TEST_F(Orphans, AnyMemberThatDoesNotAnswerItsPollBlocksIt) {
+  gates[other_gate(packet, 3)].up = false;
+  EXPECT_EQ(orphans_after(packet), 0);
+  EXPECT_EQ(orphans_after(packet), 0);
+}
+
+TEST_F(Orphans, AnAnswerToAPollFromBeforeTheLookupDoesNotCount) {
+  const size_t owner = other_gate(packet, 3);
+  network = [&](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(owner) ? 500ms : 0ms; };
+  run_for(2s);
+  own(owner, packet);
+  EXPECT_EQ(orphans_after(packet), 0);
+  EXPECT_EQ(gates[owner].packets.size(), 1);
+}
+
+TEST_F(Orphans, AClaimantThatNeverAnswersTheQuestionBlocksIt) {
+  size_t heard = 0;
+  network = [&](Ipv4 from, Ipv4 /*to*/) -> std::optional<Duration> {
+    if (from == gate_at(second) && std::exchange(heard, asks_of(second)) != asks_of(second)) return std::nullopt;
+    return 0ms;
+  };
+  EXPECT_EQ(orphans_after(packet), 0);
+  EXPECT_EQ(asks_of(second), 3);
+}
+
+TEST_F(Orphans, ABalancerThatIsUnsureOfItsSetTellsNobody) {
+  ++vouches_for->counter;
+  EXPECT_EQ(orphans_after(packet), 0);
+  vouches_for.reset();
+  EXPECT_EQ(orphans_after(packet), 0);
+}
+
+TEST_F(Orphans, AnUnsureAnswerBlocksAllButAStamp) {
+  gates[second].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.unsure = true}; };
+  EXPECT_EQ(orphans_after(packet), 0);
+  const size_t named = other_gate(packet, 3);
+  gates[named].bounces = true;
+  packet.timestamp = {1, Stamp{backend_id(named), 1}.write(hash_of(packet))};
+  EXPECT_EQ(orphans_after(packet), 1);
+  EXPECT_EQ(gates[named].orphans.size(), 1);
+}
+
+TEST_F(Orphans, FiveThousandAtOnceAreAllReportedInThreeSeconds) {
+  constexpr uint32_t phones = 5'000;
+  for (uint32_t phone = 1; phone < phones; ++phone) {
+    gates[first].claims.hold(claim_of(segment(phone)));
+    for (size_t gate = 0; gate < 5; ++gate)
+      gates[(phone + gate) % 40].claims.hold(claim_of(segment(phone)).whole_bucket());
+  }
+  run_for(500ms);
+  for (uint32_t phone = 1; phone < phones; ++phone) send(segment(phone));
+  EXPECT_EQ(orphans_after(packet), phones);
+}
+
+}  // namespace
+}  // namespace hover::testing

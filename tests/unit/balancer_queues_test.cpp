@@ -1,0 +1,100 @@
+// The queues in front of a balancer's control thread: a full one, or a greedy sender, must cost the others nothing.
+#include <gtest/gtest.h>
+
+#include "daemon/balancer/referral_queue.hpp"
+#include "fleet/error.hpp"
+#include "os/socket.hpp"
+#include "os/udp.hpp"
+
+namespace hover::testing {
+namespace {
+
+size_t push(ReferralQueue& queue, Errand errand, uint64_t flow) {
+  std::vector<Referral> one{{errand, {.hash = {remix(flow)}}, Bytes(60)}};
+  return 1 - queue.push(one);
+}
+
+TEST(ReferralQueue, OneFlowCannotFillIt) {
+  ReferralQueue queue;
+  for (int packet = 0; packet < 70'000; ++packet) push(queue, Errand::reserved_lookup, 0);
+  size_t taken = 0;
+  for (uint64_t flow = 1; flow <= 200; ++flow) taken += push(queue, Errand::reserved_lookup, flow);
+  EXPECT_EQ(taken, 200);
+}
+
+TEST(ReferralQueue, NoKindWaitsForAnotherToRunDry) {
+  ReferralQueue queue;
+  for (uint64_t flow = 0; flow < 70'000; ++flow) push(queue, Errand::reserved_lookup, flow);
+  for (const Errand errand : {Errand::handshake_lookup, Errand::gather_fragment}) {
+    ASSERT_EQ(push(queue, errand, 1), 1);
+    EXPECT_EQ(std::ranges::count(queue.pop(8), errand, &Referral::errand), 1);
+  }
+}
+
+// Two linked channels. The receiver has a loopback address.
+struct Lanes : ::testing::Test {
+  Lanes() {
+    std::ignore = receiver.receive(there, sealed(here, Greeting{}));
+    std::ignore = sender.receive(here, receiver.take_outgoing().back().bytes);
+    EXPECT_TRUE(receiver.receive(there, sealed(here, Greeting{})));
+  }
+
+  Bytes sealed(Ipv4 to, const Message& message) {
+    sender.send(to, message);
+    return sender.take_outgoing().back().bytes;
+  }
+
+  Ipv4 here{0x7f000001};
+  Ipv4 there{2};
+  Channel sender{there, {ControlKey{{5}}}, 1};
+  Channel receiver{here, {ControlKey{{5}}}, 2};
+};
+
+TEST_F(Lanes, AMessageThatOtherLanesOvertookIsStillAcceptedOnce) {
+  const Bytes slow = sealed(here, PollAnswer{});
+  for (int answer = 0; answer < 1'000; ++answer) ASSERT_TRUE(receiver.receive(there, sealed(here, LookupAnswer{})));
+  EXPECT_TRUE(receiver.receive(there, slow));
+  EXPECT_FALSE(receiver.receive(there, slow));
+}
+
+TEST_F(Lanes, TheKernelSortsMessagesAsTheChannelDoesEvenWhileOneLaneOverflows) {
+  sockaddr_in free{};
+  socklen_t size = sizeof free;
+  ASSERT_EQ(getsockname(UdpSocket(here, 0).fd(), reinterpret_cast<sockaddr*>(&free), &size), 0);
+  const uint16_t port = ntohs(free.sin_port);
+  const std::vector<UdpSocket> lanes = open_lanes(here, port);
+  EXPECT_THROW(std::ignore = open_lanes(here, port), Error);
+
+  const UdpSocket socket(here, 0);
+  SendBatch out(socket);
+  const Bytes answer = sealed(here, LookupAnswer{});
+  for (int copy = 0; copy < 50'000; ++copy) out.add(here, port, answer);
+  out.flush();
+  EXPECT_GT(lanes[static_cast<size_t>(lane_of(answer, here))].drops(), 0);
+
+  ReceiveBatch in;
+  std::set<Lane> used;
+  for (const Bytes& datagram : {sealed(here, SetPart{}), sealed(here, PollAnswer{}), sealed({3}, LookupAnswer{})}) {
+    out.add(here, port, datagram);
+    out.flush();
+    const Lane lane = *used.insert(lane_of(datagram, here)).first;
+    wait_readable({lanes[static_cast<size_t>(lane)].fd()}, 5s);
+    EXPECT_EQ(in.receive(lanes[static_cast<size_t>(lane)]), 1);
+  }
+  EXPECT_EQ(used.size(), 3);
+}
+
+TEST(SharedBudget, AGreedyNodeLeavesTheOthersTheirShare) {
+  SharedBudget budget(1'000);
+  std::array<int, 2> got{};
+  for (int tick = 0; tick < 300; ++tick) {
+    budget.earn(10ms);
+    for (int ask = 0; ask < 1'000; ++ask) got[0] += budget.spend_share({1}) ? 1 : 0;
+    got[1] += budget.spend_share({2}) ? 1 : 0;
+  }
+  EXPECT_EQ(got[1], 300);
+  EXPECT_LE(got[0] + got[1], 3'200);
+}
+
+}  // namespace
+}  // namespace hover::testing

@@ -1,0 +1,212 @@
+// Real balancers among gates that only poll and answer as a test tells them to, and a controller that only vouches.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "balancer/balancer.hpp"
+#include "fleet/build_packet.hpp"
+#include "fleet/text.hpp"
+#include "gate/claim_log.hpp"
+#include "os/files.hpp"
+#include "packet/cookie.hpp"
+
+namespace hover::testing {
+
+class BalancerRig {
+ public:
+  static constexpr Ipv4 router{1};
+  static constexpr Ipv4 controller{2};
+  static Ipv4 balancer_at(size_t i) { return {static_cast<uint32_t>(100 + i)}; }
+  static Ipv4 gate_at(size_t i) { return {static_cast<uint32_t>(1000 + i)}; }
+
+  struct ScriptedGate {
+    Channel channel;
+    ClaimLog claims{1};
+    std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
+    bool up = true;
+    bool bounces = false;
+    size_t polls = 0;
+    std::vector<Lookup> asked;
+    std::vector<Orphan> orphans;
+    std::vector<Bytes> packets;
+  };
+  struct Node {
+    Mapping memory;
+    TableView view;
+    std::optional<Balancer> machine;
+    size_t polls_and_relays = 0;  // Datagrams sent.
+  };
+
+  BalancerRig(size_t balancer_count, size_t gate_count) {
+    BackendSet set{.counter = 1};
+    for (size_t i = 0; i < gate_count; ++i) {
+      set.backends.push_back({backend_id(i), gate_at(i), 1, {}, 0, 1});
+      gates.push_back({Channel(gate_at(i), keys_.control, i + 1)});
+    }
+    set_ = sign_set(set, SigningKey{{6}});
+    vouches_for = set_->version;
+    for (size_t i = 0; i < balancer_count; ++i) config_.balancers.push_back(balancer_at(i));
+    const TableLayout layout(config_);
+    const BuiltTable table = build_table(*set_);
+    for (size_t i = 0; i < balancer_count; ++i) {
+      Node& node = nodes.emplace_back(Mapping(layout.size()));
+      node.view = layout.view(node.memory.bytes());
+      node.machine.emplace(config_, keys_, Balancer::Identity{balancer_at(i), 7'000 + i}, node.view, set_, now);
+      node.machine->handle_table(table);
+    }
+    run_for(3s);
+  }
+
+  // A mid-stream segment of the numbered phone's, with no timestamp.
+  [[nodiscard]] Segment segment(uint32_t phone, uint8_t flags = tcp::ack) const {
+    const Flow flow{{0xb80d0120, phone + 1ULL}, 40'000, config_.service.ports[0]};
+    Segment segment = from_phone(config_.service, flow, remix(phone), flags);
+    segment.ack = remix(phone) >> 32;
+    return segment;
+  }
+  static Flow flow_of(const Segment& segment) {
+    return {segment.source, segment.source_port, segment.destination_port};
+  }
+  [[nodiscard]] FlowHash hash_of(const Segment& segment) const { return hash_flow(keys_.flow, flow_of(segment)); }
+  [[nodiscard]] Claim claim_of(const Segment& segment) const { return Claim::exact(hash_of(segment).high()); }
+  [[nodiscard]] size_t tables_choice(const Segment& segment) const {
+    return index_of(place_syn(nodes[0].view.tables(), hash_of(segment)).label.backend);
+  }
+  // The `nth` gate after the table's choice.
+  [[nodiscard]] size_t other_gate(const Segment& segment, size_t nth = 1) const {
+    return (tables_choice(segment) + nth) % gates.size();
+  }
+
+  // The gate claims the segment's connection, and says that any with its 5-tuple is its own.
+  void own(size_t gate, const Segment& segment) {
+    gates[gate].claims.hold(claim_of(segment));
+    gates[gate].judge = [flow = flow_of(segment), before = gates[gate].judge](const Lookup& lookup) {
+      return lookup.flow == flow ? LookupAnswer{.ownership = Ownership::established} : before(lookup);
+    };
+  }
+
+  // Gives the first balancer a phone's packet, and returns what its packet path made of it.
+  Verdict offer(const Segment& segment) { return decide(router, build_segment(segment)); }
+  Verdict send(const Segment& segment) {
+    const Verdict verdict = offer(segment);
+    settle();
+    return verdict;
+  }
+
+  void run_for(Duration time) {
+    for (const Instant end = now + time; now < end;) {
+      now += tick_interval;
+      settle();
+      for (Node& node : nodes) node.machine->tick(now);
+      settle();
+    }
+  }
+
+  [[nodiscard]] BalancerLoad load(size_t node = 0) const { return nodes[node].machine->stats().greeting.load; }
+  [[nodiscard]] size_t total(auto list) const {
+    size_t sum = 0;
+    for (const ScriptedGate& gate : gates) sum += (gate.*list).size();
+    return sum;
+  }
+
+  Instant now = Instant{} + 1h;
+  Duration tick_interval = Balancer::tick_interval;
+  std::deque<ScriptedGate> gates;
+  std::deque<Node> nodes;
+  std::optional<Version> vouches_for;
+  // How long a control datagram takes on one hop, or nothing if it is lost.
+  std::function<std::optional<Duration>(Ipv4 from, Ipv4 to)> network = [](Ipv4, Ipv4) { return Duration{}; };
+
+ private:
+  Verdict decide(Ipv4 source, const Bytes& datagram) {
+    Arrival arrival;
+    const Verdict verdict =
+        decide_datagram(nodes[0].view, source, datagram.data(), std::to_address(datagram.end()), arrival);
+    const Bytes packet(datagram.begin() + arrival.packet_at, datagram.end());
+    if (verdict.errand != Errand::none) nodes[0].machine->handle_referral({verdict.errand, arrival, packet}, now);
+    if (verdict.next_hop) {
+      Outbox outbox;
+      outbox.send(verdict, packet);
+      deliver(outbox.packets.front());
+    }
+    return verdict;
+  }
+
+  void deliver(Datagram& datagram) {
+    Label label;
+    ASSERT_EQ(read_label(datagram.bytes.data(), std::to_address(datagram.bytes.end()), label), Drop::none);
+    ScriptedGate& gate = gates.at(index_of(label.backend));
+    gate.packets.emplace_back(datagram.bytes.begin() + label_size, datagram.bytes.end());
+    if (!gate.up || !gate.bounces || label.evidence == Evidence::lookup) return;
+    label.leg = Leg::bounce;
+    write_label(datagram.bytes.data(), label, false);
+    decide(datagram.to, datagram.bytes);
+  }
+
+  void post(Ipv4 from, std::vector<Datagram> datagrams) {
+    for (Datagram& datagram : datagrams) {
+      if (const auto takes = network(from, datagram.to))
+        flights_.emplace(now + *takes, std::pair(from, std::move(datagram)));
+    }
+  }
+
+  void collect(size_t i) {
+    std::vector<Datagram> datagrams = nodes[i].machine->take_datagrams();
+    nodes[i].polls_and_relays += std::ranges::count_if(datagrams, [&](const Datagram& datagram) {
+      const Received sent = peek(datagram.bytes).value();
+      return sent.from != balancer_at(i) || std::holds_alternative<Poll>(sent.message);
+    });
+    post(balancer_at(i), std::move(datagrams));
+    for (Datagram& packet : nodes[i].machine->take_packets()) deliver(packet);
+  }
+
+  void settle() {
+    for (size_t i = 0; i < nodes.size(); ++i) collect(i);
+    while (!flights_.empty() && flights_.begin()->first <= now) {
+      const auto [from, datagram] = std::move(flights_.extract(flights_.begin()).mapped());
+      if (const size_t i = datagram.to.value - balancer_at(0).value; i < nodes.size()) {
+        nodes[i].machine->handle_message(from, datagram.bytes, now);
+        collect(i);
+      } else if (datagram.to == controller) {
+        const auto received = control_.receive(from, datagram.bytes);
+        if (received && vouches_for) control_.reply(*received, Greeting{Role::controller, true, *vouches_for});
+        post(controller, control_.take_outgoing());
+      } else if (const size_t id = datagram.to.value - gate_at(0).value; id < gates.size() && gates[id].up) {
+        if (const auto received = gates[id].channel.receive(from, datagram.bytes)) play(gates[id], *received);
+        post(datagram.to, gates[id].channel.take_outgoing());
+      }
+    }
+  }
+
+  static void play(ScriptedGate& gate, const Received& received) {
+    std::visit(Match{[&](const Poll& poll) {
+                       ++gate.polls;
+                       const GateStatus status{.accepting = true, .listening = true, .applied = poll.concerns};
+                       gate.channel.reply(received,
+                                          PollAnswer{poll.serial, {}, status, gate.claims.page_after(poll.cursor)});
+                     },
+                     [&](const Lookup& lookup) {
+                       gate.asked.push_back(lookup);
+                       LookupAnswer answer = gate.judge(lookup);
+                       answer.serial = lookup.serial;
+                       gate.channel.reply(received, answer);
+                     },
+                     [&](const Orphan& orphan) { gate.orphans.push_back(orphan); }, [](const auto& /*other*/) {}},
+               received.message);
+  }
+
+  FleetConfig config_{.service = {.ipv6 = *parse_address("2001:db8:5::1"), .ports = {5222}},
+                      .controllers = {controller},
+                      .routers = {router},
+                      .tracked_connections = 65'536,
+                      .fleet_connections = 1};
+  NodeKeys keys_{{3, 4}, {ControlKey{{5}}}, {verifying_key(SigningKey{{6}})}};
+  SharedSet set_;
+  Channel control_{controller, keys_.control, 0};
+  std::multimap<Instant, std::pair<Ipv4, Datagram>> flights_;
+};
+
+}  // namespace hover::testing
