@@ -21,7 +21,6 @@
 #include "os/host_facts.hpp"
 #include "os/process.hpp"
 #include "os/text_file.hpp"
-#include "os/time_wait.hpp"
 #include "os/udp.hpp"
 
 namespace hover {
@@ -247,8 +246,7 @@ class Doctor {
     if ((sysctl_value("net/ipv4/tcp_fastopen").value_or(0) & fast_open_without_cookie) == fast_open_without_cookie) {
       throw Error("the data in a SYN that is sent twice could reach two servers. Run: sysctl net.ipv4.tcp_fastopen=1");
     }
-    if (linux_numbers_follow_time_wait()) return "SYN cookies are on";
-    return "SYN cookies are on. From Linux 6.10 the gate can also revive a handshake that a flood has cut short";
+    return "SYN cookies are on";
   }
 
   // The gate's device has no carrier while no process reads it.
