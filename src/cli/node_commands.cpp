@@ -30,17 +30,9 @@ CLI::App& add_node_command(CLI::App& app, const std::string& name, const std::st
   CLI::App& command = *app.add_subcommand(name, purpose)->group("Run a node");
   add_config_option(command, flags.config);
   command.add_option("--address", flags.address, "This host's IPv4 address on the fleet's network")->required();
-  // A gate's state means nothing after a reboot, and changes with every packet.
-  flags.state_dir = (name == "gate" ? "/run/windhover-" : "/var/lib/windhover-") + name;
+  flags.state_dir = "/var/lib/windhover-" + name;
   command.add_option("--state-dir", flags.state_dir, "Where it keeps its state")->capture_default_str();
   return command;
-}
-
-void add_threads_option(CLI::App& command, NodeFlags& flags, unsigned by_default) {
-  flags.threads = by_default;
-  command.add_option("--threads", flags.threads, "Threads that carry packets")
-      ->transform(whole_number(1, 256))
-      ->capture_default_str();
 }
 
 }  // namespace
@@ -48,14 +40,19 @@ void add_threads_option(CLI::App& command, NodeFlags& flags, unsigned by_default
 void add_node_commands(CLI::App& app) {
   const auto balancer_flags = std::make_shared<NodeFlags>();
   CLI::App& balancer = add_node_command(app, "balancer", "Forward phones' packets to backends", *balancer_flags);
-  add_threads_option(balancer, *balancer_flags, balancer_threads_for(usable_cores()));
-  balancer.add_option("--interface", balancer_flags->interface, "Forward in XDP on this network device");
+  balancer_flags->threads = balancer_threads_for(usable_cores());
+  balancer.add_option("--threads", balancer_flags->threads, "Threads that carry the packets that XDP does not")
+      ->transform(whole_number(1, 256))
+      ->capture_default_str();
+  balancer.add_option("--interface", balancer_flags->interface,
+                      "The device to run XDP on, by default the one with --address; `none` forwards in threads");
   balancer.callback([balancer_flags] { run_balancer(balancer_flags->options()); });
 
   const auto gate_flags = std::make_shared<NodeFlags>();
   CLI::App& gate = add_node_command(app, "gate", "Stand in front of this host's server", *gate_flags);
-  add_threads_option(gate, *gate_flags, gate_threads_for(usable_cores()));
-  gate.add_option("--interface", gate_flags->interface, "Pass established connections in the kernel, on this device");
+  gate.add_option("--threads")->group("");  // Has no effect, but a unit that gives it must still start.
+  gate.add_option("--interface", gate_flags->interface,
+                  "The device on which balancers' packets arrive, by default the one with --address");
   gate.callback([gate_flags] { run_gate(gate_flags->options()); });
 
   const auto flags = std::make_shared<NodeFlags>();

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // The Ethernet, IPv4 and UDP headers round a tunnelled packet, which only BPF programs see: sockets hide them.
 #pragma once
 

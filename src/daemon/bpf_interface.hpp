@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // The little of the kernel's BPF interface that our programs need. libbpf's own header does not compile as C++.
 #pragma once
 
@@ -21,6 +22,12 @@ struct PerCpuValue {
   int (*key_size)[sizeof(uint32_t)];
   int (*value_size)[1];
   int (*max_entries)[1];
+};
+
+// Records for the process, in a ring that the loader sizes.
+struct RingBuffer {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[4096];
 };
 
 namespace hover {

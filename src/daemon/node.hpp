@@ -16,13 +16,11 @@ struct NodeOptions {
   Ipv4 address;
   std::filesystem::path state_dir;
   unsigned threads = 1;
-  std::string interface;  // If it is given, a balancer attaches XDP here, and a gate its shortcut.
+  std::string interface;  // Where the fleet's packets arrive. If it is empty, that is found from the address.
 };
 
 // The default number of packet threads. A balancer has its host to itself, and leaves one core for its control thread.
-// A gate leaves most to the server.
 [[nodiscard]] constexpr unsigned balancer_threads_for(unsigned cores) { return std::clamp(cores, 2U, 17U) - 1; }
-[[nodiscard]] constexpr unsigned gate_threads_for(unsigned cores) { return std::clamp(cores / 4, 1U, 4U); }
 
 // These run until SIGTERM or SIGINT, and throw Error if they cannot start.
 void run_balancer(const NodeOptions& options);

@@ -1,4 +1,5 @@
 #include "balancer/balancer.hpp"
+#include "daemon/gate/gate_layout.hpp"
 #include "daemon/role_metrics.hpp"
 #include "gate/gate.hpp"
 
@@ -17,10 +18,10 @@ void describe(Metrics& metrics, const BalancerStats& stats) {
   metrics.drops(stats.drops);
 }
 
-void describe(Metrics& metrics, const GateStats& stats, const FleetConfig& fleet) {
+void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts) {
   const GateStatus& status = stats.status;
   const Backend& entry = stats.standing.entry;
-  const Duration overdue = std::chrono::milliseconds(status.drain.milliseconds) - fleet.drain_deadline;
+  const Duration overdue = std::chrono::milliseconds(status.drain.milliseconds) - stats.drain_deadline;
   metrics.version(stats.standing.version);
   metrics.gauge("weight", "Its weight while it is active, or else 0.",
                 entry.state == BackendState::active ? entry.weight : 0);
@@ -32,17 +33,18 @@ void describe(Metrics& metrics, const GateStats& stats, const FleetConfig& fleet
   metrics.gauge("connections", "Connections that it holds.", status.connections);
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);
-  metrics.counter("revived_handshakes_total", "Late handshakes that the kernel had no socket for.", stats.revived);
+  metrics.counter("answered_syns_total", "SYNs answered with a cookie.", counts.answered);
+  metrics.counter("repeated_syn_acks_total", "SYN-ACKs sent again, for want of an ACK.", stats.repeated_syn_acks);
+  metrics.counter("reset_phones_total", "RSTs sent for connections that had gone.",
+                  counts.resets + stats.reset_orphans);
   metrics.counter("closed_at_deadline_total", "Connections ended by a drain deadline.", stats.closed_at_deadline);
-  metrics.counter("delivered_packets_total", "Packets handed to the kernel.",
-                  stats.delivered + stats.shortcut.delivered);
-  metrics.counter("bounced_packets_total", "Packets sent back to a balancer.", stats.bounced);
-  metrics.counter("returned_packets_total", "Packets sent to phones.", stats.returned + stats.shortcut.returned);
-  metrics.counter("shortcut_packets_total", "Delivered and returned packets that took the shortcut.",
-                  stats.shortcut.delivered + stats.shortcut.returned);
+  metrics.counter("delivered_packets_total", "Packets handed to the kernel.", counts.delivered);
+  metrics.counter("bounced_packets_total", "Packets sent back to a balancer.", counts.bounced);
+  metrics.counter("returned_packets_total", "Packets sent to phones.", counts.returned);
   metrics.counter("polls_total", "Polls answered.", stats.polls);
   metrics.counter("lookups_total", "Lookups answered.", stats.lookups);
-  metrics.drops(stats.drops);
+  DropCounts drops = stats.drops;
+  metrics.drops(drops += counts.drops);
 }
 
 }  // namespace hover

@@ -7,10 +7,11 @@ namespace hover {
 
 class Controller;
 struct BalancerStats;
+struct GateCounts;
 struct GateStats;
 
 void describe(Metrics& metrics, const BalancerStats& stats);
-void describe(Metrics& metrics, const GateStats& stats, const FleetConfig& fleet);
+void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts);
 void describe(Metrics& metrics, const Controller& controller, Instant now);
 
 }  // namespace hover

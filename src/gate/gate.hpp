@@ -2,117 +2,100 @@
 
 #include <absl/container/btree_set.h>
 
-#include "fleet/fleet_config.hpp"
-#include "fleet/set_exchange.hpp"
-#include "gate/membership.hpp"
-#include "gate/owner.hpp"
-#include "packet/shortcut.hpp"
+#include "gate/claims.hpp"
+#include "gate/drain.hpp"
+#include "gate/reminders.hpp"
+#include "gate/standing.hpp"
 
 namespace hover {
 
 // Totals since the process started, and gauges.
 struct GateStats {
   GateStatus status;
-  Standing standing;
-  uint64_t delivered = 0;
-  uint64_t bounced = 0;
-  uint64_t returned = 0;
+  Enrolment standing;
+  Duration drain_deadline{};
   uint64_t polls = 0;
   uint64_t lookups = 0;
   uint64_t closed_at_deadline = 0;
-  uint64_t revived = 0;
+  uint64_t repeated_syn_acks = 0;
+  uint64_t reset_orphans = 0;
   DropCounts drops;
-  ShortcutCounts shortcut;  // Beside those above. Whoever runs the shortcut fills this in.
 };
 
-// The gate of one backend, as a state machine. It makes no system call but through Host, and is not thread-safe.
-// But it may be given packets while tick() waits in Host::survey().
+// A gate's process, as a state machine. It sees no phone's packet: it keeps the tables that packet/judge.hpp reads,
+// answers polls and lookups, keeps the claims and runs the drain. It makes no system call but through Host.
 //
-// Give it each control datagram, and each packet from the data port or the TUN device that the shortcut has not passed
-// (gate/shortcut.hpp). Call tick() when it asks. After handle_message() and tick(), send take_datagrams(), hand the
-// kernel take_for_kernel() and send take_for_phones().
+// Give it each control datagram, and call tick() when it asks. After either, write take_standing() to disk and then
+// send take_datagrams(). Whenever begin_census() says so, list the service's sockets for finish_census(), however long
+// that takes. It answers no poll before the first.
 class Gate {
  public:
-  enum class Admission : uint8_t {
-    deliver,  // Hand the kernel what follows the label.
-    bounce,   // Send the datagram back to the data port that it came from.
-    drop,
-  };
-
   struct Identity {
     Ipv4 address;
-    uint64_t boot = 0;  // State left in another boot is ignored.
-    uint64_t seed = 0;  // Differs between starts.
+    uint64_t life = 0;         // Changes when the host restarts, and only then.
+    uint64_t seed = 0;         // Differs between starts.
+    uint64_t secret_seed = 0;  // Likewise, and nothing that is sent gives it away.
   };
 
-  // `memory` is zeroed or as an earlier gate left it, and GateState::size_for() says how much it takes.
-  // `loans` is zeroed.
-  Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, std::span<uint8_t> memory,
-       LoanTable loans, Host& host, Instant now);
+  // What an earlier process left on disk. Either may be empty or damaged.
+  struct Stored {
+    ByteView standing;
+    ByteView opened;
+  };
 
-  // Call when the server's packets have only just been routed through the gate, so that none was ever stamped.
-  void join_running_server();
-  // Then name the server's sockets, since those that opened after the gate was made have not passed through it.
-  void adopt(std::span<const Flow> flows);
-
-  // Both may change the bytes in place. Hand the kernel an admitted packet before the next of its flow is judged: the
-  // gate may ask what became of it.
-  [[nodiscard]] Admission handle_inbound(Ipv4 source, std::span<uint8_t> datagram, Instant now);
-  // If the packet may leave, returns bits that are the same for all packets of its flow.
-  [[nodiscard]] std::optional<uint32_t> handle_outbound(std::span<uint8_t> bytes, Instant now);
+  // The tables are zeroed, or as an earlier process of this life left them.
+  Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const Stored& stored,
+       const GateView& view, Host& host, Instant now);
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
 
   // Returns when to call it next.
   Instant tick(Instant now);
 
+  [[nodiscard]] bool begin_census(Instant now);
+  void finish_census(std::span<const Sighting> sockets, Instant now);
+
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
-  [[nodiscard]] std::vector<Bytes> take_for_kernel() { return std::exchange(for_kernel_, {}); }
-  [[nodiscard]] std::vector<Bytes> take_for_phones() { return owner_.take_for_phones(); }
+  [[nodiscard]] std::optional<Bytes> take_standing() { return member_.take_to_store(); }
+  // For Stored::opened. Losing it costs only that some phones are not reset after a reboot.
+  [[nodiscard]] std::optional<Bytes> take_opened(Instant now);
 
-  // Brings the records up to what a shortcut has passed. Call it before the first packet with the last process's loans,
-  // if they are at hand, and before stopping with this one's.
-  void refresh_records(const LoanTable& loans) const;
-
+  // While the host is not set up to carry phones' packets, the gate takes no new connections.
+  void set_wired(bool wired) { wired_ = wired; }
   void set_keys(const NodeKeys& keys);
-  void count_drops(Drop reason, uint64_t packets) { stats_.drops.count(reason, packets); }
   [[nodiscard]] GateStats stats(Instant now) const;
 
- private:
-  // One of the service's addresses and ports.
-  struct Listener {
-    Flow probe;
-    bool listening = false;
-  };
+  // Whether any of the service's addresses and ports has such a listener.
+  [[nodiscard]] bool has(Listener listener) const { return std::ranges::count(listeners_, listener) != 0; }
 
-  [[nodiscard]] Drop judge_inbound(const Packet& packet, std::span<uint8_t> bytes, Instant now);
-  [[nodiscard]] bool takes_syn(const Flow& flow, Instant now) const;
-  [[nodiscard]] bool awaits_id(Instant now) const;
-  [[nodiscard]] uint32_t handshakes() const;
-  [[nodiscard]] bool has_drained() const;
-  [[nodiscard]] bool takes_connections(Instant now) const;
-  [[nodiscard]] GateStatus status(Instant now) const;
-  [[nodiscard]] std::optional<LookupAnswer> answer_lookup(const Lookup& lookup, Instant now);
+ private:
+  void follow_standing(Instant now);
+  void take_notices(Instant now);
   void answer_poll(const Received& message, const Poll& poll, Instant now);
-  void choose_stamp();
   void check_listeners();
   void call_balancers(Instant now);
-  [[nodiscard]] Greeting greeting() const;
+  [[nodiscard]] bool takes_connections(Instant now) const;
+  [[nodiscard]] GateStatus status(Instant now) const;
+  [[nodiscard]] Greeting greeting() const { return {.role = Role::gate, .version = member_.version()}; }
 
-  Service service_;
-  FlowKey flow_key_;
+  GateView view_;
+  GateTables& tables_;
   Host& host_;
-  GateState state_;
   Channel channel_;
-  SetExchange exchange_;
-  Membership membership_;
-  Owner owner_;
+  Member member_;
+  Claims claims_;
+  Reminders reminders_;
+  Drain drain_;
   absl::btree_set<Ipv4> balancers_;
   std::vector<Listener> listeners_;
-  std::vector<Bytes> for_kernel_;
   Instant caught_up_at_;
   Instant last_tick_;
-  Instant next_listener_check_;
+  Instant check_listeners_at_;
+  Instant store_opened_at_;
+  Instant census_began_;
+  std::optional<Instant> census_ended_;
+  bool in_census_ = false;
+  bool wired_ = true;
   Instant next_call_;
   Instant lonely_at_;
   uint64_t calls_;

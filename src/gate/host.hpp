@@ -1,64 +1,38 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "fleet/codec.hpp"
-#include "packet/address.hpp"
+#include "packet/bare_segment.hpp"
+#include "packet/gate_tables.hpp"
+#include "packet/socket_view.hpp"
 
 namespace hover {
 
-// What the kernel would hand a flow's next packet to.
-enum class SocketState : uint8_t {
-  none,
-  listening,  // Only a listener. That is also all there is of a handshake by SYN cookie.
-  handshake,
-  open,  // Established, or closing with something left to say.
-  time_wait,
+// One socket of the service, in a list of them all.
+struct Sighting {
+  Flow flow;
+  bool live = false;  // Or else it is in TIME_WAIT.
 };
 
-// What a socket's sequence numbers do not tell.
-struct SocketFacts {
-  SocketState state = SocketState::none;
-  bool sent_fin = false;
-  bool received_fin = false;
-  bool awaits_window = false;
-  uint8_t orphan_backoffs = 0;  // If the server has closed it: how often its retransmission timeout has doubled.
-  uint32_t unacknowledged = 0;  // Of what it has sent.
-};
-
-// The backend's own TCP, as far as a gate can ask about it and act on it.
+// The backend's kernel and the gate's programs in it, as far as the gate's process can ask about them and act on them.
 class Host {
  public:
   virtual ~Host() = default;
 
-  [[nodiscard]] virtual SocketState socket_state(const Flow& flow) = 0;
+  // The clock that the programs read.
+  [[nodiscard]] virtual uint64_t clock_ms() = 0;
 
-  // The states of many flows. That takes long, so a host may hand the gate packets before it returns, and an answer
-  // may be out of date by then.
-  [[nodiscard]] virtual std::vector<SocketState> survey(std::span<const Flow> flows) {
-    std::vector<SocketState> states;
-    for (const Flow& flow : flows) states.push_back(socket_state(flow));
-    return states;
-  }
+  // What the programs would see for the flow's next packet to `service`.
+  [[nodiscard]] virtual SocketView socket(const Address& service, const Flow& flow) = 0;
 
-  // One flow's state and more, at a higher cost than socket_state().
-  [[nodiscard]] virtual SocketFacts socket_facts(const Flow& flow) { return {socket_state(flow)}; }
+  // Those since the last call, in order.
+  [[nodiscard]] virtual std::vector<Notice> take_notices() = 0;
 
-  // Every flow of the service whose state is `open`, and perhaps those in a `handshake`.
-  [[nodiscard]] virtual std::vector<Flow> open_sockets() = 0;
+  // Aborts the connection: the server gets an error, and the kernel sends the phone a RST. Returns false if it had
+  // gone.
+  virtual bool destroy_socket(const Address& service, const Flow& flow) = 0;
 
-  // Aborts the connection: the server gets an error, and the kernel sends the phone a RST.
-  virtual void destroy_socket(const Flow& flow) = 0;
-
-  // Whether the kernel's answer to a SYN that ends a `time_wait` follows from the old connection's numbers.
-  [[nodiscard]] virtual bool numbers_follow_time_wait() const = 0;
-
-  // Leaves a flow that has no socket in `time_wait`, as if a connection had ended at these numbers. It may fail.
-  virtual void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) = 0;
-
-  // Hands the kernel an IP packet, which it has seen on return.
-  virtual void receive(ByteView packet) = 0;
+  virtual void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) = 0;
 };
 
 }  // namespace hover

@@ -11,15 +11,46 @@ namespace hover {
 
 namespace {
 
-// libbpf's warnings hold the verifier's reasons. The rest is chatter.
 bpf_object* open_quietly(std::string_view elf) {
-  libbpf_set_print([](libbpf_print_level level, const char* format, va_list args) {
-    return level == LIBBPF_WARN ? std::vfprintf(stderr, format, args) : 0;
-  });
+  quieten_libbpf();
   return bpf_object__open_mem(elf.data(), elf.size(), nullptr);
 }
 
+template <typename Info>
+Info info_of(int fd, Info info = {}) {
+  uint32_t size = sizeof info;
+  checked(bpf_obj_get_info_by_fd(fd, &info, &size), "ask about a BPF object");
+  return info;
+}
+
+int visit_record(void* visit, void* record, size_t size) {
+  (*static_cast<RingReader::Visitor*>(visit))({static_cast<const uint8_t*>(record), size});
+  return 0;
+}
+
 }  // namespace
+
+// It also warns of each refusal by netlink, such as that of a question about a filter that is not there.
+void quieten_libbpf() {
+  libbpf_set_print([](libbpf_print_level level, const char* format, va_list args) {
+    const bool wanted = level == LIBBPF_WARN && std::strstr(format, "Kernel error message") == nullptr;
+    return wanted ? std::vfprintf(stderr, format, args) : 0;
+  });
+}
+
+std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view name) {
+  constexpr std::string_view what = "take over a BPF program's maps, which takes CAP_SYS_ADMIN";
+  const Fd program(checked(bpf_prog_get_fd_by_id(program_id), what));
+  std::array<uint32_t, 64> ids{};  // The most that a program may use.
+  info_of(program.get(), bpf_prog_info{.nr_map_ids = ids.size(), .map_ids = reinterpret_cast<uintptr_t>(ids.data())});
+  for (const uint32_t id : ids) {
+    if (id == 0) break;
+    Fd map(checked(bpf_map_get_fd_by_id(id), what));
+    if (const auto info = info_of<bpf_map_info>(map.get()); info.name == name)
+      return LoadedMap{std::move(map), info.value_size};
+  }
+  return std::nullopt;
+}
 
 BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_object__close) {
   if (!object_) fail("open a BPF program");
@@ -27,6 +58,14 @@ BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_obje
 
 void BpfObject::set_value_size(const char* map, size_t size) {
   checked(bpf_map__set_value_size(bpf_object__find_map_by_name(object_.get(), map), size), "size a BPF map");
+}
+
+void BpfObject::set_ring_size(const char* map, size_t size) {
+  checked(bpf_map__set_max_entries(bpf_object__find_map_by_name(object_.get(), map), size), "size a BPF ring");
+}
+
+void BpfObject::reuse(const char* map, const LoadedMap& loaded) {
+  checked(bpf_map__reuse_fd(bpf_object__find_map_by_name(object_.get(), map), loaded.fd.get()), "reuse a BPF map");
 }
 
 void BpfObject::set_constants(ByteView rodata) {
@@ -45,6 +84,28 @@ int BpfObject::map_fd(const char* map) const {
 int BpfObject::program_fd(const char* program) const {
   return checked(bpf_program__fd(bpf_object__find_program_by_name(object_.get(), program)), "find a BPF program");
 }
+
+uint32_t BpfObject::program_id(const char* program) const { return info_of<bpf_prog_info>(program_fd(program)).id; }
+
+void run_program(int program_fd, std::span<uint8_t> frame) {
+  bpf_test_run_opts run{.sz = offsetof(bpf_test_run_opts, ctx_in),
+                        .data_in = frame.data(),
+                        .data_out = frame.data(),
+                        .data_size_in = static_cast<uint32_t>(frame.size()),
+                        .data_size_out = static_cast<uint32_t>(frame.size())};
+  // A signal that stops the process interrupts the call.
+  int result = 0;
+  while ((result = bpf_prog_test_run_opts(program_fd, &run)) == -EINTR) {
+  }
+  checked(result, "run a BPF program");
+}
+
+RingReader::RingReader(int map_fd, Visitor visit)
+    : visit_(std::move(visit)), ring_(ring_buffer__new(map_fd, visit_record, &visit_, nullptr), ring_buffer__free) {
+  if (!ring_) fail("map a BPF ring");
+}
+
+void RingReader::read() { checked(ring_buffer__consume(ring_.get()), "read a BPF ring"); }
 
 Bytes read_per_cpu(int map_fd, size_t value_size) {
   assert(value_size % 8 == 0);

@@ -1,14 +1,29 @@
 #pragma once
 
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <string_view>
 
 #include "fleet/codec.hpp"
+#include "os/fd.hpp"
 
 struct bpf_object;
+struct ring_buffer;
 
 namespace hover {
+
+// Lets through only libbpf's warnings, which hold the verifier's reasons.
+void quieten_libbpf();
+
+// A map that is in the kernel already.
+struct LoadedMap {
+  Fd fd;
+  uint32_t value_size = 0;
+};
+
+// The map of this name that a loaded program uses, if there is one. It takes CAP_SYS_ADMIN.
+[[nodiscard]] std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view name);
 
 // One BPF ELF object: open it, size its maps, load it, and use its descriptors. Failures throw Error.
 class BpfObject {
@@ -16,14 +31,37 @@ class BpfObject {
   explicit BpfObject(std::string_view elf);
 
   void set_value_size(const char* map, size_t size);
+  void set_ring_size(const char* map, size_t size);
+  void reuse(const char* map, const LoadedMap& loaded);
   void set_constants(ByteView rodata);
   void load();
 
   [[nodiscard]] int map_fd(const char* map) const;
   [[nodiscard]] int program_fd(const char* program) const;
+  [[nodiscard]] uint32_t program_id(const char* program) const;
 
  private:
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
+};
+
+// Runs a traffic-control program once on `frame`, which it may change.
+void run_program(int program_fd, std::span<uint8_t> frame);
+
+// The reading end of a BPF ring buffer.
+class RingReader {
+ public:
+  using Visitor = std::function<void(ByteView record)>;
+
+  RingReader(int map_fd, Visitor visit);
+  RingReader(const RingReader&) = delete;
+  RingReader& operator=(const RingReader&) = delete;
+
+  // Shows the visitor each record that is waiting. Makes no system call.
+  void read();
+
+ private:
+  Visitor visit_;
+  std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> ring_;
 };
 
 // Every CPU's copy of the first value of a per-CPU array, end to end.

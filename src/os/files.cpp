@@ -20,6 +20,16 @@ Fd open_sparse(const std::filesystem::path& path, size_t size) {
   return file;
 }
 
+void write_and_rename(const std::filesystem::path& path, ByteView bytes, unsigned mode, bool durably) {
+  const std::string what = fmt::format("write {}", path.string());
+  const std::filesystem::path draft = path.string() + ".new";
+  const Fd file = open_path(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
+  while (!bytes.empty()) bytes = bytes.subspan(checked(write(file.get(), bytes.data(), bytes.size()), what));
+  if (durably) checked(fsync(file.get()), what);
+  checked(rename(draft.c_str(), path.c_str()), what);
+  if (durably) checked(fsync(open_path(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
+}
+
 std::span<uint8_t> map(int fd, size_t size, int flags) {
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
   if (memory == MAP_FAILED) fail(fmt::format("map {} bytes", size));
@@ -43,13 +53,11 @@ std::optional<Bytes> read_file(const std::filesystem::path& path, size_t max_siz
 }
 
 void replace_file(const std::filesystem::path& path, ByteView bytes, unsigned mode) {
-  const std::string what = fmt::format("write {}", path.string());
-  const std::filesystem::path draft = path.string() + ".new";
-  const Fd file = open_path(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
-  while (!bytes.empty()) bytes = bytes.subspan(checked(write(file.get(), bytes.data(), bytes.size()), what));
-  checked(fsync(file.get()), what);
-  checked(rename(draft.c_str(), path.c_str()), what);
-  checked(fsync(open_path(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
+  write_and_rename(path, bytes, mode, true);
+}
+
+void replace_file_lazily(const std::filesystem::path& path, ByteView bytes) {
+  write_and_rename(path, bytes, 0600, false);
 }
 
 Fd claim_folder(const std::filesystem::path& path) {

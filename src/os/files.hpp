@@ -15,6 +15,9 @@ namespace hover {
 // After a crash or a power loss the file holds either all of `bytes` or what it held before.
 void replace_file(const std::filesystem::path& path, ByteView bytes, unsigned mode = 0600);
 
+// The same, without waiting for the disk. A power loss may leave the file empty or cut short.
+void replace_file_lazily(const std::filesystem::path& path, ByteView bytes);
+
 // Makes the folder if need be and holds it for this process. Throws Error if another process holds it.
 [[nodiscard]] Fd claim_folder(const std::filesystem::path& path);
 

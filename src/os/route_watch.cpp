@@ -15,9 +15,11 @@ constexpr uint32_t mask_of(auto... groups) { return ((1U << (groups - 1)) | ...)
 RouteWatch::RouteWatch()
     : socket_(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
                       "open a netlink socket")) {
-  const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = mask_of(RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_RULE, RTNLGRP_IPV6_RULE,
-                                                RTNLGRP_NEXTHOP, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE)};
+  const sockaddr_nl groups{
+      .nl_family = AF_NETLINK,
+      .nl_groups = mask_of(RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_RULE, RTNLGRP_IPV6_RULE, RTNLGRP_IPV6_IFADDR,
+                           RTNLGRP_TC, RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF, RTNLGRP_NEXTHOP, RTNLGRP_IPV4_ROUTE,
+                           RTNLGRP_IPV6_ROUTE)};
   checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups), "watch the routes");
 }
 

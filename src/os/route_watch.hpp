@@ -4,7 +4,7 @@
 
 namespace hover {
 
-// Hears from the kernel of whatever can change a route: links, addresses, rules, next hops and routes themselves.
+// Hears from the kernel of whatever can change a packet's way: links, addresses, filters, rules and routes.
 class RouteWatch {
  public:
   RouteWatch();

@@ -15,17 +15,6 @@ namespace {
 uint8_t family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
 uint8_t prefix_length(const Address& address) { return address.size() * 8; }
 
-nlmsghdr* begin_rule(Netlink& netlink, const Address& source, uint32_t table, uint32_t priority) {
-  const fib_rule_hdr rule{.family = family_of(source), .src_len = prefix_length(source), .action = FR_ACT_TO_TBL};
-  nlmsghdr* request = netlink.begin(RTM_NEWRULE, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, rule);
-  mnl_attr_put(request, FRA_SRC, source.size(), source.data());
-  mnl_attr_put_u32(request, FRA_TABLE, table);
-  mnl_attr_put_u32(request, FRA_PRIORITY, priority);
-  // By default systemd-networkd removes every rule that is neither its own nor the kernel's.
-  mnl_attr_put_u8(request, FRA_PROTOCOL, RTPROT_KERNEL);
-  return request;
-}
-
 }  // namespace
 
 unsigned device_index(const std::string& device) {
@@ -94,7 +83,7 @@ void DeviceRouting::capture_to(const Address& destination) {
   finish("route the service into");
 }
 
-bool DeviceRouting::capture_from(const Address& source, uint32_t table) {
+void DeviceRouting::capture_from(const Address& source, uint32_t table) {
   const rtmsg route{.rtm_family = family_of(source), .rtm_protocol = RTPROT_STATIC, .rtm_type = RTN_UNICAST};
   nlmsghdr* request = netlink_.begin(RTM_NEWROUTE, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, route);
   mnl_attr_put_u32(request, RTA_TABLE, table);
@@ -104,19 +93,19 @@ bool DeviceRouting::capture_from(const Address& source, uint32_t table) {
   if (!source.is_ipv4()) mnl_attr_put(request, RTA_GATEWAY, link_local.size(), link_local.data());
   finish("add a route through");
 
-  begin_rule(netlink_, source, table, table);
-  return finish("add a routing rule for");
-}
-
-void DeviceRouting::exempt_from(const Address& source, uint32_t table) {
-  mnl_attr_put_strz(begin_rule(netlink_, source, RT_TABLE_MAIN, table - 1), FRA_OIFNAME, device_.c_str());
+  const fib_rule_hdr rule{.family = family_of(source), .src_len = prefix_length(source), .action = FR_ACT_TO_TBL};
+  request = netlink_.begin(RTM_NEWRULE, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, rule);
+  mnl_attr_put(request, FRA_SRC, source.size(), source.data());
+  mnl_attr_put_u32(request, FRA_TABLE, table);
+  mnl_attr_put_u32(request, FRA_PRIORITY, table);
+  // By default systemd-networkd removes every rule that is neither its own nor the kernel's.
+  mnl_attr_put_u8(request, FRA_PROTOCOL, RTPROT_KERNEL);
   finish("add a routing rule for");
 }
 
-bool DeviceRouting::finish(std::string_view what) {
+void DeviceRouting::finish(std::string_view what) {
   const int error = netlink_.finish();
   if (error != 0 && error != EEXIST) fail(fmt::format("{} {}", what, device_), error);
-  return error == 0;
 }
 
 }  // namespace hover

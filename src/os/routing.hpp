@@ -24,18 +24,13 @@ class DeviceRouting {
   void add_link(const Address& own, const Address& peer);
 
   // Sends all that this host sends from `source` through the device, by a rule and a routing table numbered `table`.
-  // Returns whether the rule is new.
-  bool capture_from(const Address& source, uint32_t table);
-
-  // Lets what is sent from `source` by this device follow the main table, ahead of the rule for `table`.
-  void exempt_from(const Address& source, uint32_t table);
+  void capture_from(const Address& source, uint32_t table);
 
   // Routes all packets for `destination` into the device.
   void capture_to(const Address& destination);
 
  private:
-  // Returns whether the request changed anything.
-  bool finish(std::string_view what);
+  void finish(std::string_view what);
 
   std::string device_;
   uint32_t index_;

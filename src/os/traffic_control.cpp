@@ -1,55 +1,47 @@
 #include "os/traffic_control.hpp"
 
-#include <arpa/inet.h>
-#include <linux/if_ether.h>
-#include <linux/pkt_cls.h>
-#include <linux/rtnetlink.h>
-#include <net/if.h>
+#include <bpf/libbpf.h>
 
+#include "os/bpf.hpp"
 #include "os/fd.hpp"
-#include "os/netlink.hpp"
 
 namespace hover {
 namespace {
 
-nlmsghdr* begin_filter(Netlink& netlink, uint16_t type, uint16_t flags, unsigned device_index, Side side,
-                       uint16_t priority) {
-  const tcmsg filter{.tcm_ifindex = static_cast<int>(device_index),
-                     .tcm_parent = TC_H_MAKE(TC_H_CLSACT, side == Side::ingress ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS),
-                     .tcm_info = uint32_t{priority} << 16 | htons(ETH_P_ALL)};
-  nlmsghdr* request = netlink.begin(type, NLM_F_ACK | flags, filter);
-  mnl_attr_put_strz(request, TCA_KIND, "bpf");
-  return request;
+bpf_tc_hook hook_at(const FilterPlace& place) {
+  quieten_libbpf();
+  return {.sz = sizeof(bpf_tc_hook),
+          .ifindex = static_cast<int>(place.device_index),
+          .attach_point = place.side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS};
+}
+
+bpf_tc_opts filter_at(const FilterPlace& place) {
+  return {
+      .sz = offsetof(bpf_tc_opts, priority) + sizeof(bpf_tc_opts::priority), .handle = 1, .priority = place.priority};
 }
 
 }  // namespace
 
-void attach_filter(unsigned device_index, Side side, uint16_t priority, int program_fd) {
-  Netlink netlink(NETLINK_ROUTE);
-  const tcmsg hooks{.tcm_ifindex = static_cast<int>(device_index),
-                    .tcm_handle = TC_H_MAKE(TC_H_CLSACT, 0),
-                    .tcm_parent = TC_H_CLSACT};
-  mnl_attr_put_strz(netlink.begin(RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, hooks), TCA_KIND, "clsact");
-  if (const int error = netlink.finish(); error != 0 && error != EEXIST) fail("add traffic-control hooks", error);
-
-  nlmsghdr* request = begin_filter(netlink, RTM_NEWTFILTER, NLM_F_CREATE | NLM_F_EXCL, device_index, side, priority);
-  nlattr* options = mnl_attr_nest_start(request, TCA_OPTIONS);
-  mnl_attr_put_u32(request, TCA_BPF_FD, program_fd);
-  mnl_attr_put_u32(request, TCA_BPF_FLAGS, TCA_BPF_FLAG_ACT_DIRECT);
-  mnl_attr_nest_end(request, options);
-  if (const int error = netlink.finish()) fail("attach a BPF filter", error);
+void attach_filter(const FilterPlace& place, int program_fd) {
+  bpf_tc_hook hook = hook_at(place);
+  if (const int error = -bpf_tc_hook_create(&hook); error != 0 && error != EEXIST)
+    fail("add traffic-control hooks", error);
+  bpf_tc_opts filter = filter_at(place);
+  filter.prog_fd = program_fd;
+  filter.flags = BPF_TC_F_REPLACE;
+  checked(bpf_tc_attach(&hook, &filter), "attach a BPF filter");
 }
 
-void detach_filters(uint16_t priority) {
-  Netlink netlink(NETLINK_ROUTE);
-  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> devices(if_nameindex(), if_freenameindex);
-  if (!devices) fail("list the network devices");
-  for (const struct if_nameindex* device = devices.get(); device->if_index != 0; ++device) {
-    for (const Side side : {Side::ingress, Side::egress}) {
-      begin_filter(netlink, RTM_DELTFILTER, 0, device->if_index, side, priority);
-      std::ignore = netlink.finish();  // Most devices have no such filter, and each kernel says so differently.
-    }
-  }
+uint32_t attached_filter(const FilterPlace& place) {
+  const bpf_tc_hook hook = hook_at(place);
+  bpf_tc_opts filter = filter_at(place);
+  return bpf_tc_query(&hook, &filter) == 0 ? filter.prog_id : 0;
+}
+
+void detach_filter(const FilterPlace& place) {
+  const bpf_tc_hook hook = hook_at(place);
+  const bpf_tc_opts filter = filter_at(place);
+  if (attached_filter(place) != 0) checked(bpf_tc_detach(&hook, &filter), "detach a BPF filter");
 }
 
 }  // namespace hover

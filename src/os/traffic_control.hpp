@@ -7,10 +7,18 @@ namespace hover {
 
 enum class Side : uint8_t { ingress, egress };
 
-// Filters of a lower `priority` see packets first. Throws Error if this one is taken.
-void attach_filter(unsigned device_index, Side side, uint16_t priority, int program_fd);
+struct FilterPlace {
+  unsigned device_index;
+  Side side;
+  uint16_t priority;  // Filters of a lower one see packets first.
+};
 
-// Removes the BPF filters of that priority from both sides of every device.
-void detach_filters(uint16_t priority);
+// Replaces the filter that is there in one step. Throws Error if the kernel refuses.
+void attach_filter(const FilterPlace& place, int program_fd);
+
+// The id of the program there, or 0.
+[[nodiscard]] uint32_t attached_filter(const FilterPlace& place);
+
+void detach_filter(const FilterPlace& place);
 
 }  // namespace hover

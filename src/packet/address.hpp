@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 #pragma once
 
 #include "packet/bytes.hpp"
@@ -25,6 +26,7 @@ struct Address {
 
   static constexpr uint32_t ipv4_marker = 0xffff0000;
 
+  HOVER_INLINE static Address of(Ipv4 node) { return {0, uint64_t{__builtin_bswap32(node.value)} << 32 | ipv4_marker}; }
   HOVER_INLINE static Address from_ipv4(const uint8_t* bytes) {
     return {0, uint64_t{load<uint32_t>(bytes)} << 32 | ipv4_marker};
   }

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // Everything in packet/ is freestanding, so that the same source compiles for user space and for XDP.
 #pragma once
 

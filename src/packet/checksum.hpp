@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // The Internet checksum (RFC 1071) and its incremental update (RFC 1624).
 #pragma once
 

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // A gate's answer to a SYN holds all that is needed to open the connection, so a handshake needs no memory.
 #pragma once
 

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 #pragma once
 
 #include "packet/bytes.hpp"
@@ -20,21 +21,20 @@ enum class Drop : uint8_t {
   queue_full,        // Needed a lookup, and too many were waiting.
   no_owner,          // No gate owns it.
   bad_fragment,      // Overlapping, oversized, or never completed.
-  out_of_order,      // Ran ahead of a handshake that the kernel has not finished, or came after the socket closed.
-  unproven_reset,    // The kernel's RST for a connection that this gate does not own.
-  repeated_reset,    // The kernel's RST, of which the shortcut has already sent a copy.
-  probe_answer,      // The kernel's answer to a packet that the gate made, which is for the gate alone.
-  table_full,        // The gate takes no more connections: it is full, or past its drain's deadline.
+  out_of_order,      // Must wait for a handshake or a socket to settle. The phone sends it again.
+  bad_checksum,      // A SYN that was damaged on the way.
+  not_opened,        // Finished a handshake, but no server listens, or the kernel refused to make a socket.
+  no_id,             // Needs a stamp, and the gate has yet to learn its backend's id.
   bad_message,       // A control message that does not parse or whose MAC is wrong.
   replayed_message,  // A control message that was seen before.
   send_failed,       // The kernel refused to send it.
 };
 
 inline constexpr const char* drop_names[] = {
-    "none",        "truncated",        "bad_ip_header",    "bad_tcp_header", "bad_tunnel",     "not_tcp",
-    "not_service", "untrusted_source", "no_backend",       "over_budget",    "first_syn",      "queue_full",
-    "no_owner",    "bad_fragment",     "out_of_order",     "unproven_reset", "repeated_reset", "probe_answer",
-    "table_full",  "bad_message",      "replayed_message", "send_failed",
+    "none",        "truncated",        "bad_ip_header", "bad_tcp_header", "bad_tunnel", "not_tcp",
+    "not_service", "untrusted_source", "no_backend",    "over_budget",    "first_syn",  "queue_full",
+    "no_owner",    "bad_fragment",     "out_of_order",  "bad_checksum",   "not_opened", "no_id",
+    "bad_message", "replayed_message", "send_failed",
 };
 inline constexpr uint32_t drop_kinds = sizeof(drop_names) / sizeof(drop_names[0]);
 static_assert(drop_kinds == static_cast<uint32_t>(Drop::send_failed) + 1);

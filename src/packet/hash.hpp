@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 #pragma once
 
 #include "packet/address.hpp"

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // Reads a bare IP packet from the outside. The file builds upward: options, transports, IP versions, parse().
 #pragma once
 

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // Memory that a process shares with its packet threads and with BPF programs, with no lock.
 #pragma once
 
@@ -12,6 +13,11 @@ class Shared {
  public:
   [[nodiscard]] HOVER_INLINE Word get() const { return word_; }
   HOVER_INLINE void set(Word word) { word_ = word; }
+  // Returns false, and changes nothing, if another writer came first.
+  [[nodiscard]] HOVER_INLINE bool replace(Word old, Word word) {
+    return __sync_val_compare_and_swap(&word_, old, word) == old;
+  }
+  HOVER_INLINE void set_bits(Word bits) { __sync_fetch_and_or(&word_, bits); }
 
  private:
   volatile Word word_;

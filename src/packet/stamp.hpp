@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // A stamp is a backend's id, masked by the flow's keyed hash, in the low bits of the server's TCP timestamp. The phone
 // echoes it in every segment, so the segment itself says where it belongs.
 #pragma once
@@ -39,39 +40,5 @@ struct Stamp {
 
 // The latest timestamp no later than `clock` that no balancer takes for a stamp.
 HOVER_INLINE uint32_t unstamped(uint32_t clock, FlowHash hash) { return clock - (Stamp::is_one(clock, hash) ? 1 : 0); }
-
-// The id that a gate stamps with, or none.
-struct StampChoice {
-  uint16_t bits = 0;
-
-  HOVER_INLINE static StampChoice of(BackendId id) { return {static_cast<uint16_t>(max_backends | index_of(id))}; }
-  HOVER_INLINE explicit operator bool() const { return bits != 0; }
-  [[nodiscard]] HOVER_INLINE BackendId id() const { return backend_id(bits); }
-  HOVER_INLINE friend bool operator==(StampChoice, StampChoice) = default;
-};
-
-// The latest timestamp no later than `clock` that names `backend`. The clock keeps its high bits, so a phone may be
-// silent for as long as TCP allows.
-HOVER_INLINE uint32_t stamp_at_or_before(uint32_t clock, FlowHash hash, BackendId backend) {
-  return clock - (clock - (index_of(backend) ^ hash.low())) % max_backends;
-}
-
-HOVER_INLINE uint32_t stamp_at_or_after(uint32_t clock, FlowHash hash, BackendId backend) {
-  return stamp_at_or_before(clock + max_backends - 1, hash, backend);
-}
-
-// `timestamp`, unless the phone would drop that as older than the `last` that it saw (PAWS, RFC 7323).
-HOVER_INLINE uint32_t no_earlier_than(uint32_t last, uint32_t timestamp, FlowHash hash, StampChoice stamp) {
-  if (!between(timestamp + 1, last, timestamp + 2 * max_backends)) return timestamp;
-  return stamp ? stamp_at_or_after(last, hash, stamp.id()) : last;
-}
-
-// What a phone is sent in place of the kernel's `clock`, if it has seen nothing later.
-HOVER_INLINE uint32_t stamped_clock(uint32_t clock, FlowHash hash, StampChoice stamp) {
-  return stamp ? stamp_at_or_before(clock, hash, stamp.id()) : clock;
-}
-
-// Any timestamp names some id, whether a gate wrote it or not.
-HOVER_INLINE BackendId read_stamp(uint32_t echo, FlowHash hash) { return backend_id(echo ^ hash.low()); }
 
 }  // namespace hover

@@ -1,3 +1,4 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 // How a phone's packet travels inside the fleet: in UDP, either bare (GUE variant 1, to and from routers) or behind a
 // label (GUE variant 0 with two private words, between balancers and gates).
 #pragma once

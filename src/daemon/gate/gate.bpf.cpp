@@ -1,144 +1,399 @@
-// The gate's shortcut in the kernel: packet/shortcut.hpp at the network card's ingress and the TUN device's egress.
-// Whatever it does not pass goes on untouched, to the gate's process.
-#include <linux/if_packet.h>
-#include <linux/pkt_cls.h>
-
-#include "daemon/bpf_frame.hpp"
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// The gate's programs: packet/judge.hpp where the balancers' packets come in, and packet/release.hpp where the
+// server's go out. They need no process.
+#include "daemon/gate/bpf_buffer.hpp"
+#include "daemon/gate/bpf_socket.hpp"
 #include "daemon/gate/gate_layout.hpp"
-#include "packet/shortcut.hpp"
+#include "packet/judge.hpp"
+
+// NOLINTNEXTLINE(readability-identifier-naming): the kernel's name
+struct bpf_tcp_req_attrs {
+  uint32_t rcv_tsval, rcv_tsecr;
+  uint16_t mss;
+  uint8_t rcv_wscale, snd_wscale, ecn_ok, wscale_ok, sack_ok, tstamp_ok, usec_ts_ok, reserved[3];
+};
 
 extern "C" {
 
-[[gnu::section(".maps")]] MappedValue loans_map;
+// The next process takes over a map of the same name, so a name changes with its map's layout.
+[[gnu::section(".maps")]] MappedValue hover_tables_1;
+[[gnu::section(".maps")]] RingBuffer hover_notices_1;
+[[gnu::section(".maps")]] MappedValue devices_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".rodata")]] extern const volatile hover::GateConstants constants = {};
+// The kernel lets only a program whose licence is compatible with its own read or make a socket.
+[[gnu::section("license")]] char licence[] = "Dual MIT/GPL";
+
+[[gnu::section(".ksyms")]] extern int bpf_sk_assign_tcp_reqsk(__sk_buff*, sock*, bpf_tcp_req_attrs*, int);
 
 }  // extern "C"
 
 namespace hover {
 namespace {
 
-constexpr int long_way = TC_ACT_UNSPEC;     // Leaves the packet to any other filter, and then to the kernel.
-constexpr uint32_t headers_size = 40 + 60;  // IPv6, and TCP with all its options.
-constexpr uint32_t tcp_checksum_at = 16;
-constexpr uint32_t longest_ip_packet = 0xffff;
-constexpr uint32_t copy_of_reset = 1;  // In a packet's tc_index, which TCP leaves zero.
+constexpr int not_ours = TC_ACT_UNSPEC;  // Leaves the frame to any other filter, and then to the kernel.
+constexpr uint32_t datagram_at = ethernet_size + outer_size;
+constexpr uint32_t tunnelled_at = datagram_at + label_size;
+constexpr uint32_t usual_headers_size = 40 + 60;
 
-// Brings the first `size` bytes in reach: a payload is kept in pages of its own, and some cards put the headers there.
-HOVER_INLINE Frame reach(__sk_buff* buffer, uint32_t size) {
-  size = size < buffer->len ? size : buffer->len;
-  if (const Frame frame(buffer); frame.end - frame.begin < size) call<long>(BPF_FUNC_skb_pull_data, buffer, size);
-  return Frame(buffer);
-}
-
-HOVER_INLINE bool overwrite(__sk_buff* buffer, uint32_t at, auto bytes) {
-  return call<long>(BPF_FUNC_skb_store_bytes, buffer, at, &bytes, sizeof bytes, 0ULL) == 0;
-}
-
-// A phone's checksum is finished. The kernel's helper would leave it alone if the tunnel's own were not.
-HOVER_INLINE bool rewrite_inbound(__sk_buff* buffer, uint32_t packet_at, const Packet& packet, const Passage& passage) {
-  if (passage.rewrite_at == 0) return true;
-  const uint32_t checksum_at = packet_at + packet.transport_at + tcp_checksum_at;
-  uint16_t old = 0;
-  if (call<long>(BPF_FUNC_skb_load_bytes, buffer, checksum_at, &old, sizeof old) != 0) return false;
-  const uint16_t corrected = with_word_replaced(__builtin_bswap16(old), passage.old_word, passage.new_word);
-  return overwrite(buffer, packet_at + passage.rewrite_at, __builtin_bswap32(passage.new_word)) &&
-         overwrite(buffer, checksum_at, __builtin_bswap16(corrected));
-}
-
-// The helper knows whether the checksum is finished or is still left to the card.
-HOVER_INLINE bool rewrite_outbound(__sk_buff* buffer, const Packet& packet, const Passage& passage) {
-  if (passage.rewrite_at == 0) return true;
-  const uint32_t from = __builtin_bswap32(passage.old_word);
-  const uint32_t to = __builtin_bswap32(passage.new_word);
-  const uint32_t checksum_at = packet.transport_at + tcp_checksum_at;
-  return overwrite(buffer, passage.rewrite_at, to) &&
-         call<long>(BPF_FUNC_l4_csum_replace, buffer, checksum_at, uint64_t{from}, uint64_t{to}, sizeof to) == 0;
-}
-
-// The kernel removes only what follows an IP header, so the inner header is copied over the outer and goes in its
-// place.
-template <uint32_t header_size>
-HOVER_INLINE bool unwrap(__sk_buff* buffer) {
-  uint8_t header[header_size];
-  constexpr uint16_t ipv6 = __builtin_bswap16(ethertype_ipv6);
-  if (call<long>(BPF_FUNC_skb_load_bytes, buffer, ethernet_size + tunnel_overhead, header, header_size) != 0)
-    return false;
-  if (header_size == 40 && call<long>(BPF_FUNC_skb_change_proto, buffer, ipv6, 0ULL) != 0) return false;
-  return call<long>(BPF_FUNC_skb_adjust_room, buffer, -int{header_size + 8 + label_size}, BPF_ADJ_ROOM_NET, 0ULL) ==
-             0 &&
-         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size, header, header_size, BPF_F_RECOMPUTE_CSUM) == 0;
-}
-
-// The outer headers go on one large segment, and the kernel or the card repeats them as it cuts that up.
-HOVER_INLINE bool wrap_for_router(__sk_buff* buffer, const Packet& packet, FlowHash hash) {
-  const uint64_t flags = BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP;
-  if (call<long>(BPF_FUNC_skb_adjust_room, buffer, outer_size, BPF_ADJ_ROOM_MAC, flags) != 0) return false;
-  const Ipv4 router{constants.routers[bounded(scale(hash.low(), constants.router_count), max_gate_routers)]};
-  alignas(4) uint8_t outer[outer_size];
-  write_outer_headers(outer, {constants.self}, router, hash, packet.length);
-  return call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, outer, outer_size, 0ULL) == 0;
-}
-
-HOVER_INLINE int pass_inbound(__sk_buff* buffer, const LoanTable& loans, ShortcutCounts& counts) {
-  constexpr uint32_t datagram_at = ethernet_size + outer_size;
-  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
-      buffer->vlan_present != 0 || buffer->gso_size != 0)
-    return long_way;
-  const Frame start = reach(buffer, datagram_at);
-  if (start.begin + datagram_at > start.end || !is_tunnelled(start.begin + ethernet_size, {constants.self}))
-    return long_way;
-
-  const Frame frame = reach(buffer, datagram_at + label_size + headers_size);
-  if (frame.begin + datagram_at > frame.end) return long_way;
-  Packet packet;
-  const Passage passage = shortcut_inbound(loans, {load32(frame.begin + ethernet_size + 12)}, frame.begin + datagram_at,
-                                           frame.end, buffer->len - datagram_at, packet);
-  if (!passage.passes) return long_way;
-  if (!rewrite_inbound(buffer, datagram_at + label_size, packet, passage)) return TC_ACT_SHOT;
-  if (!(packet.source.is_ipv4() ? unwrap<20>(buffer) : unwrap<40>(buffer))) return TC_ACT_SHOT;
-  ++counts.delivered;
-  buffer->queue_mapping = 0;  // It names a queue of the card, which the TUN device may not have.
-  // It arrives on the TUN device, as it would the long way, so the same routes and firewall rules apply.
-  return call<int>(BPF_FUNC_redirect, constants.tun, uint64_t{BPF_F_INGRESS});
-}
-
-// TCP never repeats a RST, and there may be no process to pass it on. So a copy comes round and leaves from here.
-HOVER_INLINE int send_copy_of_reset(__sk_buff* buffer, Loan& loan) {
-  loan.resets_sent.set(1);
-  buffer->tc_index = copy_of_reset;
-  call<long>(BPF_FUNC_clone_redirect, buffer, constants.tun, 0ULL);
-  return long_way;
-}
-
-HOVER_INLINE int pass_outbound(__sk_buff* buffer, const LoanTable& loans, ShortcutCounts& counts) {
-  if (buffer->len > longest_ip_packet - outer_size) return long_way;
-  const Frame frame = reach(buffer, headers_size);
-  Packet packet;
-  const Passage passage = shortcut_outbound(loans, frame.begin, frame.end, buffer->len, packet);
-  if (passage.reset != nullptr && buffer->tc_index != copy_of_reset) return send_copy_of_reset(buffer, *passage.reset);
-  if (!passage.passes && passage.reset == nullptr) return long_way;
-  counts.returned += buffer->gso_segs > 1 ? buffer->gso_segs : 1;
-  if (!rewrite_outbound(buffer, packet, passage)) return TC_ACT_SHOT;
-  if (constants.router_count != 0 && !wrap_for_router(buffer, packet, passage.hash)) return TC_ACT_SHOT;
-  // The kernel routes the packet and fills in this blank Ethernet header.
-  if (call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) != 0) return TC_ACT_SHOT;
-  return call<int>(BPF_FUNC_redirect_neigh, constants.interface, nullptr, 0, 0ULL);
-}
-
-HOVER_INLINE int with_maps(__sk_buff* buffer, auto pass) {
-  auto* loans = only_value<LoanHeader>(&loans_map);
-  auto* counts = only_value<ShortcutCounts>(&counts_map);
-  return loans != nullptr && counts != nullptr ? pass(buffer, LoanTable(loans, constants.capacity), *counts) : long_way;
-}
+// All that is known of one frame.
+struct Work {
+  Inbound in;
+  SocketView socket;
+  Finish finish;
+  Ruling ruling;
+  uint64_t now_us = 0;
+};
 
 }  // namespace
 }  // namespace hover
 
-extern "C" [[gnu::section("tc")]] int hover_gate_in(__sk_buff* buffer) {
-  return hover::with_maps(buffer, hover::pass_inbound);
+// The verifier checks a global function once, whoever calls it and with what. Checked as one, the steps' paths would
+// multiply past its limit. It takes only C types, so the work is passed as plain words.
+struct WorkWords {
+  uint64_t words[sizeof(hover::Work) / sizeof(uint64_t)];
+};
+
+#define HOVER_STEP(name)                                                                          \
+  HOVER_INLINE int name##_body(__sk_buff*, const GateView&, Work&);                               \
+  extern "C" [[gnu::noinline]] int hover_##name(__sk_buff* buffer, WorkWords* words) {            \
+    asm volatile("" : "+r"(buffer)); /* Or the compiler leaves out an argument that is unused. */ \
+    const GateView gate = find_gate();                                                            \
+    if (words == nullptr || gate.tables == nullptr) return TC_ACT_SHOT;                           \
+    return name##_body(buffer, gate, *reinterpret_cast<Work*>(words->words));                     \
+  }                                                                                               \
+  HOVER_INLINE int name(__sk_buff* buffer, Work& work) {                                          \
+    return hover_##name(buffer, reinterpret_cast<WorkWords*>(&work));                             \
+  }                                                                                               \
+  HOVER_INLINE int name##_body([[maybe_unused]] __sk_buff* buffer, [[maybe_unused]] const GateView& gate, Work& work)
+
+namespace hover {
+
+HOVER_INLINE GateView find_gate() { return {only_value<GateTables>(&hover_tables_1), {constants.rows}}; }
+
+HOVER_INLINE GateDevices devices() {
+  const auto* found = only_value<GateDevices>(&devices_map);
+  return found != nullptr ? *found : GateDevices{};
 }
 
+HOVER_INLINE void count(uint64_t GateCounts::* what, uint64_t packets = 1) {
+  if (auto* counts = only_value<GateCounts>(&counts_map)) counts->*what += packets;
+}
+
+HOVER_INLINE int drop(Drop reason) {
+  if (auto* counts = only_value<GateCounts>(&counts_map)) counts->drops.count(reason);
+  return TC_ACT_SHOT;
+}
+
+HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn) {
+  if (kind == Notice::Kind::none) return;
+  auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
+  if (notice == nullptr) return;
+  *notice = {flow, syn, kind};
+  call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
+}
+
+// ---- Reading ----
+
+HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Packet& packet) {
+  // Only extension headers reach further than the usual.
+  const Frame start = reach(buffer, at + usual_headers_size);
+  if (start.begin + at + 20 > start.end) return Drop::truncated;
+  const bool extended = start.begin[at] >> 4 == 6 && start.begin[at + 6] != protocol::tcp;
+  const Frame frame = extended ? reach(buffer, buffer->len) : start;
+  return parse_headers(frame.begin + at, frame.end, buffer->len - at, packet, Seek::except_in_syns);
+}
+
+// These two return a Drop.
+HOVER_STEP(parse_tunnelled) { return static_cast<int>(parse_at(buffer, tunnelled_at, work.in.packet)); }
+HOVER_STEP(parse_plain) { return static_cast<int>(parse_at(buffer, ethernet_size, work.in.packet)); }
+
+HOVER_STEP(parse_syn) {
+  Packet& packet = work.in.packet;
+  SynHeader header;
+  uint8_t ip[2] = {};
+  if (!read_bytes(buffer, tunnelled_at, ip, sizeof ip) ||
+      !read_bytes(buffer, tunnelled_at + packet.transport_at, header.bytes,
+                  bounded(packet.payload_at - packet.transport_at - 1, 60) + 1) ||
+      !header.is_intact(packet)) {
+    return TC_ACT_SHOT;
+  }
+  const Offer offer = header.read_offer(packet);
+  work.in.syn = read_syn(gate.tables->host, packet, offer, packet.source.is_ipv4() ? ip[1] : ip[0] << 4 | ip[1] >> 4);
+  return TC_ACT_OK;
+}
+
+// ---- Judging ----
+
+HOVER_STEP(judge_syn) { return answer_syn(gate, work.socket, work.in, work.now_us / 1000, work.ruling), 0; }
+HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
+HOVER_STEP(judge_opening) { return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.ruling), 0; }
+HOVER_STEP(judge_delivery) { return deliver(gate, work.socket, work.in, work.now_us, work.ruling), 0; }
+HOVER_STEP(judge_stranger) { return refuse(gate, work.socket, work.in, work.ruling), 0; }
+
+struct ByStep {
+  __sk_buff* buffer;
+  Work& work;
+
+  HOVER_INLINE void answer_syn() const { judge_syn(buffer, work); }
+  [[nodiscard]] HOVER_INLINE bool finishes() const { return judge_cookie(buffer, work), work.finish.valid; }
+  HOVER_INLINE void open_socket() const { judge_opening(buffer, work); }
+  HOVER_INLINE void deliver() const { judge_delivery(buffer, work); }
+  HOVER_INLINE void refuse() const { judge_stranger(buffer, work); }
+};
+
+// ---- Acting ----
+
+HOVER_INLINE int send(__sk_buff* buffer, const Address& to, FlowHash hash) {
+  const int action = send_by_routes(buffer, devices().own, to, hash);
+  return action == TC_ACT_SHOT ? drop(Drop::send_failed) : action;
+}
+
+// Sends a bare packet, in UDP to a router if the fleet names any.
+HOVER_INLINE int send_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash) {
+  if (tables.router_count == 0) return send(buffer, phone, hash);
+  const Ipv4 router = tables.routers[bounded(scale(hash.low(), tables.router_count), GateTables::max_routers)];
+  return wrap(buffer, tables.self, router, hash) ? send(buffer, Address::of(router), hash) : drop(Drop::send_failed);
+}
+
+// Changes the label, in a datagram that may have a checksum.
+HOVER_INLINE bool relabel(__sk_buff* buffer, auto change) {
+  alignas(4) uint8_t bytes[label_size];
+  Label label;
+  if (!read_bytes(buffer, datagram_at, bytes, label_size) ||
+      read_label(bytes, bytes + label_size, label) != Drop::none || !change(label)) {
+    return false;
+  }
+  const uint64_t before = load<uint32_t>(bytes + 4);
+  write_label(bytes, label, bytes[1] == protocol::ipv4);
+  const uint64_t after = load<uint32_t>(bytes + 4);
+  return call<long>(BPF_FUNC_skb_store_bytes, buffer, datagram_at, bytes, label_size, 0ULL) == 0 &&
+         call<long>(BPF_FUNC_l4_csum_replace, buffer, datagram_at - 2, before, after, 4ULL | BPF_F_MARK_MANGLED_0) == 0;
+}
+
+// Swapping the addresses leaves both checksums as they are.
+HOVER_STEP(bounce) {
+  const bool may_bounce = relabel(buffer, [](Label& label) __attribute__((always_inline)) {
+    label.leg = Leg::bounce;
+    return label.evidence != Evidence::lookup;
+  });
+  uint32_t addresses[2];
+  if (!may_bounce || !read_bytes(buffer, ethernet_size + 12, addresses, sizeof addresses)) return drop(Drop::no_owner);
+  const uint32_t swapped[] = {addresses[1], addresses[0]};
+  if (!overwrite(buffer, ethernet_size + 12, swapped, sizeof swapped)) return drop(Drop::send_failed);
+  count(&GateCounts::bounced);
+  return send(buffer, Address::of({__builtin_bswap32(addresses[0])}), work.in.hash);
+}
+
+// Only a SYN's label has a use for its `attempt`, so that of any other packet can carry its step.
+HOVER_STEP(queue_copy) {
+  const bool marked = relabel(buffer, [&](Label& label) __attribute__((always_inline)) {
+    label.attempt = static_cast<uint8_t>(work.ruling.again);
+    return true;
+  });
+  return marked ? call<int>(BPF_FUNC_clone_redirect, buffer, buffer->ifindex, uint64_t{BPF_F_INGRESS}) : TC_ACT_SHOT;
+}
+
+HOVER_STEP(put_segment) {
+  const Packet& packet = work.in.packet;
+  const BarePacket bare(packet.destination, packet.inbound_flow(), work.ruling.segment);
+  return replace_packet(buffer, bare) ? TC_ACT_OK : TC_ACT_SHOT;
+}
+
+// Leaves in the frame the packet that the ruling is about.
+HOVER_STEP(prepare) {
+  const Packet& packet = work.in.packet;
+  const Ruling& ruling = work.ruling;
+  if (ruling.again != Step::none) queue_copy(buffer, work);
+  if (!unwrap(buffer, packet.destination.is_ipv4())) return TC_ACT_SHOT;
+  if (ruling.replaced) return put_segment(buffer, work);
+  const bool rewritten = packet.timestamp_at == 0 ||
+                         rewrite_tcp_word(buffer, packet, packet.echo_at(), packet.timestamp_echo, ruling.echo);
+  return rewritten ? TC_ACT_OK : TC_ACT_SHOT;
+}
+
+HOVER_STEP(reply) {
+  count(work.ruling.action == Action::answer ? &GateCounts::answered : &GateCounts::resets);
+  return send_to_phone(buffer, *gate.tables, work.in.packet.source, work.in.hash);
+}
+
+HOVER_INLINE bool assign_new_socket(__sk_buff* buffer, bpf_sock* listener, const Work& work) {
+  const Terms& terms = work.ruling.terms;
+  const bool scales = terms.options.scale != Offer::no_scale;
+  bpf_tcp_req_attrs attributes{.rcv_tsval = work.in.packet.timestamp,
+                               .rcv_tsecr = terms.clock,
+                               .mss = terms.options.mss,
+                               .rcv_wscale = scales ? own_window_scale : uint8_t{0},
+                               .snd_wscale = scales ? terms.options.scale : uint8_t{0},
+                               .ecn_ok = terms.options.ecn,
+                               .wscale_ok = scales,
+                               .sack_ok = terms.options.sack,
+                               .tstamp_ok = terms.options.timestamps,
+                               .usec_ts_ok = terms.stamped};
+  auto* whole = call<sock*>(BPF_FUNC_skc_to_tcp_sock, listener);
+  return whole != nullptr && bpf_sk_assign_tcp_reqsk(buffer, whole, &attributes, sizeof attributes) == 0;
+}
+
+// `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST.
+HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Work& work) {
+  if (work.ruling.action == Action::open) {
+    if (!assign_new_socket(buffer, socket, work)) return drop(Drop::not_opened);
+  } else if (work.in.packet.kind == PacketKind::segment && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
+    return drop(Drop::out_of_order);
+  }
+  count(&GateCounts::delivered);
+  return TC_ACT_OK;
+}
+
+HOVER_STEP(tell_process) {
+  if (work.ruling.notice == Notice::Kind::opened) work.in.syn.isn = work.ruling.phone_isn;
+  return notify(work.ruling.notice, work.in.packet.inbound_flow(), work.in.syn), 0;
+}
+
+HOVER_INLINE int judge_and_act(__sk_buff* buffer, bpf_sock* socket, Work& work) {
+  ByStep parts{buffer, work};
+  judge_with(work.socket, work.in.packet, parts);
+  const Action action = work.ruling.action;
+  if (action == Action::drop) return drop(work.ruling.reason);
+  if (action == Action::bounce) return bounce(buffer, work);
+  if (prepare(buffer, work) != TC_ACT_OK) return drop(Drop::send_failed);
+  if (work.ruling.notice != Notice::Kind::none) tell_process(buffer, work);
+  if (action == Action::answer || action == Action::reset) return reply(buffer, work);
+  // Netfilter takes a frame for any of the host's addresses, and TCP only one that was sent to the host's own.
+  call<long>(BPF_FUNC_skb_change_type, buffer, action == Action::show ? PACKET_MULTICAST : PACKET_HOST);
+  if (action == Action::show) return TC_ACT_OK;
+  return socket != nullptr ? hand_to_kernel(buffer, socket, work) : TC_ACT_SHOT;
+}
+
+// Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
+HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->vlan_present != 0 || buffer->gso_size != 0 ||
+      (buffer->pkt_type != PACKET_HOST && buffer->tc_index != released)) {
+    return not_ours;
+  }
+  const Frame frame = reach(buffer, tunnelled_at);
+  const uint8_t* outer = frame.begin + ethernet_size;
+  if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
+  if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
+  if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
+  return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
+}
+
+HOVER_STEP(read_inbound) {
+  Inbound& in = work.in;
+  if (const auto fault = static_cast<Drop>(parse_tunnelled(buffer, work)); fault != Drop::none) return drop(fault);
+  if (!gate.tables->service.has_address(in.packet.destination)) return drop(Drop::not_service);
+  if (in.packet.kind == PacketKind::fragment) return drop(Drop::bad_fragment);  // Balancers reassemble.
+  if (in.packet.opens() && parse_syn(buffer, work) != TC_ACT_OK) return drop(Drop::bad_checksum);
+  in.hash = hash_flow(gate.tables->key, in.packet.inbound_flow());
+  work.now_us = call<uint64_t>(BPF_FUNC_ktime_get_ns) / 1000;
+  return TC_ACT_OK;
+}
+
+HOVER_INLINE int take_in(__sk_buff* buffer) {
+  const GateView gate = find_gate();
+  Label label;
+  if (gate.tables == nullptr) return not_ours;
+  if (const int action = open_tunnel(buffer, *gate.tables, label); action != TC_ACT_OK) return action;
+  Work work;
+  work.in.step = static_cast<Step>(label.attempt);
+  if (read_inbound(buffer, work) != TC_ACT_OK) return TC_ACT_SHOT;
+
+  const Packet& packet = work.in.packet;
+  bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
+  if (socket != nullptr) view_socket(buffer, packet.destination, packet.inbound_flow(), socket, work.socket);
+  const int action = judge_and_act(buffer, socket, work);
+  if (socket != nullptr) call<long>(BPF_FUNC_sk_release, socket);
+  return action;
+}
+
+HOVER_STEP(stamp_segment) {
+  constexpr uint32_t stream = 1;  // The socket by which the kernel answers for others is a raw one.
+  const Packet& packet = work.in.packet;
+  bpf_sock* sender = buffer->sk;
+  if (sender != nullptr) sender = call<bpf_sock*>(BPF_FUNC_sk_fullsock, sender);
+  if (sender != nullptr && sender->type == stream && sender->state != BPF_TCP_LISTEN)
+    view_open_socket(sender, work.socket);
+  asm volatile("" : : "r"(&work) : "memory");
+
+  const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000;
+  const Release leaving = release(gate, work.socket, packet, work.in.hash, now_ms);
+  notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1});
+  if (packet.timestamp_at == 0) return TC_ACT_OK;
+  if (leaving.reason != Drop::none) return drop(leaving.reason);
+  return rewrite_tcp_word(buffer, packet, packet.timestamp_at, packet.timestamp, leaving.timestamp) ? TC_ACT_OK
+                                                                                                    : TC_ACT_SHOT;
+}
+
+HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
+  alignas(8) uint8_t source[16];
+  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4)) {
+    return read_bytes(buffer, ethernet_size + 12, source, 4) && service.has_address(Address::from_ipv4(source));
+  }
+  return buffer->protocol == __builtin_bswap16(ethertype_ipv6) && read_bytes(buffer, ethernet_size + 8, source, 16) &&
+         service.has_address(Address::from_ipv6(source));
+}
+
+// `stamped` says that the gate's process made the packet, and it is finished.
+HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamped) {
+  Work work;
+  const Packet& packet = work.in.packet;
+  if (const auto fault = static_cast<Drop>(parse_plain(buffer, work)); fault != Drop::none) return drop(fault);
+  if (packet.kind == PacketKind::too_big || packet.opens()) return drop(Drop::not_service);
+  work.in.hash = hash_flow(tables.key, packet.outbound_flow());
+  if (!stamped && packet.kind == PacketKind::segment && stamp_segment(buffer, work) != TC_ACT_OK) return TC_ACT_SHOT;
+  count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
+  return send_to_phone(buffer, tables, packet.destination, work.in.hash);
+}
+
+// A TUN device's packets have no link header. The kernel fills in this blank one as it sends the frame.
+HOVER_INLINE bool add_link_header(__sk_buff* buffer) {
+  const auto ethertype = static_cast<uint16_t>(buffer->protocol);
+  return call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) == 0 &&
+         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0;
+}
+
+}  // namespace hover
+
+// Where the fleet's packets come in.
+extern "C" [[gnu::section("tc")]] int hover_gate_in(__sk_buff* buffer) { return hover::take_in(buffer); }
+
+// On the gate's own device, into which a rule routes all that is sent from the service's addresses.
 extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
-  return hover::with_maps(buffer, hover::pass_outbound);
+  using namespace hover;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !add_link_header(buffer) || !is_from_service(buffer, tables->service)) return TC_ACT_SHOT;
+  return let_out(buffer, *tables, false);
+}
+
+// On the fleet's device, for when that rule has been removed. One segment with the socket's real clock could make the
+// phone refuse every stamp after it.
+extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
+  using namespace hover;
+  const GateTables* tables = find_gate().tables;
+  if (buffer->tc_index == released || tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
+  return let_out(buffer, *tables, false);
+}
+
+// What the process writes into the gate's own device: a packet for a phone, or a datagram that came in fragments.
+extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
+  using namespace hover;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
+  if (is_from_service(buffer, tables->service)) return let_out(buffer, *tables, true);
+  buffer->tc_index = released;
+  buffer->queue_mapping = 0;
+  return call<int>(BPF_FUNC_redirect, devices().fleet, uint64_t{BPF_F_INGRESS});
+}
+
+// Never attached. The process runs it on a SocketQuestion.
+extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
+  using namespace hover;
+  SocketQuestion question;
+  if (!read_bytes(buffer, 0, &question, sizeof question)) return TC_ACT_SHOT;
+  if (bpf_sock* socket = find_socket(buffer, question.service, question.flow)) {
+    view_socket(buffer, question.service, question.flow, socket, question.socket);
+    call<long>(BPF_FUNC_sk_release, socket);
+  }
+  return overwrite(buffer, 0, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
 }

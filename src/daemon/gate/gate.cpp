@@ -1,184 +1,223 @@
-// Joins a Gate to its TUN device, its sockets and its state file.
+// Joins a Gate to its programs, its sockets and its state folder.
 #include "gate/gate.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
 
-#include <list>
-#include <mutex>
-#include <thread>
+#include <future>
 
-#include "daemon/gate/gate_lane.hpp"
-#include "daemon/gate/kernel_shortcut.hpp"
-#include "daemon/gate/loans_file.hpp"
+#include "daemon/bpf_frame.hpp"
+#include "daemon/gate/preflight.hpp"
+#include "daemon/gate/wiring.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
-#include "os/files.hpp"
-#include "os/linux_host.hpp"
-#include "os/routing.hpp"
+#include "os/capabilities.hpp"
+#include "os/tcp_sockets.hpp"
 
 namespace hover {
 namespace {
 
-constexpr const char* device = "hover0";
-constexpr uint32_t routing_table = 6080;
-constexpr uint32_t device_queue_length = 4096;
-constexpr size_t max_connections = FleetConfig::max_backend_connections;  // The file is sparse.
-static_assert(max_connections <= LoanTable::max_capacity);
+constexpr Duration host_check_interval = 500ms;
+constexpr size_t max_stored_size = 128 << 20;
 
-// The device's MTU leaves room for the tunnel, so the server offers phones a segment size that needs no fragments.
-// The route comes before the address, so that no packet from the service ever leaves by another way.
-// Returns whether the service's packets have been leaving by another way until now.
-bool route_service_through_device(const FleetConfig& fleet) {
-  DeviceRouting routing(device);
-  routing.bring_up(fleet.mtu - tunnel_overhead, device_queue_length);
-  bool first_time = true;
-  for (const Address& address : {fleet.service.ipv4, fleet.service.ipv6}) {
-    if (!address) continue;
-    first_time = routing.capture_from(address, routing_table) && first_time;
-    routing.add_address(address);
-  }
-  return first_time;
-}
-
-// Listing the sockets can take a second, so it is done beside the packets and not ahead of them.
-void adopt_sockets(const Service& service, const TunQueue& tun, SharedGate& shared) {
-  const std::vector<Flow> flows = LinuxHost(service, tun).open_sockets();
-  const std::scoped_lock lock(shared.mutex);
-  shared.gate.adopt(flows);
-}
-
-std::vector<TunQueue> open_queues(unsigned count) {
-  std::vector<TunQueue> queues;
-  while (queues.size() < count) queues.emplace_back(device, TunQueue::Lifetime::persistent);
-  return queues;
-}
-
-std::optional<KernelShortcut> load_kernel_shortcut(const NodeOptions& options) {
-  if (options.interface.empty()) return std::nullopt;
-  // The shortcut names the interface for its replies. IPv4 then skips the route into the device; IPv6 must be told to.
-  const Address& ipv6 = options.fleet.service.ipv6;
-  if (ipv6 && options.fleet.routers.empty()) DeviceRouting(options.interface).exempt_from(ipv6, routing_table);
-  return KernelShortcut(options.fleet, options.address, {device_index(options.interface), device_index(device)});
-}
-
-// The gate calls its host under the lock. In a storm of handshakes, surveys would hold that for half of the time.
-class YieldingHost final : public LinuxHost {
+// Logs a fault when it begins or changes, and says when it has ended.
+class Alarm {
  public:
-  YieldingHost(const Service& service, const TunQueue& tun, SpinningMutex& held)
-      : LinuxHost(service, tun), surveyor_(service, tun), held_(held) {}
+  explicit Alarm(std::string_view all_clear) : all_clear_(all_clear) {}
 
-  [[nodiscard]] std::vector<SocketState> survey(std::span<const Flow> flows) override {
-    held_.unlock();
-    const absl::Cleanup relock = [this] { held_.lock(); };
-    return surveyor_.survey(flows);
+  void set(std::string_view fault) {
+    if (fault == fault_) return;
+    fault_ = fault;
+    fault.empty() ? spdlog::info("{}", all_clear_) : spdlog::error("{}", fault);
+  }
+
+  // Returns whether `work` threw no Error.
+  bool attempt(auto work) {
+    try {
+      work();
+      set({});
+    } catch (const Error& error) {
+      set(error.what());
+    }
+    return fault_.empty();
   }
 
  private:
-  LinuxHost surveyor_;  // With a socket of its own, since the lanes ask questions meanwhile.
-  SpinningMutex& held_;
+  std::string_view all_clear_;
+  std::string fault_;
 };
+
+class LinuxHost final : public Host {
+ public:
+  LinuxHost(GatePrograms& programs, const Wiring& wiring) : programs_(programs), wiring_(wiring) {}
+
+  uint64_t clock_ms() override { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }
+  SocketView socket(const Address& service, const Flow& flow) override { return programs_.look(service, flow); }
+  std::vector<Notice> take_notices() override { return programs_.take_notices(); }
+
+  bool destroy_socket(const Address& service, const Flow& flow) override {
+    bool destroyed = false;
+    closing_.attempt([&] { destroyed = sockets_.destroy(service, flow); });
+    return destroyed;
+  }
+
+  void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override {
+    const BarePacket packet(service, flow, segment);
+    wiring_.write({packet.data(), packet.size()});
+  }
+
+ private:
+  GatePrograms& programs_;
+  const Wiring& wiring_;
+  TcpSockets sockets_;
+  Alarm closing_{"connections can be closed again"};
+};
+
+// All of it can be learnt again, so a file that cannot be read costs only the wait for that.
+Bytes read_stored(const std::filesystem::path& path) {
+  try {
+    return read_file(path, max_stored_size).value_or(Bytes());
+  } catch (const Error& error) {
+    spdlog::warn("starting without it: {}", error.what());
+    return {};
+  }
+}
+
+bool is_done(const auto& future) { return future.wait_for(0s) == std::future_status::ready; }
 
 class GateDaemon {
  public:
-  explicit GateDaemon(const NodeOptions& options)
+  // It leaves the host as it is, but for the tables of an earlier gate, which it keeps up from here on.
+  GateDaemon(const NodeOptions& options, const NodeKeys& keys)
       : options_(options),
-        keys_(options.load_keys()),
         folder_(claim_folder(options.state_dir)),
-        state_(options.state_dir / "connections", GateState::size_for(max_connections)),
-        queues_(open_queues(options.threads)),
-        kernel_(load_kernel_shortcut(options)),
-        loans_file_(options.state_dir, options.fleet.backend_connections),
-        loans_(kernel_ ? kernel_->map_loans() : loans_file_.map_new()),
-        host_(options.fleet.service, queues_.front(), mutex_),
-        gate_(options.fleet, keys_, {options.address, boot_id(), random_seed()}, state_.bytes(), loans(), host_, now()),
-        shared_{gate_, loans(), mutex_},
         control_(options.address),
-        metrics_("gate", options.address, keys_) {
-    for (const TunQueue& queue : queues_) lanes_.emplace_back(options, queue, shared_);
+        data_(options.address, data_port),
+        programs_(load_programs(options)),
+        wiring_(options, programs_),
+        host_(programs_, wiring_),
+        gate_(options.fleet, keys, {options.address, remix(boot_id() + namespace_id()), random_seed(), random_seed()},
+              {read_stored(options.state_dir / "standing"), read_stored(options.state_dir / "opened")},
+              programs_.view(), host_, now()),
+        metrics_("gate", options.address, keys) {
+    if (gate_.has(Listener::multipath)) throw Error("{}", multipath_listener_fault);
   }
 
   void run() {
-    loans_file_.inherit(gate_);
-    KernelShortcut::detach();
-    if (kernel_) kernel_->follow_routes(options_.fleet);
-    // Last of all that can fail, since it takes a live server's packets away from the network.
-    const bool first_time = route_service_through_device(options_.fleet);
-    if (first_time) gate_.join_running_server();
-    spdlog::info("gate {} is up with {} connections on record", options_.address, stats(now()).status.connections);
+    programs_.view().tables->host = read_host_options();
+    wiring_.mend();
+    // Those of 0.3.0, which would mislead it if it were started again.
+    for (const char* name : {"connections", "loans"}) std::filesystem::remove(options_.state_dir / name);
+    spdlog::info("gate {} is up", options_.address);
 
-    std::vector<std::jthread> threads;
-    for (GateLane& lane : lanes_) threads.emplace_back([&lane](const std::stop_token& stop) { lane.run(stop); });
-    if (first_time) threads.emplace_back([this] { adopt_sockets(options_.fleet.service, queues_.front(), shared_); });
-    run_control();
-    threads.clear();
-    gate_.refresh_records(loans());
-  }
-
- private:
-  // Polls, lookups and ticks have a thread to themselves: in a storm of handshakes they would starve a lane's flows.
-  void run_control() {
-    WayOut way_out(options_.fleet, lanes_.front().socket());
-    uint64_t refused = 0;
     for (Instant tick_at = now();;) {
-      const unsigned readable = wait_exactly({control_.fd(), signals_.fd()}, tick_at - now());
-      const bool tick_is_due = now() >= tick_at;
-      if (kernel_ && tick_is_due) kernel_->follow_routes(options_.fleet);
-
-      std::unique_lock lock(shared_.mutex);
-      gate_.count_drops(Drop::send_failed, refused);
+      const unsigned readable =
+          wait_readable({control_.fd(), data_.fd(), census_done_.fd(), signals_.fd()}, tick_at - now());
       if ((readable & 1) != 0) control_.receive(gate_);
-      if ((readable & 2) != 0 && handle_signal(signals_, options_, gate_, metrics_)) return;
-      if (tick_is_due) tick_at = tick();
-      metrics_.answer([&](Metrics& metrics) { describe(metrics, stats(now()), options_.fleet); });
-      const auto datagrams = gate_.take_datagrams();
-      const auto for_kernel = gate_.take_for_kernel();
-      const auto for_phones = gate_.take_for_phones();
-      lock.unlock();
-
-      control_.send(datagrams);
-      // A probe that is lost is sent again, and TCP's own timers make up for the others.
-      for (const Bytes& packet : for_kernel) std::ignore = queues_.front().write(packet);
-      for (const Bytes& packet : for_phones) way_out.add(packet, 0);
-      refused = way_out.flush();
+      if ((readable & 2) != 0) pass_datagrams();
+      if ((readable & 4) != 0) finish_census();
+      if ((readable & 8) != 0 && handle_signal(signals_, options_, gate_, metrics_)) return;
+      if (now() >= tick_at) tick_at = tick(now());
+      if (const auto standing = gate_.take_standing()) {
+        disk_.attempt([&] { replace_file(options_.state_dir / "standing", *standing); });
+      }
+      control_.send(gate_.take_datagrams());
     }
   }
 
-  // The wait for the next counts from this one's end, so that the lanes get the lock between the ticks of a busy gate.
-  Instant tick() {
-    const Instant began = now();
-    const Duration wait = gate_.tick(began) - began;
-    return now() + wait;
+ private:
+  // Before there is a thread, since each has capabilities of its own.
+  static GatePrograms load_programs(const NodeOptions& options) {
+    const absl::Cleanup drop = [] { drop_capability(CAP_SYS_ADMIN); };
+    return {options.fleet.backend_connections, attached_gate_programs()};
   }
 
-  [[nodiscard]] LoanTable loans() const { return {loans_.bytes().data(), options_.fleet.backend_connections}; }
+  Instant tick(Instant time) {
+    gate_.set_wired(wiring_alarm_.attempt([&] { wiring_.mend(); }));
+    const Instant next = gate_.tick(time);
+    if (time >= check_host_at_) {
+      check_host_at_ = time + host_check_interval;
+      programs_.view().tables->host = read_host_options();
+      listener_alarm_.set(gate_.has(Listener::multipath) ? multipath_listener_fault : "");
+    }
+    if (gate_.begin_census(time)) begin_census();
+    store_opened(time);
+    metrics_.answer([&](Metrics& metrics) { describe(metrics, gate_.stats(time), programs_.counts()); });
+    return next;
+  }
 
-  [[nodiscard]] GateStats stats(Instant time) const {
-    GateStats stats = gate_.stats(time);
-    if (kernel_) stats.shortcut += kernel_->counts();
-    for (const GateLane& lane : lanes_) stats.shortcut += lane.counts();
-    return stats;
+  // Listing a million sockets takes a second.
+  void begin_census() {
+    census_ = std::async(std::launch::async, [this, service = programs_.view().tables->service] {
+      const absl::Cleanup ring = [this] { census_done_.ring(); };
+      return TcpSockets().list(service);
+    });
+  }
+
+  void finish_census() {
+    census_done_.clear();
+    gate_.finish_census(census_.get(), now());
+  }
+
+  void store_opened(Instant time) {
+    if (storing_.valid() && !is_done(storing_)) return;
+    if (storing_.valid()) disk_.attempt([&] { storing_.get(); });
+    if (auto opened = gate_.take_opened(time)) {
+      storing_ = std::async(std::launch::async, [this, bytes = std::move(*opened)] {
+        replace_file_lazily(options_.state_dir / "opened", bytes);
+      });
+    }
+  }
+
+  // The programs leave to the kernel a datagram that came in fragments, or by a device that they are not on. It goes
+  // back to them whole.
+  void pass_datagrams() {
+    const size_t count = datagrams_.receive(data_);
+    for (size_t i = 0; i < count; ++i) {
+      const ByteView datagram = datagrams_.bytes(i);
+      Bytes packet(outer_size);
+      write_outer_headers(packet.data(), datagrams_.source(i), options_.address, {}, datagram.size());
+      packet.insert(packet.end(), datagram.begin(), datagram.end());
+      wiring_.write(packet);
+    }
   }
 
   const NodeOptions& options_;
   Signals signals_;
-  NodeKeys keys_;
   Fd folder_;
-  Mapping state_;
-  std::vector<TunQueue> queues_;
-  std::optional<KernelShortcut> kernel_;
-  LoansFile loans_file_;
-  Mapping loans_;
-  SpinningMutex mutex_;
-  YieldingHost host_;
-  Gate gate_;
-  SharedGate shared_;
   ControlPort control_;
+  UdpSocket data_;
+  ReceiveBatch datagrams_;
+  GatePrograms programs_;
+  Wiring wiring_;
+  LinuxHost host_;
+  Gate gate_;
   MetricsServer metrics_;
-  std::list<GateLane> lanes_;
+  Alarm wiring_alarm_{"the host is set up for the gate again"};
+  Alarm listener_alarm_{"the server no longer listens with Multipath TCP"};
+  Alarm disk_{"the state folder can be written again"};
+  Instant check_host_at_;
+  Doorbell census_done_;
+  std::future<std::vector<Sighting>> census_;
+  std::future<void> storing_;
 };
+
+void check_host(const NodeOptions& options) {
+  std::vector<std::string> faults = gate_host_faults(options.fleet, options.address, options.interface);
+  for (const Link& link : list_links()) {
+    if (link.name == gate_device && link.tun_queues != 0) {
+      faults.push_back(fmt::format("another gate is running on this host, and holds {}; stop it first", gate_device));
+    }
+  }
+  if (!faults.empty()) throw Error("{}", fmt::join(faults, "\n"));
+}
 
 }  // namespace
 
-void run_gate(const NodeOptions& options) { GateDaemon(options).run(); }
+void run_gate(const NodeOptions& options) {
+  const NodeKeys keys = options.load_keys();
+  check_host(options);
+  GateDaemon(options, keys).run();
+}
 
 }  // namespace hover

@@ -1,0 +1,95 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// What a traffic-control program does to a frame: it reads, rewrites, unwraps, wraps and routes it.
+#pragma once
+
+#include <linux/if_packet.h>
+#include <linux/pkt_cls.h>
+
+#include "daemon/bpf_frame.hpp"
+#include "packet/bare_segment.hpp"
+
+namespace hover {
+
+inline constexpr uint32_t tcp_checksum_at = 16;
+
+// Of Linux 6.3 and 6.4, and so not in Debian 12's headers.
+inline constexpr uint64_t inner_is_ipv6 = 1 << 8;   // BPF_F_ADJ_ROOM_DECAP_L3_IPV6
+inline constexpr uint32_t skip_neighbour = 1 << 2;  // BPF_FIB_LOOKUP_SKIP_NEIGH
+
+// Brings the first `size` bytes in reach: a payload is kept in pages of its own, and some cards put the headers there.
+HOVER_INLINE Frame reach(__sk_buff* buffer, uint32_t size) {
+  size = size < buffer->len ? size : buffer->len;
+  if (const Frame frame(buffer); frame.end - frame.begin < size) call<long>(BPF_FUNC_skb_pull_data, buffer, size);
+  return Frame(buffer);
+}
+
+HOVER_INLINE bool read_bytes(__sk_buff* buffer, uint32_t at, void* bytes, uint64_t size) {
+  return call<long>(BPF_FUNC_skb_load_bytes, buffer, at, bytes, size) == 0;
+}
+
+// Keeps up the sum of the whole frame, which some cards supply.
+HOVER_INLINE bool overwrite(__sk_buff* buffer, uint32_t at, const void* bytes, uint64_t size) {
+  return call<long>(BPF_FUNC_skb_store_bytes, buffer, at, bytes, size, uint64_t{BPF_F_RECOMPUTE_CSUM}) == 0;
+}
+
+// Changes a word of the TCP header that follows the Ethernet one. The helper knows whether the checksum is finished or
+// is still left to the card.
+HOVER_INLINE bool rewrite_tcp_word(__sk_buff* buffer, const Packet& packet, uint32_t at, uint32_t from, uint32_t to) {
+  if (from == to) return true;
+  const uint32_t word = __builtin_bswap32(to);
+  const auto as_summed = [&](uint32_t value) __attribute__((always_inline)) {
+    return uint64_t{at % 2 == 0 ? __builtin_bswap32(value) : value};
+  };
+  return call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size + at, &word, sizeof word, 0ULL) == 0 &&
+         call<long>(BPF_FUNC_l4_csum_replace, buffer, ethernet_size + packet.transport_at + tcp_checksum_at,
+                    as_summed(from), as_summed(to), sizeof word) == 0;
+}
+
+// Removes the tunnel's headers and the label, and with them any checksum that the sender left to its card.
+HOVER_INLINE bool unwrap(__sk_buff* buffer, bool ipv4) {
+  const uint16_t ethertype = __builtin_bswap16(ipv4 ? ethertype_ipv4 : ethertype_ipv6);
+  return call<long>(BPF_FUNC_skb_adjust_room, buffer, -int{tunnel_overhead}, BPF_ADJ_ROOM_MAC,
+                    ipv4 ? 0 : inner_is_ipv6) == 0 &&
+         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0;
+}
+
+// Replaces the unwrapped packet by one of its own family.
+HOVER_INLINE bool replace_packet(__sk_buff* buffer, const BarePacket& packet) {
+  const uint64_t size = bounded(packet.size() - 1, BarePacket::max_size) + 1;
+  return call<long>(BPF_FUNC_skb_change_tail, buffer, ethernet_size + size, 0ULL) == 0 &&
+         overwrite(buffer, ethernet_size, packet.data(), size);
+}
+
+// The outer headers go on one large segment, and the kernel or the card repeats them as it cuts that up.
+HOVER_INLINE bool wrap(__sk_buff* buffer, Ipv4 from, Ipv4 to, FlowHash hash) {
+  constexpr uint64_t flags = BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP;
+  alignas(4) uint8_t outer[outer_size];
+  write_outer_headers(outer, from, to, hash, buffer->len - ethernet_size);
+  return call<long>(BPF_FUNC_skb_adjust_room, buffer, outer_size, BPF_ADJ_ROOM_MAC, flags) == 0 &&
+         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size, outer, outer_size, 0ULL) == 0;
+}
+
+// In a frame's tc_index, which TCP leaves zero: the gate has finished with it.
+inline constexpr uint32_t released = data_port;
+
+// Sends the packet by the host's routes. They are asked with no source, since the service's leads back to the gate, and
+// as for a packet that `forwarding_device` took, which is the only way that a program can ask.
+HOVER_INLINE int send_by_routes(__sk_buff* buffer, uint32_t forwarding_device, const Address& to, FlowHash hash) {
+  constexpr uint8_t inet = 2, inet6 = 10;
+  alignas(8) bpf_fib_lookup route{};
+  route.family = to.is_ipv4() ? inet : inet6;
+  route.l4_protocol = protocol::tcp;
+  route.dport = hash.low();  // Spreads the flows over equal paths.
+  route.ifindex = forwarding_device;
+  store(reinterpret_cast<uint8_t*>(route.ipv6_dst), to.is_ipv4() ? to.tail >> 32 : to.head);
+  store(reinterpret_cast<uint8_t*>(route.ipv6_dst + 2), to.is_ipv4() ? 0 : to.tail);
+  if (call<long>(BPF_FUNC_fib_lookup, buffer, &route, sizeof route, skip_neighbour) != BPF_FIB_LKUP_RET_SUCCESS) {
+    return TC_ACT_SHOT;
+  }
+  bpf_redir_neigh next_hop{.nh_family = route.family};
+  for (int i = 0; i < 4; ++i) next_hop.ipv6_nh[i] = route.ipv6_dst[i];
+  buffer->tc_index = released;
+  return call<int>(BPF_FUNC_redirect_neigh, route.ifindex, &next_hop, sizeof next_hop, 0ULL);
+}
+
+}  // namespace hover

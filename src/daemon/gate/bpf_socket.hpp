@@ -1,0 +1,162 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Reads the kernel's own socket, for a BPF program.
+#pragma once
+
+#include "daemon/bpf_interface.hpp"
+#include "packet/socket_view.hpp"
+
+// The kernel's types, with only the fields that are read. libbpf finds each by name in the running kernel.
+// NOLINTBEGIN(readability-identifier-naming, bugprone-reserved-identifier)
+struct sock {
+  int sk_rcvbuf;
+  uint32_t sk_ack_backlog, sk_max_ack_backlog;
+};
+struct inet_connection_sock {
+  uint8_t icsk_retransmits, icsk_probes_out;
+};
+struct minmax_sample {
+  uint32_t v;
+};
+struct minmax {
+  minmax_sample s[3];
+};
+struct tcp_sock {
+  inet_connection_sock inet_conn;
+  minmax rtt_min;
+  uint32_t rcv_nxt, rcv_wnd, snd_una, write_seq, tsoffset, srtt_us, retrans_stamp, rto_stamp;
+  uint64_t bytes_received, bytes_acked, first_tx_mstamp;
+  uint16_t total_rto;
+  bool is_mptcp;
+  uint8_t tcp_usec_ts : 1;
+};
+struct sock_common {
+  uint32_t skc_tw_rcv_nxt, skc_tw_snd_nxt;
+};
+struct inet_timewait_sock {
+  sock_common __tw_common;
+};
+struct tcp_timewait_sock {
+  inet_timewait_sock tw_sk;
+  uint32_t tw_rcv_wnd;
+};
+struct tcp_request_sock {
+  uint32_t snt_isn, rcv_nxt;
+};
+// NOLINTEND(readability-identifier-naming, bugprone-reserved-identifier)
+
+// C++ ignores the attribute that does this for a whole type. The index of these files is compiled for the host.
+#ifdef __bpf__
+#define HOVER_FIELD(field) __builtin_preserve_access_index(field)
+#define HOVER_FIELD_INFO(field, what) __builtin_preserve_field_info(field, what)
+#else
+#define HOVER_FIELD(field) (field)
+#define HOVER_FIELD_INFO(field, what) \
+  uint32_t { what }
+#endif
+
+namespace hover {
+namespace detail {
+
+// The gate opens a stamped socket with a clock in microseconds that starts at the host's. Linux does neither by itself.
+HOVER_INLINE bool is_stamped(const tcp_sock* tcp) {
+  const auto* at =
+      reinterpret_cast<const uint8_t*>(tcp) + HOVER_FIELD_INFO(tcp->tcp_usec_ts, BPF_CORE_FIELD_BYTE_OFFSET);
+  const uint64_t in_microseconds = uint64_t{*at} << HOVER_FIELD_INFO(tcp->tcp_usec_ts, BPF_CORE_FIELD_LSHIFT_U64) >>
+                                   HOVER_FIELD_INFO(tcp->tcp_usec_ts, BPF_CORE_FIELD_RSHIFT_U64);
+  constexpr uint32_t longest_opening_us = 1U << 24;
+  return in_microseconds != 0 && -HOVER_FIELD(tcp->tsoffset) < longest_opening_us;
+}
+
+HOVER_INLINE void read_recovery(const tcp_sock* tcp, Recovery& recovery) {
+  recovery.timeouts = HOVER_FIELD(tcp->inet_conn.icsk_retransmits);
+  recovery.first_copy_at = HOVER_FIELD(tcp->retrans_stamp);
+  if (recovery.first_copy_at == 0) return;
+  recovery.first_timeout_at = HOVER_FIELD(tcp->rto_stamp) * 1000;
+  recovery.flight_began_at = HOVER_FIELD(tcp->first_tx_mstamp);
+  recovery.round_trip = HOVER_FIELD(tcp->srtt_us) / 8;
+  recovery.least_round_trip = HOVER_FIELD(tcp->rtt_min.s[0].v);
+  recovery.clock_offset = HOVER_FIELD(tcp->tsoffset);
+}
+
+}  // namespace detail
+
+HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tcp == nullptr) return;
+  view.state = SocketState::open;
+  view.stamped = detail::is_stamped(tcp);
+  view.receive_next = HOVER_FIELD(tcp->rcv_nxt);
+  view.bytes_received = HOVER_FIELD(tcp->bytes_received);
+  view.window = HOVER_FIELD(tcp->rcv_wnd);
+  view.buffer = HOVER_FIELD(reinterpret_cast<const sock*>(tcp)->sk_rcvbuf);
+  view.send_unacked = HOVER_FIELD(tcp->snd_una);
+  view.bytes_acked = HOVER_FIELD(tcp->bytes_acked);
+  view.send_next =
+      HOVER_FIELD(tcp->write_seq);  // snd_nxt moves only once a segment has left, and its ACK can be quicker.
+  view.all_timeouts = HOVER_FIELD(tcp->total_rto);
+  asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
+  detail::read_recovery(tcp, view.recovery);
+  view.may_end = socket->state != BPF_TCP_ESTABLISHED || view.recovery.timeouts > 1 ||
+                 HOVER_FIELD(tcp->inet_conn.icsk_probes_out) > 1;
+}
+
+HOVER_INLINE Listener view_listener(bpf_sock* socket) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tcp == nullptr) return Listener::none;
+  if (HOVER_FIELD_INFO(tcp->is_mptcp, BPF_CORE_FIELD_EXISTS) != 0 && HOVER_FIELD(tcp->is_mptcp))
+    return Listener::multipath;
+  const auto* queue = reinterpret_cast<const sock*>(tcp);
+  return HOVER_FIELD(queue->sk_ack_backlog) > HOVER_FIELD(queue->sk_max_ack_backlog) ? Listener::full : Listener::ready;
+}
+
+HOVER_INLINE void view_time_wait(bpf_sock* socket, SocketView& view) {
+  const auto* remnant = call<tcp_timewait_sock*>(BPF_FUNC_skc_to_tcp_timewait_sock, socket);
+  if (remnant == nullptr) return;
+  view.state = SocketState::time_wait;
+  view.receive_next = HOVER_FIELD(remnant->tw_sk.__tw_common.skc_tw_rcv_nxt);
+  view.send_next = view.send_unacked = HOVER_FIELD(remnant->tw_sk.__tw_common.skc_tw_snd_nxt);
+  view.bytes_received = view.buffer = view.window = HOVER_FIELD(remnant->tw_rcv_wnd);
+  view.bytes_acked = Position::slack;
+}
+
+HOVER_INLINE void view_handshake(bpf_sock* socket, SocketView& view) {
+  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, socket);
+  if (request == nullptr) return;
+  view.state = SocketState::handshake;
+  view.receive_next = HOVER_FIELD(request->rcv_nxt);
+  view.send_next = view.send_unacked = HOVER_FIELD(request->snt_isn) + 1;
+}
+
+// The flow's socket, or else its listener, or null. Release it.
+HOVER_INLINE bpf_sock* find_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
+  const uint64_t ports = __builtin_bswap32(flow.phone_port << 16 | flow.service_port);
+  const uint64_t this_namespace = BPF_F_CURRENT_NETNS;
+  if (flow.phone.is_ipv4()) {
+    const uint64_t tuple[] = {flow.phone.tail >> 32 | service.tail >> 32 << 32, ports};
+    return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv4, this_namespace, 0ULL);
+  }
+  const uint64_t tuple[] = {flow.phone.head, flow.phone.tail, service.head, service.tail, ports};
+  return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv6, this_namespace, 0ULL);
+}
+
+// `socket` is what find_socket() gave.
+HOVER_INLINE void view_socket(__sk_buff* buffer, const Address& service, const Flow& flow, bpf_sock* socket,
+                              SocketView& view) {
+  const uint32_t state = socket->state;
+  if (state == BPF_TCP_LISTEN) {
+    view.listener = view_listener(socket);
+  } else if (state == BPF_TCP_NEW_SYN_RECV) {
+    view_handshake(socket, view);
+  } else if (state != BPF_TCP_TIME_WAIT) {
+    view_open_socket(socket, view);
+  } else {
+    view_time_wait(socket, view);
+    // No phone has port 0, so this can only find a listener.
+    if (bpf_sock* listener = find_socket(buffer, service, {flow.phone, 0, flow.service_port})) {
+      view.listener = view_listener(listener);
+      call<long>(BPF_FUNC_sk_release, listener);
+    }
+  }
+}
+
+}  // namespace hover

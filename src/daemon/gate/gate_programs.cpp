@@ -1,0 +1,65 @@
+#include "daemon/gate/gate_programs.hpp"
+
+#include <bit>
+
+#include "embedded/gate_bpf.hpp"
+
+namespace hover {
+namespace {
+
+constexpr const char* tables_map = "hover_tables_1";
+constexpr const char* notices_map = "hover_notices_1";
+
+// Returns whether it found any.
+bool inherit_maps(BpfObject& object, GateLayout& layout, std::span<const uint32_t> earlier) {
+  for (const uint32_t program : earlier) {
+    const auto tables = map_of_program(program, tables_map);
+    const auto notices = map_of_program(program, notices_map);
+    if (!tables || !notices) continue;
+    object.reuse(tables_map, *tables);
+    object.reuse(notices_map, *notices);
+    layout = GateLayout::of_size(tables->value_size);
+    return true;
+  }
+  return false;
+}
+
+BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
+  BpfObject object(embedded::gate_bpf());
+  if (!inherit_maps(object, layout, earlier)) {
+    object.set_value_size(tables_map, layout.size());
+    object.set_ring_size(notices_map, std::max<size_t>(512 << 10, std::bit_ceil(size_t{layout.rows} * 64)));
+  }
+  object.set_value_size("devices_map", sizeof(GateDevices));
+  object.set_value_size("counts_map", sizeof(GateCounts));
+  const GateConstants constants{layout.rows};
+  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
+  object.load();
+  return object;
+}
+
+}  // namespace
+
+GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earlier)
+    : layout_(GateLayout::for_connections(connections)),
+      object_(load_programs(layout_, earlier)),
+      tables_(object_.map_fd(tables_map), layout_.size()),
+      devices_(object_.map_fd("devices_map"), sizeof(GateDevices)),
+      look_(object_.program_fd("hover_gate_look")),
+      ring_(object_.map_fd(notices_map),
+            [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {}
+
+SocketView GatePrograms::look(const Address& service, const Flow& flow) const {
+  SocketQuestion question{.service = service, .flow = flow};
+  run_program(look_, {reinterpret_cast<uint8_t*>(&question), sizeof question});
+  return question.socket;
+}
+
+std::vector<Notice> GatePrograms::take_notices() {
+  ring_.read();
+  return std::exchange(notices_, {});
+}
+
+GateCounts GatePrograms::counts() const { return sum_per_cpu<GateCounts>(object_.map_fd("counts_map")); }
+
+}  // namespace hover

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include "daemon/gate/gate_layout.hpp"
+#include "os/bpf.hpp"
+#include "os/files.hpp"
+
+namespace hover {
+
+// The gate's BPF programs, loaded but attached nowhere, and their maps.
+class GatePrograms {
+ public:
+  static constexpr const char* in = "hover_gate_in";
+  static constexpr const char* out = "hover_gate_out";
+  static constexpr const char* net = "hover_gate_net";
+  static constexpr const char* own = "hover_gate_own";
+
+  // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
+  GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
+
+  [[nodiscard]] GateView view() const { return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_}; }
+  [[nodiscard]] GateDevices& devices() const { return *reinterpret_cast<GateDevices*>(devices_.bytes().data()); }
+  [[nodiscard]] const BpfObject& object() const { return object_; }
+
+  [[nodiscard]] SocketView look(const Address& service, const Flow& flow) const;
+  [[nodiscard]] std::vector<Notice> take_notices();
+  [[nodiscard]] GateCounts counts() const;
+
+ private:
+  GateLayout layout_;
+  BpfObject object_;
+  Mapping tables_;
+  Mapping devices_;
+  int look_;
+  std::vector<Notice> notices_;
+  RingReader ring_;
+};
+
+}  // namespace hover

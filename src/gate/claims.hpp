@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <span>
+
+#include "gate/claim_log.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Decides what a gate claims, so that balancers know whom to ask. It holds only hashes, and no packet is judged by it.
+//
+// A connection is claimed from its notice, and a census of the kernel's sockets corrects the list. One that may have
+// ended without its phone's knowing stays claimed for an hour, so that the phone can be told.
+class Claims {
+ public:
+  // `earlier` is what store() gave an earlier process, in this boot or another. `log_id` is as for ClaimLog.
+  Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant now);
+
+  // Returns whether it is of a new connection.
+  bool take(const Notice& notice);
+
+  // Call the first before the kernel is asked, since the answer says nothing of the notices that come meanwhile.
+  void begin_census() { ++census_; }
+  void finish_census(std::span<const Sighting> sockets, Instant now);
+
+  // Follows the buckets in which SYNs have been answered, and lets old claims go.
+  void tick(uint64_t clock_ms, Instant now);
+
+  [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor);
+
+  // Whether this backend has or had a connection with this hash.
+  [[nodiscard]] bool includes(FlowHash hash) const { return entries_.contains(hash.bits); }
+  [[nodiscard]] uint32_t connections() const { return open_; }
+
+  // The hashes, for the next boot. Nothing if none has been added since the last call.
+  [[nodiscard]] std::optional<Bytes> store();
+
+ private:
+  enum class State : uint8_t {
+    open,
+    closing,  // Its phone knows.
+    unheard,  // Its phone may not know.
+    gone,     // The same, and it is in `gone_`.
+  };
+  struct Entry {
+    uint32_t heard_in = 0;  // The census that was the latest to begin when it was last heard of.
+    State state = State::closing;
+    uint8_t misses = 0;
+  };
+  struct Gone {
+    uint64_t hash;
+    Instant until;
+    uint32_t heard_in;
+  };
+
+  Entry& find_or_claim(FlowHash hash);
+  void enter(Entry& entry, State state);
+  void keep_for_phone(uint64_t hash, Entry& entry, Instant now);
+  void follow_buckets();
+
+  GateTables& tables_;
+  ClaimLog log_;
+  absl::flat_hash_map<uint64_t, Entry> entries_;
+  std::deque<Gone> gone_;
+  size_t most_gone_;
+  std::vector<uint64_t> buckets_ = std::vector<uint64_t>(AnsweredBuckets::words);  // The bits that are claimed.
+  uint32_t census_ = 0;
+  uint32_t open_ = 0;
+  bool unstored_ = false;
+};
+
+}  // namespace hover

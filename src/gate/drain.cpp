@@ -1,0 +1,70 @@
+#include "gate/drain.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace hover {
+namespace {
+
+constexpr Duration count_interval = 1s;
+constexpr Duration draining_count_interval = 100ms;
+
+// The resets are spread out, and with them the phones' return.
+constexpr Duration closing_time = 4s;
+constexpr size_t least_closed_at_once = 16;
+constexpr size_t most_closed_at_once = 4096;  // Polls and lookups wait meanwhile.
+
+}  // namespace
+
+void Drain::follow(uint64_t drain) {
+  if (std::exchange(drain_, drain) == drain) return;
+  ticks_ = 0;
+  count_at_ = {};
+  must_close_ = opens_nothing_ = census_is_final_ = empty_ = false;
+  doomed_ = {};
+}
+
+void Drain::tick(bool must_close, Duration elapsed, Instant now) {
+  must_close_ = must_close;
+  ++ticks_;
+  if (now >= count_at_) {
+    count_at_ = now + (drain_ != 0 && !empty_ ? draining_count_interval : count_interval);
+    if (must_close && !opens_nothing_) forget_handshakes();
+    count_handshakes();
+    // By the second tick, a SYN that another core was answering as the drain began is in the cache.
+    opens_nothing_ = drain_ != 0 && ticks_ > 1 && handshakes_ == 0;
+  }
+  if (is_closing()) close_some(elapsed);
+}
+
+void Drain::count_handshakes() {
+  const uint64_t clock_ms = host_.clock_ms();
+  handshakes_ = 0;
+  for (SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) handshakes_ += row.sweep(clock_ms);
+  if (handshakes_ == 0 && gate_.is_unsure(clock_ms)) handshakes_ = 1;
+}
+
+void Drain::forget_handshakes() {
+  gate_.tables->unsure_until_ms.set(0);
+  for (SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) row.clear();
+}
+
+void Drain::finish_census(std::span<const Sighting> sockets) {
+  if (!census_is_final_) return;
+  empty_ = std::ranges::none_of(sockets, &Sighting::live);
+  doomed_.clear();
+  for (const Sighting& socket : sockets) {
+    if (must_close_ && socket.live) doomed_.push_back(socket.flow);
+  }
+  all_doomed_ = doomed_.size();
+}
+
+void Drain::close_some(Duration elapsed) {
+  const size_t due =
+      std::clamp<size_t>(all_doomed_ * elapsed / closing_time, least_closed_at_once, most_closed_at_once);
+  for (size_t done = 0; done < due && !doomed_.empty(); ++done, doomed_.pop_back()) {
+    if (host_.destroy_socket(gate_.tables->service.address_for(doomed_.back()), doomed_.back())) ++closed_;
+  }
+}
+
+}  // namespace hover

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+
+#include "fleet/time.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Finds out when a draining backend is empty for good, and at the deadline makes it so.
+//
+// With SYNs refused, and a SYN cache that is empty and has lost nothing, no cookie is accepted. A census that begins
+// after that and finds no socket is therefore final.
+class Drain {
+ public:
+  Drain(const GateView& gate, Host& host) : gate_(gate), host_(host) {}
+
+  // `drain` names the drain, or is zero. Call it once the gate refuses SYNs.
+  void follow(uint64_t drain);
+
+  // `must_close` says that the deadline has passed, and has just been confirmed.
+  void tick(bool must_close, Duration elapsed, Instant now);
+
+  void begin_census() { census_is_final_ = opens_nothing_; }
+  void finish_census(std::span<const Sighting> sockets);
+
+  // Whether another census could end it.
+  [[nodiscard]] bool needs_census() const { return opens_nothing_ && !empty_ && doomed_.empty(); }
+  [[nodiscard]] bool is_closing() const { return must_close_ && !doomed_.empty(); }
+  [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !empty_ && handshakes_ == 0; }
+
+  // At least 1 while the cache may have lost one.
+  [[nodiscard]] uint32_t handshakes() const { return handshakes_; }
+  [[nodiscard]] uint64_t closed() const { return closed_; }
+
+ private:
+  void count_handshakes();
+  void forget_handshakes();
+  void close_some(Duration elapsed);
+
+  GateView gate_;
+  Host& host_;
+  uint64_t drain_ = 0;
+  uint32_t ticks_ = 0;  // Of this drain.
+  uint32_t handshakes_ = 0;
+  Instant count_at_;
+  bool must_close_ = false;
+  bool opens_nothing_ = false;
+  bool census_is_final_ = false;
+  bool empty_ = false;
+  std::vector<Flow> doomed_;
+  size_t all_doomed_ = 0;
+  uint64_t closed_ = 0;
+};
+
+}  // namespace hover

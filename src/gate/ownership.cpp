@@ -1,0 +1,44 @@
+#include "gate/ownership.hpp"
+
+#include "packet/judge.hpp"
+
+namespace hover {
+
+LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& lookup) {
+  const Address& service = gate.tables->service.address_for(lookup.flow);
+  if (!service) return {lookup.serial};
+  const uint64_t clock_ms = host.clock_ms();
+  const FlowHash hash = hash_flow(gate.tables->key, lookup.flow);
+  const Numbers numbers{lookup.proof, lookup.seq, lookup.ack};
+  // In this order, since a handshake leaves the cache only once it has a socket, and a socket leaves a grave.
+  const bool finishes = find_finish(gate, hash, numbers, true, clock_ms).valid;
+  const bool under_way = may_be_under_way(gate, hash, clock_ms);
+  const SocketView socket = host.socket(service, lookup.flow);
+
+  if (socket.owns(numbers)) {
+    return {lookup.serial, socket.state == SocketState::handshake ? Ownership::half_open : Ownership::established,
+            socket.stamped};
+  }
+  if (finishes) return {lookup.serial, Ownership::half_open};
+  if (gate.graves(hash).has_owner(hash, numbers)) return {lookup.serial, Ownership::established};
+  // A bare RST may also be for another backend that answered the same SYN, so it is acted on here and not sent for.
+  if (lookup.proof == Proof::seq) gate.syns(hash).forget(Handshake::named(hash, lookup.seq - 1));
+  return {lookup.serial, Ownership::none, under_way};
+}
+
+bool reset_orphan(const GateView& gate, Host& host, const Orphan& orphan, bool claimed) {
+  const GateTables& tables = *gate.tables;
+  const Address& service = tables.service.address_for(orphan.flow);
+  const FlowHash hash = hash_flow(tables.key, orphan.flow);
+  const bool opened_here = claimed || orphan.tracked || is_own_stamp(tables, hash, orphan.timestamp_echo);
+  const bool may_be_opening =
+      !is_past_handshake(tables, hash, orphan.timestamp_echo) && may_be_under_way(gate, hash, host.clock_ms());
+  if (!service || !opened_here || may_be_opening ||
+      host.socket(service, orphan.flow).owns({Proof::seq_and_ack, orphan.seq, orphan.ack})) {
+    return false;
+  }
+  host.send_to_phone(service, orphan.flow, reset_for(orphan.ack));
+  return true;
+}
+
+}  // namespace hover

@@ -1,0 +1,68 @@
+#include "gate/reminders.hpp"
+
+#include <utility>
+
+#include "packet/handshake.hpp"
+
+namespace hover {
+namespace {
+
+// After 1, 3, 7, 15 and 31 s, as Linux does, and then on for as long as the cookie is good.
+constexpr Duration first_wait = 1s;
+constexpr Duration time_to_open = 50ms;
+constexpr double unearned_per_second = 20;
+
+// The programs report this many SYNs a second, and two more for each that led to a connection.
+constexpr double unearned_notices_per_second = 2'000;
+constexpr double most_saved_notices = 2'000;
+
+}  // namespace
+
+void Reminders::take(const Notice& notice, Instant now) {
+  if (notice.kind == Notice::Kind::answered)
+    return queue_.push({now + first_wait, 2 * first_wait, notice.flow, notice.syn});
+  queue_.push({now + time_to_open, {}, notice.flow, notice.syn});
+  ++opened_since_tick_;
+}
+
+void Reminders::tick(Duration elapsed, Instant now) {
+  const double seconds = elapsed / 1.0s;
+  const double opened = std::exchange(opened_since_tick_, 0);
+  budget_ = std::min(budget_ + unearned_per_second * seconds, most_saved) + opened;
+  Credit& notices = gate_.tables->syn_notices;
+  notices.set(static_cast<uint32_t>(
+      std::min(notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));
+
+  while (!queue_.empty() && queue_.top().at <= now) {
+    const Due due = queue_.top();
+    queue_.pop();
+    if (visit(due)) queue_.push({now + due.next_wait, 2 * due.next_wait, due.flow, due.syn});
+  }
+}
+
+bool Reminders::visit(const Due& due) {
+  const GateTables& tables = *gate_.tables;
+  const uint64_t clock_ms = host_.clock_ms();
+  const FlowHash hash = hash_flow(tables.key, due.flow);
+  const Handshake cached = gate_.syns(hash).find(Handshake::named(hash, due.syn.isn), clock_ms);
+  const bool repeats = due.next_wait != Duration{};
+  if (cached.state() == Handshake::State::none || (repeats && budget_ < 1)) return false;
+
+  const Address& service = tables.service.address_for(due.flow);
+  if (const SocketView socket = host_.socket(service, due.flow); socket.state == SocketState::open) {
+    // Whichever handshake that came from is over.
+    gate_.syns(hash).forget(Handshake::named(hash, socket.phone_isn()));
+    return false;
+  }
+  if (!repeats || !service) return false;
+  if (cached.state() == Handshake::State::answered) {
+    gate_.syns(hash).change(cached, cached.in(Handshake::State::repeated, cached.word));
+  }
+  const uint32_t cookie = cookie_for(tables, hash, due.syn, clock_ms);
+  host_.send_to_phone(service, due.flow, syn_ack_for(tables, hash, service.is_ipv4(), due.syn, cookie));
+  budget_ -= 1;
+  ++sent_;
+  return true;
+}
+
+}  // namespace hover

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <queue>
+
+#include "fleet/time.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Repeats the SYN-ACKs that have drawn no ACK, for the sake of phones that wait for their server to speak first.
+//
+// It is best effort. Repeats are earned by handshakes that finish, so a flood's fakes draw almost none. It also clears
+// from the SYN cache the handshakes of sockets that say nothing, which the programs never see again.
+class Reminders {
+ public:
+  Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host) {}
+
+  // Takes a notice of a SYN that was answered, or of a socket that is being opened.
+  void take(const Notice& notice, Instant now);
+  void tick(Duration elapsed, Instant now);
+
+  [[nodiscard]] uint64_t sent() const { return sent_; }
+
+ private:
+  static constexpr double most_saved = 500;
+
+  struct Due {
+    Instant at;
+    Duration next_wait;  // Zero if it is only to be checked.
+    Flow flow;
+    Syn syn;
+
+    bool operator<(const Due& other) const { return at > other.at; }
+  };
+
+  // Returns whether it sent the SYN-ACK again.
+  bool visit(const Due& due);
+
+  GateView gate_;
+  Host& host_;
+  std::priority_queue<Due> queue_;
+  double budget_ = most_saved;
+  uint32_t opened_since_tick_ = 0;
+  uint64_t sent_ = 0;
+};
+
+}  // namespace hover

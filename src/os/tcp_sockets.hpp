@@ -1,0 +1,24 @@
+// The host's TCP sockets, through sock_diag.
+#pragma once
+
+#include "gate/host.hpp"
+#include "os/netlink.hpp"
+
+namespace hover {
+
+// Not thread-safe. Failures throw Error.
+class TcpSockets {
+ public:
+  TcpSockets();
+
+  // All that are on the service's addresses, but for listeners.
+  [[nodiscard]] std::vector<Sighting> list(const Service& service);
+
+  // Returns false if the flow has no socket that can be aborted.
+  bool destroy(const Address& service, const Flow& flow);
+
+ private:
+  Netlink netlink_;
+};
+
+}  // namespace hover

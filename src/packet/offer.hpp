@@ -1,0 +1,91 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// What a SYN asks for, and the eight bits in which a cookie keeps that.
+#pragma once
+
+#include "packet/checksum.hpp"
+#include "packet/parse.hpp"
+#include "packet/shared.hpp"
+
+namespace hover {
+
+struct Offer {
+  static constexpr uint8_t no_scale = 0xff;
+
+  uint16_t mss = 0;
+  uint8_t scale = no_scale;
+  bool sack = false;
+  bool timestamps = false;
+  bool ecn = false;
+
+  //   | timestamps: 1 bit | ECN: 1 bit | packet size: 2 bits | 0: neither, 1: SACK, 2 to 15: SACK and a scale: 4 bits |
+  //
+  // Sizes and the greatest scale are rounded down, which is safe. A window scale without SACK is declined.
+  [[nodiscard]] HOVER_INLINE uint8_t pack(bool ipv4) const {
+    const uint32_t size = mss + headers_size(ipv4);
+    const uint32_t sizes = (size >= packet_size(1) ? 1 : 0) + (size >= packet_size(2) ? 1 : 0) +  //
+                           (size >= packet_size(3) ? 1 : 0);
+    const uint32_t windows = !sack ? 0 : scale == no_scale ? 1 : scale > 13 ? 15 : scale + 2;
+    return uint32_t{timestamps} << 7 | uint32_t{ecn} << 6 | sizes << 4 | windows;
+  }
+
+  HOVER_INLINE static Offer unpack(uint8_t bits, bool ipv4) {
+    const uint32_t sizes = bits >> 4 & 3;
+    const uint32_t windows = bits & 15;
+    return {.mss = static_cast<uint16_t>(packet_size(sizes == 0 && !ipv4 ? 1 : sizes) - headers_size(ipv4)),
+            .scale = static_cast<uint8_t>(windows < 2 ? no_scale : windows - 2),
+            .sack = windows != 0,
+            .timestamps = (bits & 0x80) != 0,
+            .ecn = (bits & 0x40) != 0};
+  }
+
+  HOVER_INLINE static uint32_t headers_size(bool ipv4) { return ipv4 ? 40 : 60; }
+
+ private:
+  // The least of IPv4, the least of IPv6, what most tunnels leave, and what ours leaves of Ethernet.
+  HOVER_INLINE static uint32_t packet_size(uint32_t index) {
+    return static_cast<uint16_t>((576 | 1280 << 16 | uint64_t{1400} << 32 | uint64_t{1460} << 48) >> 16 * index);
+  }
+};
+
+// A copy of a SYN's TCP header. The zeros after it end the options, and let them be read with no check of bounds.
+struct alignas(8) SynHeader {
+  uint8_t bytes[64 + 16] = {};
+
+  // A SYN with data is taken on trust, since its data is ignored.
+  [[nodiscard]] HOVER_INLINE bool is_intact(const Packet& syn) const {
+    uint64_t sum = __builtin_bswap16(protocol::tcp + syn.length - syn.transport_at);
+    const auto add = [&](uint64_t word) __attribute__((always_inline)) { sum += (word >> 32) + (word & 0xffffffff); };
+    // The marker of an IPv4 address adds up to zero.
+    add(syn.source.head), add(syn.source.tail), add(syn.destination.head), add(syn.destination.tail);
+    for (uint32_t at = 0; at < 64; at += 8) add(load<uint64_t>(bytes + at));
+    return syn.payload_size() != 0 || fold((sum >> 16) + (sum & 0xffff)) == 0xffff;
+  }
+
+  // Also sets `syn.timestamp`. A malformed option ends the list, as it does for Linux.
+  [[nodiscard]] HOVER_INLINE Offer read_offer(Packet& syn) const {
+    Offer offer{.ecn = (syn.flags & (tcp::ece | tcp::cwr)) == (tcp::ece | tcp::cwr)};
+    const uint32_t size = syn.payload_at - syn.transport_at;
+    volatile uint32_t next = 20;  // In memory, or the verifier would follow every mix of lengths.
+#pragma GCC unroll 1
+    for (int step = 0; step < 40; ++step) {
+      const uint8_t* option = bytes + bounded(next, 64);
+      asm volatile("" : "+r"(option));
+      const uint32_t kind = option[0];
+      const uint32_t length = kind == tcp_option::nop ? 1 : option[1];
+      if (kind == tcp_option::end || (kind != tcp_option::nop && length < 2) || next + length > size) break;
+      const auto word = [&](int at)
+                            __attribute__((always_inline)) { return uint32_t{option[at]} << 8 | option[at + 1]; };
+      if (kind == tcp_option::mss && length == 4) offer.mss = word(2);
+      if (kind == tcp_option::window_scale && length == 3) offer.scale = option[2] > 14 ? 14 : option[2];
+      if (kind == tcp_option::sack_permitted && length == 2) offer.sack = true;
+      if (kind == tcp_option::timestamp && length == 10) {
+        offer.timestamps = true;
+        syn.timestamp = word(2) << 16 | word(4);
+      }
+      next = next + length;
+    }
+    return offer;
+  }
+};
+
+}  // namespace hover

@@ -1,0 +1,58 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// What a gate does with a segment from its own kernel: it stamps it, and notes a connection's end.
+#pragma once
+
+#include "packet/echo.hpp"
+#include "packet/gate_tables.hpp"
+
+namespace hover {
+
+// A socket may go with no further packet, so its grave is made, and kept up, from the first sign of that.
+HOVER_INLINE void bury(const GateView& gate, const SocketView& socket, FlowHash hash, uint64_t now_ms) {
+  const Position position = socket.position();
+  gate.graves(hash).add({.flow_tag = Grave::tag_for(hash),
+                         .cookie = socket.own_isn(),
+                         .receive_next = position.receive_next,
+                         .reach = position.behind > position.window ? position.behind : position.window,
+                         .oldest_ack = position.oldest_ack,
+                         .send_next = position.send_next,
+                         .made_at_ms = static_cast<uint32_t>(now_ms),
+                         .stamp_count = static_cast<uint8_t>(stamp_count(socket)),
+                         .stamped = socket.stamped});
+  gate.syns(hash).forget(Handshake::named(hash, socket.phone_isn()));
+}
+
+struct Release {
+  Drop reason = Drop::none;  // If it may not leave.
+  Notice::Kind notice = Notice::Kind::none;
+  uint32_t timestamp = 0;  // To write into it.
+};
+
+// `socket` is the one that sent the segment, if that is open. The kernel answers for the others.
+[[nodiscard]] HOVER_INLINE Release release(const GateView& gate, const SocketView& socket, const Packet& packet,
+                                           FlowHash hash, uint64_t now_ms) {
+  // The phone came round the gate, and its echo will too. The kernel checks that, so it must stay as it is.
+  if (packet.has(tcp::syn)) return {.notice = Notice::Kind::opened, .timestamp = packet.timestamp};
+
+  Release release;
+  bool stamped = socket.stamped;
+  uint32_t count = stamp_count(socket);
+  if (socket.state != SocketState::open) {
+    const Grave* grave = gate.graves(hash).find(
+        hash, [&](const Grave& held) __attribute__((always_inline)) { return held.send_next == packet.seq; });
+    stamped = grave != nullptr && grave->stamped;
+    count = grave != nullptr ? grave->stamp_count : 0;
+  } else if (socket.may_end || packet.has(tcp::fin | tcp::rst)) {
+    bury(gate, socket, hash, now_ms);
+    if (packet.has(tcp::fin | tcp::rst))
+      release.notice = packet.has(tcp::rst) ? Notice::Kind::aborted : Notice::Kind::closing;
+  } else if (socket.bytes_acked == 0) {
+    gate.syns(hash).forget(Handshake::named(hash, socket.phone_isn()));
+  }
+
+  if (stamped && !gate.tables->has_id) release.reason = Drop::no_id;
+  release.timestamp = stamped ? Stamp{gate.tables->id, count}.write(hash) : unstamped(packet.timestamp, hash);
+  return release;
+}
+
+}  // namespace hover

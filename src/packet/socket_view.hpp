@@ -1,0 +1,97 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// What a backend's kernel holds for one 5-tuple, and whether a packet belongs to it.
+#pragma once
+
+#include "packet/numbers.hpp"
+
+namespace hover {
+
+// Where a connection stands in its two sequence spaces.
+//
+// A carrier NAT reuses 5-tuples, so the numbers must tell a connection from the next. An idle one with Linux's default
+// buffers fits one stranger in 2^30.
+struct Position {
+  static constexpr uint32_t slack = 65'536;
+
+  uint32_t receive_next = 0;
+  uint32_t behind = 0;  // How far back the phone may have to retransmit from.
+  uint32_t window = 0;
+  uint32_t oldest_ack = 0;
+  uint32_t send_next = 0;
+
+  [[nodiscard]] HOVER_INLINE bool fits(const Numbers& numbers) const {
+    const uint32_t last = receive_next + (window > slack ? window : slack);
+    switch (numbers.proof) {
+      case Proof::seq_and_ack:
+        return between(receive_next - behind - 1, numbers.seq, last) && between(oldest_ack, numbers.ack, send_next);
+      case Proof::seq:
+        return between(receive_next - 1, numbers.seq, last);
+      case Proof::quoted_seq:
+        return between(oldest_ack, numbers.seq, send_next);
+      default:
+        return true;
+    }
+  }
+};
+
+// What a socket knows of the losses that it is repairing. Times are the low bits of the host's clock in microseconds.
+struct Recovery {
+  uint32_t timeouts = 0;          // In a row, with no progress.
+  uint32_t first_copy_at = 0;     // The first retransmission. Zero if there is none.
+  uint32_t first_timeout_at = 0;  // Rounded down to a millisecond.
+  uint32_t flight_began_at = 0;
+  uint32_t round_trip = 0;
+  uint32_t least_round_trip = 0;
+  uint32_t clock_offset = 0;  // From the host's clock to the socket's.
+};
+
+enum class SocketState : uint8_t {
+  none,
+  handshake,  // One that the kernel answered itself, before there was a gate or round it.
+  open,       // Established, or closing with something left to say.
+  time_wait,
+};
+
+enum class Listener : uint8_t {
+  none,
+  ready,
+  full,       // Its queue is.
+  multipath,  // The kernel lets no gate open sockets for it.
+};
+
+// A copy that is made for one packet, and never kept.
+struct SocketView {
+  SocketState state = SocketState::none;
+  Listener listener = Listener::none;  // Only while there is no socket, or one in `time_wait`.
+  bool stamped = false;                // It is decided as the socket opens, and for life.
+  bool may_end = false;                // It is closing, or its phone has stopped answering.
+  uint32_t receive_next = 0;
+  uint32_t window = 0;
+  uint32_t buffer = 0;  // No window that it has offered was wider.
+  uint32_t send_unacked = 0;
+  uint32_t send_next = 0;
+  uint32_t all_timeouts = 0;
+  uint64_t bytes_received = 0;
+  uint64_t bytes_acked = 0;
+  Recovery recovery;
+
+  [[nodiscard]] HOVER_INLINE uint32_t phone_isn() const { return receive_next - bytes_received - 1; }
+  [[nodiscard]] HOVER_INLINE uint32_t own_isn() const { return send_unacked - bytes_acked - 1; }
+
+  [[nodiscard]] HOVER_INLINE Position position() const {
+    const auto at_most = [](uint64_t value, uint32_t most) __attribute__((always_inline)) {
+      return static_cast<uint32_t>(value < most ? value : most);
+    };
+    return {.receive_next = receive_next,
+            .behind = at_most(bytes_received, buffer > Position::slack ? buffer : Position::slack),
+            .window = window,
+            .oldest_ack = send_unacked - at_most(bytes_acked, Position::slack),
+            .send_next = send_next};
+  }
+
+  [[nodiscard]] HOVER_INLINE bool owns(const Numbers& numbers) const {
+    return state != SocketState::none && position().fits(numbers);
+  }
+};
+
+}  // namespace hover
