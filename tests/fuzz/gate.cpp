@@ -1,115 +1,155 @@
-// Whatever a gate finds in its state file, and whatever comes from the network or its kernel, it carries on, and a
-// segment that it rewrites keeps a checksum as good as the one it came with.
+// Whatever a gate finds in its files, and whatever comes from the network or its kernel, it carries on. A segment that
+// it rewrites keeps a checksum as good as the one it came with, and one that it makes has a right one.
 #include "gate/gate.hpp"
 
 #include "fuzz/rig.hpp"
-#include "gate/shortcut.hpp"
-#include "packet/checksum.hpp"
-#include "packet/tunnel.hpp"
+#include "support/model_host.hpp"
 
 namespace hover::fuzz {
 namespace {
 
-constexpr uint64_t boot = 1;
-
-// A kernel that gives the same answer about every flow.
-struct PuppetHost : Host {
-  SocketState socket_state(const Flow& flow) override { return flow.phone_port == 0 ? SocketState::listening : state; }
-  std::vector<Flow> open_sockets() override { return {{sample_segment(true, 0).source, 50'000, 443}}; }
-  void destroy_socket(const Flow& /*flow*/) override {}
-  [[nodiscard]] bool numbers_follow_time_wait() const override { return true; }
-  void leave_time_wait(const Flow& /*flow*/, uint32_t /*sent*/, uint32_t /*received*/) override {
-    state = SocketState::time_wait;
-  }
-  void receive(ByteView /*packet*/) override {
-    state = state == SocketState::time_wait ? SocketState::handshake : SocketState::open;
-  }
-
-  SocketState state = SocketState::open;
-};
-
-// The sum over a segment, which a rewrite must not change.
-uint32_t sum_of(ByteView bytes) {
+Packet parsed(ByteView bytes) {
   Packet packet;
   require(parse(bytes.data(), std::to_address(bytes.end()), packet) == Drop::none);
+  return packet;
+}
+
+// Zero if the checksum is right.
+uint32_t error_in(ByteView bytes) {
+  const Packet packet = parsed(bytes);
   if (packet.kind != PacketKind::segment) return 0;
-  return fold(add_words(0, &bytes[packet.transport_at], packet.length - packet.transport_at)) % 0xffff;
+  const uint32_t size = packet.length - packet.transport_at;
+  const uint32_t pseudo = pseudo_header_sum(packet.source, packet.destination, protocol::tcp, size);
+  return fold(add_words(pseudo, &bytes[packet.transport_at], size)) % 0xffff;
 }
 
 class Rig {
  public:
-  Rig() {
-    const GateState state(memory_, boot, 1);
-    state.header.standing = {backend_set->version, backend_set->set.backends[0], true};
-    start();
-  }
+  Rig() { start(); }
 
   void step(FuzzedDataProvider& input) {
-    switch (input.ConsumeIntegralInRange(0, 4)) {
+    switch (input.ConsumeIntegralInRange(0, 8)) {
       case 0:
-        return peer_->send_any(input);
+        peer_->send_any(input);
+        break;
       case 1:
-        return offer_inbound(input);
+        offer_inbound(edited(sample_packet(input), input));
+        break;
       case 2:
-        return offer_outbound(input);
+        offer_syn(input);
+        break;
       case 3:
-        now_ += input.ConsumeIntegral<uint8_t>() * 1s;
-        host_.state = static_cast<SocketState>(input.ConsumeIntegralInRange(0, 4));
-        machine_->tick(now_);
-        return;
+        offer_inbound(build_segment(next_segment(input)));
+        break;
+      case 4:
+        ask_about(next_segment(input), input);
+        break;
+      case 5:
+        offer_outbound(input);
+        break;
+      case 6:
+        change_socket(input);
+        break;
+      case 7:
+        pass(input.ConsumeIntegral<uint8_t>() * input.PickValueInArray<Duration>({10ms, 1min}));
+        break;
       default:
-        for (int damage = 0; damage < 16 && input.ConsumeBool(); ++damage) {
-          memory_.at(input.ConsumeIntegralInRange<size_t>(0, memory_.size() - 1)) = input.ConsumeIntegral<uint8_t>();
-        }
+        if (input.ConsumeBool()) host_.reboot();
+        standing_ = edited(standing_, input);
+        opened_ = edited(opened_, input);
         start();
+    }
+    for (const Bytes& bytes : std::exchange(host_.sent, {})) {
+      require(error_in(bytes) == 0);
+      last_sent_ = parsed(bytes);
     }
   }
 
  private:
   void start() {
-    loan_memory_ = std::vector<Loan>(LoanTable::size_for(loan_capacity) / sizeof(Loan));
-    machine_.emplace(config, keys, Gate::Identity{backend, boot, 2}, memory_, loans(), host_, now_);
-    now_ += 1s;
-    machine_->tick(now_);
+    machine_.emplace(config, keys, Gate::Identity{backend, host_.life, 2, 3}, Gate::Stored{standing_, opened_},
+                     host_.view(), host_, now_);
     peer_.emplace(balancer, backend, [this](Ipv4 source, ByteView bytes) {
       machine_->handle_message(source, bytes, now_);
       return machine_->take_datagrams();
     });
+    const SignedSet& set = *backend_set;
+    peer_->send(Poll{.version = set.version, .concerns = 1});
+    peer_->send(SetPart{.version = set.version,
+                        .signature = set.signature,
+                        .settings = set.set.settings,
+                        .parts = 1,
+                        .entries = set.set.backends});
+    pass(1s);
+    require(host_.life != 1 || host_.tables().has_id);
   }
 
-  void offer_inbound(FuzzedDataProvider& input) {
-    Bytes sample = sample_packet(input);
-    sample.insert(sample.begin(), label_size, 0);
-    write_label(sample.data(), {}, true);
-    const Bytes before = edited(sample, input);
-    Bytes datagram = before;
-    if (datagram.empty()) return;
-    if (!take_shortcut_in(loans(), balancer, datagram) &&
-        machine_->handle_inbound(balancer, datagram, now_) == Gate::Admission::drop)
-      return;
-    require(sum_of(std::span(datagram).subspan(label_size)) == sum_of(std::span(before).subspan(label_size)));
+  void pass(Duration time) {
+    now_ += time;
+    machine_->tick(now_);
+    if (machine_->begin_census(now_)) machine_->finish_census(host_.census(), now_);
+    standing_ = machine_->take_standing().value_or(standing_);
+    opened_ = machine_->take_opened(now_).value_or(opened_);
+  }
+
+  // What the phone that was last sent anything might say next, or nearly.
+  Segment next_segment(FuzzedDataProvider& input) const {
+    Segment segment = sample_segment(last_sent_.source.is_ipv4(), input.ConsumeIntegral<uint8_t>() ^ tcp::ack);
+    segment.seq = last_sent_.ack + input.ConsumeIntegral<int8_t>() / 16;
+    segment.ack = last_sent_.end_seq() + input.ConsumeIntegral<int8_t>() / 64;
+    segment.timestamp->echo = input.ConsumeBool() ? input.ConsumeIntegral<uint32_t>() : last_sent_.timestamp;
+    segment.payload.resize(input.ConsumeIntegralInRange(0, 3));
+    return segment;
+  }
+
+  void offer_syn(FuzzedDataProvider& input) {
+    Segment syn = sample_segment(input.ConsumeBool(), tcp::syn);
+    syn.seq = input.ConsumeIntegral<uint8_t>();
+    syn.options = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(0, 28));
+    syn.payload.clear();
+    require(offer_inbound(build_segment(syn)).reason != Drop::bad_checksum);
+  }
+
+  testing::ModelHost::Fate offer_inbound(const Bytes& packet) {
+    Bytes datagram(label_size + packet.size());
+    write_label(datagram.data(), {}, true);
+    std::ranges::copy(packet, datagram.begin() + label_size);
+    const auto fate = host_.take_in(balancer, datagram);
+    require((fate.action == Action::drop) == (fate.reason != Drop::none));
+    if (fate.action == Action::deliver) require(error_in(host_.delivered.back()) == error_in(packet));
+    return fate;
+  }
+
+  void ask_about(const Segment& segment, FuzzedDataProvider& input) {
+    const Flow flow{segment.source, segment.source_port, segment.destination_port};
+    const auto proof = static_cast<Proof>(input.ConsumeIntegralInRange(0, 3));
+    peer_->send(Lookup{1, flow, proof, segment.seq, segment.ack});
+    const bool has_socket = host_.socket({}, flow).owns({Proof::seq_and_ack, segment.seq, segment.ack});
+    peer_->send(Orphan{flow, segment.seq, segment.ack, segment.timestamp->echo, input.ConsumeBool()});
+    require(!has_socket || host_.sent.empty());
   }
 
   void offer_outbound(FuzzedDataProvider& input) {
-    const bool ipv4 = input.ConsumeBool();
-    Segment segment = reversed(sample_segment(ipv4, input.ConsumeIntegral<uint8_t>() ^ tcp::ack));
-    if ((segment.flags & tcp::syn) != 0)
-      segment = {segment.source,    segment.destination, 443, 50'000, 0, 1, segment.flags, 1,
-                 segment.timestamp, segment.options};
-    const Bytes before = edited(build_segment(segment), input);
-    Bytes packet = before;
-    if (packet.empty()) return;
-    if (take_shortcut_out(loans(), packet) || machine_->handle_outbound(packet, now_))
-      require(sum_of(packet) == sum_of(before));
+    const Bytes before = edited(build_segment(reversed(next_segment(input))), input);
+    if (Bytes packet = before; !packet.empty() && host_.let_out(packet)) require(error_in(packet) == error_in(before));
   }
 
-  LoanTable loans() { return {loan_memory_.data(), loan_capacity}; }
+  void change_socket(FuzzedDataProvider& input) {
+    host_.listener = static_cast<Listener>(input.ConsumeIntegralInRange(1, 4) % 4);
+    host_.tables().host.tracks_connections = input.ConsumeBool();
+    if (host_.sockets.empty()) return;
+    auto& [flow, socket] = *host_.sockets.begin();
+    socket.recovery = any<Recovery>(input);
+    socket.all_timeouts = input.ConsumeIntegral<uint16_t>();
+    host_.transmit(flow, tcp::ack | input.PickValueInArray({tcp::psh, tcp::fin}), {1});
+    if (input.ConsumeBool()) host_.destroy_socket({}, Flow(flow));
+  }
 
-  static constexpr uint32_t loan_capacity = 2;
   Instant now_ = Instant{} + 1h;
-  alignas(StateHeader) std::array<uint8_t, GateState::size_for(4)> memory_{};
-  std::vector<Loan> loan_memory_;
-  PuppetHost host_;
+  testing::ModelHost host_{now_, {.rows = 1}};
+  Bytes standing_;
+  Bytes opened_;
+  Packet last_sent_;
   std::optional<Gate> machine_;
   std::optional<Insider> peer_;
 };
@@ -120,6 +160,6 @@ class Rig {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   hover::fuzz::Rig rig;
   FuzzedDataProvider input(data, size);
-  for (int step = 0; step < 16 && input.remaining_bytes() > 0; ++step) rig.step(input);
+  for (int step = 0; step < 24 && input.remaining_bytes() > 0; ++step) rig.step(input);
   return 0;
 }

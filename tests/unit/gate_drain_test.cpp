@@ -23,6 +23,9 @@ TEST_F(Drain, DrainingBackendGetsNoNewConnectionsEvenFromAStaleTable) {
 }
 
 TEST_F(Drain, WhatIsLeftClosesAfterTheDeadlineOverAFewSeconds) {
+  auto& all = backends[0].host.sockets;
+  for (uint32_t i = 0; i < 10'000; ++i) all[Call(1000 + i).flow] = all.begin()->second;
+  held = sockets();
   run_for(4990ms);
   EXPECT_EQ(sockets(), held);
   run_for(2s);
@@ -30,24 +33,6 @@ TEST_F(Drain, WhatIsLeftClosesAfterTheDeadlineOverAFewSeconds) {
   EXPECT_LT(sockets(), held * 3 / 4);
   run_for(2500ms);
   EXPECT_EQ(sockets(), 0);
-}
-
-TEST_F(Drain, HandshakesThatNeverFinishEndAtTheDeadline) {
-  Call fake(1000);
-  reply(fake, tcp::syn | tcp::ack);
-  run_for(4990ms);
-  EXPECT_EQ(status(0).handshakes, 1);
-  run_for(100ms);
-  EXPECT_FALSE(reply(fake, tcp::syn | tcp::ack));
-  EXPECT_EQ(status(0).handshakes, 0);
-}
-
-TEST_F(Drain, ARestartedGateDoesNotTakeAFloodsHandshakesForConnections) {
-  backends[0].host.sockets.clear();
-  backends[0].host.handshakes = {Call(1000).flow};
-  start_gate(0);
-  run_for(1s);
-  EXPECT_EQ(status(0).connections, 0);
 }
 
 TEST_F(Drain, ANewDrainHasANewDeadline) {

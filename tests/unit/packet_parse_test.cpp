@@ -4,7 +4,7 @@
 #include <random>
 
 #include "packet/checksum.hpp"
-#include "unit/small_fleet.hpp"
+#include "unit/call.hpp"
 
 namespace hover::testing {
 namespace {

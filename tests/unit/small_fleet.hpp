@@ -1,4 +1,4 @@
-// Real balancers and gates on a network with no delay by default. A test plays the phones, the kernels and the
+// Real balancers and gates on a network with no delay by default. A test plays the phones, the servers and the
 // controller.
 #pragma once
 
@@ -9,115 +9,12 @@
 #include <set>
 
 #include "balancer/balancer.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
 #include "gate/gate.hpp"
-#include "gate/shortcut.hpp"
 #include "os/files.hpp"
+#include "support/model_host.hpp"
+#include "unit/call.hpp"
 
 namespace hover::testing {
-
-inline Packet parsed(ByteView bytes) {
-  Packet packet;
-  EXPECT_EQ(parse(bytes.data(), bytes.data() + bytes.size(), packet), Drop::none);
-  return packet;
-}
-
-inline uint32_t timestamp_of(ByteView bytes) { return load32(&bytes[parsed(bytes).timestamp_at]); }
-
-inline const Service test_service{*parse_address("192.0.2.1"), *parse_address("2001:db8::1"), {5222}};
-
-// Both ends of one connection, as numbers.
-struct Call {
-  explicit Call(uint32_t number, bool with_timestamps = true)
-      : flow{*parse_address(number % 2 == 0 ? "198.51.100.7" : "2001:db8:1::7"), static_cast<uint16_t>(number + 1),
-             5222},
-        phone_seq(remix(number)),
-        server_seq(remix(number) >> 32),
-        clock(remix(number) >> 16),
-        timestamps(with_timestamps) {}
-
-  [[nodiscard]] Segment from_phone(uint8_t flags = tcp::ack) const {
-    Segment segment{
-        flow.phone, test_service.address_for(flow), flow.phone_port, flow.service_port, phone_seq, server_seq, flags};
-    if (timestamps) segment.timestamp = {1, echo};
-    return segment;
-  }
-  [[nodiscard]] Segment from_server(uint8_t flags = tcp::ack) const {
-    Segment segment{
-        test_service.address_for(flow), flow.phone, flow.service_port, flow.phone_port, server_seq, phone_seq, flags};
-    if (timestamps) segment.timestamp = {clock, 1};
-    return segment;
-  }
-
-  Flow flow;
-  uint32_t phone_seq;
-  uint32_t server_seq;
-  uint32_t clock;
-  uint32_t echo = 0;
-  bool timestamps;
-  size_t backend = 0;
-};
-
-struct FakeHost : Host {
-  SocketState socket_state(const Flow& flow) override {
-    if (std::ranges::count(sockets, flow) != 0) return SocketState::open;
-    if (std::ranges::count(handshakes, flow) != 0) return SocketState::handshake;
-    if (time_wait && time_wait->flow == flow) return SocketState::time_wait;
-    return listening ? SocketState::listening : SocketState::none;
-  }
-  std::vector<SocketState> survey(std::span<const Flow> flows) override {
-    std::vector<SocketState> states = Host::survey(flows);
-    if (during_next_survey) std::exchange(during_next_survey, {})();
-    return states;
-  }
-  SocketFacts socket_facts(const Flow& flow) override {
-    SocketFacts answer = facts;
-    answer.state = socket_state(flow);
-    return answer;
-  }
-  std::vector<Flow> open_sockets() override {
-    std::vector<Flow> flows = sockets;
-    std::ranges::copy(handshakes, std::back_inserter(flows));
-    return flows;
-  }
-  void destroy_socket(const Flow& flow) override { std::erase(sockets, flow); }
-  [[nodiscard]] bool numbers_follow_time_wait() const override { return !old_kernel; }
-  void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override {
-    if (has_room_for_time_wait) time_wait = {flow, sent_next, received_next};
-  }
-  void receive(ByteView bytes) override {
-    const Packet packet = parsed(bytes);
-    if (packet.opens()) revivals.push_back({std::exchange(time_wait, {}).value(), {bytes.begin(), bytes.end()}});
-    received.emplace_back(bytes.begin(), bytes.end());
-    if (packet.has(tcp::rst)) std::erase(handshakes, packet.inbound_flow());
-    if (!has_room || packet.has(tcp::rst)) return;
-    std::erase(handshakes, packet.inbound_flow());
-    (packet.opens() ? handshakes : sockets).push_back(packet.inbound_flow());
-  }
-
-  struct TimeWait {
-    Flow flow;
-    uint32_t sent_next;
-    uint32_t received_next;
-  };
-  struct Revival {
-    TimeWait from;
-    Bytes syn;
-  };
-
-  std::optional<TimeWait> time_wait;
-  std::vector<Revival> revivals;
-  std::vector<Bytes> received;
-  bool old_kernel = false;
-  bool has_room_for_time_wait = true;
-  bool has_room = true;
-  SocketFacts facts;  // Of every socket.
-  std::vector<Flow> sockets;
-  std::vector<Flow> handshakes;
-  bool listening = true;
-  std::function<void()> during_next_survey;
-};
 
 class SmallFleet {
  public:
@@ -131,33 +28,21 @@ class SmallFleet {
     TableView view;
     std::optional<Balancer> machine;
   };
+  // With no machine, the whole host is down.
   struct BackendNode {
-    FakeHost host;
-    std::optional<Mapping> memory;
-    std::optional<Mapping> loan_memory;
+    explicit BackendNode(const Instant& now) : host(now) {}
+
+    ModelHost host;
     std::optional<Gate> machine;
-    std::vector<Bytes> delivered;  // To the kernel.
-    size_t arrivals = 0;           // At the host, whatever the gate made of them.
-    size_t messages = 0;           // On the control port.
-    size_t shortcuts = 0;          // Packets that took the shortcut, either way.
-
-    static constexpr uint32_t loan_capacity = 1000;
-    [[nodiscard]] LoanTable loans() const { return {loan_memory->bytes().data(), loan_capacity}; }
-
-    [[nodiscard]] Gate::Admission pass_inbound(Ipv4 source, Bytes& datagram, Instant time) {
-      if (!take_shortcut_in(loans(), source, datagram)) return machine->handle_inbound(source, datagram, time);
-      ++shortcuts;
-      return Gate::Admission::deliver;
-    }
-    [[nodiscard]] bool pass_outbound(Bytes& packet, Instant time) {
-      if (!take_shortcut_out(loans(), packet)) return machine->handle_outbound(packet, time).has_value();
-      ++shortcuts;
-      return true;
-    }
+    Bytes standing;  // Its files.
+    Bytes opened;
+    std::vector<Bytes>& delivered = host.delivered;  // To the kernel.
+    size_t arrivals = 0;                             // At the host, whatever the gate made of them.
+    size_t messages = 0;                             // On the control port.
   };
 
-  SmallFleet(size_t balancer_count, size_t backend_count, bool stamps = true)
-      : balancers(balancer_count), backends(backend_count) {
+  SmallFleet(size_t balancer_count, size_t backend_count, bool stamps = true) : balancers(balancer_count) {
+    for (size_t i = 0; i < backend_count; ++i) backends.emplace_back(now);
     for (size_t i = 0; i < balancer_count; ++i) config.balancers.push_back(balancer_address(i));
     for (size_t i = 0; i < backend_count; ++i) set.backends.push_back({backend_id(i), backend_address(i), 1, {}, 0, 1});
     set.counter = 1;
@@ -178,13 +63,18 @@ class SmallFleet {
     settle();
   }
 
+  // A new process. It always has the tables that the programs hold, and its files only `with_state`.
   void start_gate(size_t i, bool with_state = false) {
     BackendNode& node = backends[i];
     node.machine.reset();
-    if (!with_state) node.memory.emplace(GateState::size_for(200'000));
-    node.loan_memory.emplace(LoanTable::size_for(BackendNode::loan_capacity));
-    node.machine.emplace(config, keys, Gate::Identity{backend_address(i), 1, ++starts_}, node.memory->bytes(),
-                         node.loans(), node.host, now);
+    if (!with_state) node.standing = node.opened = {};
+    ++starts_;
+    node.machine.emplace(config, keys, Gate::Identity{backend_address(i), node.host.life, starts_, ~starts_},
+                         Gate::Stored{node.standing, node.opened}, node.host.view(), node.host, now);
+  }
+  void reboot(size_t i, bool with_state = true) {
+    backends[i].host.reboot();
+    start_gate(i, with_state);
   }
 
   // Commits a change, and gives it to the first balancer as a controller would.
@@ -216,7 +106,7 @@ class SmallFleet {
     for (const Instant end = now + time; now < end;) {
       now += Balancer::tick_interval;
       for (BackendNode& node : backends) {
-        if (node.machine) node.machine->tick(now);
+        if (node.machine) tick(node);
       }
       for (BalancerNode& node : balancers) {
         if (node.machine) node.machine->tick(now);
@@ -225,7 +115,7 @@ class SmallFleet {
     }
   }
 
-  // The router sends a phone's packet to a balancer. Returns the backend whose kernel got it.
+  // The router sends a phone's packet to a balancer. Returns the backend that answered it, or whose kernel got it.
   std::optional<size_t> send(size_t balancer, const Bytes& packet) {
     last_delivery_.reset();
     packets_.push_back({router, {balancer_address(balancer), packet}});
@@ -234,10 +124,18 @@ class SmallFleet {
   }
   std::optional<size_t> send(size_t balancer, const Segment& segment) { return send(balancer, build_segment(segment)); }
 
-  // The call's kernel sends a segment. Returns it as the phone gets it, if the gate lets it leave.
+  // The call's socket comes to the call's numbers, and sends a segment. Returns it as the phone gets it, if the gate
+  // lets it leave.
   std::optional<Bytes> reply(Call& call, uint8_t flags = tcp::ack) {
+    ModelHost& host = backends[call.backend].host;
+    if (const auto found = host.sockets.find(call.flow); found != host.sockets.end()) {
+      SocketView& socket = found->second;
+      socket.bytes_received += call.phone_seq - std::exchange(socket.receive_next, call.phone_seq);
+      socket.bytes_acked += call.server_seq - std::exchange(socket.send_unacked, call.server_seq);
+      socket.send_next = call.server_seq;
+    }
     Bytes bytes = build_segment(call.from_server(flags));
-    if (!backends[call.backend].pass_outbound(bytes, now)) return std::nullopt;
+    if (!host.let_out(bytes)) return std::nullopt;
     if (call.timestamps) call.echo = timestamp_of(bytes);
     return bytes;
   }
@@ -245,15 +143,12 @@ class SmallFleet {
   // As far as the SYN-ACK.
   Call dial(Call call, size_t balancer = 0) {
     call.backend = send(balancer, call.from_phone(tcp::syn)).value();
-    ++call.phone_seq;
-    EXPECT_TRUE(reply(call, tcp::syn | tcp::ack));
-    ++call.server_seq;
+    call.hear_answer(parsed(backends[call.backend].host.sent.back()));
     return call;
   }
   Call connect(Call call, size_t balancer = 0) {
     call = dial(call, balancer);
     EXPECT_EQ(send(balancer, call.from_phone()), call.backend);
-    backends[call.backend].host.sockets.push_back(call.flow);
     EXPECT_TRUE(reply(call));
     return call;
   }
@@ -282,6 +177,13 @@ class SmallFleet {
  private:
   using Flight = std::pair<Ipv4, Datagram>;
 
+  void tick(BackendNode& node) const {
+    Gate& gate = *node.machine;
+    gate.tick(now);
+    if (gate.begin_census(now)) gate.finish_census(node.host.census(), now);
+    if (auto opened = gate.take_opened(now)) node.opened = std::move(*opened);
+  }
+
   void settle() {
     for (collect(); !messages_.empty() || !packets_.empty(); collect()) {
       for (auto& [from, datagram] : std::exchange(messages_, {})) {
@@ -300,10 +202,10 @@ class SmallFleet {
     post(messages_, controller, control_.take_outgoing());
     for (size_t i = 0; i < backends.size(); ++i) {
       if (!backends[i].machine) continue;
+      if (auto standing = backends[i].machine->take_standing()) backends[i].standing = std::move(*standing);
       for (Datagram& datagram : backends[i].machine->take_datagrams()) {
         from_gates_.emplace(now + gates_delay, Flight{backend_address(i), std::move(datagram)});
       }
-      std::ranges::move(backends[i].machine->take_for_kernel(), std::back_inserter(backends[i].delivered));
     }
     while (!from_gates_.empty() && from_gates_.begin()->first <= now) {
       messages_.push_back(std::move(from_gates_.extract(from_gates_.begin()).mapped()));
@@ -337,10 +239,9 @@ class SmallFleet {
     Bytes& bytes = datagram.bytes;
     if (auto* node = running(backends, backend_address(0), datagram.to)) {
       ++node->arrivals;
-      const auto admission = node->pass_inbound(from, bytes, now);
-      if (admission == Gate::Admission::bounce) packets_.push_back({datagram.to, {from, bytes}});
-      if (admission != Gate::Admission::deliver) return;
-      node->delivered.emplace_back(bytes.begin() + label_size, bytes.end());
+      const Action action = node->host.take_in(from, bytes).action;
+      if (action == Action::bounce) packets_.push_back({datagram.to, {from, bytes}});
+      if (action == Action::bounce || action == Action::drop || action == Action::reset) return;
       last_delivery_ = datagram.to.value - backend_address(0).value;
     }
     if (auto* node = running(balancers, balancer_address(0), datagram.to)) {
