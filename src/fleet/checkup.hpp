@@ -1,0 +1,56 @@
+// Why a phone would not be served by a backend.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "packet/address.hpp"
+
+namespace hover {
+
+enum class Ill : uint8_t {
+  no_listener,
+  multipath_listener,
+  not_accepting,  // The server has left a connection in its queue for a second.
+  not_ready,      // The gate's readiness check fails.
+  blocked,        // A SYN from a phone gets no answer from the kernel, or that answer has no route.
+  diverted,       // Something other than the host's own TCP answers it.
+  not_wired,      // The gate cannot set the host up.
+  data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
+};
+constexpr Ill last_of(Ill /*tag*/) { return Ill::data_path; }
+
+// A word for metrics and JSON, and a phrase for people.
+[[nodiscard]] const char* to_string(Ill ill);
+[[nodiscard]] const char* explain(Ill ill);
+
+// One of the service's ports, in one family.
+struct Door {
+  uint16_t port = 0;
+  bool ipv6 = false;
+
+  [[nodiscard]] const Address& address_in(const Service& service) const { return ipv6 ? service.ipv6 : service.ipv4; }
+  friend bool operator==(Door, Door) = default;
+};
+
+[[nodiscard]] std::vector<Door> doors_of(const Service& service);
+
+struct Ailment {
+  Door door;
+  Ill ill = Ill::no_listener;
+
+  friend bool operator==(Ailment, Ailment) = default;
+};
+
+// Such as "IPv6 port 1883: no server listens".
+[[nodiscard]] std::string to_string(const Ailment& ailment);
+
+// Goes just before a gate's answer to a poll. That is every answer while it has ailments, and for a few seconds after.
+// Otherwise it is every answer to a balancer's poll of its control port, and one in 16 of a controller's.
+struct Checkup {
+  uint32_t serial = 0;  // The poll's.
+  std::string release;
+  std::vector<Ailment> ailments;
+};
+
+}  // namespace hover
