@@ -13,8 +13,8 @@ std::string address_list(NodeKind kind, int count) {
   return fmt::format("{}", fmt::join(addresses, ","));
 }
 
-// One machine stands in for many. When it runs short of CPU, what gives way must be the load, and not the few routers,
-// balancers and dense gates that it passes through: their queues would overflow, and TCP's retransmissions keep them
+// One machine stands in for many. When it runs short of CPU, what gives way must be the load, and not the few routers
+// and balancers that it passes through: their queues would overflow, and TCP's retransmissions keep them
 // full. So backends and phones yield to them. The batch policy lets a process finish its turn.
 Command yielding(Command command) {
   command.arguments.insert(command.arguments.begin(), {"nice", "-n", "8", "chrt", "--batch", "0"});
@@ -51,8 +51,7 @@ void Programs::init(const FleetPlan& fleet) const {
 Command Programs::node(Node node, std::uint32_t address, bool first_start) const {
   Command command = program_of(node, address, first_start);
   command.own_session = !crowded;
-  const bool one_of_few = node.kind == NodeKind::gate && gate_threads > 1;
-  return crowded && host_of(node).kind == NodeKind::backend && !one_of_few ? yielding(command) : command;
+  return crowded && host_of(node).kind == NodeKind::backend ? yielding(command) : command;
 }
 
 Command Programs::program_of(Node node, std::uint32_t address, bool first_start) const {
@@ -72,9 +71,8 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
                                  folder.fleet_config(), "--address",      ipv4_text(address),
                                  "--state-dir",         folder.disk(node)};
   if (control && first_start) words.emplace_back("--bootstrap");
-  if (!control) words.insert(words.end(), {"--threads", std::to_string(gate ? gate_threads : balancer_threads)});
-  if (gate || (!control && plan.engine == "xdp")) words.insert(words.end(), {"--interface", "eth0"});
-  if (!control && !gate && plan.engine != "xdp") words.insert(words.end(), {"--interface", "none"});
+  if (!control) words.insert(words.end(), {"--interface", gate || plan.engine == "xdp" ? "eth0" : "none"});
+  if (!control && !gate) words.insert(words.end(), {"--threads", std::to_string(balancer_threads)});
   return {words};
 }
 

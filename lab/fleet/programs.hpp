@@ -15,8 +15,7 @@ struct Programs {
   Plan plan;
   std::string serve;  // A shell command in place of the chat server.
   int balancer_threads = 1;
-  int gate_threads = 1;
-  int backend_connections = 1000;  // A gate that passes packets in the kernel holds memory for them all.
+  int backend_connections = 1000;  // It sizes a gate's maps.
   // The lab may need the whole machine, so it ranks its processes. A small one does not, or other work would starve it.
   bool crowded = false;
 

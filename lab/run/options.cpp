@@ -16,11 +16,9 @@ constexpr double router_packets_per_s = 12'500;  // It is preempted by whatever 
 constexpr double router_flood_per_s = 100'000;
 constexpr double router_connections = 100'000;
 constexpr double daemon_packets_per_s = 60'000;
-constexpr double gate_packets_per_s = 25'000;  // With the server's TCP input, and the replies.
-constexpr double core_packets_per_s = 1'500;   // From phone to server and back.
+constexpr double core_packets_per_s = 1'500;  // From phone to server and back.
 constexpr int most_routers_per_machine = 48;
 constexpr int most_balancer_threads = 4;
-constexpr int most_gate_threads = 8;
 constexpr int least_backend_connections = 4000;
 constexpr int most_backend_connections = 1'000'000;
 constexpr int most_socket_buckets = 1 << 20;
@@ -86,7 +84,6 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
   if (plan.routers > max_lab_routers) throw Error("--routers: a lab has at most {} routers in all", max_lab_routers);
 
   const double threads = (traffic.packets_per_s + flood) / daemon_packets_per_s;
-  const double gate_threads = traffic.packets_per_s / gate_packets_per_s + flood / daemon_packets_per_s;
   const double polls_per_s = 2.5 * scenario.fleet.balancers * scenario.fleet.backends;
   return {
       .folder = {std::filesystem::absolute(options.dir)},
@@ -95,7 +92,6 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
       .balancer_threads = options.balancer_threads > 0
                               ? options.balancer_threads
                               : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
-      .gate_threads = enough_for(gate_threads / scenario.fleet.backends, most_gate_threads),
       .backend_connections = std::max(least_backend_connections,
                                       enough_for(4 * connections / scenario.fleet.backends, most_backend_connections)),
       .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores()};

@@ -31,7 +31,7 @@ void mark_owner(uint8_t* bytes, const Packet& packet, uint32_t backend);
 void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries);
 [[nodiscard]] uint32_t marked_try(const uint8_t* bytes, const Packet& packet);
 
-// A SYN whose checksum is wrong. A balancer places it like any other, and the backend's kernel discards it, so it is
+// A SYN whose checksum is wrong. A balancer places it like any other, and the gate discards it, so it is
 // never a connection. Its sequence number is the address of the balancer that it is for.
 [[nodiscard]] Bytes build_probe(uint32_t balancer, uint32_t serial);
 [[nodiscard]] bool is_probe(const uint8_t* bytes, const Packet& packet);
