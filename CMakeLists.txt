@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache CACHE STRING "Compiler cache")
-project(windhover VERSION 0.3.0 LANGUAGES CXX)
+project(windhover VERSION 0.4.0 LANGUAGES CXX)
 
 option(HOVER_SANITIZE "Build with ASan and UBSan, and build the fuzzers (needs clang)" OFF)
 
@@ -58,6 +58,7 @@ endfunction()
 add_library(hover_packet INTERFACE)
 target_include_directories(hover_packet INTERFACE src)
 add_layer(fleet src/fleet hover_packet fmt::fmt PkgConfig::sodium absl::flat_hash_map absl::flat_hash_set absl::btree)
+target_compile_definitions(hover_fleet PRIVATE HOVER_VERSION="${PROJECT_VERSION}")
 add_layer(balancer src/balancer hover_fleet)
 add_layer(gate src/gate hover_fleet)
 add_layer(control src/control hover_fleet Boost::headers)

@@ -4,7 +4,7 @@
 #   make demo       a small fleet that keeps real connections through a deploy and a crash (runs it by sudo)
 #   make package    build/windhover_VERSION_ARCH.deb
 #   make test       unit tests, the simulation and the system tests
-#   make lint       layout, formatting, clang-tidy, flake8, mypy and shellcheck
+#   make lint       layout, licence marks, formatting, clang-tidy, flake8, mypy and shellcheck
 #   make sanitize   unit tests, the simulation and the fuzzers under ASan and UBSan
 #   make format     rewrites the C++ as `make lint` wants it
 
@@ -40,6 +40,7 @@ test: kernel root configure
 
 lint: configure-sanitize
 	$(PYTHON) tools/check_layers.py
+	$(PYTHON) tools/check_licences.py
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(filter-out tests/%,$(call sources,py))

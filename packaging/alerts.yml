@@ -13,10 +13,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} drops packets that are waiting for a lookup."}
-      - alert: WindhoverGateFull
-        expr: rate(hover_gate_drops_total{reason="table_full"}[2m]) > 0
+      - alert: WindhoverGateCannotOpen
+        expr: rate(hover_gate_drops_total{reason="not_opened"}[2m]) > 0 and on (instance) hover_gate_listening == 1
+        for: 5m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} holds as many connections as it can."}
+        annotations: {summary: "{{ $labels.instance }} answers phones, but its kernel opens no socket for some."}
       - alert: WindhoverFlowKeysDiffer
         expr: count(count by (fingerprint) ({__name__=~"hover_.+_key_info", use="flow"})) > 1
         labels: {severity: page}

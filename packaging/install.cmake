@@ -4,7 +4,8 @@ set(packaging ${CMAKE_CURRENT_LIST_DIR})
 
 install(TARGETS hover)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${packaging}/examples TYPE DOC)
-install(FILES ${packaging}/alerts.yml ${packaging}/bird.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/windhover)
+install(FILES ${packaging}/alerts.yml ${packaging}/bird.conf ${packaging}/gate-sysctl.conf
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/windhover)
 install(FILES ${packaging}/systemd/common.conf DESTINATION lib/systemd/system/windhover-.service.d)
 install(FILES ${packaging}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME windhover.conf)
 install(FILES ${packaging}/systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME windhover.conf)
@@ -14,6 +15,7 @@ foreach(role balancer gate controller)
   set(unit windhover-${role}.service)
   install(CODE "
     set(bindir \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}\")
+    set(datadir \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DATADIR}/windhover\")
     set(docdir \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")
     configure_file(\"${packaging}/systemd/${unit}.in\"
                    \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/lib/systemd/system/${unit}\" @ONLY NO_SOURCE_PERMISSIONS)")
@@ -31,5 +33,5 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd, procps")
 # Only controllers need etcd, and only balancers need BIRD.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, bird2")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/debian/postinst ${packaging}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/debian/preinst ${packaging}/debian/postinst ${packaging}/debian/prerm)
 include(CPack)

@@ -10,8 +10,10 @@
 #include "cli/api_client.hpp"
 #include "cli/bird.hpp"
 #include "cli/certificates.hpp"
+#include "cli/gate_checks.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/balancer/plain_ip.hpp"
+#include "daemon/balancer/xdp_engine.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/tokens.hpp"
 #include "fleet/ports.hpp"
@@ -19,9 +21,11 @@
 #include "os/capabilities.hpp"
 #include "os/fd.hpp"
 #include "os/host_facts.hpp"
+#include "os/links.hpp"
 #include "os/process.hpp"
 #include "os/text_file.hpp"
 #include "os/udp.hpp"
+#include "os/xdp.hpp"
 
 namespace hover {
 namespace {
@@ -72,10 +76,8 @@ class Doctor {
     }
     check("routes", &Doctor::routes);
     check("reverse-path filter", &Doctor::reverse_path);
-    if (patient_.role == "gate") {
-      check("kernel", &Doctor::kernel);
-      findings_.add("while the gate is down", no_way_round);
-    }
+    if (patient_.role == "gate") examine_gate();
+    if (patient_.role == "balancer") findings_.add("XDP", xdp);
     if (plain_ip_as("gate") && config_.service.ipv4) check("ARP", &Doctor::arp);
     if (plain_ip_as("balancer")) {
       check("forwarding", &Doctor::forwarding);
@@ -83,6 +85,13 @@ class Doctor {
     }
     check("other nodes", &Doctor::reach);
     if (keys_ && !scrapes_.empty()) check("other nodes' keys", &Doctor::shared_keys);
+  }
+
+  void examine_gate() {
+    findings_.add("kernel", [&] { return check_gate_host(config_, patient_.address); });
+    findings_.add("filters", [&] { return check_gate_wiring(config_.service); });
+    findings_.add("while the gate is down", check_no_way_round_gate);
+    check("server", &Doctor::server);
   }
 
   [[nodiscard]] bool plain_ip_as(std::string_view role) const {
@@ -162,16 +171,9 @@ class Doctor {
     if (!Fd(open("/dev/net/tun", O_RDWR | O_CLOEXEC))) {
       throw Error("cannot open /dev/net/tun. Run `modprobe tun`; in a container, pass the device in");
     }
-    const auto privileged = [](uint16_t port) {
-      return port != 0 && port < sysctl_value("net/ipv4/ip_unprivileged_port_start");
-    };
-    if (patient_.role == "gate" && std::ranges::any_of(config_.service.ports, privileged) &&
-        !has_capability(CAP_NET_BIND_SERVICE)) {
-      throw Error("CAP_NET_BIND_SERVICE is missing. Run as root, or by the systemd unit");
-    }
-    if (!plain_ip_as("gate")) return "CAP_NET_ADMIN and /dev/net/tun";
-    if (!has_capability(CAP_NET_RAW)) throw Error("CAP_NET_RAW is missing. Run as root, or by the systemd unit");
-    return "CAP_NET_ADMIN, CAP_NET_RAW and /dev/net/tun";
+    if (patient_.role == "balancer") return "CAP_NET_ADMIN and /dev/net/tun";
+    if (!has_capability(CAP_SYS_ADMIN)) throw Error("CAP_SYS_ADMIN is missing. Run as root, or by the systemd unit");
+    return "CAP_NET_ADMIN, CAP_SYS_ADMIN and /dev/net/tun";
   }
 
   std::string mtu() const {
@@ -200,12 +202,6 @@ class Doctor {
   // Packets come in by the device that has the node's address. A strict filter drops them if the way back is another.
   std::string reverse_path() const {
     const long mode = device_setting("rp_filter");
-    // A server that had the service's address before its gate may still hear from phones by the old way.
-    if (plain_ip_as("gate") && config_.service.ipv4 && mode == 1 &&
-        device_with({load32(config_.service.ipv4.data())}).value_or("hover0") != "hover0") {
-      throw Error("beside a gate it drops what phones send to {} directly. Run: sysctl net.ipv4.conf.all.rp_filter=2",
-                  device_);
-    }
     std::vector<Ipv4> senders = peers_;
     if (plain_ip_as("balancer") && config_.service.ipv4) senders.push_back(any_phone);
     for (const Ipv4 sender : senders) {
@@ -234,32 +230,27 @@ class Doctor {
     return "on";
   }
 
-  std::string kernel() const {
-    if (config_.service.ipv6 && sysctl_value("net/ipv6/conf/default/disable_ipv6") != 0) {
-      throw Error("the service has an IPv6 address, but IPv6 is off. Run: sysctl net.ipv6.conf.default.disable_ipv6=0");
+  // Threads do the same work at a higher cost, and may be what the operator asked for.
+  static std::string xdp() {
+    for (const Link& link : list_links()) {
+      const uint32_t program = attached_xdp(link.index).id;
+      if (program != 0 && program_name(program) == XdpEngine::program_name) return "it forwards in XDP on " + link.name;
     }
-    if (sysctl_value("net/ipv4/tcp_syncookies") == 0) {
-      throw Error("without SYN cookies a flood keeps real phones out. Run: sysctl net.ipv4.tcp_syncookies=1");
-    }
-    // The gate hides the Fast Open option from the kernel, but with these bits the kernel does not look for it.
-    constexpr long fast_open_without_cookie = 0x202;
-    if ((sysctl_value("net/ipv4/tcp_fastopen").value_or(0) & fast_open_without_cookie) == fast_open_without_cookie) {
-      throw Error("the data in a SYN that is sent twice could reach two servers. Run: sysctl net.ipv4.tcp_fastopen=1");
-    }
-    return "SYN cookies are on";
+    if (!has_capability(CAP_SYS_ADMIN)) return "only root can tell whether it is in use";
+    return "not in use, so the threads forward. The balancer's log says why, unless it was given --interface none";
   }
 
-  // The gate's device has no carrier while no process reads it.
-  static std::string no_way_round() {
-    for (const char* family : {"ipv4", "ipv6"}) {
-      for (const char* device : {"all", "default", "hover0"}) {
-        if (sysctl_value(fmt::format("net/{}/conf/{}/ignore_routes_with_linkdown", family, device)).value_or(0) == 0)
-          continue;
-        throw Error("the server's packets would go round it. Run: sysctl net.{}.conf.{}.ignore_routes_with_linkdown=0",
-                    family, device);
-      }
+  std::string server() const {
+    const std::optional<std::string> metrics = scrape(patient_.address);
+    if (!metrics)
+      throw Error("no gate is running, so no phone can connect. Run: systemctl enable --now windhover-gate");
+    if (!boost::contains(*metrics, "\nhover_gate_listening 1")) {
+      throw Error(
+          "none listens on the service's ports and addresses with plain TCP. Start it; if it listens with Multipath "
+          "TCP, "
+          "set net.mptcp.enabled=0 and restart it");
     }
-    return "its route holds";
+    return "the gate sees it listening";
   }
 
   std::string reach() {

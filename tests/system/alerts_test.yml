@@ -29,6 +29,8 @@ tests:
       - {series: 'hover_gate_accepting{instance="g1"}', values: 1x30}
       - {series: 'hover_gate_accepting{instance="g2"}', values: 1x30}
       - {series: 'hover_gate_accepting{instance="g3"}', values: 1x15 0x3 1x10}
+      - {series: 'hover_gate_listening{instance="g3"}', values: 1x16 0 1x12}
+      - {series: 'hover_gate_drops_total{instance="g3",reason="not_opened"}', values: 0x16 4x13}
       - {series: 'hover_gate_draining{instance="g3"}', values: 0x15 1x3 0x10}
       - {series: 'hover_gate_opened_connections_total{instance="g1"}', values: 0+1000x30}
       - {series: 'hover_gate_opened_connections_total{instance="g2"}', values: 0+2050x30}
@@ -55,7 +57,8 @@ tests:
       - {series: 'hover_controller_backends{instance="c1",state="active"}', values: 100x30}
       - {series: 'hover_controller_unhealthy_backends{instance="c1",health="silent"}', values: 11x30}
       - {series: 'hover_controller_balancer_lag_seconds{instance="c1",balancer="b1"}', values: 3.5x30}
-      - {series: 'hover_gate_drops_total{instance="g1",reason="table_full"}', values: 0+1x30}
+      - {series: 'hover_gate_drops_total{instance="g1",reason="not_opened"}', values: 0+1x30}
+      - {series: 'hover_gate_listening{instance="g1"}', values: 1x30}
       - {series: 'hover_gate_weight{instance="g1"}', values: 1x30}
       - {series: 'hover_gate_weight{instance="g2"}', values: 1x30}
       - {series: 'hover_gate_weight{instance="g3"}', values: 2x30}
@@ -75,7 +78,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="WindhoverNoReadyBalancer"}', value: 1}
           - {labels: '{alertname="WindhoverLookupsOverloaded",instance="b1"}', value: 1}
-          - {labels: '{alertname="WindhoverGateFull",instance="g1"}', value: 1}
+          - {labels: '{alertname="WindhoverGateCannotOpen",instance="g1"}', value: 1}
           - {labels: '{alertname="WindhoverFlowKeysDiffer"}', value: 1}
           - {labels: '{alertname="WindhoverControlKeyRefused"}', value: 1}
           - {labels: '{alertname="WindhoverDrainingBackendAccepts",instance="g4"}', value: 1}

@@ -19,7 +19,7 @@ HERE = Path(__file__).parent
 ROUTER, OPERATOR, PHONES = "10.0.1.254", "10.0.0.100", "198.51.100.1"
 CONTROLLERS, BALANCERS, BACKENDS = ([f"{net}.{i}" for i in (1, 2, 3)] for net in ("10.0.0", "10.0.1", "10.1.0"))
 IPV4, IPV6 = "192.0.2.10", "2001:db8::10"
-NEW_FLEET = ("Install", "Configure", "Start the controllers", "Start the servers", "Start the gates",
+NEW_FLEET = ("Install", "Configure", "Start the controllers", "Start the gates", "Start the servers",
              "Start the balancers", "Configure the router", "Check")
 
 # /mnt is the hosts' common ground. A host's first process writes its id there, which is how `ssh` finds the host.

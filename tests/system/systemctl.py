@@ -38,8 +38,8 @@ def read_environment(unit):
 
 
 def command_of(line, unit, environment):
-    words = shlex.split(Template(line.lstrip("+")).substitute(defaultdict(str, environment)))
-    if line.startswith("+") or not unit["User"]:
+    words = shlex.split(Template(line.lstrip("-+")).substitute(defaultdict(str, environment)))
+    if line.lstrip("-").startswith("+") or not unit["User"]:
         return words
 
     def capabilities(key):
@@ -60,7 +60,7 @@ def start(name):
     with open(f"/run/{name}.log", "a") as log:
         options = dict(env=environment, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         for line in unit["ExecStartPre"]:
-            subprocess.run(command_of(line, unit, environment), check=True, **options)
+            subprocess.run(command_of(line, unit, environment), check=not line.startswith("-"), **options)
         main = subprocess.Popen(command_of(unit["ExecStart"][0], unit, environment), start_new_session=True, **options)
         Path(f"/run/{name}.main").write_text(f"{main.pid}\n")
         for line in unit["ExecStartPost"]:

@@ -12,15 +12,20 @@ from hosts import BACKENDS, BALANCERS, CONTROLLERS, IPV4, IPV6, NEW_FLEET, PHONE
 site = hosts.site
 
 
-@pytest.mark.parametrize("engine", ["threads", "kernel"])
-def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, engine):
-    site.follow(*NEW_FLEET)
+def found_fleet(site, **node_env):
+    site.follow(*NEW_FLEET[:2])
+    for host in BALANCERS + BACKENDS:
+        for name, value in node_env.items():
+            site.sh(host, f"echo {name}={value} >> /etc/windhover/node.env")
+    site.follow(*NEW_FLEET[2:])
+
+
+@pytest.mark.parametrize("options", ["", "--interface none"], ids=["xdp", "threads"])
+def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, options):
+    found_fleet(site, BALANCER_OPTIONS=options)
     eventually(lambda: site.next_hops() == [3, 3])
     phones = Phones(site)
     phones.ask("churn 30")
-    if engine == "kernel":
-        site.imitate_network_cards()
-        site.follow("Pass packets in the kernel")
     site.follow("Deploy the backends")
     assert phones.ask("check")["opened"] >= 30
 
@@ -38,15 +43,14 @@ def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, engi
     before, echoes = read_by_threads(), 0
     while echoes < 1000:
         echoes += phones.ask("check")["echoes"]
-    assert (read_by_threads() - before < echoes / 2) == (engine == "kernel")
+    assert (read_by_threads() - before < echoes / 2) == (not options)
+    assert ("in XDP" in site.sh(BALANCERS[0], "hover doctor")) == (not options)
 
 
 @pytest.fixture
-def lent(site):
-    """Phones whose connections the gates have lent to their TC filters."""
-    site.follow(*NEW_FLEET)
-    site.imitate_network_cards()
-    site.follow("Pass packets in the kernel")
+def talkers(site):
+    """The options are those that 0.3.0's manual put in node.env."""
+    found_fleet(site, BALANCER_OPTIONS="--threads 2 --interface eth0", GATE_OPTIONS="--threads 2 --interface eth0")
     eventually(lambda: site.next_hops() == [3, 3])
     phones = Phones(site)
     phones.ask("talk 30")
@@ -54,17 +58,17 @@ def lent(site):
     return phones
 
 
-def test_the_kernel_passes_both_families_while_every_gate_is_dead(site, lent):
+def test_the_kernel_passes_both_families_while_every_gate_is_dead(site, talkers):
     for backend in BACKENDS:
         site.sh(backend, "systemctl kill -s KILL windhover-gate")
-    lent.ask("check")
+    talkers.ask("check")
     for backend in BACKENDS:
         site.sh(backend, "systemctl restart windhover-gate")
-    lent.ask("check")
+    talkers.ask("check")
 
     site.sh(ROUTER, "ip link set n198.51.100 mtu 1280")
-    lent.ask("talk 10")
-    lent.ask("check")
+    talkers.ask("talk 10")
+    talkers.ask("check")
 
 
 def device_counts(site, balancer):
@@ -72,11 +76,12 @@ def device_counts(site, balancer):
     return json.loads(site.sh(balancer, "ip -json -stats link show hover-in"))[0]["stats64"]["tx"]
 
 
+def metric(site, node, name):
+    return float(re.search(rf"^{name} (\S+)", site.sh(node, f"curl -sS http://{node}:6083/metrics"), re.M)[1])
+
+
 def test_a_balancer_is_announced_only_while_it_can_forward(site):
-    site.follow(*NEW_FLEET[:2])
-    for host in BALANCERS + BACKENDS:
-        site.sh(host, "printf '%s_OPTIONS=--threads 2\\n' BALANCER GATE >> /etc/windhover/node.env")
-    site.follow(*NEW_FLEET[2:])
+    found_fleet(site, BALANCER_OPTIONS="--threads 2 --interface none")
     phones = Phones(site)
     for crowd in "talk 60", "idle 60", "churn 20":
         phones.ask(crowd)
@@ -146,7 +151,7 @@ def test_bird_hears_of_a_balancers_link_only_once_it_has_its_address(site):
     assert ",UP" not in events[:events.index("inet ")]
 
 
-def test_replies_follow_a_default_route_that_moves_to_another_link(site, lent):
+def test_replies_follow_a_default_route_that_moves_to_another_link(site, talkers):
     for number, backend in enumerate(BACKENDS):
         near, far = f"10.2.{number}.1", f"10.2.{number}.254"
         site.sh(ROUTER, f"""ip link add spare{number} up type veth peer eth1 netns $(cat /mnt/{backend}/process)
@@ -155,15 +160,20 @@ def test_replies_follow_a_default_route_that_moves_to_another_link(site, lent):
             ip address add {near}/24 dev eth1; ip address add {ipv6_of(near)}/64 dev eth1 nodad
             ip route add 10.0.0.0/8 via 10.1.0.254
             ip route replace default via {far}; ip route replace default via {ipv6_of(far)}""")
-    lent.ask("check")
+    talkers.ask("check")
+
+
+def old_way_to(site, backends):
+    """Gives the servers the service's addresses, and returns the router's commands for plain ECMP to them."""
+    for backend in backends:
+        site.sh(backend, f"ip address add {IPV4} dev lo; ip address add {IPV6} dev lo")
+    return (f"ip route add {IPV4} metric 1 " + " ".join(f"nexthop via {host}" for host in backends) +
+            f"\nip route add {IPV6} metric 1 " + " ".join(f"nexthop via {ipv6_of(host)}" for host in backends))
 
 
 def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     site.follow("Start the servers")
-    for backend in BACKENDS:
-        site.sh(backend, f"ip address add {IPV4} dev lo; ip address add {IPV6} dev lo")
-    old_way = (f"ip route add {IPV4} metric 1 " + " ".join(f"nexthop via {host}" for host in BACKENDS) +
-               f"\nip route add {IPV6} metric 1 " + " ".join(f"nexthop via {ipv6_of(host)}" for host in BACKENDS))
+    old_way = old_way_to(site, BACKENDS)
     site.sh(ROUTER, "sysctl net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1\n" + old_way)
     phones = Phones(site)
     for crowd in "talk 30", "idle 30":
@@ -174,9 +184,6 @@ def test_a_running_service_is_migrated_and_back_without_a_reset(site):
 
     stamps_off, compare_counts, stamps_on = manual()["Migrate a running service"]
     site.follow("Install", "Configure", "Start the controllers")
-    site.sh(BACKENDS[0], "sysctl net.ipv4.conf.all.rp_filter=1")
-    assert "FAULT  reverse-path filter" in site.sh(BACKENDS[0], "hover doctor", check=False)
-    site.sh(BACKENDS[0], "sysctl -p /etc/sysctl.d/windhover.conf")
     site.type(stamps_off)
     phones.ask("churn 10")
     site.follow("Start the gates")
@@ -192,12 +199,12 @@ def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     site.sh(ROUTER, f"ip route del {IPV4} metric 1; ip route del {IPV6} metric 1")
     print("moved", phones.ask("check"))
     site.type(stamps_on)
-    assert all(device_counts(site, balancer)["packets"] > 20 for balancer in BALANCERS)
+    assert all(metric(site, balancer, "hover_balancer_forwarded_packets_total") > 20 for balancer in BALANCERS)
     phones.ask("check")
 
     phones.ask("churn 0")  # The old way cannot place connections that Windhover opened.
-    let_stamps_lapse, remove_gates = manual()["Take a gate away"]
-    site.type(let_stamps_lapse)
+    stamps_off, _, remove_gates = manual()["Take a gate away"]  # No connection that is left was stamped.
+    site.type(stamps_off)
     site.sh(ROUTER, old_way)
     site.type(remove_gates)
     phones.ask("talk 10")
@@ -205,24 +212,70 @@ def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     assert "hover0" not in site.sh(BACKENDS[0], "ip link")
 
 
+def test_connections_opened_with_stamps_off_outlive_their_gate(site):
+    site.follow(*NEW_FLEET)
+    stamps_off, drain, remove_gates = manual()["Take a gate away"]
+    site.type(stamps_off)
+    site.type(drain)
+    site.hover(f"backend drain {' '.join(BACKENDS[1:])}")  # So that the old way agrees with Windhover.
+    phones = Phones(site)
+    for crowd in "talk 10", "idle 10", "check":
+        phones.ask(crowd)
+    site.sh(ROUTER, old_way_to(site, BACKENDS[:1]))
+    site.type(remove_gates)
+    phones.ask("check")
+
+
+def test_only_a_host_that_starts_a_gate_gets_its_kernel_settings(site):
+    names = "net.ipv4.tcp_syncookies net.mptcp.enabled net.ipv4.conf.all.{arp_announce,arp_ignore,rp_filter}"
+    host = BACKENDS[0]
+    site.sh(host, "sysctl net.ipv4.tcp_syncookies=0 net.ipv4.conf.eth0.rp_filter=1")
+    site.follow("Install", "Configure")
+    assert "sysctl.d" not in site.sh(host, "dpkg --listfiles windhover")
+    assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["0", "1", "0", "0", "1"]
+    site.sh(host, "systemctl start windhover-gate")
+    assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["1", "0", "2", "1", "2"]
+    eventually(lambda: "hover0" in site.sh(host, "ip link"))
+
+
+def test_doctor_names_each_missing_part_of_a_gate_and_a_restart_mends_it(site):
+    site.follow(*NEW_FLEET)
+    host = BACKENDS[0]
+    for damage, fault in (("tc filter del dev eth0 ingress", "eth0 has no ingress filter"),
+                          ("tc qdisc del dev eth0 clsact", "no device has the filter"),
+                          ("tc filter del dev hover0 egress", "hover0 has no egress filter"),
+                          ("ip link del hover0", "there is no device hover0"),
+                          (f"ip address del {IPV4}/32 dev hover0", f"lacks the address {IPV4}"),
+                          (f"ip address del {IPV6}/128 dev hover0", f"lacks the address {IPV6}"),
+                          ("ip -4 rule del table 6080", f"no rule sends what comes from {IPV4}"),
+                          ("ip -6 rule del table 6080", f"no rule sends what comes from {IPV6}")):
+        found = site.sh(host, f"systemctl stop windhover-gate; {damage}; hover doctor || true")
+        assert re.search(f"FAULT  filters: .*{fault}", found) and "no gate is running" in found, found
+        site.sh(host, "systemctl restart windhover-gate")
+        eventually(lambda: "FAULT" not in site.sh(host, "hover doctor", check=False))
+
+    site.sh(host, "systemctl stop mosquitto")
+    assert "FAULT  server: none listens" in site.sh(host, "hover doctor", check=False)
+
+
 def test_the_daemons_need_each_capability_that_plain_ip_is_given(site):
     site.follow("Install", "Configure")
-    for host, role, capability in ((BACKENDS[0], "gate", "CAP_NET_ADMIN"), (BACKENDS[1], "gate", "CAP_NET_RAW"),
+    for host, role, capability in ((BACKENDS[0], "gate", "CAP_NET_ADMIN"), (BACKENDS[1], "gate", "CAP_BPF"),
                                    (BALANCERS[0], "balancer", "CAP_NET_ADMIN")):
-        site.sh(host, f"sed -i s/{capability}// /lib/systemd/system/windhover-{role}.service\n"
+        site.sh(host, f"sed -i 's/{capability}//; s/CAP_SYS_ADMIN//' /lib/systemd/system/windhover-{role}.service\n"
                       f"systemctl start windhover-{role}")
-        eventually(lambda: f"takes {capability}" in site.sh(host, f"cat /run/windhover-{role}.log"))
+        eventually(lambda: capability in site.sh(host, f"cat /run/windhover-{role}.log"))
         assert "6080" not in site.sh(host, "ip rule")
 
     site.sh(BALANCERS[1], "sysctl net.ipv6.conf.all.forwarding=0; systemctl start windhover-balancer")
     advice = "sysctl net.ipv6.conf.all.forwarding=1"
     eventually(lambda: advice in site.sh(BALANCERS[1], "cat /run/windhover-balancer.log"))
     assert advice in site.sh(BALANCERS[1], "hover doctor", check=False)
-    site.sh(BACKENDS[2], "sysctl net.ipv4.conf.all.arp_announce=0 net.ipv4.tcp_fastopen=0x203; ip -6 route del default")
+    site.sh(BACKENDS[2], "sysctl net.ipv4.conf.all.arp_announce=0; ip -6 route del default")
     site.sh(BACKENDS[2], "sysctl net.ipv6.conf.all.ignore_routes_with_linkdown=1")
     faults = site.sh(BACKENDS[2], "hover doctor", check=False)
     assert "FAULT  ARP" in faults and "FAULT  routes: none to IPv6 phones" in faults
-    assert "tcp_fastopen=1" in faults and "net.ipv6.conf.all.ignore_routes_with_linkdown=0" in faults
+    assert "net.ipv6.conf.all.ignore_routes_with_linkdown=0" in faults
 
 
 def test_a_controller_gives_up_its_capability_once_it_has_its_buffers(site):

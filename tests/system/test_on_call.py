@@ -133,18 +133,6 @@ def test_keys_are_rotated_one_node_at_a_time_without_a_reset(lab):
     assert fleet.hover("backend", "drain", phones[0].backend_address)["changed"]
 
 
-def test_doctor_asks_only_a_gate_for_the_right_to_bind_a_low_port(lab, tmp_path):
-    fleet = lab(backends=1)
-    config = tmp_path / "fleet.toml"
-    config.write_text(f"""
-        service = {{ ipv4 = "203.0.113.10", ports = [443] }}
-        network = {{ controllers = ["{fleet.address('control:0')}"], balancers = ["{fleet.address('balancer:0')}"] }}
-        """)
-    without = ("setpriv", "--bounding-set=-net_bind_service", "--inh-caps=-net_bind_service")
-    assert "CAP_NET_BIND_SERVICE" in doctor(fleet, "backend:0", config, *without)["privileges"]
-    assert "privileges" not in doctor(fleet, "balancer:0", config, *without)
-
-
 def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
     fleet = lab(backends=2)
     shared = fleet.dir / "fleet/fleet.toml"
@@ -160,6 +148,9 @@ def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
     faults = doctor(fleet, "backend:0", config)
     assert set(faults) == {"keys", "MTU", "kernel", "reverse-path filter", "other nodes"}
     assert fleet.address("control:2") in faults.pop("other nodes")
+    settings = re.findall(r"; set (net[\w.]+=\d)", faults.pop("kernel"))
+    assert len(settings) == 2
+    fleet.sh("backend:0", "sysctl " + " ".join(settings))
     for advice in faults.values():
         fleet.sh("backend:0", re.split("[Rr]un: ", advice)[1])
     assert set(doctor(fleet, "backend:0", config)) == {"other nodes"}

@@ -30,7 +30,8 @@ def installed(request, tmp_path):
 
 def test_what_is_installed_works_without_the_checkout(installed, tmp_path):
     files, prefix = installed
-    assert [path for path in files.rglob("*") if path.is_file() and f"{ROOT}/".encode() in path.read_bytes()] == []
+    checkout = re.compile(rb"(?<![\w.])" + re.escape(f"{ROOT}/".encode()))  # Even /src, which is not ./src.
+    assert [path for path in files.rglob("*") if path.is_file() and checkout.search(path.read_bytes())] == []
 
     hover = files / "bin/hover"
     run(hover, "init", "--dir", tmp_path / "fleet", "--ipv4", "192.0.2.1", "--ports", "1", "--controllers", "127.0.0.1",
