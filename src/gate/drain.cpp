@@ -20,7 +20,8 @@ void Drain::follow(uint64_t drain) {
   if (std::exchange(drain_, drain) == drain) return;
   ticks_ = 0;
   count_at_ = {};
-  must_close_ = opens_nothing_ = census_is_final_ = empty_ = false;
+  must_close_ = opens_nothing_ = census_is_final_ = false;
+  empty_censuses_ = 0;
   doomed_ = {};
 }
 
@@ -28,7 +29,7 @@ void Drain::tick(bool must_close, Duration elapsed, Instant now) {
   must_close_ = must_close;
   ++ticks_;
   if (now >= count_at_) {
-    count_at_ = now + (drain_ != 0 && !empty_ ? draining_count_interval : count_interval);
+    count_at_ = now + (drain_ != 0 && !is_empty() ? draining_count_interval : count_interval);
     if (must_close && !opens_nothing_) forget_handshakes();
     count_handshakes();
     // By the second tick, a SYN that another core was answering as the drain began is in the cache.
@@ -51,7 +52,7 @@ void Drain::forget_handshakes() {
 
 void Drain::finish_census(std::span<const Sighting> sockets) {
   if (!census_is_final_) return;
-  empty_ = std::ranges::none_of(sockets, &Sighting::live);
+  empty_censuses_ = std::ranges::none_of(sockets, &Sighting::live) ? empty_censuses_ + 1 : 0;
   doomed_.clear();
   for (const Sighting& socket : sockets) {
     if (must_close_ && socket.live) doomed_.push_back(socket.flow);

@@ -9,8 +9,8 @@ namespace hover {
 
 // Finds out when a draining backend is empty for good, and at the deadline makes it so.
 //
-// With SYNs refused, and a SYN cache that is empty and has lost nothing, no cookie is accepted. A census that begins
-// after that and finds no socket is therefore final.
+// With SYNs refused, and a SYN cache that is empty and has lost nothing, no cookie is accepted. A backend that is found
+// empty after that stays so.
 class Drain {
  public:
   Drain(const GateView& gate, Host& host) : gate_(gate), host_(host) {}
@@ -25,15 +25,17 @@ class Drain {
   void finish_census(std::span<const Sighting> sockets);
 
   // Whether another census could end it.
-  [[nodiscard]] bool needs_census() const { return opens_nothing_ && !empty_ && doomed_.empty(); }
+  [[nodiscard]] bool needs_census() const { return opens_nothing_ && !is_empty() && doomed_.empty(); }
   [[nodiscard]] bool is_closing() const { return must_close_ && !doomed_.empty(); }
-  [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !empty_ && handshakes_ == 0; }
+  [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !is_empty() && handshakes_ == 0; }
 
   // At least 1 while the cache may have lost one.
   [[nodiscard]] uint32_t handshakes() const { return handshakes_; }
   [[nodiscard]] uint64_t closed() const { return closed_; }
 
  private:
+  // A listing can skip a socket when others come and go beside it.
+  [[nodiscard]] bool is_empty() const { return empty_censuses_ >= 2; }
   void count_handshakes();
   void forget_handshakes();
   void close_some(Duration elapsed);
@@ -47,7 +49,7 @@ class Drain {
   bool must_close_ = false;
   bool opens_nothing_ = false;
   bool census_is_final_ = false;
-  bool empty_ = false;
+  uint32_t empty_censuses_ = 0;
   std::vector<Flow> doomed_;
   size_t all_doomed_ = 0;
   uint64_t closed_ = 0;

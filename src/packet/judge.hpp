@@ -20,7 +20,7 @@ enum class Action : uint8_t {
 };
 
 // What has been done already to clear the way for a new socket. Each step uses up the packet, so a copy comes again.
-enum class Step : uint8_t { none, reset_remnant, displaced_remnant, showed_syn, showed_syn_ack, opened };
+enum class Step : uint8_t { none, reset_remnant, sent_syn, reset_again, showed_syn, showed_syn_ack, opened };
 
 // A packet from a balancer.
 struct Inbound {
@@ -37,7 +37,7 @@ struct Terms {
   uint32_t clock = 0;    // Its timestamp now.
 };
 
-struct Ruling {
+struct Judgement {
   Action action = Action::drop;
   Drop reason = Drop::none;
   bool replaced = false;    // `segment` goes in the packet's place.
@@ -74,27 +74,27 @@ HOVER_INLINE bool remember(const GateView& gate, FlowHash hash, Handshake cached
 // The parts of judge(). A BPF program calls each through a function of its own, so that they are verified apart.
 
 HOVER_INLINE void deliver(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_us,
-                          Ruling& ruling) {
+                          Judgement& judgement) {
   const Packet& packet = in.packet;
-  ruling.action = Action::deliver;
+  judgement.action = Action::deliver;
   // Only an open socket has a use for the echo, and a half-open one refuses any that it did not send.
-  ruling.echo = socket.state != SocketState::open ? 0
-                : socket.stamped                  ? echo_for_kernel(socket, packet, in.hash, now_us)
-                                                  : packet.timestamp_echo;
+  judgement.echo = socket.state != SocketState::open ? 0
+                   : socket.stamped                  ? echo_for_kernel(socket, packet, in.hash, now_us)
+                                                     : packet.timestamp_echo;
   if (packet.has(tcp::rst) && socket.state == SocketState::open) {
     bury(gate, socket, in.hash, now_us / 1000);
-    ruling.notice = Notice::Kind::closing;
+    judgement.notice = Notice::Kind::closing;
   }
 }
 
 HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms,
-                             Ruling& ruling) {
+                             Judgement& judgement) {
   GateTables& tables = *gate.tables;
-  ruling.action = Action::bounce;
+  judgement.action = Action::bounce;
   if (now_ms >= tables.answers_until_ms.get() || !tables.service.has_port(in.packet.destination_port)) return;
   // A socket that holds the 5-tuple challenges the SYN. A new phone then resets it, and tries again.
   if (socket.state == SocketState::open || socket.state == SocketState::handshake) {
-    ruling.action = Action::deliver;
+    judgement.action = Action::deliver;
     return;
   }
   const uint32_t cookie = cookie_for(tables, in.hash, in.syn, now_ms);
@@ -106,11 +106,11 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   gate.syns(in.hash).overtake(named);
   if (cached.state() != Handshake::State::opening) {
     const Handshake next = named.in(is_new ? Handshake::State::answered : Handshake::State::repeated, now_ms);
-    if (!detail::remember(gate, in.hash, cached, next, now_ms)) return ruling.drop(Drop::out_of_order);
+    if (!detail::remember(gate, in.hash, cached, next, now_ms)) return judgement.drop(Drop::out_of_order);
   }
   tables.answered.add(in.hash);
-  if (is_new && tables.syn_notices.spend()) ruling.notice = Notice::Kind::answered;
-  ruling.replace(Action::answer, syn_ack_for(tables, in.hash, in.packet.source.is_ipv4(), in.syn, cookie));
+  if (is_new && tables.syn_notices.spend()) judgement.notice = Notice::Kind::answered;
+  judgement.replace(Action::answer, syn_ack_for(tables, in.hash, in.packet.source.is_ipv4(), in.syn, cookie));
 }
 
 namespace detail {
@@ -125,68 +125,70 @@ HOVER_INLINE bool is_in_doubt(const GateView& gate, FlowHash hash, Handshake cac
   return true;
 }
 
-// A RST ends a TIME_WAIT, unless the host follows RFC 1337. Then a later SYN does, and its FIN makes the listener
-// ignore it.
-HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Ruling& ruling) {
-  if (step >= Step::displaced_remnant) return ruling.drop(Drop::out_of_order);
-  const bool first = step == Step::none;
-  ruling.replace(Action::deliver,
-                 {.seq = remnant.receive_next + (first ? 0 : 1),
-                  .flags = static_cast<uint8_t>(first ? tcp::rst : tcp::syn | tcp::fin)},
-                 first ? Step::reset_remnant : Step::displaced_remnant);
+// A RST ends a TIME_WAIT, unless the host follows RFC 1337. Then a later SYN does, and a RST ends the half-open socket
+// that this leaves. The phone ignores that socket's SYN-ACK.
+HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Judgement& judgement) {
+  if (step >= Step::reset_again) return judgement.drop(Drop::out_of_order);
+  if (step == Step::reset_remnant && remnant.state == SocketState::time_wait) {
+    return judgement.replace(Action::deliver, {.seq = remnant.receive_next + 1, .flags = tcp::syn}, Step::sent_syn);
+  }
+  judgement.replace(Action::deliver, {.seq = remnant.receive_next, .flags = tcp::rst},
+                    step == Step::none ? Step::reset_remnant : Step::reset_again);
 }
 
 // A stateful firewall is shown the handshake that the kernel never saw, and applies its rules to that SYN as usual.
-HOVER_INLINE void show_handshake(const GateTables& tables, const Inbound& in, const Finish& finish, Ruling& ruling) {
+HOVER_INLINE void show_handshake(const GateTables& tables, const Inbound& in, const Finish& finish,
+                                 Judgement& judgement) {
   const bool ipv4 = in.packet.source.is_ipv4();
   const Syn syn{finish.phone_isn, in.packet.timestamp, finish.offer};
   if (in.step == Step::showed_syn) {
-    return ruling.replace(Action::show, syn_ack_for(tables, in.hash, ipv4, syn, in.packet.ack - 1),
-                          Step::showed_syn_ack);
+    return judgement.replace(Action::show, syn_ack_for(tables, in.hash, ipv4, syn, in.packet.ack - 1),
+                             Step::showed_syn_ack);
   }
-  ruling.replace(Action::show,
-                 {.seq = syn.isn,
-                  .timestamp = syn.timestamp,
-                  .options = Offer::unpack(syn.offer, ipv4),
-                  .window = first_window,
-                  .flags = tcp::syn},
-                 Step::showed_syn);
+  judgement.replace(Action::show,
+                    {.seq = syn.isn,
+                     .timestamp = syn.timestamp,
+                     .options = Offer::unpack(syn.offer, ipv4),
+                     .window = first_window,
+                     .flags = tcp::syn},
+                    Step::showed_syn);
 }
 
 }  // namespace detail
 
 HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
-                              uint64_t now_us, Ruling& ruling) {
+                              uint64_t now_us, Judgement& judgement) {
   constexpr uint32_t longest_round_trip_ms = 1000;  // Beyond that it is more likely that the ACK was lost.
   const GateTables& tables = *gate.tables;
   const Packet& packet = in.packet;
   const uint64_t now_ms = now_us / 1000;
-  if (socket.listener != Listener::ready) return ruling.drop(Drop::not_opened);
-  if (detail::is_in_doubt(gate, in.hash, finish.cached, now_ms)) return ruling.drop(Drop::out_of_order);
-  if (socket.state == SocketState::time_wait) return detail::end_remnant(socket, in.step, ruling);
+  if (socket.listener != Listener::ready) return judgement.drop(Drop::not_opened);
+  if (detail::is_in_doubt(gate, in.hash, finish.cached, now_ms)) return judgement.drop(Drop::out_of_order);
+  if (socket.state != SocketState::none) return detail::end_remnant(socket, in.step, judgement);
   if (tables.host.tracks_connections && in.step < Step::showed_syn_ack) {
-    return detail::show_handshake(tables, in, finish, ruling);
+    return detail::show_handshake(tables, in, finish, judgement);
   }
 
   // Two cores may open it at once. Linux keeps the first socket, and drops the other's packet.
   const Handshake opening = Handshake::named(in.hash, finish.phone_isn).in(Handshake::State::opening, now_ms);
   detail::remember(gate, in.hash, finish.cached, opening, now_ms);
-  ruling.action = Action::open;
-  ruling.notice = Notice::Kind::opened;
-  ruling.phone_isn = finish.phone_isn;
+  judgement.action = Action::open;
+  judgement.notice = Notice::Kind::opened;
+  judgement.phone_isn = finish.phone_isn;
 
-  Terms& terms = ruling.terms;
+  Terms& terms = judgement.terms;
   terms.options = agreed_options(tables, finish.offer, packet.source.is_ipv4());
   terms.stamped = tables.stamps && terms.options.timestamps;
   terms.clock = terms.stamped ? now_us : handshake_stamp(tables, in.hash) + 2;
   const uint32_t took_ms = finish.cached.age_ms(now_ms) + 1;
   if (finish.cached.state() == Handshake::State::answered && took_ms < longest_round_trip_ms) {
-    ruling.echo = terms.clock - took_ms * (terms.stamped ? 1000 : 1);
+    judgement.echo = terms.clock - took_ms * (terms.stamped ? 1000 : 1);
   }
   // The socket is made from an ACK, and then answers the keepalive.
   if (packet.seq == finish.phone_isn) {
-    ruling.replace(Action::open, {.seq = packet.seq + 1, .ack = packet.ack, .window = packet.window, .flags = tcp::ack},
-                   in.step == Step::opened ? Step::none : Step::opened);
+    judgement.replace(Action::open,
+                      {.seq = packet.seq + 1, .ack = packet.ack, .window = packet.window, .flags = tcp::ack},
+                      in.step == Step::opened ? Step::none : Step::opened);
   }
 }
 
@@ -198,14 +200,14 @@ HOVER_INLINE Finish finish_in(const GateView& gate, const Inbound& in, uint64_t 
   return find_finish(gate, in.hash, Numbers::of(packet), may_be_keepalive(packet), now_ms);
 }
 
-HOVER_INLINE void refuse(const GateView& gate, const SocketView& socket, const Inbound& in, Ruling& ruling) {
+HOVER_INLINE void refuse(const GateView& gate, const SocketView& socket, const Inbound& in, Judgement& judgement) {
   const Packet& packet = in.packet;
-  ruling.action = Action::bounce;
+  judgement.action = Action::bounce;
   // It may call off a handshake here, and be for another backend that answered the same SYN as well.
   if (packet.has(tcp::rst)) gate.syns(in.hash).forget(Handshake::named(in.hash, packet.seq - 1));
   if (socket.state != SocketState::none || !gate.graves(in.hash).has_owner(in.hash, Numbers::of(packet))) return;
-  if (packet.has(tcp::rst)) return ruling.drop(Drop::no_owner);
-  ruling.replace(Action::reset, reset_for(packet.ack));
+  if (packet.has(tcp::rst)) return judgement.drop(Drop::no_owner);
+  judgement.replace(Action::reset, reset_for(packet.ack));
 }
 
 // How judge() calls its parts.
@@ -214,32 +216,30 @@ struct Directly {
   const SocketView& socket;
   const Inbound& in;
   uint64_t now_us;
-  Ruling ruling;
+  Judgement judgement;
   Finish finish;
 
-  HOVER_INLINE void answer_syn() { hover::answer_syn(gate, socket, in, now_us / 1000, ruling); }
+  HOVER_INLINE void answer_syn() { hover::answer_syn(gate, socket, in, now_us / 1000, judgement); }
   HOVER_INLINE bool finishes() { return (finish = finish_in(gate, in, now_us / 1000)).valid; }
-  HOVER_INLINE void open_socket() { hover::open_socket(gate, socket, in, finish, now_us, ruling); }
-  HOVER_INLINE void deliver() { hover::deliver(gate, socket, in, now_us, ruling); }
-  HOVER_INLINE void refuse() { hover::refuse(gate, socket, in, ruling); }
+  HOVER_INLINE void open_socket() { hover::open_socket(gate, socket, in, finish, now_us, judgement); }
+  HOVER_INLINE void deliver() { hover::deliver(gate, socket, in, now_us, judgement); }
+  HOVER_INLINE void refuse() { hover::refuse(gate, socket, in, judgement); }
 };
 
 // The kernel is shown a mid-stream packet only if it fits that socket's own numbers, or finishes a handshake.
 template <typename Parts>
 HOVER_INLINE void judge_with(const SocketView& socket, const Packet& packet, Parts& parts) {
   if (packet.opens()) return parts.answer_syn();
-  if ((socket.state == SocketState::none || socket.state == SocketState::time_wait) && parts.finishes()) {
-    return parts.open_socket();
-  }
+  if (socket.state != SocketState::open && parts.finishes()) return parts.open_socket();
   if (!packet.has(tcp::syn) && socket.owns(Numbers::of(packet))) return parts.deliver();
   parts.refuse();
 }
 
-[[nodiscard]] HOVER_INLINE Ruling judge(const GateView& gate, const SocketView& socket, const Inbound& in,
-                                        uint64_t now_us) {
+[[nodiscard]] HOVER_INLINE Judgement judge(const GateView& gate, const SocketView& socket, const Inbound& in,
+                                           uint64_t now_us) {
   Directly parts{gate, socket, in, now_us};
   judge_with(socket, in.packet, parts);
-  return parts.ruling;
+  return parts.judgement;
 }
 
 }  // namespace hover

@@ -62,7 +62,7 @@ enum class Listener : uint8_t {
 // A copy that is made for one packet, and never kept.
 struct SocketView {
   SocketState state = SocketState::none;
-  Listener listener = Listener::none;  // Only while there is no socket, or one in `time_wait`.
+  Listener listener = Listener::none;  // Only while no socket is open.
   bool stamped = false;                // It is decided as the socket opens, and for life.
   bool may_end = false;                // It is closing, or its phone has stopped answering.
   uint32_t receive_next = 0;

@@ -61,7 +61,7 @@ class ModelHost final : public Host {
   SocketView socket(const Address& /*service*/, const Flow& flow) override {
     const auto found = sockets.find(flow);
     SocketView view = found != sockets.end() ? SocketView(found->second) : SocketView{};
-    if (view.state == SocketState::none || view.state == SocketState::time_wait) view.listener = listener;
+    if (view.state != SocketState::open) view.listener = listener;
     return view;
   }
 
@@ -96,13 +96,13 @@ class ModelHost final : public Host {
     Inbound in{.step = static_cast<Step>(label.attempt)};
     if (const Drop fault = read_inbound(bytes, in); fault != Drop::none) return {.reason = fault};
 
-    Ruling ruling;
+    Judgement judgement;
     do {
-      ruling = judge(view(), socket({}, in.packet.inbound_flow()), in, clock_us());
-      act(ruling, in, bytes.first(in.packet.length));
-    } while ((in.step = ruling.again) != Step::none);
+      judgement = judge(view(), socket({}, in.packet.inbound_flow()), in, clock_us());
+      act(judgement, in, bytes.first(in.packet.length));
+    } while ((in.step = judgement.again) != Step::none);
 
-    if (ruling.action != Action::bounce) return {ruling.action, ruling.reason};
+    if (judgement.action != Action::bounce) return {judgement.action, judgement.reason};
     if (label.evidence == Evidence::lookup) return {.reason = Drop::no_owner};
     label.leg = Leg::bounce;
     write_label(datagram.data(), label, datagram[1] == protocol::ipv4);
@@ -180,20 +180,22 @@ class ModelHost final : public Host {
     return Drop::none;
   }
 
-  void act(const Ruling& ruling, const Inbound& in, ByteView original) {
-    if (ruling.action == Action::drop || ruling.action == Action::bounce) return;
+  void act(const Judgement& judgement, const Inbound& in, ByteView original) {
+    if (judgement.action == Action::drop || judgement.action == Action::bounce) return;
     const Flow flow = in.packet.inbound_flow();
-    Bytes bytes = ruling.replaced ? bytes_of(in.packet.destination, flow, ruling.segment)
-                                  : Bytes(original.begin(), original.end());
-    if (!ruling.replaced && in.packet.timestamp_at != 0) rewrite(bytes, in.packet, in.packet.echo_at(), ruling.echo);
-    notify(ruling.notice, flow, ruling.action == Action::open ? Syn{.isn = ruling.phone_isn} : in.syn);
-    if (ruling.action == Action::show) return shown.push_back(std::move(bytes));
-    if (ruling.action == Action::answer || ruling.action == Action::reset) return sent.push_back(std::move(bytes));
+    Bytes bytes = judgement.replaced ? bytes_of(in.packet.destination, flow, judgement.segment)
+                                     : Bytes(original.begin(), original.end());
+    if (!judgement.replaced && in.packet.timestamp_at != 0)
+      rewrite(bytes, in.packet, in.packet.echo_at(), judgement.echo);
+    notify(judgement.notice, flow, judgement.action == Action::open ? Syn{.isn = judgement.phone_isn} : in.syn);
+    if (judgement.action == Action::show) return shown.push_back(std::move(bytes));
+    if (judgement.action == Action::answer || judgement.action == Action::reset)
+      return sent.push_back(std::move(bytes));
 
     Packet packet;
     // The SYN that displaces a TIME_WAIT has a FIN, which the parser refuses once it has read the header.
     std::ignore = parse(bytes.data(), std::to_address(bytes.end()), packet);
-    if (ruling.action == Action::open) open(packet, ruling.terms);
+    if (judgement.action == Action::open) open(packet, judgement.terms);
     if (packet.kind == PacketKind::segment) receive(packet, std::span(bytes).subspan(packet.payload_at));
     delivered.push_back(std::move(bytes));
   }

@@ -145,17 +145,14 @@ HOVER_INLINE void view_socket(__sk_buff* buffer, const Address& service, const F
   const uint32_t state = socket->state;
   if (state == BPF_TCP_LISTEN) {
     view.listener = view_listener(socket);
-  } else if (state == BPF_TCP_NEW_SYN_RECV) {
-    view_handshake(socket, view);
-  } else if (state != BPF_TCP_TIME_WAIT) {
-    view_open_socket(socket, view);
-  } else {
-    view_time_wait(socket, view);
-    // No phone has port 0, so this can only find a listener.
-    if (bpf_sock* listener = find_socket(buffer, service, {flow.phone, 0, flow.service_port})) {
-      view.listener = view_listener(listener);
-      call<long>(BPF_FUNC_sk_release, listener);
-    }
+    return;
+  }
+  if (state != BPF_TCP_NEW_SYN_RECV && state != BPF_TCP_TIME_WAIT) return view_open_socket(socket, view);
+  state == BPF_TCP_TIME_WAIT ? view_time_wait(socket, view) : view_handshake(socket, view);
+  // No phone has port 0, so this can only find a listener.
+  if (bpf_sock* listener = find_socket(buffer, service, {flow.phone, 0, flow.service_port})) {
+    view.listener = view_listener(listener);
+    call<long>(BPF_FUNC_sk_release, listener);
   }
 }
 

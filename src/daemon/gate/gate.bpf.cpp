@@ -41,7 +41,7 @@ struct Work {
   Inbound in;
   SocketView socket;
   Finish finish;
-  Ruling ruling;
+  Judgement judgement;
   uint64_t now_us = 0;
 };
 
@@ -125,11 +125,13 @@ HOVER_STEP(parse_syn) {
 
 // ---- Judging ----
 
-HOVER_STEP(judge_syn) { return answer_syn(gate, work.socket, work.in, work.now_us / 1000, work.ruling), 0; }
+HOVER_STEP(judge_syn) { return answer_syn(gate, work.socket, work.in, work.now_us / 1000, work.judgement), 0; }
 HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
-HOVER_STEP(judge_opening) { return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.ruling), 0; }
-HOVER_STEP(judge_delivery) { return deliver(gate, work.socket, work.in, work.now_us, work.ruling), 0; }
-HOVER_STEP(judge_stranger) { return refuse(gate, work.socket, work.in, work.ruling), 0; }
+HOVER_STEP(judge_opening) {
+  return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.judgement), 0;
+}
+HOVER_STEP(judge_delivery) { return deliver(gate, work.socket, work.in, work.now_us, work.judgement), 0; }
+HOVER_STEP(judge_stranger) { return refuse(gate, work.socket, work.in, work.judgement), 0; }
 
 struct ByStep {
   __sk_buff* buffer;
@@ -188,7 +190,7 @@ HOVER_STEP(bounce) {
 // Only a SYN's label has a use for its `attempt`, so that of any other packet can carry its step.
 HOVER_STEP(queue_copy) {
   const bool marked = relabel(buffer, [&](Label& label) __attribute__((always_inline)) {
-    label.attempt = static_cast<uint8_t>(work.ruling.again);
+    label.attempt = static_cast<uint8_t>(work.judgement.again);
     return true;
   });
   return marked ? call<int>(BPF_FUNC_clone_redirect, buffer, buffer->ifindex, uint64_t{BPF_F_INGRESS}) : TC_ACT_SHOT;
@@ -196,29 +198,29 @@ HOVER_STEP(queue_copy) {
 
 HOVER_STEP(put_segment) {
   const Packet& packet = work.in.packet;
-  const BarePacket bare(packet.destination, packet.inbound_flow(), work.ruling.segment);
+  const BarePacket bare(packet.destination, packet.inbound_flow(), work.judgement.segment);
   return replace_packet(buffer, bare) ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
-// Leaves in the frame the packet that the ruling is about.
+// Leaves in the frame the packet that the judgement is about.
 HOVER_STEP(prepare) {
   const Packet& packet = work.in.packet;
-  const Ruling& ruling = work.ruling;
-  if (ruling.again != Step::none) queue_copy(buffer, work);
+  const Judgement& judgement = work.judgement;
+  if (judgement.again != Step::none) queue_copy(buffer, work);
   if (!unwrap(buffer, packet.destination.is_ipv4())) return TC_ACT_SHOT;
-  if (ruling.replaced) return put_segment(buffer, work);
+  if (judgement.replaced) return put_segment(buffer, work);
   const bool rewritten = packet.timestamp_at == 0 ||
-                         rewrite_tcp_word(buffer, packet, packet.echo_at(), packet.timestamp_echo, ruling.echo);
+                         rewrite_tcp_word(buffer, packet, packet.echo_at(), packet.timestamp_echo, judgement.echo);
   return rewritten ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
 HOVER_STEP(reply) {
-  count(work.ruling.action == Action::answer ? &GateCounts::answered : &GateCounts::resets);
+  count(work.judgement.action == Action::answer ? &GateCounts::answered : &GateCounts::resets);
   return send_to_phone(buffer, *gate.tables, work.in.packet.source, work.in.hash);
 }
 
 HOVER_INLINE bool assign_new_socket(__sk_buff* buffer, bpf_sock* listener, const Work& work) {
-  const Terms& terms = work.ruling.terms;
+  const Terms& terms = work.judgement.terms;
   const bool scales = terms.options.scale != Offer::no_scale;
   bpf_tcp_req_attrs attributes{.rcv_tsval = work.in.packet.timestamp,
                                .rcv_tsecr = terms.clock,
@@ -236,7 +238,7 @@ HOVER_INLINE bool assign_new_socket(__sk_buff* buffer, bpf_sock* listener, const
 
 // `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST.
 HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Work& work) {
-  if (work.ruling.action == Action::open) {
+  if (work.judgement.action == Action::open) {
     if (!assign_new_socket(buffer, socket, work)) return drop(Drop::not_opened);
   } else if (work.in.packet.kind == PacketKind::segment && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
     return drop(Drop::out_of_order);
@@ -246,18 +248,18 @@ HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Work&
 }
 
 HOVER_STEP(tell_process) {
-  if (work.ruling.notice == Notice::Kind::opened) work.in.syn.isn = work.ruling.phone_isn;
-  return notify(work.ruling.notice, work.in.packet.inbound_flow(), work.in.syn), 0;
+  if (work.judgement.notice == Notice::Kind::opened) work.in.syn.isn = work.judgement.phone_isn;
+  return notify(work.judgement.notice, work.in.packet.inbound_flow(), work.in.syn), 0;
 }
 
 HOVER_INLINE int judge_and_act(__sk_buff* buffer, bpf_sock* socket, Work& work) {
   ByStep parts{buffer, work};
   judge_with(work.socket, work.in.packet, parts);
-  const Action action = work.ruling.action;
-  if (action == Action::drop) return drop(work.ruling.reason);
+  const Action action = work.judgement.action;
+  if (action == Action::drop) return drop(work.judgement.reason);
   if (action == Action::bounce) return bounce(buffer, work);
   if (prepare(buffer, work) != TC_ACT_OK) return drop(Drop::send_failed);
-  if (work.ruling.notice != Notice::Kind::none) tell_process(buffer, work);
+  if (work.judgement.notice != Notice::Kind::none) tell_process(buffer, work);
   if (action == Action::answer || action == Action::reset) return reply(buffer, work);
   // Netfilter takes a frame for any of the host's addresses, and TCP only one that was sent to the host's own.
   call<long>(BPF_FUNC_skb_change_type, buffer, action == Action::show ? PACKET_MULTICAST : PACKET_HOST);
