@@ -29,10 +29,17 @@ bool CallChecker::promised(Tag tag) const {
 
 void CallChecker::connected(Tag tag, uint32_t server_isn) { calls_[tag].server_isn = server_isn; }
 
+void CallChecker::answered(Tag tag, Ipv4 backend, uint32_t server_isn) {
+  if (!given_up_.at(number_of(backend))) calls_[tag].answers.emplace(server_isn, backend);
+}
+
 void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn) {
   Call& call = calls_[tag];
   if (call.server_isn != server_isn) throw Violation(1, "{} accepted call {}, which never answered it", backend, tag);
-  if (!call.established()) ++tally_["calls established"];
+  if (call.established()) throw Violation(1, "{} accepted call {} twice", backend, tag);
+  ++tally_["calls established"];
+  call.held = !given_up_.at(number_of(backend));
+  call.released = call.released || !call.held;
   call.backend = backend;
 }
 
@@ -50,6 +57,19 @@ bool CallChecker::is_calm_for(const Call& call) const {
     return survey_.served.at(number_of(backend)).has_lasted(settling_time, time_.now());
   };
   return call.established() ? served(call.backend) : std::ranges::all_of(plan_.backends, served);
+}
+
+void CallChecker::was_reset(Tag tag) {
+  if (calls_[tag].held) throw Violation(1, "call {} was reset while {} held it", tag, calls_[tag].backend);
+  failed(tag, "was reset");
+}
+
+void CallChecker::drew_reset(Tag tag, Ipv4 backend) const {
+  if (calls_[tag].held) throw Violation(1, "{} reset call {}, which {} holds", backend, tag, calls_[tag].backend);
+}
+
+void CallChecker::lost_sockets(Ipv4 backend) {
+  for (Call& call : calls_) call.held = call.held && call.backend != backend;
 }
 
 void CallChecker::failed(Tag tag, std::string_view how) {
@@ -88,7 +108,13 @@ void CallChecker::release_handshakes(Ipv4 backend) {
 
 void CallChecker::release_all(Ipv4 backend) {
   release_handshakes(backend);
+  lost_sockets(backend);
   for (Call& call : calls_) call.released = call.released || call.backend == backend;
+}
+
+void CallChecker::give_up(Ipv4 backend) {
+  given_up_.at(number_of(backend)) = true;
+  release_all(backend);
 }
 
 void CallChecker::crashed(Ipv4 backend) {

@@ -26,17 +26,24 @@ class CallChecker {
   void timed_out(Tag tag);
   void echoes_foreign_timestamps(Tag tag) { calls_[tag].foreign = true; }
   void hung_up(Tag tag) { calls_[tag].over = true; }
-  void failed(Tag tag, std::string_view how);
+  void was_reset(Tag tag);
+  void gave_up(Tag tag) { failed(tag, "timed out"); }
 
   // From backends.
-  void answered(Tag tag, Ipv4 backend, uint32_t server_isn) { calls_[tag].answers.emplace(server_isn, backend); }
+  void answered(Tag tag, Ipv4 backend, uint32_t server_isn);
   void accepted(Tag tag, Ipv4 backend, uint32_t server_isn);
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
+  void drew_reset(Tag tag, Ipv4 backend) const;
+  void socket_ended(Tag tag) { calls_[tag].held = false; }
+  void lost_sockets(Ipv4 backend);
   void release(Tag tag) { calls_[tag].released = true; }
   void release_handshakes(Ipv4 backend);
-  void release_all(Ipv4 backend);
   void crashed(Ipv4 backend);
+
+  // From the operator: a backend's calls, new ones too, are forfeit until it is taken back.
+  void give_up(Ipv4 backend);
+  void take_back(Ipv4 backend) { given_up_.at(number_of(backend)) = false; }
 
   // Whether the call must not fail. That begins when its phone takes a SYN-ACK.
   [[nodiscard]] bool promised(Tag tag) const;
@@ -48,6 +55,7 @@ class CallChecker {
     Ipv4 backend;                        // The one that accepted it.
     int calm_tries = 0;                  // Retransmissions in a row that nothing stood in the way of.
     bool released = false;               // A crash, a deadline or the operator has ended the promise.
+    bool held = false;                   // Its socket is open, on a backend that the fleet has not given up.
     bool crashed = false;
     bool foreign = false;
     bool over = false;
@@ -55,6 +63,8 @@ class CallChecker {
     [[nodiscard]] bool established() const { return bool{backend}; }
   };
 
+  void release_all(Ipv4 backend);
+  void failed(Tag tag, std::string_view how);
   [[nodiscard]] const Call* owned_elsewhere(const Packet& packet, Ipv4 backend) const;
   [[nodiscard]] bool is_calm_for(const Call& call) const;
 
@@ -63,6 +73,7 @@ class CallChecker {
   const Survey& survey_;
   Tally& tally_;
   std::vector<Call> calls_{1};  // By tag.
+  std::array<bool, max_hosts> given_up_{};
   Tag last_tag_ = 0;
 };
 

@@ -35,7 +35,7 @@ void ChangeChecker::return_acknowledged(Ipv4 backend) {
   }
 }
 
-void ChangeChecker::gate_lost_state(Ipv4 backend) {
+void ChangeChecker::gate_lost_disk(Ipv4 backend) {
   for (Drain& drain : drains_.at(number_of(backend))) drain.confirmed = false;
 }
 

@@ -10,7 +10,7 @@ namespace hover::sim {
 class ChangeChecker {
  public:
   ChangeChecker(const Timeline& time, const Plan& plan, const Survey& survey)
-      : time_(time), deadline_(plan.fleet.drain_deadline), survey_(survey) {}
+      : time_(time), deadline_(plan.drain_deadline), survey_(survey) {}
 
   // From the operator. A removal is a drain too, and an undrain or an add is a return.
   void drain_requested(Ipv4 backend);
@@ -23,7 +23,7 @@ class ChangeChecker {
   void took_syn(Ipv4 backend) const;
   void closed_by_gate(Ipv4 backend) const;
   void holds_connections(Ipv4 backend) const;
-  void gate_lost_state(Ipv4 backend);
+  void gate_lost_disk(Ipv4 backend);
 
   // The counter on what a balancer forwards. It is asked often.
   void forwards_by(Ipv4 balancer, uint32_t counter) const;
@@ -38,7 +38,7 @@ class ChangeChecker {
     Instant acknowledged = never;
     Instant return_requested = never;
     Instant return_acknowledged = never;
-    bool confirmed = false;  // By the gate, which still has the state that it had then.
+    bool confirmed = false;  // By the gate, which still has the disk that it had then.
   };
 
   struct Acknowledgement {

@@ -112,11 +112,10 @@ void Faults::crash_host(BackendNode& node) {
 
 void Faults::deafen(BackendNode& node) {
   if (node.kernel() == nullptr) return;
-  world_.time.trace("the server of {} stops listening", node.address());
-  node.kernel()->listening = false;
-  world_.calls.release_handshakes(node.address());
+  world_.time.trace("the server of {} stops accepting", node.address());
+  node.kernel()->listener = world_.dice.one_of({Listener::none, Listener::full});
   undo_later([&node] {
-    if (node.kernel() != nullptr) node.kernel()->listening = true;
+    if (node.kernel() != nullptr) node.kernel()->listener = Listener::ready;
   });
 }
 

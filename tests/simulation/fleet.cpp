@@ -20,7 +20,7 @@ void Fleet::watch() {
       world_.changes.forwards_by(node.address(), LiveTable::unpack(node.tables().live_table.get()).counter);
   }
   for (BackendNode& node : backends) {
-    if (node.runs() && !node.kernel()->open_sockets().empty()) world_.changes.holds_connections(node.address());
+    if (node.runs() && node.kernel()->holds_connections()) world_.changes.holds_connections(node.address());
   }
   world_.time.after(100ms, [this] { watch(); });
 }
@@ -56,7 +56,8 @@ bool Fleet::has_way(const BalancerNode& balancer, Ipv4 backend) const {
 bool Fleet::is_served(BackendNode& backend, const std::vector<Ipv4>& members) const {
   const Network& network = world_.network;
   if (!network.weather.fair() || !world_.internet.fair() || members.empty()) return false;
-  if (!backend.runs() || !backend.kernel()->listening || !network.passes(backend.address(), router_address))
+  if (!backend.runs() || backend.kernel()->listener != Listener::ready ||
+      !network.passes(backend.address(), router_address))
     return false;
   return std::ranges::all_of(balancers, [&](const BalancerNode& node) {
     return std::ranges::count(members, node.address()) == 0 ||

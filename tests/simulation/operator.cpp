@@ -89,7 +89,7 @@ void Operator::watch_removal(size_t backend) {
   const BackendState state = intents_[backend].state;
   if (state != BackendState::leaving && state != BackendState::abandoned) return;
   const Ipv4 address = address_of(backend);
-  if (state == BackendState::abandoned || world_.changes.is_past_deadline(address)) world_.calls.release_all(address);
+  if (state == BackendState::abandoned || world_.changes.is_past_deadline(address)) world_.calls.give_up(address);
   world_.time.after(world_.plan.fleet.drain_deadline / 20, [this, backend] { watch_removal(backend); });
 }
 
@@ -101,6 +101,7 @@ void Operator::bring_back(size_t backend) {
   world_.changes.return_requested(address);
   submit(change, [this, backend, address](const Outcome&) {
     world_.changes.return_acknowledged(address);
+    world_.calls.take_back(address);
     intents_[backend].state = BackendState::active;
     ++active_;
     rest(backend);

@@ -94,7 +94,7 @@ void Phone::receive(ByteView packet) {
     if (!vanished_ && !in.has(tcp::rst)) uplink_(reset_for(in));
     return;
   }
-  if (meddling_ == Meddling::strip) in.timestamp.reset();
+  if (meddling_ == Meddling::strip) in.peer_clock.reset();
   socket_->receive(in, world_.time.now());
   follow_socket();
 }
@@ -119,7 +119,7 @@ void Phone::follow_socket() {
       throw Violation(1, "call {} got another's bytes", tag_);
     case TcpSocket::Ending::reset:
       // Once both have closed, the server is free to forget the connection.
-      if (!socket_->peer_closed()) world_.calls.failed(tag_, "was reset");
+      if (!socket_->peer_closed()) world_.calls.was_reset(tag_);
       [[fallthrough]];
     case TcpSocket::Ending::finished:
       return hang_up();
@@ -142,7 +142,7 @@ void Phone::retransmit() {
   timer_at_ = Instant::max();
   if (socket_->tick(world_.time.now())) {
     if (socket_->retries() > patience && (socket_->peer_closed() || !world_.calls.promised(tag_))) {
-      if (!socket_->peer_closed()) world_.calls.failed(tag_, "timed out");
+      if (!socket_->peer_closed()) world_.calls.gave_up(tag_);
       return hang_up();
     }
     if (!socket_->peer_closed()) world_.calls.timed_out(tag_);

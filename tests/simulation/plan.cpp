@@ -16,7 +16,8 @@ std::vector<Ipv4> hosts(uint32_t first, uint32_t count) {
 Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage) {
   const bool brief = settings.length == Duration{};
   fleet.service = {*parse_address("192.0.2.10"), *parse_address("2001:db8::10"), {5222}};
-  fleet.drain_deadline = brief ? dice.between(2s, 8s) : 10min;
+  drain_deadline = brief ? dice.between(2s, 8s) : 10min;
+  fleet.drain_deadline = drain_deadline / (sabotage == Sabotage::hasty_deadline ? 2 : 1);
   fleet.routers = {router_address};
   fleet.controllers = hosts(3, dice.between(2, 3));
   fleet.balancers = hosts(10, dice.between(2, 4));
@@ -36,7 +37,11 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage) {
   }
 
   phones = dice.between(16, 40);
-  cookie_share = dice.one_of({0.0, 0.5, 1.0});
+  gate_rows = dice.one_of({1, 64});
+  notice_room = dice.one_of({2, 4096});
+  firewalls = dice.chance(0.3);
+  follows_rfc_1337 = dice.chance(0.3);
+  gates_come_late = dice.chance(0.2);
   middleboxes = dice.one_of({false, true});
   stamps = dice.chance(0.6);
   switches_stamps = dice.chance(0.3);

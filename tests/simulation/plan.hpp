@@ -8,9 +8,9 @@ namespace hover::sim {
 // A fault put into the shells around the state machines on purpose, to show that the checker can fail.
 enum class Sabotage : uint8_t {
   none,
-  trusting_gate,   // Hands its kernel what it should bounce, and lets every RST out.
+  trusting_gate,   // Hands its kernel what it should bounce.
   deaf_gate,       // Takes every SYN, even while it drains.
-  hasty_deadline,  // Gates are told half of the drain deadline.
+  hasty_deadline,  // The fleet is told half of the drain deadline.
   guessing,        // A balancer sends by the table what it should look up.
   slow_tables,     // A table takes four seconds to build.
   flat_weights,    // Tables ignore weights.
@@ -63,6 +63,7 @@ struct Plan {
   NodeKeys keys;
   std::vector<Ipv4> backends;  // The last is a spare.
 
+  Duration drain_deadline;
   Duration length;
   Duration fault_gap;  // These four are upper bounds.
   Duration longest_fault;
@@ -71,7 +72,11 @@ struct Plan {
   std::vector<Trouble> troubles;
 
   uint32_t phones;
-  double cookie_share;  // Of SYNs.
+  uint32_t gate_rows;  // With one, the SYN cache overflows at nine handshakes.
+  size_t notice_room;  // Further notices are lost until the gate's process reads these.
+  bool firewalls;
+  bool follows_rfc_1337;
+  bool gates_come_late;  // The servers answer the first SYNs themselves.
   bool middleboxes;
   bool stamps;
   bool switches_stamps;

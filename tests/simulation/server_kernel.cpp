@@ -1,154 +1,160 @@
 #include "simulation/server_kernel.hpp"
 
+#include "packet/judge.hpp"
+
 namespace hover::sim {
 namespace {
 
 using State = TcpSocket::State;
 
-constexpr int syn_ack_retries = 20;         // About a minute, as Linux takes.
-constexpr int flooded_syn_ack_retries = 2;  // 7 s.
-constexpr int data_retries = 280;           // About fifteen minutes, likewise.
-constexpr Duration cookie_period = 60s;
+constexpr int syn_ack_retries = 20;  // About a minute, as Linux takes.
+constexpr int data_retries = 280;    // About fifteen minutes, likewise.
 
-// A cookie's SYN-ACK keeps the connection's options in the low bits of its timestamp.
-constexpr uint32_t option_mask = 0x3f;
-constexpr uint32_t option_bits = 0x17;
+Segment header_for(const Incoming& in) {
+  return {.source = in.destination,
+          .destination = in.source,
+          .source_port = in.destination_port,
+          .destination_port = in.source_port,
+          .window = TcpSocket::receive_window};
+}
 
 }  // namespace
 
-ServerKernel::ServerKernel(World& world, Ipv4 address, Device device)
-    : world_(world), address_(address), device_(std::move(device)), secret_{world.dice.next(), world.dice.next()} {}
+ServerKernel::ServerKernel(World& world, Ipv4 address, const Clock& clock, Device device)
+    : world_(world), address_(address), clock_(clock), device_(std::move(device)) {}
 
-void ServerKernel::receive(ByteView packet) {
-  const Incoming in(packet);
+void ServerKernel::receive(const Incoming& in) {
   world_.trace_packet("kernel gets", address_, in);
   world_.calls.reached_kernel(in, address_);
   const auto found = sockets_.find(in.inbound_flow());
-  if (found == sockets_.end()) return listen(in, std::nullopt);
+  if (found == sockets_.end()) return listen(in);
 
   TcpSocket& socket = found->second.socket;
   const State before = socket.state();
-  if (before == State::time_wait && in.opens() && socket.yields_to(in)) {
-    ++world_.tally["5-tuples reused in TIME_WAIT"];
-    const uint32_t isn = socket.send_next() + 65'537;
+  if (before == State::time_wait && in.has(tcp::rst | tcp::syn)) {
+    if (!ends_time_wait(socket, in)) return;
+    ++world_.tally[in.has(tcp::rst) ? "TIME_WAITs ended by a RST" : "TIME_WAITs ended by a SYN"];
     sockets_.erase(found);
-    return listen(in, isn);
+    return listen(in);
   }
-  socket.receive(in, world_.time.now());
+  socket.receive(in, clock_.now());
   if (before == State::syn_received && socket.state() == State::established) accept(found->second, in);
   serve(found);
 }
 
-void ServerKernel::listen(const Incoming& in, std::optional<uint32_t> isn) {
-  if (in.has(tcp::rst)) return;
-  // A closed listener refuses the handshake, even if a copy of this ACK later finds it open again.
-  if (!listening && carries_cookie(in)) world_.calls.release(in.window);
-  if (!listening || !(in.opens() || carries_cookie(in))) return device_(build_segment(reset_for(in)));
-  if (in.opens() && !isn && world_.dice.chance(world_.plan.cookie_share)) return send_cookie(in);
+bool ServerKernel::ends_time_wait(const TcpSocket& remnant, const Incoming& in) const {
+  if (in.has(tcp::rst)) return !world_.plan.follows_rfc_1337 && in.seq == remnant.receive_next();
+  return listener != Listener::none && in.opens() && remnant.yields_to(in);
+}
 
-  const uint32_t first = in.opens() ? isn.value_or(world_.dice.next()) : in.ack - 1;
-  const auto made = sockets_.emplace(in.inbound_flow(), TcpSocket(setup_for(in, first), in, world_.time.now())).first;
-  if (in.opens()) {
-    world_.calls.answered(in.window, address_, first);
-  } else {
-    ++world_.tally["handshakes by cookie"];
-    accept(made->second, in);
-  }
+void ServerKernel::listen(const Incoming& in) {
+  if (in.has(tcp::rst) || (in.opens() && in.has(tcp::fin))) return;
+  if (listener == Listener::none || !in.opens()) return device_(build_segment(reset_for(in)), {});
+  ++world_.tally["SYNs that a kernel answered itself"];
+  TcpSocket::Setup setup{header_for(in), static_cast<uint32_t>(world_.dice.next())};
+  if (in.peer_clock) setup.timestamp_offset = world_.dice.next();
+  world_.calls.answered(in.window, address_, setup.isn);
+  serve(sockets_.emplace(in.inbound_flow(), TcpSocket(setup, in, clock_.now())).first);
+}
+
+void ServerKernel::open(const Incoming& in, const Terms& terms) {
+  world_.trace_packet("kernel opens", address_, in);
+  const Instant now = clock_.now();
+  TcpSocket::Setup setup{.header = header_for(in), .isn = in.ack - 1, .clock_unit = terms.stamped ? 1us : 1000us};
+  if (terms.options.timestamps) setup.timestamp_offset = terms.clock - now.time_since_epoch() / setup.clock_unit;
+  const auto made = sockets_.emplace(in.inbound_flow(), Entry{TcpSocket(setup, in, now), terms.stamped}).first;
+  accept(made->second, in);
   serve(made);
-}
-
-void ServerKernel::send_cookie(const Incoming& syn) {
-  const Instant now = world_.time.now();
-  Segment answer = TcpSocket(setup_for(syn, cookie(syn.inbound_flow(), syn.seq, now)), syn, now).take_outgoing().at(0);
-  if (answer.timestamp) answer.timestamp->value -= (answer.timestamp->value - option_bits) & option_mask;
-  world_.calls.answered(syn.window, address_, answer.seq);
-  device_(build_segment(answer));
-}
-
-uint32_t ServerKernel::cookie(const Flow& flow, uint32_t phone_isn, Instant now) const {
-  // Most seeds are shorter than a period, so each flow's turns at a time of its own.
-  const FlowHash hash = hash_flow(secret_, flow);
-  const Duration clock = now.time_since_epoch() + cookie_period + hash.low() % (cookie_period / 1ms) * 1ms;
-  return remix(hash.bits + (uint64_t{phone_isn} << 32) + clock / cookie_period);
-}
-
-// Linux would take some wrong echoes, and give the connection the wrong options. Here they all draw a RST.
-bool ServerKernel::carries_cookie(const Incoming& in) const {
-  if (in.has(tcp::syn) || (in.timestamp && (in.timestamp_echo & option_mask) != option_bits)) return false;
-  const Instant now = world_.time.now();
-  return std::ranges::any_of(std::array{now, now - cookie_period},
-                             [&](Instant then) { return in.ack - 1 == cookie(in.inbound_flow(), in.seq - 1, then); });
-}
-
-TcpSocket::Setup ServerKernel::setup_for(const Incoming& in, uint32_t isn) const {
-  const Segment header{.source = in.destination,
-                       .destination = in.source,
-                       .source_port = in.destination_port,
-                       .destination_port = in.source_port,
-                       .window = TcpSocket::receive_window};
-  return {header, isn, hash_flow(secret_, {in.source}).low()};
 }
 
 void ServerKernel::accept(Entry& entry, const Incoming& in) {
   entry.tag = in.window;
+  entry.whole = true;
   world_.calls.accepted(entry.tag, address_, entry.socket.isn());
 }
 
 // Plays the server and sends what the socket has to say. Returns the next socket.
 ServerKernel::Sockets::iterator ServerKernel::serve(Sockets::iterator found) {
-  auto& [socket, tag] = found->second;
-  socket.write(socket.read(), world_.time.now());
-  if (socket.peer_closed()) socket.close(world_.time.now());
-  for (const Segment& segment : socket.take_outgoing()) device_(build_segment(segment));
-  if (socket.ending() == TcpSocket::Ending::wrong_bytes) throw Violation(1, "call {} got another's bytes", tag);
+  Entry& entry = found->second;
+  TcpSocket& socket = entry.socket;
+  socket.write(socket.read(), clock_.now());
+  if (socket.peer_closed()) socket.close(clock_.now());
+  for (const Segment& segment : socket.take_outgoing()) {
+    device_(build_segment(segment), entry.whole ? view_open(entry) : SocketView{});
+  }
+  if (socket.ending() == TcpSocket::Ending::wrong_bytes) throw Violation(1, "call {} got another's bytes", entry.tag);
 
-  const int handshake_retries = world_.plan.cookie_share > 0 ? flooded_syn_ack_retries : syn_ack_retries;
-  const bool gives_up = socket.retries() > (socket.state() == State::syn_received ? handshake_retries : data_retries);
+  const bool gives_up = socket.retries() > (socket.state() == State::syn_received ? syn_ack_retries : data_retries);
+  if (entry.whole && (gives_up || socket.state() != State::established)) {
+    entry.whole = false;
+    world_.calls.socket_ended(entry.tag);
+  }
   return socket.state() == State::closed || gives_up ? sockets_.erase(found) : std::next(found);
 }
 
 void ServerKernel::tick() {
-  const Instant now = world_.time.now();
-  const double closes = 0.02 / to_seconds(world_.plan.longest_silence);
+  const Instant now = clock_.now();
+  const double ends = 0.03 / to_seconds(world_.plan.longest_silence);
   for (auto found = sockets_.begin(); found != sockets_.end(); found = serve(found)) {
     TcpSocket& socket = found->second.socket;
     socket.tick(now);
-    if (socket.state() == State::established && world_.dice.chance(closes)) socket.close(now);
+    if (socket.state() != State::established || !world_.dice.chance(ends)) continue;
+    if (world_.dice.chance(0.6)) {
+      socket.close(now);
+    } else {
+      ++world_.tally["connections that a server aborted"];
+      world_.calls.release(found->second.tag);
+      socket.abort(now);
+    }
   }
 }
 
-SocketState ServerKernel::socket_state(const Flow& flow) {
-  const auto found = sockets_.find(flow);
-  if (found == sockets_.end()) return listening ? SocketState::listening : SocketState::none;
-  const State state = found->second.socket.state();
-  if (state == State::syn_received) return SocketState::handshake;
-  return state == State::time_wait ? SocketState::time_wait : SocketState::open;
+SocketView ServerKernel::view_open(const Entry& entry) const {
+  SocketView view = entry.socket.view();
+  view.stamped = entry.stamped;
+  return view;
 }
 
-std::vector<Flow> ServerKernel::open_sockets() {
-  std::vector<Flow> flows;
-  for (const auto& [flow, entry] : sockets_) {
-    if (entry.socket.state() == State::established) flows.push_back(flow);
+SocketView ServerKernel::view(const Flow& flow) const {
+  const auto found = sockets_.find(flow);
+  if (found == sockets_.end()) return {.listener = listener};
+  const TcpSocket& socket = found->second.socket;
+  if (socket.state() == State::established) return view_open(found->second);
+
+  SocketView view{.state = SocketState::handshake,
+                  .receive_next = socket.receive_next(),
+                  .send_unacked = socket.send_next(),
+                  .send_next = socket.send_next()};
+  if (socket.state() == State::time_wait) {
+    view.state = SocketState::time_wait;
+    view.listener = listener;
+    view.bytes_received = view.buffer = view.window = TcpSocket::receive_window;
+    view.bytes_acked = Position::slack;
   }
-  return flows;
+  return view;
 }
 
-void ServerKernel::destroy_socket(const Flow& flow) {
+std::vector<Sighting> ServerKernel::list() const {
+  std::vector<Sighting> sightings;
+  sightings.reserve(sockets_.size());
+  for (const auto& [flow, entry] : sockets_) sightings.push_back({flow, entry.socket.state() != State::time_wait});
+  return sightings;
+}
+
+bool ServerKernel::holds_connections() const {
+  return std::ranges::any_of(sockets_, [](const auto& held) { return held.second.whole; });
+}
+
+bool ServerKernel::destroy_socket(const Flow& flow) {
   const auto found = sockets_.find(flow);
-  if (found == sockets_.end()) return;
+  if (found == sockets_.end()) return false;
   world_.time.trace("{} destroys the socket of port {}", address_, flow.phone_port);
   world_.changes.closed_by_gate(address_);
   world_.calls.release(found->second.tag);
   ++world_.tally["connections closed at a deadline"];
-  found->second.socket.abort(world_.time.now());
+  found->second.socket.abort(clock_.now());
   serve(found);
-}
-
-void ServerKernel::leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) {
-  ++world_.tally["handshakes revived"];
-  const Segment header{world_.plan.fleet.service.address_for(flow), flow.phone, flow.service_port, flow.phone_port};
-  serve(
-      sockets_.emplace(flow, TcpSocket::in_time_wait({header, sent_next - 1}, received_next, world_.time.now())).first);
+  return true;
 }
 
 }  // namespace hover::sim

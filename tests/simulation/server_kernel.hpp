@@ -1,56 +1,55 @@
 #pragma once
 
-#include <tuple>
-
 #include "gate/host.hpp"
 #include "simulation/tcp_socket.hpp"
 #include "simulation/world.hpp"
 
+namespace hover {
+struct Terms;
+}
+
 namespace hover::sim {
 
-// One boot of a backend's TCP, with a listener that may use SYN cookies and a server that answers each byte with one.
-class ServerKernel : public Host {
+// One boot of a backend's TCP, with a listener and a server that answers each byte with one.
+class ServerKernel {
  public:
-  using Device = std::function<void(Bytes packet)>;
+  // `sender` is the open socket that sent the packet, if one did.
+  using Device = std::function<void(Bytes packet, const SocketView& sender)>;
 
-  ServerKernel(World& world, Ipv4 address, Device device);
+  ServerKernel(World& world, Ipv4 address, const Clock& clock, Device device);
 
-  void receive(ByteView packet) override;
-  // Runs the sockets' timers. Now and then the server closes a connection.
+  void receive(const Incoming& in);
+  // Makes a socket from a handshake's last ACK, as bpf_sk_assign_tcp_reqsk() has Linux do.
+  void open(const Incoming& in, const Terms& terms);
+  // Runs the sockets' timers. Now and then the server closes or aborts a connection.
   void tick();
 
-  [[nodiscard]] SocketState socket_state(const Flow& flow) override;
-  [[nodiscard]] std::vector<Flow> open_sockets() override;
-  void destroy_socket(const Flow& flow) override;
-  [[nodiscard]] bool numbers_follow_time_wait() const override { return true; }
-  void leave_time_wait(const Flow& flow, uint32_t sent_next, uint32_t received_next) override;
+  [[nodiscard]] SocketView view(const Flow& flow) const;
+  [[nodiscard]] std::vector<Sighting> list() const;
+  [[nodiscard]] bool holds_connections() const;
+  bool destroy_socket(const Flow& flow);
 
-  bool listening = true;
+  Listener listener = Listener::ready;
 
  private:
   struct Entry {
     TcpSocket socket;
+    bool stamped = false;
+    bool whole = false;  // It was open before its latest step, so what that sent is an open socket's.
     Tag tag = 0;
-  };
-
-  struct FlowOrder {
-    static auto key(const Flow& flow) { return std::tuple(flow.phone.head, flow.phone.tail, flow.phone_port); }
-    bool operator()(const Flow& left, const Flow& right) const { return key(left) < key(right); }
   };
   using Sockets = std::map<Flow, Entry, FlowOrder>;
 
-  void listen(const Incoming& in, std::optional<uint32_t> isn);
-  void send_cookie(const Incoming& syn);
-  [[nodiscard]] uint32_t cookie(const Flow& flow, uint32_t phone_isn, Instant now) const;
-  [[nodiscard]] bool carries_cookie(const Incoming& in) const;
-  [[nodiscard]] TcpSocket::Setup setup_for(const Incoming& in, uint32_t isn) const;
+  void listen(const Incoming& in);
+  [[nodiscard]] bool ends_time_wait(const TcpSocket& remnant, const Incoming& in) const;
+  [[nodiscard]] SocketView view_open(const Entry& entry) const;
   void accept(Entry& entry, const Incoming& in);
   Sockets::iterator serve(Sockets::iterator found);
 
   World& world_;
   Ipv4 address_;
+  const Clock& clock_;
   Device device_;
-  FlowKey secret_;
   Sockets sockets_;
 };
 

@@ -16,14 +16,16 @@ uint8_t stream_byte(uint32_t isn, uint32_t seq) { return (seq + 3 * isn) * 0x9e3
 }  // namespace
 
 Incoming::Incoming(ByteView bytes) {
-  const bool parsed = parse(bytes.data(), bytes.data() + bytes.size(), *this) == Drop::none;
+  // A gate ends a TIME_WAIT with a SYN that has a FIN, which no phone may send.
+  const bool parsed =
+      parse(bytes.data(), bytes.data() + bytes.size(), *this) == Drop::none || flags == (tcp::syn | tcp::fin);
   const uint32_t size = length - transport_at;
   if (!parsed || kind != PacketKind::segment ||
       checksum(add_words(pseudo_header_sum(source, destination, protocol::tcp, size), &bytes[transport_at], size)) !=
           0) {
     throw Violation(1, "a segment was damaged on its way");
   }
-  if (timestamp_at != 0) timestamp = load32(&bytes[timestamp_at]);
+  if (timestamp_at != 0) peer_clock = timestamp;
   payload = bytes.subspan(payload_at, payload_size());
 }
 
@@ -52,29 +54,17 @@ TcpSocket::TcpSocket(Setup setup, const Incoming& first, Instant now)
   }
 }
 
-TcpSocket TcpSocket::in_time_wait(Setup setup, uint32_t receive_next, Instant now) {
-  TcpSocket socket(std::move(setup), now);
-  socket.outgoing_.clear();
-  socket.state_ = State::time_wait;
-  socket.acked_ = socket.send_next_;
-  socket.receive_next_ = receive_next;
-  socket.due_ = now + time_wait_length;
-  socket.emit(tcp::ack, socket.send_next_, now);
-  return socket;
-}
-
 void TcpSocket::meet(const Incoming& in, uint32_t peer_isn) {
   peer_isn_ = peer_isn;
   receive_next_ = peer_isn + 1;
-  recent_timestamp_ = in.timestamp.value_or(0);
-  if (!in.timestamp) setup_.timestamp_offset.reset();
+  recent_timestamp_ = in.peer_clock.value_or(0);
 }
 
 void TcpSocket::receive(const Incoming& in, Instant now) {
   if (state_ == State::syn_sent) return receive_in_syn_sent(in, now);
   if (state_ == State::syn_received && !receive_in_syn_received(in, now)) return;
   if (!validate(in, now)) return;
-  if (in.timestamp && !after(in.seq, receive_next_)) recent_timestamp_ = *in.timestamp;
+  if (in.peer_clock && !after(in.seq, receive_next_)) recent_timestamp_ = *in.peer_clock;
   take_ack(in.ack, now);
   if (in.end_seq() != in.seq) take_data(in, now);
 
@@ -91,6 +81,7 @@ void TcpSocket::receive_in_syn_sent(const Incoming& in, Instant now) {
     end(Ending::reset);
   } else if (in.has(tcp::syn)) {
     meet(in, in.seq);
+    if (!in.peer_clock) setup_.timestamp_offset.reset();
     state_ = State::established;
     take_ack(in.ack, now);
     emit(tcp::ack, send_next_, now);
@@ -125,7 +116,8 @@ bool TcpSocket::validate(const Incoming& in, Instant now) {
     }
     return false;
   }
-  const bool stale = setup_.timestamp_offset && in.timestamp && after(recent_timestamp_, *in.timestamp);
+  const bool stale =
+      setup_.timestamp_offset && in.peer_clock && recent_timestamp_ != 0 && after(recent_timestamp_, *in.peer_clock);
   const bool good = in_window && !stale && !in.has(tcp::syn) && between(acked_ - receive_window, in.ack, send_next_);
   if (!good) challenge(in, now);
   return good;
@@ -163,7 +155,8 @@ bool TcpSocket::tick(Instant now) {
     end(ending_);
     return false;
   }
-  ++retries_;
+  if (retries_++ == 0) first_timeout_at_ = now;
+  ++timeouts_;
   recover_ = send_next_;
   emit_from(acked_, now);
   arm(now);
@@ -190,12 +183,29 @@ void TcpSocket::abort(Instant now) {
 void TcpSocket::send_keepalive(Instant now) { emit(tcp::ack, acked_ - 1, now).timestamp.reset(); }
 
 bool TcpSocket::yields_to(const Incoming& syn) const {
-  const bool timed = setup_.timestamp_offset && syn.timestamp;
-  return timed ? after(*syn.timestamp, recent_timestamp_) : after(syn.seq, receive_next_);
+  const bool timed = setup_.timestamp_offset && syn.peer_clock;
+  return timed ? after(*syn.peer_clock, recent_timestamp_) : after(syn.seq, receive_next_);
+}
+
+SocketView TcpSocket::view() const {
+  const auto first_timeout = static_cast<uint32_t>(first_timeout_at_.time_since_epoch() / 1us);
+  return {.state = SocketState::open,
+          .may_end = closing_ || peer_closed_ || retries_ > 1,
+          .receive_next = receive_next_,
+          .window = receive_window,
+          .buffer = 2 * receive_window,
+          .send_unacked = acked_,
+          .send_next = written_ + (closing_ ? 1 : 0),
+          .all_timeouts = timeouts_,
+          .bytes_received = receive_next_ - peer_isn_ - 1,
+          .bytes_acked = acked_ - isn() - 1,
+          .recovery = {.timeouts = static_cast<uint32_t>(retries_),
+                       .first_copy_at = retries_ != 0 ? first_timeout : 0,
+                       .first_timeout_at = first_timeout}};
 }
 
 uint32_t TcpSocket::timestamp(Instant now) const {
-  return now.time_since_epoch() / 1ms + setup_.timestamp_offset.value_or(0);
+  return now.time_since_epoch() / setup_.clock_unit + setup_.timestamp_offset.value_or(0);
 }
 
 bool TcpSocket::echo_is_plausible(const Incoming& in, Instant now) const {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "fleet/build_packet.hpp"
 #include "fleet/time.hpp"
+#include "packet/socket_view.hpp"
 
 namespace hover::sim {
 
@@ -12,8 +14,15 @@ struct Incoming : Packet {
   // Throws Violation if the fleet has damaged it.
   explicit Incoming(ByteView bytes);
 
-  std::optional<uint32_t> timestamp;
+  std::optional<uint32_t> peer_clock;  // Its timestamp, if it has one.
   ByteView payload;
+};
+
+struct FlowOrder {
+  static auto key(const Flow& flow) {
+    return std::tuple(flow.phone_port, flow.service_port, flow.phone.head, flow.phone.tail);
+  }
+  bool operator()(const Flow& left, const Flow& right) const { return key(left) < key(right); }
 };
 
 // The RST that a host sends for a segment that it has no use for.
@@ -35,14 +44,13 @@ class TcpSocket {
     Segment header;  // The addresses, ports and window of all that it sends.
     uint32_t isn = 0;
     std::optional<uint32_t> timestamp_offset;  // Without one, it does not use timestamps.
+    Duration clock_unit = 1ms;
   };
 
   // Sends a SYN.
   TcpSocket(Setup setup, Instant now);
   // Answers a SYN, or with a cookie takes the ACK that follows one.
   TcpSocket(Setup setup, const Incoming& first, Instant now);
-  // Has just had the peer's FIN, and acknowledges it.
-  static TcpSocket in_time_wait(Setup setup, uint32_t receive_next, Instant now);
 
   void receive(const Incoming& in, Instant now);
   // Returns whether it retransmitted.
@@ -57,6 +65,9 @@ class TcpSocket {
   // In TIME_WAIT, whether this SYN is certainly of a new connection.
   [[nodiscard]] bool yields_to(const Incoming& syn) const;
 
+  // What a gate reads in it while it is open.
+  [[nodiscard]] SocketView view() const;
+
   [[nodiscard]] std::vector<Segment> take_outgoing() { return std::exchange(outgoing_, {}); }
   [[nodiscard]] uint32_t read() { return std::exchange(unread_, 0); }
 
@@ -70,6 +81,7 @@ class TcpSocket {
   [[nodiscard]] uint32_t peer_isn() const { return peer_isn_; }
   [[nodiscard]] uint32_t acked() const { return acked_; }
   [[nodiscard]] uint32_t send_next() const { return send_next_; }
+  [[nodiscard]] uint32_t receive_next() const { return receive_next_; }
 
  private:
   void receive_in_syn_sent(const Incoming& in, Instant now);
@@ -102,6 +114,8 @@ class TcpSocket {
   uint32_t recent_timestamp_ = 0;
   uint32_t unread_ = 0;
   int retries_ = 0;
+  uint32_t timeouts_ = 0;  // In all.
+  Instant first_timeout_at_;
   bool closing_ = false;
   bool closed_first_ = false;
   bool peer_closed_ = false;

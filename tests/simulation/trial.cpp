@@ -15,6 +15,7 @@ class Trial {
 
   void run() {
     await_rest();
+    if (world_.plan.gates_come_late) world_.gates_answer_from = world_.time.now() + 1s;
     for (Phone& phone : fleet_.router.phones()) world_.time.after(world_.dice.spell(2s), [&phone] { phone.dial(); });
     const MemoryStore old_store = fleet_.store.records;
     staff_.start();

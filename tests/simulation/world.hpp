@@ -13,9 +13,9 @@ struct World {
 
   // Traces a TCP segment.
   void trace_packet(std::string_view what, Ipv4 where, const Packet& packet) const {
-    time.trace("{} {}: {} > {} flags {:02x} seq {} ack {} length {} echo {} window {}", where, what, packet.source_port,
-               packet.destination_port, packet.flags, packet.seq, packet.ack, packet.payload_size(),
-               packet.timestamp_echo, packet.window);
+    time.trace("{} {}: {} > {} flags {:02x} seq {} ack {} length {} clock {} echo {} window {}", where, what,
+               packet.source_port, packet.destination_port, packet.flags, packet.seq, packet.ack, packet.payload_size(),
+               packet.timestamp, packet.timestamp_echo, packet.window);
   }
 
   Dice dice;
@@ -23,6 +23,7 @@ struct World {
   Timeline time;
   Network network{time, dice};
   Weather internet;  // Between the phones and the router.
+  Instant gates_answer_from;
   Survey survey;
   Tally tally;
   CallChecker calls{time, plan, survey, tally};

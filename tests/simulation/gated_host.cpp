@@ -1,0 +1,98 @@
+#include "simulation/gated_host.hpp"
+
+namespace hover::sim {
+
+using Act = hover::Action;
+
+GatedHost::GatedHost(World& world, Ipv4 address, const Clock& clock)
+    : world_(world),
+      address_(address),
+      clock_(clock),
+      memory_({world.plan.gate_rows}),
+      kernel_(world, address, clock,
+              [this](Bytes packet, const SocketView& sender) { pass_outbound(std::move(packet), sender); }) {
+  gate_.tables->host = {.tracks_connections = world.plan.firewalls};
+}
+
+void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
+  const Incoming in{std::span(datagram).subspan(label_size)};
+  world_.calls.reached_gate(in, address_);
+  if (passes_by_gate(in)) return kernel_.receive(in);
+  if (world_.plan.sabotage == Sabotage::deaf_gate) gate_.tables->answers_until_ms.set(UINT64_MAX);
+
+  const auto view_socket = [&](const Flow& flow) { return kernel_.view(flow); };
+  Admission admission = take_in(gate_, source, datagram, view_socket, clock_.now().time_since_epoch() / 1us);
+  const bool bounces = admission.ruling.action == Act::bounce;
+  if (bounces && !in.opens() && world_.plan.sabotage == Sabotage::trusting_gate) return kernel_.receive(in);
+  notify(admission.notice);
+  act(source, admission);
+  if (admission.copy.empty()) return;
+  world_.time.after(5us, [host = weak_from_this(), source, copy = std::move(admission.copy)] {
+    if (const auto up = host.lock()) up->receive(source, copy);
+  });
+}
+
+// The server took the trial's first phones itself, as one does before a gate is put under it.
+bool GatedHost::passes_by_gate(const Incoming& in) {
+  return world_.time.now() < world_.gates_answer_from && in.opens() && kernel_.listener == Listener::ready &&
+         clock_ms() < gate_.tables->answers_until_ms.get();
+}
+
+void GatedHost::act(Ipv4 source, Admission& admission) {
+  const Packet& packet = admission.in.packet;
+  const Ruling& ruling = admission.ruling;
+  switch (ruling.action) {
+    case Act::drop:
+      world_.trace_packet(drop_names[static_cast<int>(ruling.reason)], address_, packet);
+      ++world_.tally["packets dropped by a gate"];
+      return;
+    case Act::bounce:
+      world_.trace_packet("gate bounces", address_, packet);
+      ++world_.tally["packets bounced"];
+      return world_.network.send(address_, source, Port::data, std::move(admission.bytes));
+    case Act::deliver:
+      return kernel_.receive(Incoming(admission.bytes));
+    case Act::open: {
+      const Incoming ack(admission.bytes);
+      if (world_.plan.firewalls && !firewall_.expects(ack)) return world_.trace_packet("firewall drops", address_, ack);
+      if (gate_.is_unsure(clock_ms())) ++world_.tally["sockets opened after a SYN cache overflowed"];
+      return kernel_.open(ack, ruling.terms);
+    }
+    case Act::answer:
+      world_.changes.took_syn(address_);
+      world_.calls.answered(packet.window, address_, ruling.segment.seq);
+      return send(std::move(admission.bytes));
+    case Act::reset:
+      ++world_.tally["resets by a grave"];
+      world_.calls.drew_reset(packet.window, address_);
+      return send(std::move(admission.bytes));
+    case Act::show:
+      ++world_.tally["segments shown to a firewall"];
+      return firewall_.see(Incoming(admission.bytes));
+  }
+}
+
+void GatedHost::pass_outbound(Bytes packet, const SocketView& sender) {
+  const Departure departure = let_out(gate_, sender, packet, clock_ms());
+  notify(departure.notice);
+  if (departure.reason == Drop::none) send(std::move(packet));
+}
+
+void GatedHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {
+  ++world_.tally[(segment.flags & tcp::rst) != 0 ? "resets of orphans" : "SYN-ACKs repeated"];
+  send(bytes_of(service, flow, segment));
+}
+
+void GatedHost::send(Bytes packet) {
+  if (world_.time.tracing()) world_.trace_packet("gate sends", address_, Incoming(packet));
+  world_.network.send(address_, router_address, Port::data, std::move(packet));
+}
+
+void GatedHost::notify(const Notice& notice) {
+  if (notice.kind == Notice::Kind::none) return;
+  if (notices_.size() < world_.plan.notice_room) return notices_.push_back(notice);
+  world_.time.trace("{} loses a notice about port {}", address_, notice.flow.phone_port);
+  ++world_.tally["notices lost"];
+}
+
+}  // namespace hover::sim

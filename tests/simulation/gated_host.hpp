@@ -1,0 +1,44 @@
+#pragma once
+
+#include "simulation/firewall.hpp"
+#include "simulation/server_kernel.hpp"
+#include "support/gate_programs.hpp"
+
+namespace hover::sim {
+
+// One boot of a backend: its kernel, with the gate's programs and their tables in it. None of it needs the gate's
+// process, to which it is the Host.
+class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
+ public:
+  GatedHost(World& world, Ipv4 address, const Clock& clock);
+
+  // A datagram for the data port.
+  void receive(Ipv4 source, const Bytes& datagram);
+
+  [[nodiscard]] GateView tables() const { return gate_; }
+  [[nodiscard]] ServerKernel& kernel() { return kernel_; }
+
+  [[nodiscard]] uint64_t clock_ms() override { return clock_.now().time_since_epoch() / 1ms; }
+  [[nodiscard]] SocketView socket(const Address& /*service*/, const Flow& flow) override { return kernel_.view(flow); }
+  [[nodiscard]] std::vector<Notice> take_notices() override { return std::exchange(notices_, {}); }
+  bool destroy_socket(const Address& /*service*/, const Flow& flow) override { return kernel_.destroy_socket(flow); }
+  void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override;
+
+ private:
+  [[nodiscard]] bool passes_by_gate(const Incoming& in);
+  void act(Ipv4 source, Admission& admission);
+  void pass_outbound(Bytes packet, const SocketView& sender);
+  void send(Bytes packet);
+  void notify(const Notice& notice);
+
+  World& world_;
+  Ipv4 address_;
+  const Clock& clock_;
+  GateMemory memory_;
+  GateView gate_ = memory_.view();
+  std::vector<Notice> notices_;
+  Firewall firewall_;
+  ServerKernel kernel_;
+};
+
+}  // namespace hover::sim

@@ -1,0 +1,130 @@
+// The in-memory twin of daemon/gate/gate.bpf.cpp: it runs judge() and release() on whole packets, and does to their
+// bytes what the programs do.
+#pragma once
+
+#include "fleet/codec.hpp"
+#include "packet/judge.hpp"
+#include "packet/tunnel.hpp"
+
+namespace hover {
+
+// What became of a balancer's datagram.
+struct Admission {
+  Inbound in;
+  Ruling ruling;
+  Notice notice;
+  Bytes bytes;  // A bounce's datagram, or else the bare packet that the ruling is about. Empty for a drop.
+  Bytes copy;   // If it is not empty, a datagram to take in again.
+};
+
+// What became of a packet from the kernel.
+struct Departure {
+  Drop reason = Drop::none;
+  Notice notice;
+};
+
+[[nodiscard]] inline Bytes bytes_of(const Address& service, const Flow& flow, const BareSegment& segment) {
+  const BarePacket packet(service, flow, segment);
+  return {packet.data(), packet.data() + packet.size()};
+}
+
+namespace detail {
+
+inline void rewrite_word(Bytes& bytes, const Packet& packet, uint32_t at, uint32_t word) {
+  uint8_t field[4];
+  store32(field, word);
+  rewrite_tcp(&bytes.at(packet.transport_at), at - packet.transport_at, field, sizeof field);
+}
+
+inline Bytes relabelled(ByteView datagram, const Label& label) {
+  Bytes bytes(datagram.begin(), datagram.end());
+  write_label(bytes.data(), label, bytes[1] == protocol::ipv4);
+  return bytes;
+}
+
+inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& label, Inbound& in) {
+  const uint8_t* end = datagram.data() + datagram.size();
+  if (const Drop fault = read_label(datagram.data(), end, label); fault != Drop::none) return fault;
+  if (label.leg != Leg::to_gate) return Drop::bad_tunnel;
+  const uint8_t* ip = datagram.data() + label_size;
+  Packet& packet = in.packet;
+  if (const Drop fault = parse(ip, end, packet, Seek::except_in_syns); fault != Drop::none) return fault;
+  if (!tables.service.has_address(packet.destination)) return Drop::not_service;
+  if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;
+  in.hash = hash_flow(tables.key, packet.inbound_flow());
+  in.step = static_cast<Step>(label.attempt);
+  if (!packet.opens()) return Drop::none;
+
+  SynHeader header;
+  std::copy(ip + packet.transport_at, ip + packet.payload_at, header.bytes);
+  if (!header.is_intact(packet)) return Drop::bad_checksum;
+  const Offer offer = header.read_offer(packet);
+  in.syn = read_syn(tables.host, packet, offer, packet.source.is_ipv4() ? ip[1] : ip[0] << 4 | ip[1] >> 4);
+  return Drop::none;
+}
+
+}  // namespace detail
+
+// `datagram` starts with its label. `view_socket(flow)` gives what the kernel holds.
+[[nodiscard]] Admission take_in(const GateView& gate, Ipv4 source, ByteView datagram, auto view_socket,
+                                uint64_t now_us) {
+  Admission admission;
+  auto& [in, ruling, notice, bytes, copy] = admission;
+  Label label;
+  ruling.reason = gate.tables->balancers.contains(source) ? detail::read_inbound(*gate.tables, datagram, label, in)
+                                                          : Drop::untrusted_source;
+  if (ruling.reason != Drop::none) return admission;
+
+  const Packet& packet = in.packet;
+  const Flow flow = packet.inbound_flow();
+  ruling = judge(gate, view_socket(flow), in, now_us);
+  if (ruling.action == Action::bounce && label.evidence == Evidence::lookup) ruling.drop(Drop::no_owner);
+  if (ruling.action == Action::drop) return admission;
+  if (ruling.action == Action::bounce) {
+    label.leg = Leg::bounce;
+    bytes = detail::relabelled(datagram, label);
+    return admission;
+  }
+
+  label.attempt = static_cast<uint8_t>(ruling.again);
+  if (ruling.again != Step::none) copy = detail::relabelled(datagram, label);
+  notice = {flow, in.syn, ruling.notice};
+  if (notice.kind == Notice::Kind::opened) notice.syn.isn = ruling.phone_isn;
+  if (ruling.replaced) {
+    bytes = bytes_of(packet.destination, flow, ruling.segment);
+  } else {
+    bytes.assign(datagram.begin() + label_size, datagram.end());
+    if (packet.timestamp_at != 0) detail::rewrite_word(bytes, packet, packet.echo_at(), ruling.echo);
+  }
+  return admission;
+}
+
+// Stamps a TCP segment in place. `sender` is the open socket that sent it, if one did.
+[[nodiscard]] inline Departure let_out(const GateView& gate, const SocketView& sender, Bytes& bytes, uint64_t now_ms) {
+  Packet packet;
+  if (const Drop fault = parse(bytes.data(), bytes.data() + bytes.size(), packet); fault != Drop::none) return {fault};
+  const Flow flow = packet.outbound_flow();
+  const Release leaving = release(gate, sender, packet, hash_flow(gate.tables->key, flow), now_ms);
+  const Notice notice{flow, {.isn = packet.ack - 1}, leaving.notice};
+  if (packet.timestamp_at == 0) return {Drop::none, notice};
+  detail::rewrite_word(bytes, packet, packet.timestamp_at, leaving.timestamp);
+  return {leaving.reason, notice};
+}
+
+// Zeroed tables, as the programs' map starts.
+class GateMemory {
+ public:
+  explicit GateMemory(GateLayout layout) : layout_(layout), lines_(layout.size() / sizeof(Line)) {}
+
+  [[nodiscard]] GateView view() { return {reinterpret_cast<GateTables*>(lines_.data()), layout_}; }
+
+ private:
+  struct alignas(GateTables) Line {
+    uint8_t bytes[alignof(GateTables)];
+  };
+
+  GateLayout layout_;
+  std::vector<Line> lines_;
+};
+
+}  // namespace hover
