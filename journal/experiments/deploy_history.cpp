@@ -54,7 +54,7 @@ struct Connection {
   uint32_t ends = 0;
   BackendId backend = {};
 
-  [[nodiscard]] uint32_t slot() const { return hash.low() % slots; }
+  [[nodiscard]] uint32_t slot() const { return scale(hash.high(), slots); }
 };
 
 // Maglev: a function of the active backends alone. The size is fixed, which is the kindest case for a history.

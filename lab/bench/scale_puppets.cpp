@@ -39,6 +39,11 @@ class Puppet {
     if (part != Role::gate || stage.real != Role::balancer) return;
     snapshot_.resize(share_of(stage.fleet.connections));
     for (size_t number = 0; number < snapshot_.size(); ++number) snapshot_[number] = claim_of(number);
+    const uint64_t whole_buckets = uint64_t{Claim::buckets} * stage.fleet.claimants_per_bucket;
+    for (uint64_t number = index; number < whole_buckets; number += stage.fleet.backends) {
+      snapshot_.push_back({static_cast<uint32_t>(number / stage.fleet.claimants_per_bucket) << Claim::rest_bits});
+      ++whole_buckets_;
+    }
     std::ranges::sort(snapshot_, {}, &Claim::bits);
   }
 
@@ -69,8 +74,11 @@ class Puppet {
 
  private:
   void answer(const Received& received) {
+    if (part_ == Role::gate && index_ < stage_.strings->crashed) return;
+    if (received.via) ++stage_.strings->relayed;
     std::visit(Match{[&](const Poll& poll) { channel_.reply(received, answer_to(poll)); },
                      [&](const Lookup& lookup) {
+                       ++stage_.strings->lookups;
                        const bool mine = static_cast<uint32_t>(lookup.flow.phone.tail) == index_;
                        channel_.reply(received,
                                       LookupAnswer{lookup.serial, mine ? Ownership::established : Ownership::none});
@@ -106,20 +114,20 @@ class Puppet {
                             .listening = true,
                             .applied = poll.concerns,
                             .drain = poll.drain,
-                            .connections = static_cast<uint32_t>(snapshot_.size())};
+                            .connections = static_cast<uint32_t>(snapshot_.size() - whole_buckets_)};
     return {poll.serial, {}, status, poll.wants_claims ? page_after(poll.cursor) : ClaimPage{}};
   }
 
-  // The cursor is this gate's to define: the asker holds `position` connections, less the first `log - 1`.
+  // The cursor is this gate's to define: the asker holds `position` claims, less the first `log - 1` connections'.
   [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) const {
     ClaimPage page{cursor, cursor, cursor.position < snapshot_.size() ? PageKind::snapshot_rest : PageKind::delta};
     ClaimCursor& next = page.next;
     if (cursor.log == 0) std::tie(page.kind, next.log) = std::pair(PageKind::snapshot_start, 1);
-    const uint64_t opened = share_of(stage_.strings->opened);
+    const uint64_t opened = share_of(stage_.strings->opened) + whole_buckets_;
     const uint64_t closed = share_of(stage_.strings->closed);
     size_t room = ClaimPage::max_claims;
     for (; room > 0 && next.position < snapshot_.size(); --room) page.held.push_back(snapshot_[next.position++]);
-    for (; room > 0 && next.position < opened; --room) page.held.push_back(claim_of(next.position++));
+    for (; room > 0 && next.position < opened; --room) page.held.push_back(claim_of(next.position++ - whole_buckets_));
     for (; room > 0 && next.log <= closed; --room) page.released.push_back(claim_of(next.log++ - 1));
     page.more = room == 0;
     stage_.strings->claims += ClaimPage::max_claims - room;
@@ -172,6 +180,7 @@ class Puppet {
   SetExchange exchange_;
   Instant next_turn_;
   std::vector<Claim> snapshot_;  // Sorted, as a real gate's is. That matters to the balancer's cache.
+  size_t whole_buckets_ = 0;
   ClaimCursor cursor_;
   Version pushed_;  // A puppet balancer takes a version on sight. Checking it 256 times would take cores.
 };

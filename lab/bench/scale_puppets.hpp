@@ -14,6 +14,7 @@ struct ScaleFleet {
   uint32_t balancers = 0;
   uint32_t backends = 0;
   uint64_t connections = 0;
+  uint32_t claimants_per_bucket = 4;  // Gates that claim all of it, having answered a SYN there lately.
 
   // Every node has a loopback address. The process under test is the first of its role.
   [[nodiscard]] static Ipv4 address(Role role, uint32_t index = 0) {
@@ -35,9 +36,12 @@ struct PuppetStrings {
   std::atomic<uint64_t> opened;
   std::atomic<uint64_t> closed;
   std::atomic<bool> deploying;
+  std::atomic<uint32_t> crashed;  // This many gates, from the first, answer nothing.
 
   std::atomic<bool> ready;  // The real balancer has greeted the router as ready, or the real gate is accepting.
   std::atomic<uint64_t> polls;
+  std::atomic<uint64_t> relayed;  // Polls and lookups that reached a gate by a peer.
+  std::atomic<uint64_t> lookups;
   std::atomic<uint64_t> claims;  // Sent by puppet gates, or got by puppet balancers.
   std::atomic<uint64_t> sets_delivered;
 };

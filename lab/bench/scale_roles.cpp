@@ -15,7 +15,6 @@ namespace {
 
 constexpr double storm_per_s = 150'000;       // New connections.
 constexpr double overload_per_s = 5'000'000;  // More than a balancer can follow, to find how much it can.
-constexpr uint64_t flood_claims = 3'000'000;  // The gates' whole budget for handshakes, and one for each Maglev slot.
 constexpr uint64_t window_size = 256;
 
 Segment from_phone(const FleetConfig& config, const Flow& flow, uint8_t flags) {
@@ -145,7 +144,6 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
     fake.payload.resize(fake.flags == tcp::ack ? 1200 : 0);
     return build_segment(fake);
   };
-  strings.opened += flood_claims;
   balancer.measure("flood",
                    [&](double) {
                      std::vector<Bytes> batch(batch_size);

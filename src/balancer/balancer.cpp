@@ -8,9 +8,9 @@ namespace {
 constexpr Duration router_greeting_interval = 100ms;  // Controllers are greeted with the routers.
 constexpr Duration peer_greeting_interval = 250ms;
 
-// A balancer that has not run at all for as long as a change may take to spread must catch up. One that runs, however
-// slowly, stays in service: its peers are probably as busy.
-constexpr Duration longest_unnoticed_pause = 3s;
+// A balancer that has not run at all for this long must catch up. After less, the next polls bring it up to date sooner
+// than it could leave and return. And a starved thread can be away for seconds, while its peers are probably as busy.
+constexpr Duration longest_unnoticed_pause = 10s;
 constexpr Duration backlog_time = 200ms;
 
 // Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.

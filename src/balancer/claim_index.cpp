@@ -1,12 +1,17 @@
 #include "balancer/claim_index.hpp"
 
 #include <cwchar>
+#include <functional>
+#include <numeric>
 
 namespace hover {
 namespace {
 
 // Of each kind of upkeep. All the buckets take five seconds.
 constexpr uint32_t buckets_per_tick = 512;
+
+// Doubling would leave a third of a balancer's memory unused.
+size_t room_for(size_t cells) { return cells + cells / 8 + 4; }
 
 FilterEntry entry_for(Claim claim, BackendId gate) {
   return claim.is_whole_bucket() ? FilterEntry::whole_bucket(claim, gate) : FilterEntry::exact(claim);
@@ -65,7 +70,8 @@ void ClaimIndex::tick() {
   }
   for (uint32_t done = 0; done < buckets_per_tick && !untidy_.empty(); ++done, untidy_.pop_front()) {
     Bucket& cells = buckets_[untidy_.front()];
-    if (cells.capacity() > 2 * cells.size() + 16) cells.shrink_to_fit();
+    // Connections wander over all the buckets, so whatever spare room one may keep, in time they all do.
+    if (cells.capacity() > room_for(room_for(cells.size())) || cells.empty()) cells.shrink_to_fit();
     rewrite_filter(untidy_.front());
     is_untidy_[untidy_.front()] = false;
   }
@@ -86,15 +92,17 @@ ClaimIndex::Cell ClaimIndex::cell_for(BackendId gate, Claim claim) const {
 
 void ClaimIndex::append(BackendId gate, Claim claim) {
   Bucket& bucket = buckets_[claim.bucket()];
-  // Doubling would leave a third of a balancer's memory unused.
-  if (bucket.size() == bucket.capacity())
-    bucket.reserve(std::max(bucket.size() + bucket.size() / 8 + 4, expected_cells_));
+  if (bucket.size() == bucket.capacity()) bucket.reserve(std::max(room_for(bucket.size()), expected_cells_));
   bucket.push_back(cell_for(gate, claim));
   ++size_;
   claimants_[index_of(gate)].has_claimed = true;
   const FilterEntry entry = entry_for(claim, gate);
   Shared<uint64_t>& word = filter_word_of(view_, entry);
   word.set(word.get() | entry.mask);
+}
+
+size_t ClaimIndex::capacity() const {
+  return std::transform_reduce(buckets_.begin(), buckets_.end(), size_t{}, std::plus(), std::mem_fn(&Bucket::capacity));
 }
 
 void ClaimIndex::mark_untidy(uint32_t bucket) {

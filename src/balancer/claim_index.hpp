@@ -35,6 +35,8 @@ class ClaimIndex {
   }
 
   [[nodiscard]] size_t size() const { return size_; }
+  // How many claims it has memory for. It visits every bucket.
+  [[nodiscard]] size_t capacity() const;
 
  private:
   // | the claim's bits below its bucket: 14 | gate: 14 | the gate's generation: 4 |

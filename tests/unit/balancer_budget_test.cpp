@@ -69,7 +69,7 @@ TEST_F(BudgetTest, HalfOfTheGatesCrashingAreLeftOutInTwoSecondsWithinTheBudget) 
 
 TEST_F(BudgetTest, ABalancerThatRunsOnlyNowAndThenStaysReadyAndThinksNobodySilent) {
   network = [](Ipv4 /*from*/, Ipv4 /*to*/) { return 1ms; };
-  for (const Duration gap : {300ms, 1200ms, 2500ms}) {
+  for (const Duration gap : {300ms, 1200ms, 4000ms}) {
     tick_interval = gap;
     for (int tick = 0; tick < 30; ++tick) {
       run_for(gap);

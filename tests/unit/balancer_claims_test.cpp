@@ -84,6 +84,19 @@ TEST_F(Claims, AReaderThatFellOffTheLogStartsAgain) {
   expect_a_true_copy();
 }
 
+TEST_F(Claims, MemoryFollowsTheClaimsThatAreHeldAndNotThoseThatEverWere) {
+  held.resize(1'000);
+  for (Claim& claim : held) log.hold(claim = Claim::exact(random()));
+  for (int turnover = 0; turnover < 100; ++turnover) {
+    for (Claim& claim : held) {
+      log.release(claim);
+      log.hold(claim = Claim::exact(random()));
+    }
+    expect_a_true_copy();
+  }
+  EXPECT_LE(index.capacity(), 4 * held.size());
+}
+
 TEST_F(Claims, ARestartedGatesOldClaimsLeaveTheIndexAndTheFilter) {
   churn(1'000);
   expect_a_true_copy();

@@ -199,7 +199,7 @@ TEST_F(LookupTest, ABalancerWaitsForLateNodesOnlyWhileOthersCarryTheTraffic) {
 }
 
 TEST_F(LookupTest, AWakingBalancerCatchesUpBeforeItIsReady) {
-  now += 5s;
+  now += 11s;
   run_for(10ms);
   EXPECT_FALSE(balancers[0].machine->ready());
   EXPECT_EQ(load(0).silent_backends, 0);

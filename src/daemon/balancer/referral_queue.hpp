@@ -12,13 +12,15 @@ namespace hover {
 // the thread, and within a kind no flow can use up the room.
 class ReferralQueue {
  public:
-  // Empties `referrals`. Returns how many there was no room for.
+  // Empties `referrals`. Returns how many there was no room for, or have expired since the last call.
   size_t push(std::vector<Referral>& referrals) {
     size_t refused = 0;
+    const Instant time = now();
     {
       const std::scoped_lock lock(mutex_);
+      refused = std::exchange(expired_, 0);
       for (Referral& referral : referrals) {
-        if (!line_for(referral.errand).push(referral)) ++refused;
+        if (!line_for(referral.errand).push(referral, time)) ++refused;
       }
     }
     referrals.clear();
@@ -30,6 +32,10 @@ class ReferralQueue {
     doorbell_.clear();
     std::vector<Referral> referrals;
     const std::scoped_lock lock(mutex_);
+    // A flood's leavings are not worth the time that the recovery needs.
+    for (const Instant stale = now() - longest_best_effort_wait; lines_.back().began_before(stale); ++expired_) {
+      lines_.back().pop();
+    }
     const auto has_work = [](const Line& line) { return !line.waiting.empty(); };
     while (referrals.size() < most && std::ranges::any_of(lines_, has_work)) {
       Line& line = lines_.at(turns.at(turn_++ % turns.size()));
@@ -43,6 +49,7 @@ class ReferralQueue {
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
  private:
+  static constexpr Duration longest_best_effort_wait = 1s;
   static constexpr size_t packets_per_flow = 32;
   static constexpr size_t flow_slots = 4'096;
   static constexpr std::array<size_t, 7> turns = {0, 1, 0, 1, 0, 1, 2};
@@ -50,20 +57,22 @@ class ReferralQueue {
   struct Line {
     size_t room;  // In bytes.
     size_t used = 0;
-    std::deque<Referral> waiting;
+    std::deque<std::pair<Instant, Referral>> waiting;
     std::vector<uint32_t> by_flow = std::vector<uint32_t>(flow_slots);
 
-    bool push(Referral& referral) {
+    [[nodiscard]] bool began_before(Instant time) const { return !waiting.empty() && waiting.front().first < time; }
+
+    bool push(Referral& referral, Instant time) {
       uint32_t& own = by_flow[referral.arrival.hash.low() % flow_slots];
       if (!has_fair_room(used + cost_of(referral), room, own, packets_per_flow)) return false;
       ++own;
       used += cost_of(referral);
-      waiting.push_back(std::move(referral));
+      waiting.emplace_back(time, std::move(referral));
       return true;
     }
 
     Referral pop() {
-      Referral referral = std::move(waiting.front());
+      Referral referral = std::move(waiting.front().second);
       waiting.pop_front();
       --by_flow[referral.arrival.hash.low() % flow_slots];
       used -= cost_of(referral);
@@ -80,6 +89,7 @@ class ReferralQueue {
   std::mutex mutex_;
   std::array<Line, 3> lines_{Line{8 << 20}, Line{2 << 20}, Line{1 << 20}};
   size_t turn_ = 0;
+  size_t expired_ = 0;
   Doorbell doorbell_;
 };
 
