@@ -1,7 +1,5 @@
 #include "simulation/backend_node.hpp"
 
-#include "simulation/gated_host.hpp"
-
 namespace hover::sim {
 namespace {
 
@@ -25,8 +23,6 @@ void BackendNode::power_off() {
   host_.reset();
   world.calls.lost_sockets(address());
 }
-
-ServerKernel* BackendNode::kernel() { return host_ ? &host_->kernel() : nullptr; }
 
 void BackendNode::begin(Disk disk) {
   if (disk != Disk::kept) {

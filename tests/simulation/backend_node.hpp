@@ -1,12 +1,10 @@
 #pragma once
 
 #include "gate/gate.hpp"
+#include "simulation/gated_host.hpp"
 #include "simulation/process.hpp"
-#include "simulation/server_kernel.hpp"
 
 namespace hover::sim {
-
-class GatedHost;
 
 // A backend. The process is its gate, the real one, driven as daemon/gate/gate.cpp drives it. The host runs on while
 // that is dead or paused, and the disk outlasts the host.
@@ -18,7 +16,7 @@ class BackendNode : public Process {
   void power_off();
 
   // Null while the host is off.
-  [[nodiscard]] ServerKernel* kernel();
+  [[nodiscard]] ServerKernel* kernel() { return host_ ? &host_->kernel() : nullptr; }
 
  private:
   struct Files {

@@ -22,7 +22,7 @@ void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
 
   const auto view_socket = [&](const Flow& flow) { return kernel_.view(flow); };
   Admission admission = take_in(gate_, source, datagram, view_socket, clock_.now().time_since_epoch() / 1us);
-  const bool bounces = admission.ruling.action == Act::bounce;
+  const bool bounces = admission.judgement.action == Act::bounce;
   if (bounces && !in.opens() && world_.plan.sabotage == Sabotage::trusting_gate) return kernel_.receive(in);
   notify(admission.notice);
   act(source, admission);
@@ -40,10 +40,10 @@ bool GatedHost::passes_by_gate(const Incoming& in) {
 
 void GatedHost::act(Ipv4 source, Admission& admission) {
   const Packet& packet = admission.in.packet;
-  const Ruling& ruling = admission.ruling;
-  switch (ruling.action) {
+  const Judgement& judgement = admission.judgement;
+  switch (judgement.action) {
     case Act::drop:
-      world_.trace_packet(drop_names[static_cast<int>(ruling.reason)], address_, packet);
+      world_.trace_packet(drop_names[static_cast<int>(judgement.reason)], address_, packet);
       ++world_.tally["packets dropped by a gate"];
       return;
     case Act::bounce:
@@ -56,11 +56,11 @@ void GatedHost::act(Ipv4 source, Admission& admission) {
       const Incoming ack(admission.bytes);
       if (world_.plan.firewalls && !firewall_.expects(ack)) return world_.trace_packet("firewall drops", address_, ack);
       if (gate_.is_unsure(clock_ms())) ++world_.tally["sockets opened after a SYN cache overflowed"];
-      return kernel_.open(ack, ruling.terms);
+      return kernel_.open(ack, judgement.terms);
     }
     case Act::answer:
       world_.changes.took_syn(address_);
-      world_.calls.answered(packet.window, address_, ruling.segment.seq);
+      world_.calls.answered(packet.window, address_, judgement.segment.seq);
       return send(std::move(admission.bytes));
     case Act::reset:
       ++world_.tally["resets by a grave"];

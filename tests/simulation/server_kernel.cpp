@@ -1,7 +1,5 @@
 #include "simulation/server_kernel.hpp"
 
-#include "packet/judge.hpp"
-
 namespace hover::sim {
 namespace {
 
@@ -48,7 +46,7 @@ bool ServerKernel::ends_time_wait(const TcpSocket& remnant, const Incoming& in) 
 }
 
 void ServerKernel::listen(const Incoming& in) {
-  if (in.has(tcp::rst) || (in.opens() && in.has(tcp::fin))) return;
+  if (in.has(tcp::rst)) return;
   if (listener == Listener::none || !in.opens()) return device_(build_segment(reset_for(in)), {});
   ++world_.tally["SYNs that a kernel answered itself"];
   TcpSocket::Setup setup{header_for(in), static_cast<uint32_t>(world_.dice.next())};
@@ -122,12 +120,12 @@ SocketView ServerKernel::view(const Flow& flow) const {
   if (socket.state() == State::established) return view_open(found->second);
 
   SocketView view{.state = SocketState::handshake,
+                  .listener = listener,
                   .receive_next = socket.receive_next(),
                   .send_unacked = socket.send_next(),
                   .send_next = socket.send_next()};
   if (socket.state() == State::time_wait) {
     view.state = SocketState::time_wait;
-    view.listener = listener;
     view.bytes_received = view.buffer = view.window = TcpSocket::receive_window;
     view.bytes_acked = Position::slack;
   }

@@ -1,12 +1,9 @@
 #pragma once
 
 #include "gate/host.hpp"
+#include "packet/judge.hpp"
 #include "simulation/tcp_socket.hpp"
 #include "simulation/world.hpp"
-
-namespace hover {
-struct Terms;
-}
 
 namespace hover::sim {
 

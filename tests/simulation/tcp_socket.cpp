@@ -16,9 +16,7 @@ uint8_t stream_byte(uint32_t isn, uint32_t seq) { return (seq + 3 * isn) * 0x9e3
 }  // namespace
 
 Incoming::Incoming(ByteView bytes) {
-  // A gate ends a TIME_WAIT with a SYN that has a FIN, which no phone may send.
-  const bool parsed =
-      parse(bytes.data(), bytes.data() + bytes.size(), *this) == Drop::none || flags == (tcp::syn | tcp::fin);
+  const bool parsed = parse(bytes.data(), bytes.data() + bytes.size(), *this) == Drop::none;
   const uint32_t size = length - transport_at;
   if (!parsed || kind != PacketKind::segment ||
       checksum(add_words(pseudo_header_sum(source, destination, protocol::tcp, size), &bytes[transport_at], size)) !=

@@ -11,9 +11,9 @@ namespace hover {
 // What became of a balancer's datagram.
 struct Admission {
   Inbound in;
-  Ruling ruling;
+  Judgement judgement;
   Notice notice;
-  Bytes bytes;  // A bounce's datagram, or else the bare packet that the ruling is about. Empty for a drop.
+  Bytes bytes;  // A bounce's datagram, or else the bare packet that the judgement is about. Empty for a drop.
   Bytes copy;   // If it is not empty, a datagram to take in again.
 };
 
@@ -69,32 +69,32 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
 [[nodiscard]] Admission take_in(const GateView& gate, Ipv4 source, ByteView datagram, auto view_socket,
                                 uint64_t now_us) {
   Admission admission;
-  auto& [in, ruling, notice, bytes, copy] = admission;
+  auto& [in, judgement, notice, bytes, copy] = admission;
   Label label;
-  ruling.reason = gate.tables->balancers.contains(source) ? detail::read_inbound(*gate.tables, datagram, label, in)
-                                                          : Drop::untrusted_source;
-  if (ruling.reason != Drop::none) return admission;
+  judgement.reason = gate.tables->balancers.contains(source) ? detail::read_inbound(*gate.tables, datagram, label, in)
+                                                             : Drop::untrusted_source;
+  if (judgement.reason != Drop::none) return admission;
 
   const Packet& packet = in.packet;
   const Flow flow = packet.inbound_flow();
-  ruling = judge(gate, view_socket(flow), in, now_us);
-  if (ruling.action == Action::bounce && label.evidence == Evidence::lookup) ruling.drop(Drop::no_owner);
-  if (ruling.action == Action::drop) return admission;
-  if (ruling.action == Action::bounce) {
+  judgement = judge(gate, view_socket(flow), in, now_us);
+  if (judgement.action == Action::bounce && label.evidence == Evidence::lookup) judgement.drop(Drop::no_owner);
+  if (judgement.action == Action::drop) return admission;
+  if (judgement.action == Action::bounce) {
     label.leg = Leg::bounce;
     bytes = detail::relabelled(datagram, label);
     return admission;
   }
 
-  label.attempt = static_cast<uint8_t>(ruling.again);
-  if (ruling.again != Step::none) copy = detail::relabelled(datagram, label);
-  notice = {flow, in.syn, ruling.notice};
-  if (notice.kind == Notice::Kind::opened) notice.syn.isn = ruling.phone_isn;
-  if (ruling.replaced) {
-    bytes = bytes_of(packet.destination, flow, ruling.segment);
+  label.attempt = static_cast<uint8_t>(judgement.again);
+  if (judgement.again != Step::none) copy = detail::relabelled(datagram, label);
+  notice = {flow, in.syn, judgement.notice};
+  if (notice.kind == Notice::Kind::opened) notice.syn.isn = judgement.phone_isn;
+  if (judgement.replaced) {
+    bytes = bytes_of(packet.destination, flow, judgement.segment);
   } else {
     bytes.assign(datagram.begin() + label_size, datagram.end());
-    if (packet.timestamp_at != 0) detail::rewrite_word(bytes, packet, packet.echo_at(), ruling.echo);
+    if (packet.timestamp_at != 0) detail::rewrite_word(bytes, packet, packet.echo_at(), judgement.echo);
   }
   return admission;
 }
