@@ -41,7 +41,8 @@ struct TlsFiles {
 };
 
 // Listens from construction to destruction, on threads of its own. The number of connections, the size of a request and
-// the time that a client may take are all bounded.
+// the time that a client may take are all bounded. A client, which is a token at an address, gets only a share of the
+// connections, of the large bodies being read and of the GETs being answered; the rest of its requests wait.
 class HttpServer {
  public:
   // Call once, from any thread, at any time.
@@ -55,6 +56,7 @@ class HttpServer {
     std::optional<TlsFiles> tls;
     size_t max_body_bytes = 0;
     unsigned threads = 1;
+    size_t max_connections = 512;
     // Sees each request before its body is read, and refuses it by returning a response.
     std::function<std::optional<HttpResponse>(const HttpRequest&)> screen;
   };

@@ -11,17 +11,45 @@
 #include <mutex>
 #include <thread>
 
+#include "os/http_shares.hpp"
+
 namespace hover {
 
 using namespace http_detail;
 
 namespace {
 
-constexpr int max_connections = 512;
+constexpr size_t small_body_bytes = size_t{64} << 10;
+constexpr Duration place_retry = 20ms;
 constexpr Duration linger = 1s;
 constexpr Duration accept_retry = 50ms;
 
 using Parser = http::request_parser<http::string_body>;
+
+struct Connection {
+  beast::tcp_stream plain;
+  std::string address;
+  uint64_t guest = 0;
+};
+
+// One request, from its first byte until its response has been sent.
+struct Exchange {
+  Places::Place place;
+  Parser parser;
+  HttpRequest request;
+};
+
+// Null if the time runs out, or the connection is evicted.
+asio::awaitable<Places::Place> wait_for(Places& places, const std::string& client, Connection& connection,
+                                        Instant deadline) {
+  asio::steady_timer pause(connection.plain.get_executor());
+  while (connection.plain.socket().is_open() && Instant::clock::now() < deadline) {
+    if (Places::Place place = places.try_take(client)) co_return place;
+    pause.expires_after(place_retry);
+    co_await pause.async_wait(use_awaitable);
+  }
+  co_return nullptr;
+}
 
 std::optional<HttpRequest> read_head(const http::request<http::string_body>& message) {
   const auto url = boost::urls::parse_origin_form(message.target());
@@ -106,52 +134,70 @@ class HttpServer::Listener {
       if (error) {
         pause.expires_after(accept_retry);
         co_await pause.async_wait(use_awaitable);
-      } else if (connections_ < max_connections) {
-        ++connections_;
-        asio::co_spawn(strand, converse(std::move(socket)), [this](const std::exception_ptr&) { --connections_; });
+      } else if (const Tcp::endpoint peer = socket.remote_endpoint(error); !error) {
+        start(std::make_shared<Connection>(beast::tcp_stream(std::move(socket)), peer.address().to_string()), strand);
       }
     }
   }
 
-  asio::awaitable<void> converse(Tcp::socket socket) {
-    socket.set_option(Tcp::no_delay(true));
-    beast::tcp_stream plain(std::move(socket));
+  void start(const std::shared_ptr<Connection>& connection, const asio::any_io_executor& strand) {
+    connection->guest = guests_.admit(connection->address, [weak = std::weak_ptr(connection)] {
+      const auto alive = weak.lock();
+      if (alive) asio::post(alive->plain.get_executor(), [alive] { alive->plain.close(); });
+    });
+    asio::co_spawn(strand, converse(connection),
+                   [this, guest = connection->guest](const std::exception_ptr&) { guests_.leave(guest); });
+  }
+
+  asio::awaitable<void> converse(std::shared_ptr<Connection> connection) {
+    beast::tcp_stream& plain = connection->plain;
+    plain.socket().set_option(Tcp::no_delay(true));
     const auto tls = tls_.load();
-    if (!tls) co_return co_await serve(plain);
+    if (!tls) co_return co_await serve(plain, *connection);
     TlsStream secure(plain, *tls);
     plain.expires_after(patience);
     co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-    co_await serve(secure);
+    co_await serve(secure, *connection);
   }
 
   template <typename Stream>
-  asio::awaitable<void> serve(Stream& stream) {
+  asio::awaitable<void> serve(Stream& stream, Connection& connection) {
     beast::flat_buffer buffer;
     buffer.reserve(size_t{16} << 10);
     for (bool keep_alive = true; keep_alive;) {
-      Parser parser;
-      parser.body_limit(options_.max_body_bytes);
-      HttpRequest request;
-      std::optional<HttpResponse> refused = co_await receive(stream, buffer, parser, request);
+      Exchange exchange;
+      exchange.parser.body_limit(options_.max_body_bytes);
+      std::optional<HttpResponse> refused = co_await receive(stream, buffer, connection, exchange);
       if (refused) co_return co_await refuse(stream, std::move(*refused));
-      keep_alive = parser.keep_alive();
-      HttpResponse response = co_await answer(std::move(request));
+      keep_alive = exchange.parser.keep_alive();
+      HttpResponse response = co_await answer(std::move(exchange.request));
       co_await write_response(stream, std::move(response), keep_alive);
     }
   }
 
-  // Fills `request`, or returns the refusal. Throws if the client has gone.
+  // Fills `exchange`, or returns the refusal. Throws if the client has gone.
   template <typename Stream>
-  asio::awaitable<std::optional<HttpResponse>> receive(Stream& stream, beast::flat_buffer& buffer, Parser& parser,
-                                                       HttpRequest& request) {
+  asio::awaitable<std::optional<HttpResponse>> receive(Stream& stream, beast::flat_buffer& buffer,
+                                                       Connection& connection, Exchange& exchange) {
+    Parser& parser = exchange.parser;
     const Instant deadline = Instant::clock::now() + patience;
-    beast::get_lowest_layer(stream).expires_at(deadline);
+    connection.plain.expires_at(deadline);
     boost::system::error_code error;
     co_await http::async_read_header(stream, buffer, parser, asio::redirect_error(use_awaitable, error));
     if (error) co_return explain(error);
     auto head = read_head(parser.get());
     if (!head) co_return error_response(400, "the request's target is not a valid path");
     if (auto refused = options_.screen ? options_.screen(*head) : std::nullopt) co_return refused;
+
+    const std::string client = connection.address + " " + head->token;
+    guests_.recognise(connection.guest, client);
+    const bool large = parser.chunked() || parser.content_length().value_or(0) > small_body_bytes;
+    if (head->method == "GET" && large) co_return error_response(400, "a GET takes no body");
+    if (head->method == "GET" || large) {
+      exchange.place = co_await wait_for(head->method == "GET" ? reads_ : large_bodies_, client, connection, deadline);
+      if (!exchange.place) co_return error_response(503, "too many requests at once; send fewer");
+    }
+
     if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
       http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
       co_await http::async_write(stream, go_on, use_awaitable);
@@ -160,8 +206,8 @@ class HttpServer::Listener {
     if (error) co_return explain(error);
     if (Instant::clock::now() > deadline)
       co_return error_response(408, "the request took too long to arrive; send it again");
-    request = std::move(*head);
-    request.body = std::move(parser.get().body());
+    exchange.request = std::move(*head);
+    exchange.request.body = std::move(parser.get().body());
     co_return std::nullopt;
   }
 
@@ -200,7 +246,10 @@ class HttpServer::Listener {
   Options options_;
   Handler handler_;
   std::atomic<std::shared_ptr<asio::ssl::context>> tls_;
-  std::atomic<int> connections_ = 0;
+  Guests guests_{options_.max_connections};
+  // Parsing a body can take 20 times its size, and a thread. A response can be megabytes too.
+  Places large_bodies_{1, 2};
+  Places reads_{4, 32};
   uint16_t port_ = 0;
   asio::io_context io_;
   Tcp::acceptor acceptor_{io_};

@@ -1,7 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <arpa/inet.h>
+
+#include <atomic>
 #include <thread>
 
+#include "os/fd.hpp"
 #include "os/http.hpp"
 
 namespace hover {
@@ -11,6 +15,58 @@ void echo(const HttpRequest& request, const HttpServer::Respond& respond) {
   std::string text = request.method + " " + request.path + " " + request.token + " " + request.body;
   for (const auto& [key, value] : request.query) text += fmt::format(" {}={}", key, value);
   respond({.body = text});
+}
+
+// Connections that each send `text` and then nothing.
+std::vector<Fd> stall(const HttpServer& server, size_t count, std::string_view text = {}) {
+  const sockaddr_in address{AF_INET, htons(server.port()), {htonl(INADDR_LOOPBACK)}};
+  std::vector<Fd> sockets;
+  while (sockets.size() < count) {
+    const int fd = sockets.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get();
+    checked(connect(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address), "connect");
+    send(fd, text.data(), text.size(), MSG_NOSIGNAL);
+  }
+  return sockets;
+}
+
+TEST(Http, IdleStrangersKeepNobodyOutAndPushNoClientOut) {
+  std::atomic<int> requests = 0;
+  HttpServer::Respond slow;
+  const HttpServer server({.address = "127.0.0.1", .max_connections = 100}, [&](auto request, auto respond) {
+    if (request.path == "/slow") slow = respond;
+    ++requests;
+    requests.notify_one();
+    if (request.path != "/slow") respond({});
+  });
+  std::jthread client(
+      [&] { EXPECT_EQ(HttpClient("127.0.0.1", server.port()).send({.path = "/slow"}, 20s).status, 200); });
+  requests.wait(0);
+  const std::vector<Fd> idle = stall(server, 120);
+  EXPECT_NO_THROW(HttpClient("127.0.0.1", server.port()).send({.path = "/"}, 10s));
+  slow({});
+}
+
+TEST(Http, ClientThatStallsItsBodiesHoldsUpOnlyItself) {
+  const HttpServer server({.address = "127.0.0.1", .max_body_bytes = 1 << 20, .max_connections = 100}, echo);
+  const std::vector<Fd> stalled =
+      stall(server, 120, "POST / HTTP/1.1\r\nAuthorization: Bearer hog\r\nContent-Length: 1000000\r\n\r\n");
+  const HttpRequest large{.method = "POST", .path = "/", .token = "other", .body = std::string(1 << 20, 'x')};
+  EXPECT_EQ(HttpClient("127.0.0.1", server.port()).send(large, 10s).status, 200);
+}
+
+TEST(Http, OneClientsLargeBodiesAreHeldOneAtATime) {
+  std::atomic<int> held = 0;
+  const HttpServer server({.address = "127.0.0.1", .max_body_bytes = 1 << 20, .threads = 4}, [&](auto, auto respond) {
+    EXPECT_EQ(++held, 1);
+    std::this_thread::sleep_for(20ms);
+    --held;
+    respond({});
+  });
+  const HttpRequest large{.method = "POST", .path = "/", .body = std::string(1 << 20, 'x')};
+  std::vector<std::jthread> clients(10);
+  for (std::jthread& client : clients) {
+    client = std::jthread([&] { EXPECT_EQ(HttpClient("127.0.0.1", server.port()).send(large, 20s).status, 200); });
+  }
 }
 
 TEST(Http, RequestArrivesAsItWasSent) {
