@@ -2,7 +2,7 @@
 #include "cli/backend_list.hpp"
 #include "cli/drain_wait.hpp"
 #include "cli/views.hpp"
-#include "fleet/backend_set.hpp"
+#include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -15,6 +15,7 @@ struct ChangeFlags {
   std::vector<std::string> backends;
   std::string file;
   unsigned weight = 0;
+  unsigned deadline_s = 0;
   bool force = false;
   bool dry_run = false;
   bool wait = false;
@@ -26,6 +27,7 @@ json::object make_change(ApiClient& api, const std::string& op, const ChangeFlag
   json::object request = {{"op", op}, {"dry_run", flags.dry_run}};
   request["backends"] = op == "apply" ? parse_backend_list(read_toml(flags.file)) : json::value_from(addresses);
   if (flags.weight != 0) request["weight"] = flags.weight;
+  if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
   if (flags.force) request["force"] = true;
   json::object outcome = api.change(std::move(request));
   if (flags.wait && !flags.dry_run) wait_until_empty(api, addresses);
@@ -52,6 +54,13 @@ ChangeCommand add_backend_change(CLI::App& parent, const std::string& op, const 
   return command;
 }
 
+void add_deadline(const ChangeCommand& command) {
+  command.app
+      .add_option("--deadline-s", command.flags.deadline_s,
+                  "Close what is left after this long, not the fleet's deadline")
+      ->transform(whole_number(1, max_drain_deadline_s));
+}
+
 void add_backend_group(CLI::App& app) {
   CLI::App& backend = *app.add_subcommand("backend", "Add, drain, weigh, remove or list backends");
   backend.group("Operate the fleet")->require_subcommand(1);
@@ -61,7 +70,8 @@ void add_backend_group(CLI::App& app) {
       ->transform(whole_number(1, max_weight));
 
   const auto drain = add_backend_change(backend, "drain", "Send backends no new connections");
-  drain.app.add_flag("--wait", drain.flags.wait, "Show the connections that are left until there are none");
+  drain.app.add_flag("--wait", drain.flags.wait, "Show what is left until there is nothing");
+  add_deadline(drain);
 
   add_backend_change(backend, "undrain", "Cancel a drain or a removal");
 
@@ -73,7 +83,8 @@ void add_backend_group(CLI::App& app) {
 
   const auto remove = add_backend_change(backend, "remove", "Drain backends, and remove each once it is empty");
   remove.app.add_flag("--force", remove.flags.force, "Remove them at once, losing their connections");
-  remove.app.add_flag("--wait", remove.flags.wait, "Show the connections that are left until the backends have gone");
+  remove.app.add_flag("--wait", remove.flags.wait, "Show what is left until the backends have gone");
+  add_deadline(remove);
 
   add_api_command(backend, "list", "List the backends", backends_view,
                   [](ApiClient& api) { return api.get("/v1/backends"); });
@@ -88,8 +99,10 @@ void add_backend_commands(CLI::App& app) {
   apply.app.add_option("FILE", apply.flags.file, "A TOML list of every backend")->required();
   apply.app.add_flag("--force", apply.flags.force, "Even if it takes over half of the capacity out of service");
 
+  add_settings_command(app);
+
   const auto setting = std::make_shared<std::string>();
-  add_api_command(app, "stamps", "Switch stamps on or off; neither disturbs a connection", change_view,
+  add_api_command(app, "stamps", "Switch stamps on or off for new connections", change_view,
                   [setting](ApiClient& api) { return api.change({{"op", "stamps"}, {"enabled", *setting == "on"}}); })
       .add_option("SETTING", *setting)
       ->check(CLI::IsMember({"on", "off"}))

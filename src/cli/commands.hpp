@@ -10,9 +10,10 @@
 
 namespace hover {
 
-void add_setup_commands(CLI::App& app);    // init, keys, token, doctor
-void add_node_commands(CLI::App& app);     // balancer, gate, controller
-void add_backend_commands(CLI::App& app);  // backend, apply, stamps
+void add_setup_commands(CLI::App& app);  // init, keys, token, doctor
+void add_node_commands(CLI::App& app);   // balancer, gate, controller
+void add_backend_commands(CLI::App& app);
+void add_settings_command(CLI::App& app);  // backend, apply, stamps
 void add_fleet_commands(CLI::App& app);    // status, log, explain, backup, restore
 
 void add_config_option(CLI::App& command, std::string& path);

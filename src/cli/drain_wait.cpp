@@ -20,12 +20,18 @@ struct Remainder {
   size_t backends = 0;
   size_t silent = 0;
   uint64_t connections = 0;
+  uint64_t handshakes = 0;
+  size_t unconfirmed = 0;
   std::optional<uint64_t> deadline_s;
 
   [[nodiscard]] std::string text() const {
-    return fmt::format("Connections left: {}, on {} backend{}{}{}", connections, backends, backends == 1 ? "" : "s",
-                       silent > 0 ? fmt::format(" ({} not answering)", silent) : "",
-                       deadline_s ? fmt::format("; deadline in {} s", *deadline_s) : "");
+    std::string line =
+        fmt::format("Connections left: {}, on {} backend{}", connections, backends, backends == 1 ? "" : "s");
+    if (silent > 0) line += fmt::format(" ({} not answering)", silent);
+    if (handshakes > 0) line += fmt::format("; unanswered handshakes, which may be real phones': {}", handshakes);
+    if (unconfirmed > 0) line += fmt::format("; gates yet to confirm the drain: {}", unconfirmed);
+    if (deadline_s) line += *deadline_s > 0 ? fmt::format("; deadline in {} s", *deadline_s) : "; past the deadline";
+    return line;
   }
 };
 
@@ -39,6 +45,8 @@ Remainder remainder_of(const boost::json::object& listing, const std::set<std::s
     ++left.backends;
     if (backend.at("health") == "silent") ++left.silent;
     if (const auto& held = backend.at("connections"); !held.is_null()) left.connections += held.to_number<uint64_t>();
+    if (const auto& held = backend.at("handshakes"); !held.is_null()) left.handshakes += held.to_number<uint64_t>();
+    if (backend.at("drain_left_s").is_null()) ++left.unconfirmed;
     if (const auto& seconds = backend.at("drain_left_s"); !seconds.is_null()) {
       left.deadline_s = std::max(left.deadline_s.value_or(0), seconds.to_number<uint64_t>());
     }

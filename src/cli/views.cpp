@@ -29,6 +29,11 @@ std::string member_text(const json::value& member) {
 
 std::string on_or_off(const json::value& enabled) { return enabled.as_bool() ? "on" : "off"; }
 
+std::string settings_change(const json::value& effect) {
+  const json::value* text = effect.as_object().if_contains("settings");
+  return text != nullptr ? cell(*text) : "";
+}
+
 struct Column {
   std::string title;
   std::string_view key;
@@ -136,6 +141,19 @@ std::string backends_view(const json::object& listing) {
                                                   {"DEADLINE IN S", "drain_left_s"}});
 }
 
+std::string settings_view(const json::object& answer) {
+  const json::value& settings = answer.at("settings");
+  if (settings.is_null())
+    return staleness(answer) + "No settings. Give them with `hover settings --ipv4 ADDRESS --add-ports PORT`.\n";
+  std::vector<TextRow> rows;
+  for (const auto& [name, value] : settings.as_object()) {
+    const std::string text =
+        value.is_array() ? fmt::to_string(fmt::join(json::value_to<std::vector<int>>(value), ", ")) : cell(value);
+    rows.push_back({name, text.empty() ? "-" : text});
+  }
+  return staleness(answer) + text_table(rows);
+}
+
 std::string change_view(const json::object& outcome) {
   std::vector<TextRow> rows;
   for (const json::value& change : outcome.at("changed").as_array()) {
@@ -147,6 +165,7 @@ std::string change_view(const json::object& outcome) {
   if (stamps.at("before") != stamps.at("after")) {
     rows.push_back({"stamps", on_or_off(stamps.at("before")), "->", on_or_off(stamps.at("after"))});
   }
+  if (const std::string settings = settings_change(outcome); !settings.empty()) rows.push_back({settings});
   std::string text = text_table(rows);
   if (const size_t unlisted = outcome.at("count").to_number<size_t>() - outcome.at("changed").as_array().size()) {
     text += fmt::format("and {} more\n", unlisted);
@@ -167,9 +186,10 @@ std::string log_view(const json::object& log) {
     for (const json::value& change : entry.at("changed").as_array()) {
       names.push_back(fmt::format("{} ({})", cell(change.at("address")), member_text(change.at("after"))));
     }
+    const std::string backends = some_of(names, entry.at("count").to_number<std::size_t>());
     rows.push_back({cell(entry.at("time")), version_text(entry), cell(entry.at("who")),
                     cell(entry.at("op")) + (entry.at("force").as_bool() ? " --force" : ""),
-                    some_of(names, entry.at("count").to_number<std::size_t>())});
+                    names.empty() ? settings_change(entry) : backends});
   }
   return text_table(rows);
 }

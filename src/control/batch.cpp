@@ -15,6 +15,14 @@ Digest content_of(const Change& change) {
     writer.write(target.weight.value_or(0));
     writer.write(target.state.value_or(BackendState::removed));
   }
+  if (change.deadline_s) writer.write(*change.deadline_s);
+  if (change.op == Op::settings) {
+    const SettingsEdit& edit = change.settings;
+    writer.write(std::array{edit.ipv4.has_value(), edit.ipv6.has_value()});
+    writer.write(ServiceSettings{edit.ipv4.value_or(Address{}), edit.ipv6.value_or(Address{}),
+                                 edit.drain_deadline_s.value_or(0), edit.mtu.value_or(0), edit.add_ports,
+                                 edit.remove_ports});
+  }
   return digest(bytes);
 }
 
@@ -48,8 +56,9 @@ Outcome Batch::add(const Change& change) {
     Roster scratch = roster_;
     return {.effect = apply_change(scratch, change, counter_)};
   }
+  const Op logged = change.op == Op::settings ? Op::stamps : change.op;
   LogEntry entry{
-      digest(encode(change.request_id)), content_of(change), unix_seconds_, change.who, change.op, change.force};
+      digest(encode(change.request_id)), content_of(change), unix_seconds_, change.who, logged, change.force};
   if (const LogEntry* earlier = find(entry.request)) {
     if (earlier->content == entry.content) {
       return {.effect = earlier->effect, .version = {earlier->epoch, earlier->counter}, .replayed = true};
@@ -67,6 +76,12 @@ Outcome Batch::add(const Change& change) {
     log_.push_back(std::move(entry));
   }
   return {.effect = std::move(effect), .version = {roster_.set.epoch, roster_.set.counter}};
+}
+
+void Batch::seed(const ServiceSettings& first) {
+  if (settings_in(roster_.set)) return;
+  const SettingsEdit edit{first.ipv4, first.ipv6, first.drain_deadline_s, first.mtu, first.ports};
+  apply_change(roster_, {.op = Op::settings, .settings = edit}, counter_);
 }
 
 const LogEntry* Batch::find(const Digest& request) const {

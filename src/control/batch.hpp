@@ -14,6 +14,9 @@ class Batch {
   // The outcome's version has no hash of the content, which is known only after the commit.
   Outcome add(const Change& change);
 
+  // Gives the set these settings, unless it has some. Nobody asked for that, so it is not logged.
+  void seed(const ServiceSettings& first);
+
   // Only reads, if there is nothing to write.
   [[nodiscard]] StoreCall call() const;
 

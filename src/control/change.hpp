@@ -5,13 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "control/settings_edit.hpp"
 #include "fleet/backend_set.hpp"
 #include "fleet/error.hpp"
 #include "fleet/time.hpp"
 
 namespace hover {
 
-// The values are stored in the log, so new ones go at the end.
+// The values are stored in the log, which older controllers read too, so no later one may be.
 enum class Op : uint8_t {
   add,
   drain,
@@ -20,10 +21,11 @@ enum class Op : uint8_t {
   remove,
   apply,
   stamps,
-  restore,  // Opens a new epoch with the newest set on offer.
-  finish,   // A controller's own: a leaving backend is empty, or has been silent past its deadline.
-  crashed,  // A controller's own: a host lost connections, so phones may carry its id for a long time.
-  rekey,    // A controller's own: makes a new version, so that every node gets a signature by the new key.
+  restore,   // Opens a new epoch with the newest set on offer.
+  finish,    // A controller's own: a leaving backend is empty, or has been silent past its deadline.
+  crashed,   // A controller's own: a host lost connections, so phones may carry its id for a long time.
+  rekey,     // A controller's own: makes a new version, so that every node gets a signature by the new key.
+  settings,  // The log has it as `stamps`, with a `reason`.
 };
 constexpr Op last_of(Op /*tag*/) { return Op::rekey; }
 
@@ -44,6 +46,8 @@ struct Change {
   Op op = Op::add;
   std::vector<Target> targets;
   bool stamps = false;
+  SettingsEdit settings;
+  std::optional<uint32_t> deadline_s;  // For `drain` and `remove`, in place of the fleet's.
   bool force = false;
   bool dry_run = false;
   std::shared_ptr<const Record> backup;  // For `restore`.
@@ -82,7 +86,7 @@ constexpr Source last_of(Source /*tag*/) { return Source::fleet; }
 // What a change did.
 struct Effect {
   Ruling ruling = Ruling::done;
-  std::string reason;  // Unless it is done.
+  std::string reason;  // Unless it is done. If it is, how the service's settings differ.
   uint32_t count = 0;  // Of backends altered. The log keeps only the first few in `changed`.
   std::vector<Difference> changed;
   bool stamps_before = false;

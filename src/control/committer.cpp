@@ -44,6 +44,7 @@ std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant
     request.outcome = request.change ? batch.add(*request.change) : Outcome{};
     if (++taken == max_batch) break;
   }
+  if (first_settings_ && (new_epoch || may_commit({.op = Op::settings}, fleet))) batch.seed(*first_settings_);
   asked_about_ = fleet.newest;
   return in_flight_ = batch.call();
 }

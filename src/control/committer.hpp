@@ -32,10 +32,16 @@ class Committer {
 
   // With `may_found`, an empty store under a fleet that has no set gets an empty set. `seed` must differ between
   // starts.
-  Committer(bool may_found, uint64_t seed) : may_found_(may_found), seed_(seed) {}
+  // A set without settings gets `first_settings`.
+  Committer(bool may_found, std::optional<ServiceSettings> first_settings, uint64_t seed)
+      : may_found_(may_found), first_settings_(std::move(first_settings)), seed_(seed) {}
 
   // Without a change, it only waits until the ledger is known to hold all that was committed before now.
   void submit(Ticket ticket, std::optional<Change> change, Instant now);
+  // Such a read, for a caller that can wait longer. It is never turned away.
+  void read_within(Ticket ticket, Duration patience, Instant now) {
+    waiting_.push_back({ticket, std::nullopt, now + patience});
+  }
 
   // The call to make now, if any. There will be no other until handle_reply().
   [[nodiscard]] std::optional<StoreCall> poll_call(const FleetWitness& fleet, Instant now, uint64_t unix_seconds);
@@ -48,6 +54,7 @@ class Committer {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   // Whether the store has lately confirmed the ledger.
   [[nodiscard]] bool current(Instant now) const { return now < current_until_; }
+  [[nodiscard]] bool behind(const Version& version) const;
 
  private:
   struct Request {
@@ -57,7 +64,6 @@ class Committer {
     std::optional<Outcome> outcome;  // If it is part of the call in flight: its answer, should that match.
   };
 
-  [[nodiscard]] bool behind(const Version& version) const;
   [[nodiscard]] bool founded() const { return ledger_.head().sequence > 0; }
   [[nodiscard]] bool needs_new_epoch(const FleetWitness& fleet) const;
   [[nodiscard]] bool may_commit(const Change& change, const FleetWitness& fleet) const;
@@ -66,6 +72,7 @@ class Committer {
   [[nodiscard]] std::string new_request_id();
 
   bool may_found_;
+  std::optional<ServiceSettings> first_settings_;
   uint64_t seed_;
   uint64_t requests_made_ = 0;
   Ledger ledger_;

@@ -9,7 +9,7 @@ constexpr Duration greet_interval = 250ms;
 constexpr Duration settling_time = 1500ms;  // Every running balancer has greeted by then.
 constexpr Duration confirm_patience = 1500ms;
 constexpr Duration silent_gate_patience = 400ms;
-constexpr Duration poll_spacing = 30us;  // Keeps a drain of thousands from taking the whole thread.
+constexpr Ticket notary_ticket = UINT64_MAX;
 
 Bytes fingerprint(const NodeKeys& keys, const SigningKey& signing) {
   std::vector<VerifyingKey> all = keys.set;
@@ -25,17 +25,19 @@ bool same_table(const Greeting& left, const Greeting& right) {
 
 Controller::Controller(const Options& options, Instant now)
     : address_(options.address),
-      controller_addresses_(options.fleet.controllers),
+      config_(options.fleet),
+      settings_(in_force(nullptr, config_)),
       signing_(options.signing),
       set_keys_(fingerprint(options.keys, options.signing)),
       settled_at_(now + settling_time),
       channel_(options.address, options.keys.control, options.seed),
       exchange_(channel_, options.keys.set),
-      committer_(options.bootstrap, options.seed),
-      gates_(channel_, options.fleet.drain_deadline),
+      committer_(options.bootstrap, settings_in(config_), options.seed),
+      gates_(channel_),
       balancers_(options.fleet.balancers),
       controllers_(options.fleet.controllers),
-      explainer_(channel_) {}
+      explainer_(channel_),
+      notary_(channel_) {}
 
 void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Instant now) {
   channel_.set_keys(keys.control);
@@ -61,13 +63,17 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const std::optional<Received> received = channel_.receive(source, datagram);
   if (!received) return;
   const Ipv4 from = received->from;
-  std::visit(Match{[&](const Hello&) { gates_.poll_now(from, now); },
+  std::visit(Match{[&](const Hello&) { gates_.hurry(from); },
                    [&](const Greeting& theirs) { handle_greeting(*received, theirs, now); },
                    [&](const SetRequest& request) { exchange_.serve(*received, request); },
                    [&](const SetPart& part) {
                      if (exchange_.take(*received, part, now)) publish(now);
                    },
                    [&](const PollAnswer& answer) { gates_.handle(from, answer, now); },
+                   [&](const AskDrain& ask) { notary_.ask(*received, ask); },
+                   [&](const SeekQuorum& probe) {
+                     if (has_quorum(now)) channel_.reply(*received, QuorumPath{probe.sent_at});
+                   },
                    [&](const Explanation& explanation) { explainer_.handle(from, explanation); },
                    [&](const LookupAnswer& answer) { explainer_.handle(from, answer); }, [](const auto&) {}},
              received->message);
@@ -85,9 +91,9 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
 
 void Controller::tick(Instant now) {
   exchange_.tick(now);
-  gates_.tick(now);
   if (now >= greet_at_) {
     greet_controllers(now);
+    greet_silent_balancers(now);
     balancers_.tick(now);
   }
   if (has_quorum(now)) {
@@ -95,6 +101,9 @@ void Controller::tick(Instant now) {
   }
   collect_finished(now);
   confirm_drains(now);
+  gates_.tick(now);
+  notary_.tick(signing_);
+  begin_notary_read(now);
   for (auto& [ticket, reports] : explainer_.take_finished(now)) answers_.push_back({ticket, std::move(reports)});
 }
 
@@ -114,7 +123,8 @@ void Controller::handle_store(const StoreReply& reply, Instant now) {
 }
 
 void Controller::publish(Instant now) {
-  gates_.set_backends(set(), now);
+  settings_ = in_force(set().get(), config_);
+  gates_.set_backends(set(), settings_.drain_deadline, now);
   balancers_.published(set()->version, now);
   controllers_.published(set()->version, now);
 }
@@ -127,7 +137,7 @@ void Controller::announce(Instant now) {
 
 void Controller::greet_controllers(Instant now) {
   greet_at_ = now + greet_interval;
-  for (const Ipv4 controller : controller_addresses_) {
+  for (const Ipv4 controller : config_.controllers) {
     if (controller == address_) {
       controllers_.handle(address_, greeting(now), now);
     } else {
@@ -136,16 +146,36 @@ void Controller::greet_controllers(Instant now) {
   }
 }
 
+// A balancer greets only the controllers that it knows of, and this one may be at a new address.
+void Controller::greet_silent_balancers(Instant now) {
+  for (const NodeView& balancer : balancers_.view(now)) {
+    if (!balancer.up) channel_.send(balancer.address, greeting(now));
+  }
+}
+
+// A store that has lost data vouches for nothing, and only the balancers can show that it has.
+void Controller::begin_notary_read(Instant now) {
+  if (!settled(now) || !notary_.begin_read(now)) return;
+  notary_needs_ = witness(now).newest;
+  committer_.read_within(notary_ticket, word_life, now);
+}
+
+void Controller::end_notary_read(const Outcome& outcome) {
+  const bool confirmed = outcome.effect.ruling == Ruling::done && !committer_.behind(notary_needs_);
+  notary_.end_read(confirmed ? &ledger().roster().set : nullptr, settings_.drain_deadline);
+}
+
 void Controller::collect_finished(Instant now) {
   for (auto& [ticket, change, outcome] : committer_.take_finished(now)) {
-    if (ticket == no_answer) continue;
+    if (ticket == notary_ticket) end_notary_read(outcome);
+    if (ticket == no_answer || ticket == notary_ticket) continue;
     if (change && !change->dry_run && outcome.effect.ruling == Ruling::done) {
       outcome.unconfirmed = stopped_by(*change);
       const Instant requested = now - change->waited;
-      for (const Ipv4 gate : outcome.unconfirmed) gates_.backdate(gate, drain_id(outcome.version), requested);
+      for (const Ipv4 gate : outcome.unconfirmed) gates_.backdate(gate, outcome.version.counter, requested);
     }
     outcome.version = exchange_.version();
-    confirming_.push_back({ticket, std::move(outcome), now, now});
+    confirming_.push_back({ticket, std::move(outcome), now});
   }
 }
 
@@ -171,8 +201,8 @@ void Controller::confirm_drains(Instant now) {
       return true;
     }
     if (now >= change.poll_at) {
-      change.poll_at = now + tick_interval + poll_spacing * std::ssize(gates);
-      for (const Ipv4 gate : gates) gates_.poll_now(gate, now);
+      change.poll_at = now + tick_interval;
+      for (const Ipv4 gate : gates) gates_.hurry(gate);
     }
     return false;
   });
@@ -196,7 +226,7 @@ Greeting Controller::greeting(Instant now) const {
 
 FleetWitness Controller::witness(Instant now) const {
   const Version mine = exchange_.version();
-  FleetWitness fleet{.set = set(), .newest = mine, .settled = now >= settled_at_ || balancers_.all_heard()};
+  FleetWitness fleet{.set = set(), .newest = mine, .settled = settled(now)};
   for (const NodeWatch* nodes : {&balancers_, &controllers_}) {
     for (const auto& [address, theirs] : nodes->up(now)) {
       fleet.newest = std::max(fleet.newest, theirs);

@@ -6,7 +6,8 @@
 #include "control/explainer.hpp"
 #include "control/gate_watch.hpp"
 #include "control/node_watch.hpp"
-#include "fleet/fleet_config.hpp"
+#include "control/notary.hpp"
+#include "fleet/in_force.hpp"
 #include "fleet/set_exchange.hpp"
 
 namespace hover {
@@ -56,6 +57,7 @@ class Controller {
   [[nodiscard]] std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
+  [[nodiscard]] const InForce& settings() const { return settings_; }
   [[nodiscard]] const Ledger& ledger() const { return committer_.ledger(); }
   [[nodiscard]] bool has_quorum(Instant now) const { return committer_.current(now); }
   [[nodiscard]] const DropCounts& drops() const { return channel_.drops(); }
@@ -74,15 +76,20 @@ class Controller {
   void publish(Instant now);
   void announce(Instant now);
   void greet_controllers(Instant now);
+  void greet_silent_balancers(Instant now);
+  void begin_notary_read(Instant now);
+  void end_notary_read(const Outcome& outcome);
   void collect_finished(Instant now);
   void confirm_drains(Instant now);
   [[nodiscard]] bool worth_waiting_for(const Confirming& change, Instant now) const;
   [[nodiscard]] std::vector<Ipv4> stopped_by(const Change& change) const;
   [[nodiscard]] Greeting greeting(Instant now) const;
+  [[nodiscard]] bool settled(Instant now) const { return now >= settled_at_ || balancers_.all_heard(); }
   [[nodiscard]] FleetWitness witness(Instant now) const;
 
   Ipv4 address_;
-  std::vector<Ipv4> controller_addresses_;
+  FleetConfig config_;
+  InForce settings_;
   SigningKey signing_;
   Bytes set_keys_;
   Instant settled_at_;
@@ -95,6 +102,8 @@ class Controller {
   NodeWatch balancers_;
   NodeWatch controllers_;
   Explainer explainer_;
+  Notary notary_;
+  Version notary_needs_;  // The fleet's newest when the notary's read began.
   std::vector<Confirming> confirming_;
   std::vector<Answer> answers_;
 };

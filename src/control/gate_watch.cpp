@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "fleet/drain.hpp"
+
 namespace hover {
 namespace {
 
 constexpr Duration shortest_round = 250ms;
 constexpr Duration shortest_turn = 200us;  // So a round of 10,000 gates takes two seconds.
+constexpr Duration hurried_turn = 50us;    // So a drain of 10,000 is confirmed, by two polls each, in a second.
 constexpr Duration longest_catch_up = 50ms;
 constexpr uint32_t silent_after_turns = 3;
 constexpr Duration closing_time = 15s;  // For a live gate to close what is left at the deadline.
@@ -34,7 +37,8 @@ GateHealth GateWatch::Gate::health() const {
   return status->listening ? GateHealth::up : GateHealth::not_listening;
 }
 
-void GateWatch::set_backends(SharedSet set, Instant now) {
+void GateWatch::set_backends(SharedSet set, Duration fleet_deadline, Instant now) {
+  fleet_deadline_ = fleet_deadline;
   set_ = std::move(set);
   const std::vector<Backend>& backends = set_->set.backends;
   if (backends.size() < gates_.size()) {
@@ -73,6 +77,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
 }
 
 void GateWatch::tick(Instant now) {
+  poll_hurried(now);
   if (members_ == 0) return;
   const Duration turn = std::max(shortest_turn, shortest_round / members_);
   turn_at_ = std::max(turn_at_, now - longest_catch_up);
@@ -103,13 +108,23 @@ std::optional<Instant> GateWatch::answered_at(Ipv4 address) const {
   return gate.status && gate.health() != GateHealth::silent ? std::optional(gate.status_at) : std::nullopt;
 }
 
-void GateWatch::poll_now(Ipv4 address, Instant now) {
-  if (Gate* gate = find(address)) poll(*gate, now);
+void GateWatch::hurry(Ipv4 address) {
+  if (find(address) != nullptr && is_hurried_.insert(address).second) hurried_.push_back(address);
 }
 
-void GateWatch::backdate(Ipv4 address, uint64_t newest_drain, Instant requested) {
+void GateWatch::poll_hurried(Instant now) {
+  hurry_at_ = std::max(hurry_at_, now - longest_catch_up);
+  for (; hurry_at_ <= now && !hurried_.empty(); hurry_at_ += hurried_turn) {
+    if (Gate* gate = find(hurried_.front())) poll(*gate, now);
+    is_hurried_.erase(hurried_.front());
+    hurried_.pop_front();
+  }
+}
+
+void GateWatch::backdate(Ipv4 address, uint64_t counter, Instant requested) {
   Gate* gate = find(address);
-  if (gate != nullptr && gate->backend.drain <= newest_drain) gate->drain_seen = std::min(gate->drain_seen, requested);
+  if (gate != nullptr && drain_counter(gate->backend.drain) <= counter)
+    gate->drain_seen = std::min(gate->drain_seen, requested);
 }
 
 void GateWatch::poll(Gate& gate, Instant now) {
@@ -121,7 +136,8 @@ void GateWatch::poll(Gate& gate, Instant now) {
 
 void GateWatch::judge(const Gate& gate, Instant now) {
   if (gate.backend.state != BackendState::leaving) return;
-  const bool given_up = gate.health() == GateHealth::silent && gate.drain_age(now) > drain_deadline_ + closing_time;
+  const Duration deadline = deadline_of(gate.backend.drain, fleet_deadline_);
+  const bool given_up = gate.health() == GateHealth::silent && gate.drain_age(now) > deadline + closing_time;
   if (!gate.drained() && !given_up) return;
   const BackendState end = gate.drained() && !gate.crashed ? BackendState::removed : BackendState::abandoned;
   finished_[gate.backend.address] = {.address = gate.backend.address, .state = end, .drain = gate.backend.drain};
@@ -143,7 +159,8 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
   for (const Gate& gate : gates_) {
     if (!gate.backend.is_member()) continue;
     BackendView& view = views.emplace_back(gate.backend, gate.health(), gate.status, std::nullopt, gate.drained());
-    if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, drain_deadline_ - gate.drain_age(now));
+    view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
+    if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
   }
   return views;
 }

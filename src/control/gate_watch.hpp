@@ -2,6 +2,9 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
 
 #include "control/change.hpp"
 #include "control/view.hpp"
@@ -13,9 +16,9 @@ namespace hover {
 // Balancers steer round dead gates by themselves, so nothing that is judged here affects a live connection.
 class GateWatch {
  public:
-  GateWatch(Channel& channel, Duration drain_deadline) : channel_(channel), drain_deadline_(drain_deadline) {}
+  explicit GateWatch(Channel& channel) : channel_(channel) {}
 
-  void set_backends(SharedSet set, Instant now);
+  void set_backends(SharedSet set, Duration fleet_deadline, Instant now);
 
   void handle(Ipv4 from, const PollAnswer& answer, Instant now);
   void tick(Instant now);
@@ -24,11 +27,11 @@ class GateWatch {
   [[nodiscard]] bool unconfirmed(Ipv4 address) const;
   // When it last answered, unless it has since missed enough polls to be thought silent.
   [[nodiscard]] std::optional<Instant> answered_at(Ipv4 address) const;
-  // Polls it ahead of its turn, if it is a gate.
-  void poll_now(Ipv4 address, Instant now);
+  // Polls it ahead of its turn, if it is a gate. All such polls share one budget, and a gate waits for it only once.
+  void hurry(Ipv4 address);
 
-  // Counts the gate's drain from `requested`, and polls will tell it so. A drain after `newest_drain` is left alone.
-  void backdate(Ipv4 address, uint64_t newest_drain, Instant requested);
+  // Counts the gate's drain from `requested`, and polls will tell it so. A drain begun after `counter` is left alone.
+  void backdate(Ipv4 address, uint64_t counter, Instant requested);
 
   // The hosts that have crashed, then the removals that are complete. A removal is given at each turn until it is made.
   [[nodiscard]] std::vector<Change> take_changes();
@@ -54,17 +57,21 @@ class GateWatch {
   };
 
   [[nodiscard]] Gate* find(Ipv4 address);
+  void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
 
   Channel& channel_;
-  Duration drain_deadline_;
+  Duration fleet_deadline_{};
   SharedSet set_;
   uint16_t members_ = 0;
   std::vector<Gate> gates_;  // By id.
   absl::flat_hash_map<Ipv4, size_t> index_;
   size_t next_turn_ = 0;
   Instant turn_at_;
+  std::deque<Ipv4> hurried_;
+  absl::flat_hash_set<Ipv4> is_hurried_;
+  Instant hurry_at_;
   absl::btree_map<Ipv4, Target> crashed_;
   absl::btree_map<Ipv4, Target> finished_;
 };

@@ -88,7 +88,8 @@ std::vector<LogEntry> Ledger::last_changes(size_t limit) const {
   std::vector<LogEntry> changes;
   for (auto entry = log_.rbegin(); entry != log_.rend() && changes.size() < limit; ++entry) {
     const Effect& effect = entry->effect;
-    const bool altered = effect.count > 0 || effect.stamps_before != effect.stamps_after;
+    const bool altered = effect.count > 0 || effect.stamps_before != effect.stamps_after ||
+                         (effect.ruling == Ruling::done && !effect.reason.empty());
     if (altered || entry->op == Op::restore || entry->op == Op::rekey) changes.push_back(*entry);
   }
   std::ranges::reverse(changes);

@@ -23,7 +23,7 @@ Posting posting_of(const Backend& backend) {
 class Edit {
  public:
   Edit(const Roster& before, const Change& change, uint64_t counter)
-      : before_(before), change_(change), counter_(counter), after_(before) {
+      : before_(before), change_(change), counter_(counter), after_(before), settings_(settings_in(before.set)) {
     for (const Target& target : change.targets) entries_.emplace(target.address, std::nullopt);
     for (const Backend& backend : before.set.backends) {
       if (const auto named = entries_.find(backend.address); named != entries_.end()) named->second = backend.id;
@@ -39,6 +39,7 @@ class Edit {
     if (change_.op == Op::add || change_.op == Op::weight || change_.op == Op::apply) {
       check_weights(after_.set.backends);
     }
+    if (change_.op == Op::add || change_.op == Op::apply || change_.op == Op::settings) check_service_address();
     const bool sweeping = change_.op == Op::apply || (change_.op == Op::remove && change_.targets.size() > 1);
     if (sweeping && !change_.force) check_capacity();
     return std::move(after_);
@@ -63,8 +64,7 @@ class Edit {
   void edit_member(Backend& backend, const Target& target) {
     switch (change_.op) {
       case Op::drain:
-        if (backend.state == BackendState::active) move(backend, BackendState::draining);
-        return;
+        return move(backend, backend.state == BackendState::active ? BackendState::draining : backend.state);
       case Op::undrain:
         return move(backend, BackendState::active);
       case Op::weight:
@@ -97,9 +97,15 @@ class Edit {
     backend.state = state == BackendState::removed && after_.crashed[index] ? BackendState::abandoned : state;
     if (state != BackendState::draining && state != BackendState::leaving) {
       backend.drain = 0;
-    } else if (backend.drain == 0) {
-      backend.drain = drain_id({after_.set.epoch, counter_});
+    } else if (backend.drain == 0 || has_other_deadline(backend)) {
+      // The fleet's deadline is copied in, so that no later change of it can cut this drain short.
+      const auto usual = settings_ ? std::optional(settings_->drain_deadline_s) : std::nullopt;
+      backend.drain = drain_id({after_.set.epoch, counter_}, change_.deadline_s ? change_.deadline_s : usual);
     }
+  }
+
+  [[nodiscard]] bool has_other_deadline(const Backend& backend) const {
+    return change_.deadline_s && deadline_of(backend.drain, {}) != *change_.deadline_s * 1s;
   }
 
   void remove_unlisted() {
@@ -110,17 +116,40 @@ class Edit {
 
   // Runs after returning addresses have taken their old ids back.
   void admit_newcomers() {
-    const std::vector<BackendId> ids = free_ids(after_.set, newcomers_.size());
-    if (ids.size() < newcomers_.size()) {
-      throw Error("backends: the set holds {} at most, those still leaving included; remove some first", max_backends);
-    }
+    const std::vector<BackendId> ids = take_ids(newcomers_.size());
     for (size_t i = 0; i < ids.size(); ++i) {
-      const size_t size = std::max<size_t>(after_.set.backends.size(), index_of(ids[i]) + 1);
-      after_.set.backends.resize(size);
-      after_.crashed.resize(size);
       after_.crashed[index_of(ids[i])] = false;
       entry(ids[i]) = {.id = ids[i], .address = newcomers_[i]->address};
       enrol(entry(ids[i]), *newcomers_[i]);
+    }
+  }
+
+  std::vector<BackendId> take_ids(size_t count) {
+    std::vector<BackendId> ids = free_ids(after_.set, count);
+    if (ids.size() < count) {
+      throw Error("backends: the set holds {} at most, those still leaving included; remove some first",
+                  max_backends - std::ranges::count_if(after_.set.backends, is_note));
+    }
+    for (const BackendId id : ids) {
+      const size_t size = std::max<size_t>(after_.set.backends.size(), index_of(id) + 1);
+      after_.set.backends.resize(size);
+      after_.crashed.resize(size);
+    }
+    return ids;
+  }
+
+  // Notes that are left over stay, and are ignored.
+  void write_notes(const ServiceSettings& settings) {
+    std::vector<Backend> notes = notes_for(settings);
+    for (Backend& old : after_.set.backends) {
+      if (is_note(old) && old.weight <= notes.size()) old.address = std::exchange(notes[old.weight - 1].address, {});
+    }
+    std::erase_if(notes, [](const Backend& note) { return !note.address; });
+    const std::vector<BackendId> ids = take_ids(notes.size());
+    for (size_t i = 0; i < ids.size(); ++i) {
+      notes[i].id = ids[i];
+      entry(ids[i]) = notes[i];
+      after_.crashed[index_of(ids[i])] = true;
     }
   }
 
@@ -128,6 +157,21 @@ class Edit {
     FleetSettings& settings = after_.set.settings;
     if (change_.op == Op::stamps && settings.stamps != change_.stamps) settings = {change_.stamps, counter_};
     if (change_.op == Op::rekey) settings.changed_at = counter_;
+    if (change_.op != Op::settings) return;
+    const ServiceSettings wanted = edited(settings_.value_or(ServiceSettings{}), change_.settings, change_.force);
+    if (wanted == settings_) return;
+    write_notes(wanted);
+    settings.changed_at = counter_;
+  }
+
+  void check_service_address() const {
+    const auto settings = settings_in(after_.set);
+    if (!settings || !settings->ipv4) return;
+    const Backend* backend = after_.set.find({load32(settings->ipv4.data())});
+    if (backend == nullptr || !backend->is_member() || (backend->changed_at != counter_ && change_.op != Op::settings))
+      return;
+    throw Error("{} cannot be both the service's address and a backend's; a backend needs an address of its own",
+                backend->address);
   }
 
   void mark_changes() {
@@ -161,6 +205,7 @@ class Edit {
   const Change& change_;
   uint64_t counter_;
   Roster after_;
+  std::optional<ServiceSettings> settings_;                      // Before the change.
   absl::flat_hash_map<Ipv4, std::optional<BackendId>> entries_;  // Of the targets. An address has one entry at most.
   std::vector<const Target*> newcomers_;
 };
@@ -169,7 +214,7 @@ class Edit {
 
 const char* to_string(Op op) {
   constexpr std::array names = {"add",    "drain",   "undrain", "weight",  "remove", "apply",
-                                "stamps", "restore", "finish",  "crashed", "rekey"};
+                                "stamps", "restore", "finish",  "crashed", "rekey",  "settings"};
   return names.at(static_cast<size_t>(op));
 }
 
@@ -192,9 +237,13 @@ Effect compare_sets(const BackendSet& before, const BackendSet& after) {
     const Backend& backend = after.backends[index];
     const bool known = index < before.backends.size() && before.backends[index].address == backend.address;
     const Posting old = known ? posting_of(before.backends[index]) : Posting{};
-    if (old != posting_of(backend)) effect.changed.push_back({backend.address, old, posting_of(backend)});
+    const bool new_deadline = known && backend.drain != 0 && backend.drain != before.backends[index].drain;
+    if (old != posting_of(backend) || new_deadline)
+      effect.changed.push_back({backend.address, old, posting_of(backend)});
   }
   effect.count = effect.changed.size();
+  const ServiceSettings none;
+  effect.reason = describe_difference(settings_in(before).value_or(none), settings_in(after).value_or(none));
   return effect;
 }
 
@@ -205,7 +254,7 @@ std::vector<BackendId> free_ids(const BackendSet& set, size_t count) {
 
   std::vector<std::tuple<BackendState, uint64_t, BackendId>> former;
   for (const Backend& backend : set.backends) {
-    if (!backend.is_member()) former.emplace_back(backend.state, backend.changed_at, backend.id);
+    if (!backend.is_member() && !is_note(backend)) former.emplace_back(backend.state, backend.changed_at, backend.id);
   }
   std::ranges::sort(former);
   former.resize(std::min(former.size(), count - ids.size()));

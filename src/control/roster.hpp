@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/change.hpp"
+#include "fleet/drain.hpp"
 
 namespace hover {
 
@@ -23,8 +24,5 @@ Effect apply_change(Roster& roster, const Change& change, uint64_t counter);
 // The next `count` ids for new addresses, or all that are free if there are fewer: the unused, then the removed, and
 // last the abandoned. Of each kind, the one that has been free the longest comes first.
 [[nodiscard]] std::vector<BackendId> free_ids(const BackendSet& set, size_t count);
-
-// Names the drains that `version` begins. Later drains have greater ids.
-[[nodiscard]] inline uint64_t drain_id(const Version& version) { return version.epoch << 44 | version.counter; }
 
 }  // namespace hover

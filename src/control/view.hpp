@@ -16,6 +16,7 @@ struct BackendView {
   std::optional<GateStatus> status;    // The gate's last answer.
   std::optional<Duration> drain_left;  // If the gate has confirmed the drain.
   bool drained = false;                // It has, and holds nothing.
+  Duration deadline{};                 // Of its drain, from the start.
 };
 
 // A balancer or another controller.

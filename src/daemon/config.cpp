@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
 #include "os/udp.hpp"
 
@@ -12,10 +13,7 @@ namespace hover {
 namespace {
 
 constexpr size_t max_controllers = 7;
-// A network may carry more, but a server must not be invited to send what a gate cannot read whole.
-constexpr uint32_t largest_mtu = 9216;
 static_assert(largest_mtu <= PacketBuffers::capacity);
-constexpr int64_t max_drain_deadline_s = 7 * 24 * 3600;
 
 // Nodes bind fixed ports, so no two may share an address. `taken` has those of the lists before.
 std::vector<Ipv4> node_list(const TomlValue& value, size_t least, size_t most, std::set<Ipv4>& taken) {
@@ -33,21 +31,13 @@ std::vector<Ipv4> node_list(const TomlValue& value, size_t least, size_t most, s
   return nodes;
 }
 
-Address service_address(const std::optional<TomlValue>& value, bool ipv4) {
+Address address_in(const std::optional<TomlValue>& value, bool ipv4) {
   if (!value) return {};
-  return value->parse([&](const std::string& text) {
-    const std::optional<Address> address = parse_address(text);
-    if (!address || !*address || address->is_ipv4() != ipv4) {
-      throw Error("\"{:.64}\" is not an address such as {}", text, ipv4 ? "192.0.2.10" : "2001:db8::10");
-    }
-    if (ipv4) (void)node_address(text);
-    return *address;
-  });
+  return value->parse([&](const std::string& text) { return service_address(text, ipv4); });
 }
 
 Service parse_service(const TomlTable& table) {
-  Service service{.ipv4 = service_address(table.find("ipv4"), true),
-                  .ipv6 = service_address(table.find("ipv6"), false)};
+  Service service{.ipv4 = address_in(table.find("ipv4"), true), .ipv6 = address_in(table.find("ipv6"), false)};
   if (!service.ipv4 && !service.ipv6) table.refuse("needs an address: add ipv4, ipv6 or both");
   const std::vector<TomlValue> ports = table.at("ports").list();
   if (ports.empty() || ports.size() > Service::max_ports) {
@@ -79,14 +69,25 @@ Ipv4 node_address(const std::string& text) {
   return *address;
 }
 
+Address service_address(const std::string& text, bool ipv4) {
+  const std::optional<Address> address = parse_address(text);
+  if (!address || !*address || address->is_ipv4() != ipv4) {
+    throw Error("\"{:.64}\" is not an address such as {}", text, ipv4 ? "192.0.2.10" : "2001:db8::10");
+  }
+  if (ipv4) (void)node_address(text);
+  return *address;
+}
+
 FleetConfig parse_config(const TomlValue& document) {
   const TomlTable root = document.table({"service", "network", "sizes"});
   FleetConfig config;
 
-  const TomlTable service = root.at("service").table({"ipv4", "ipv6", "ports", "drain_deadline_s"});
-  config.service = parse_service(service);
-  if (const auto value = service.find("drain_deadline_s")) {
-    config.drain_deadline = std::chrono::seconds(value->integer(1, max_drain_deadline_s));
+  if (const auto section = root.find("service")) {
+    const TomlTable service = section->table({"ipv4", "ipv6", "ports", "drain_deadline_s"});
+    config.service = parse_service(service);
+    if (const auto value = service.find("drain_deadline_s")) {
+      config.drain_deadline = std::chrono::seconds(value->integer(1, max_drain_deadline_s));
+    }
   }
 
   const TomlTable network = root.at("network").table({"controllers", "balancers", "routers", "mtu"});
@@ -95,7 +96,8 @@ FleetConfig parse_config(const TomlValue& document) {
   config.balancers = node_list(network.at("balancers"), 1, FleetConfig::max_balancers, taken);
   if (const auto value = network.find("routers"))
     config.routers = node_list(*value, 0, FleetConfig::max_routers, taken);
-  if (const auto value = network.find("mtu")) config.mtu = std::min<uint32_t>(value->integer(1400, 65535), largest_mtu);
+  if (const auto value = network.find("mtu"))
+    config.mtu = std::min<uint32_t>(value->integer(least_mtu, 65535), largest_mtu);
 
   if (const auto section = root.find("sizes")) {
     const TomlTable sizes = section->table({"tracked_connections", "fleet_connections", "backend_connections"});
@@ -113,7 +115,9 @@ FleetConfig load_config(const std::filesystem::path& path) { return parse_config
 
 std::string format_config(const FleetConfig& config) {
   const Service& service = config.service;
-  std::string text = "# One Windhover fleet. Every node has the same copy.\n\n[service]\n";
+  std::string text =
+      "# One Windhover fleet. [service] and mtu are only its first settings: change them with `hover "
+      "settings`.\n\n[service]\n";
   if (service.ipv4) text += fmt::format("ipv4 = \"{}\"\n", service.ipv4);
   if (service.ipv6) text += fmt::format("ipv6 = \"{}\"\n", service.ipv6);
   text += fmt::format("ports = [{}]\ndrain_deadline_s = {}\n",

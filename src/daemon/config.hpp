@@ -17,6 +17,9 @@ namespace hover {
 // The address of one node. Throws if the text is anything else.
 [[nodiscard]] Ipv4 node_address(const std::string& text);
 
+// The service's address of one family. Throws if the text is anything else.
+[[nodiscard]] Address service_address(const std::string& text, bool ipv4);
+
 // The folder keys/ beside a fleet.toml. A host has only the files that its role reads.
 struct KeyFolder {
   explicit KeyFolder(const std::filesystem::path& config_path) : root(config_path.parent_path() / "keys") {}

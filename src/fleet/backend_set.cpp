@@ -45,10 +45,7 @@ SharedSet sign_set(BackendSet set, const SigningKey& key) {
 
 SharedSet verify_set(BackendSet set, const Signature& signature, std::span<const VerifyingKey> keys) {
   const Version version = version_of(set);
-  const Bytes signed_bytes = encode(version);
-  if (std::ranges::none_of(keys, [&](const auto& key) { return signature_matches(key, signed_bytes, signature); })) {
-    return nullptr;
-  }
+  if (!signed_by_any(keys, encode(version), signature)) return nullptr;
   return std::make_shared<SignedSet>(SignedSet{std::move(set), version, signature});
 }
 

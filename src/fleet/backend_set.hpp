@@ -27,7 +27,7 @@ struct Backend {
   Ipv4 address;
   uint16_t weight = 1;  // From 1 to max_weight.
   BackendState state = BackendState::active;
-  uint64_t drain = 0;       // While draining or leaving: names this drain, and is never used for another. Otherwise 0.
+  uint64_t drain = 0;       // While draining or leaving: names this drain and its deadline (fleet/drain.hpp). Else 0.
   uint64_t changed_at = 0;  // The set's counter when this entry last changed.
 
   [[nodiscard]] bool is_member() const { return state < BackendState::removed; }
@@ -58,6 +58,7 @@ struct FleetSettings {
 
 // The fleet's backends. `backends[i].id` is i, and an entry is replaced but never erased, so the difference between two
 // versions of an epoch is the entries with a later `changed_at`. An address has at most one entry that is a member.
+// A few entries are no backends, and spell the service's settings (fleet/service_settings.hpp).
 struct BackendSet {
   uint64_t epoch = 1;
   uint64_t counter = 0;

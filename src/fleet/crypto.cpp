@@ -41,8 +41,10 @@ Signature sign(const SigningKey& key, ByteView bytes) {
   return out;
 }
 
-bool signature_matches(const VerifyingKey& key, ByteView bytes, const Signature& claimed) {
-  return crypto_sign_verify_detached(claimed.data(), bytes.data(), bytes.size(), key.bytes.data()) == 0;
+bool signed_by_any(std::span<const VerifyingKey> keys, ByteView bytes, const Signature& claimed) {
+  return std::ranges::any_of(keys, [&](const VerifyingKey& key) {
+    return crypto_sign_verify_detached(claimed.data(), bytes.data(), bytes.size(), key.bytes.data()) == 0;
+  });
 }
 
 uint64_t random_seed() {

@@ -34,7 +34,7 @@ struct SigningKey {
 // Ed25519.
 [[nodiscard]] VerifyingKey verifying_key(const SigningKey& key);
 [[nodiscard]] Signature sign(const SigningKey& key, ByteView bytes);
-[[nodiscard]] bool signature_matches(const VerifyingKey& key, ByteView bytes, const Signature& claimed);
+[[nodiscard]] bool signed_by_any(std::span<const VerifyingKey> keys, ByteView bytes, const Signature& claimed);
 
 // From the kernel's generator. State machines are given a seed instead.
 [[nodiscard]] uint64_t random_seed();

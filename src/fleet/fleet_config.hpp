@@ -21,6 +21,7 @@ struct FleetConfig {
   static constexpr size_t max_routers = 512;
   static constexpr uint32_t max_backend_connections = 4'000'000;
 
+  // These and the MTU only give the signed set its first settings, and may be missing. Act on in_force().
   Service service;
   Duration drain_deadline = 10min;
 

@@ -1,9 +1,18 @@
 #include "fleet/in_force.hpp"
 
+#include "fleet/service_settings.hpp"
+
 namespace hover {
 
-InForce in_force(const SignedSet* /*set*/, const FleetConfig& config) {
-  return {config.service, config.service, config.drain_deadline, config.mtu};
+InForce in_force(const SignedSet* set, const FleetConfig& config) {
+  const std::optional<ServiceSettings> settings = set != nullptr ? settings_in(set->set) : std::nullopt;
+  if (!settings) return {config.service, config.service, config.drain_deadline, config.mtu};
+
+  Service opening{.ipv4 = settings->ipv4, .ipv6 = settings->ipv6};
+  std::ranges::copy(settings->ports, opening.ports);
+  Service service = opening;
+  std::ranges::copy(settings->removed_ports, std::begin(service.ports) + settings->ports.size());
+  return {service, opening, std::chrono::seconds(settings->drain_deadline_s), settings->mtu};
 }
 
 }  // namespace hover

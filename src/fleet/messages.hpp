@@ -4,7 +4,9 @@
 #include <variant>
 
 #include "fleet/backend_set.hpp"
+#include "fleet/checkup.hpp"
 #include "fleet/time.hpp"
+#include "fleet/word.hpp"
 #include "packet/claim.hpp"
 #include "packet/numbers.hpp"
 
@@ -37,6 +39,17 @@ struct Greeting {
   uint64_t table_counter = 0;  // Of the set that the balancer's Maglev table was built from.
   Digest table_digest{};
   BalancerLoad load;
+};
+
+// What a balancer or a controller tells the controllers of itself, about once a second.
+struct NodeReport {
+  static constexpr size_t max_fault = 200;
+  static constexpr size_t max_gates = 200;
+
+  std::string release;
+  std::string engine;
+  std::string fault;            // Why it cannot forward, if it cannot.
+  std::vector<Ipv4> data_path;  // Gates that answer it on their control port only.
 };
 
 // Which backends the sending balancer reaches directly: bit i of `bits` is the backend `first + i`.
@@ -198,9 +211,58 @@ struct Explanation {
   std::vector<Ipv4> claimants;
 };
 
+// Asks a balancer which gates claim the flows that are like `first`, for so many of the phone's ports from there on.
+struct FindPhone {
+  static constexpr uint32_t ports = 2048;
+
+  uint64_t serial = 0;
+  Flow first;
+};
+
+// A claim is only a fingerprint, so most of these are chance.
+struct PhoneFound {
+  static constexpr size_t max_claimants = 200;
+
+  struct Claimant {
+    uint16_t phone_port = 0;
+    Ipv4 gate;
+  };
+
+  uint64_t serial = 0;
+  std::vector<Claimant> claimants;
+};
+
+// ---- The word on a drain ----
+
+// Each balancer that relays it adds the node that it came from.
+struct AskDrain {
+  DrainQuestion question;
+  std::vector<Ipv4> way_back;
+};
+
+// A controller's yes. There is no no: a drain that is called off is a change of the set.
+struct DrainStands {
+  DrainQuestion question;
+  Signature signature{};  // Of word_for(question).
+  std::vector<Ipv4> way_back;
+};
+
+// A balancer looks for the quickest way to a controller that has a quorum.
+struct SeekQuorum {
+  uint64_t sent_at = 0;  // On its own clock.
+};
+
+// The answer of such a controller, or of a balancer that knows a way to one.
+struct QuorumPath {
+  uint64_t sent_at = 0;
+  uint16_t round_trip_ms = 0;  // From the sender on.
+  std::vector<Ipv4> beyond;
+};
+
 // A message's type on the wire is its place in this list.
 using Message = std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer,
-                             Explain, Explanation, Orphan>;
+                             Explain, Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup,
+                             NodeReport, FindPhone, PhoneFound>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

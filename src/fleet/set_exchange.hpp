@@ -19,6 +19,8 @@ class SetExchange {
 
   void set_keys(std::vector<VerifyingKey> keys) { keys_ = std::move(keys); }
 
+  [[nodiscard]] std::span<const VerifyingKey> keys() const { return keys_; }
+
   // Null until there is one.
   [[nodiscard]] const SharedSet& set() const { return set_; }
   [[nodiscard]] Version version() const { return set_ ? set_->version : Version{}; }

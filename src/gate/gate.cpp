@@ -124,7 +124,7 @@ Instant Gate::tick(Instant now) {
   if (elapsed > longest_unnoticed_pause) caught_up_at_ = now + catch_up_time;
   elapsed = std::min(elapsed, longest_unnoticed_pause);
 
-  member_.tick(now);
+  member_.tick(now, claims_.connections() != 0 || drain_.handshakes() != 0 || drain_.may_hold_connections());
   follow_standing(now);
   call_balancers(now);
   if (now >= check_listeners_at_) {

@@ -3,45 +3,72 @@
 namespace hover {
 namespace {
 
-struct StoredStanding {
+// The whole signed set follows. So a damaged file, or another fleet's, counts as none, and a host that has restarted
+// can bring a balancer with an older set up to date.
+struct StoredHeader {
   static constexpr uint32_t current_format = 0x57484501;  // "WHE", then 1.
 
   uint32_t format = current_format;
-  Enrolment standing;
   uint64_t life = 0;
-  int64_t drain_began = 0;  // On the clock of that life.
+  uint64_t drain_began_ms = 0;  // On the clock of that life.
+  Digest check{};               // Of the fields above.
 };
+
+StoredHeader checked(StoredHeader header) {
+  header.check = {};
+  header.check = digest(encode(header));
+  return header;
+}
 
 }  // namespace
 
 Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Channel& channel, ByteView stored,
-               uint64_t life, uint64_t /*seed*/, Instant now)
-    : self_(self), config_(config), life_(life), exchange_(channel, keys.set), in_force_(in_force(nullptr, config)) {
-  const auto kept = decode<StoredStanding>(stored);
-  if (!kept || kept->format != StoredStanding::current_format) return;
-  standing_ = kept->standing;
-  drain_began_ = kept->life == life ? Instant(Duration(kept->drain_began)) : now;
+               uint64_t life, uint64_t seed, Instant now)
+    : self_(self),
+      config_(config),
+      life_(life),
+      exchange_(channel, keys.set),
+      in_force_(in_force(nullptr, config)),
+      seeker_(self, config, channel, seed) {
+  StoredHeader header;
+  Reader reader(stored);
+  reader.read(header);
+  if (header.format != StoredHeader::current_format || header.check != checked(header).check) return;
+  if (!exchange_.adopt(load_set(reader.rest(), keys.set))) return;
+  follow_set(now);
+  if (header.life != life) return;
+  drain_began_ = stored_began_ = Instant(std::chrono::milliseconds(static_cast<int64_t>(header.drain_began_ms)));
+  unstored_ = false;
 }
 
 bool Member::handle(const Received& message, Instant now) {
   if (const auto* poll = std::get_if<Poll>(&message.message)) hear(message, *poll, now);
   if (const auto* request = std::get_if<SetRequest>(&message.message)) exchange_.serve(message, *request);
+  if (const auto* word = std::get_if<DrainStands>(&message.message)) seeker_.take(*word, exchange_.keys(), now);
+  if (std::holds_alternative<Hello>(message.message) && is_overdue(now)) seeker_.repeat(message.from);
   const auto* part = std::get_if<SetPart>(&message.message);
   if (part == nullptr || !exchange_.take(message, *part, now)) return false;
-  apply(*exchange_.set(), now);
+  follow_set(now);
   return true;
 }
 
-void Member::tick(Instant now) { exchange_.tick(now); }
-
-std::optional<Bytes> Member::take_to_store() {
-  if (!std::exchange(unstored_, false)) return std::nullopt;
-  return encode(
-      StoredStanding{.standing = standing_, .life = life_, .drain_began = drain_began_.time_since_epoch().count()});
+void Member::tick(Instant now, bool has_connections) {
+  exchange_.tick(now);
+  if (has_connections && is_overdue(now)) seeker_.seek(standing_.entry.drain, drain_deadline(), now);
 }
 
-void Member::apply(const SignedSet& set, Instant now) {
-  if (set.version <= standing_.version) return;
+std::optional<Bytes> Member::take_to_store() {
+  // Hearsay moves a drain's start by a few milliseconds at many polls, which is not worth a write.
+  if (!std::exchange(unstored_, false) && stored_began_ - drain_began_ < 1s) return std::nullopt;
+  stored_began_ = drain_began_;
+  const auto began = std::chrono::ceil<std::chrono::milliseconds>(drain_began_.time_since_epoch());
+  Bytes bytes = encode(checked({.life = life_, .drain_began_ms = static_cast<uint64_t>(began.count())}));
+  std::ranges::copy(store_set(*exchange_.set()), std::back_inserter(bytes));
+  return bytes;
+}
+
+void Member::follow_set(Instant now) {
+  const SignedSet& set = *exchange_.set();
   const Backend* found = set.set.find(self_);
   const Backend entry = found != nullptr ? *found : Enrolment{}.entry;
   if (entry.drain != standing_.entry.drain) drain_began_ = now;
@@ -57,17 +84,17 @@ bool Member::is_behind(const Poll& poll) const {
 
 void Member::hear(const Received& message, const Poll& poll, Instant now) {
   // Changes to other backends are no concern of a gate, so 1,800 of them do not fetch each one.
-  if (is_behind(poll) || !exchange_.set()) exchange_.heard(message, poll.version, now);
-  if (poll.version > newest_poll_.version) newest_poll_ = poll;
-  in_touch_until_ = now + 1s;
+  if (is_behind(poll)) exchange_.heard(message, poll.version, now);
+  seeker_.hear_from(message.via ? message.via : message.from, now);
   if (is_draining() && poll.drain.drain == standing_.entry.drain) poll.drain.backdate(drain_began_, now);
 }
 
-bool Member::must_close(Instant now) const {
-  if (now >= in_touch_until_ || is_behind(newest_poll_)) return false;
-  // The margin covers a clock that runs fast by twice what NTP will ever slew it.
+// The margin covers a clock that runs fast by twice what NTP will ever slew it.
+bool Member::is_overdue(Instant now) const {
   return is_draining() && now - drain_began_ > drain_deadline() + drain_deadline() / 1000;
 }
+
+bool Member::must_close(Instant now) const { return is_overdue(now) && seeker_.has_word(standing_.entry.drain, now); }
 
 DrainAge Member::drain_age(Instant now) const { return DrainAge::since(standing_.entry.drain, drain_began_, now); }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "fleet/drain.hpp"
 #include "fleet/in_force.hpp"
 #include "fleet/set_exchange.hpp"
+#include "gate/word_seeker.hpp"
 
 namespace hover {
 
@@ -18,18 +20,20 @@ struct Enrolment {
 // them durably before anything else is sent, and give them to the next process.
 class Member {
  public:
-  // `life` changes when the host restarts, and with it the meaning of its clock.
+  // `life` changes when the host restarts, and with it the meaning of its clock. `seed` must be random, and
+  // no other use of it may show it to another node.
   Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Channel& channel, ByteView stored, uint64_t life,
          uint64_t seed, Instant now);
 
   // Returns whether the standing or the settings may have changed. A poll is heard here, but not answered.
   bool handle(const Received& message, Instant now);
-  void tick(Instant now);
+  // A gate that has nothing to close needs no word, and does not ask for one.
+  void tick(Instant now, bool has_connections = true);
   void set_keys(const NodeKeys& keys) { exchange_.set_keys(keys.set); }
 
   [[nodiscard]] std::optional<Bytes> take_to_store();
 
-  // Of the set that it can serve, which a new process has yet to fetch.
+  // Of the set that it can serve.
   [[nodiscard]] Version version() const { return exchange_.version(); }
   [[nodiscard]] const Enrolment& standing() const { return standing_; }
 
@@ -37,17 +41,19 @@ class Member {
   [[nodiscard]] const Service& service() const { return in_force_.service; }
   [[nodiscard]] const Service& opening() const { return in_force_.opening; }
   [[nodiscard]] uint32_t mtu() const { return in_force_.mtu; }
-  [[nodiscard]] Duration drain_deadline() const { return in_force_.drain_deadline; }
+  // Of the drain, or of the fleet if there is none.
+  [[nodiscard]] Duration drain_deadline() const { return deadline_of(standing_.entry.drain, in_force_.drain_deadline); }
 
   [[nodiscard]] bool is_active() const { return standing_.entry.state == BackendState::active; }
   [[nodiscard]] bool is_draining() const { return standing_.entry.drain != 0; }
-  // Only while it is in touch and up to date: the drain may have been called off without its knowing.
+  // Only on a quorum's fresh word: the drain may have been called off without its knowing.
   [[nodiscard]] bool must_close(Instant now) const;
   [[nodiscard]] DrainAge drain_age(Instant now) const;
 
  private:
-  void apply(const SignedSet& set, Instant now);
+  void follow_set(Instant now);
   void hear(const Received& message, const Poll& poll, Instant now);
+  [[nodiscard]] bool is_overdue(Instant now) const;
   [[nodiscard]] bool is_behind(const Poll& poll) const;
 
   Ipv4 self_;
@@ -57,9 +63,9 @@ class Member {
   InForce in_force_;
   Enrolment standing_;
   Instant drain_began_;
+  Instant stored_began_;
   bool unstored_ = false;
-  Poll newest_poll_;
-  Instant in_touch_until_;
+  WordSeeker seeker_;
 };
 
 }  // namespace hover

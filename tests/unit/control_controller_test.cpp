@@ -28,10 +28,6 @@ class Controllers : public testing::Test, public ControlRig {
     commit(change(Op::add, first));
     run(1s);
   }
-
-  void restart_all(bool bootstrap = false) {
-    for (size_t index = 0; index < 3; ++index) restart(index, bootstrap);
-  }
 };
 
 TEST_F(Controllers, BalancerIsSentAChangeBeforeItIsAcknowledged) {
@@ -48,6 +44,28 @@ TEST_F(Controllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
   run(1s);
   EXPECT_EQ(balancer().version(), outcome.version);
   EXPECT_TRUE(controller(1).view(now).tables_agree);
+}
+
+TEST_F(Controllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
+  gate(first).stubborn = true;
+  size_t polls = 0;
+  intercept = [&](Ipv4 from, const Datagram& datagram) {
+    return polls += from == Ipv4{1} && datagram.to == first, false;
+  };
+  for (int request = 0; request < 100; ++request) submit(change(Op::drain, first));
+  run(1s);
+  EXPECT_LE(polls, 110);
+}
+
+TEST_F(Controllers, BalancerThatDoesNotGreetIsGreeted) {
+  size_t greetings = 0;
+  intercept = [&](Ipv4 from, const Datagram& datagram) {
+    greetings += datagram.to == balancer_address ? 1 : 0;
+    return from == balancer_address;
+  };
+  restart_all();
+  run(1s);
+  EXPECT_GT(greetings, 0);
 }
 
 TEST_F(Controllers, NothingIsAcknowledgedWithoutAQuorum) {

@@ -27,12 +27,16 @@ class ControlRig {
   using StoreLink = std::function<StoreReply(size_t controller, const StoreCall&)>;
 
   ControlRig() {
-    for (size_t index = 0; index < controllers_.size(); ++index) restart(index, true);
+    restart_all(true);
     run(2s);
   }
 
+  FleetConfig fleet{.drain_deadline = drain_deadline, .controllers = {{1}, {2}, {3}}, .balancers = {balancer_address}};
   MemoryStore store;
-  StoreLink link;      // Stands between the controllers and the store, if set.
+  StoreLink link;  // Stands between the controllers and the store, if set.
+  // Sees each datagram first, and returns true to keep it. So a test can add nodes of its own.
+  std::function<bool(Ipv4 from, const Datagram&)> intercept;
+  std::function<void()> each_step;
   std::set<Ipv4> cut;  // These hear nothing, and are not heard.
   Instant now = Instant{} + 1h;
   SigningKey signing{{7}};
@@ -45,10 +49,12 @@ class ControlRig {
   }
 
   void restart(size_t index, bool bootstrap = false) {
-    const FleetConfig fleet{
-        .drain_deadline = drain_deadline, .controllers = {{1}, {2}, {3}}, .balancers = {balancer_address}};
     controllers_.at(index) = std::make_unique<Controller>(
         Controller::Options{fleet.controllers[index], fleet, keys, signing, bootstrap, ++seed_}, now);
+  }
+
+  void restart_all(bool bootstrap = false) {
+    for (size_t index = 0; index < controllers_.size(); ++index) restart(index, bootstrap);
   }
 
   Ticket submit(Change change, size_t index = 0) {
@@ -87,14 +93,15 @@ class ControlRig {
       if (now.time_since_epoch() % 100ms == 0ms) channel_.send(address, Greeting{.version = exchange_.version()});
     }
     exchange_.tick(now);
+    if (each_step) each_step();
     for (const Datagram& datagram : channel_.take_outgoing()) deliver(balancer_address, datagram);
     for (auto& [address, puppet] : gates_) {
       for (const Datagram& datagram : puppet.channel.take_outgoing()) deliver(address, datagram);
     }
   }
 
- private:
   void deliver(Ipv4 from, const Datagram& datagram) {
+    if (intercept && intercept(from, datagram)) return;
     if (cut.contains(from) || cut.contains(datagram.to)) return;
     if (datagram.to.value <= controllers_.size()) {
       controller(datagram.to.value - 1).handle_message(from, datagram.bytes, now);
@@ -106,6 +113,7 @@ class ControlRig {
     }
   }
 
+ private:
   void play_balancer(const Received& received) {
     std::visit(Match{[&](const Greeting& greeting) { exchange_.heard(received, greeting.version, now); },
                      [&](const SetRequest& request) { exchange_.serve(received, request); },

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "balancer/balancer.hpp"
+#include "control/notary.hpp"
 #include "gate/gate.hpp"
 #include "os/files.hpp"
 #include "support/model_host.hpp"
@@ -165,6 +166,7 @@ class SmallFleet {
   Instant now = Instant{} + 1h;
   FleetConfig config{.service = test_service,
                      .drain_deadline = 5s,
+                     .controllers = {controller},
                      .routers = {router},
                      .tracked_connections = 4096,
                      .fleet_connections = 1};
@@ -199,6 +201,8 @@ class SmallFleet {
     const auto post = [](std::vector<Flight>& flights, Ipv4 from, std::vector<Datagram> datagrams) {
       for (Datagram& datagram : datagrams) flights.emplace_back(from, std::move(datagram));
     };
+    if (notary_.begin_read(now)) notary_.end_read(&set, config.drain_deadline);
+    notary_.tick(signing_key_);
     post(messages_, controller, control_.take_outgoing());
     for (size_t i = 0; i < backends.size(); ++i) {
       if (!backends[i].machine) continue;
@@ -226,7 +230,9 @@ class SmallFleet {
   }
 
   void carry_message(Ipv4 from, const Datagram& datagram) {
-    if (datagram.to == controller) std::ignore = control_.receive(from, datagram.bytes);
+    if (const auto got = datagram.to == controller ? control_.receive(from, datagram.bytes) : std::nullopt) {
+      if (const auto* ask = std::get_if<AskDrain>(&got->message)) notary_.ask(*got, *ask);
+    }
     if (auto* node = running(backends, backend_address(0), datagram.to)) {
       ++node->messages;
       node->machine->handle_message(from, datagram.bytes, now);
@@ -258,6 +264,7 @@ class SmallFleet {
 
   SigningKey signing_key_{{6}};
   Channel control_{controller, keys.control, 0};
+  Notary notary_{control_};
   SetExchange control_set_{control_, keys.set};
   std::vector<Flight> messages_;
   std::multimap<Instant, Flight> from_gates_;

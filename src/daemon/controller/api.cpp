@@ -62,6 +62,7 @@ const Api::Route* Api::find_route(std::string_view path) {
       {"POST", "/v1/restore", {}, &Api::restore},
       {"GET", "/v1/backends", {"address"}, &Api::backends},
       {"GET", "/v1/status", {"backends"}, &Api::status},
+      {"GET", "/v1/settings", {}, &Api::settings},
       {"GET", "/v1/log", {"limit"}, &Api::log},
       {"GET", "/v1/explain", {"client", "port"}, &Api::explain},
       {"GET", "/v1/backup", {}, &Api::backup},
@@ -123,7 +124,7 @@ void Api::change(HttpRequest& request, const Respond& respond) {
 }
 
 void Api::restore(HttpRequest& request, const Respond& respond) {
-  commit(parse_restore(request.body, options_.fleet), request, respond);
+  commit(parse_restore(request.body, loop_.service()), request, respond);
 }
 
 void Api::backends(HttpRequest& request, const Respond& respond) {
@@ -155,6 +156,13 @@ void Api::status(HttpRequest& request, const Respond& respond) {
   });
 }
 
+void Api::settings(HttpRequest& /*request*/, const Respond& respond) {
+  read(respond, [](const Controller& controller, bool stale, Instant) -> Render {
+    if (!controller.set()) return no_set;
+    return [stale, view = FleetView{controller.set()}] { return answer(set_json(view, stale)); };
+  });
+}
+
 void Api::log(HttpRequest& request, const Respond& respond) {
   const size_t limit = request.query.contains("limit") ? parse_number("limit", request.query["limit"], Ledger::max_log)
                                                        : default_log_limit;
@@ -173,13 +181,13 @@ void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
   read(respond, [this](const Controller& controller, bool, Instant) -> Render {
     if (controller.ledger().head() == Head{}) return no_set;
     return [this, whole = controller.ledger().whole()] {
-      return HttpResponse{.body = format_backup(whole, options_.fleet) + "\n"};
+      return HttpResponse{.body = format_backup(whole, loop_.service()) + "\n"};
     };
   });
 }
 
 void Api::explain(HttpRequest& request, const Respond& respond) {
-  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], options_.fleet.service);
+  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], loop_.service());
   loop_.ask([flows](Controller& controller, Ticket ticket, Instant time) { controller.explain(ticket, flows, time); },
             [this, respond](const Controller& controller, Controller::Answer found, Instant) {
               render(respond, [reports = std::get<std::vector<FlowReport>>(std::move(found.result)),

@@ -45,6 +45,7 @@ class Api {
   void restore(HttpRequest& request, const Respond& respond);
   void backends(HttpRequest& request, const Respond& respond);
   void status(HttpRequest& request, const Respond& respond);
+  void settings(HttpRequest& request, const Respond& respond);
   void log(HttpRequest& request, const Respond& respond);
   void explain(HttpRequest& request, const Respond& respond);
   void backup(HttpRequest& request, const Respond& respond);

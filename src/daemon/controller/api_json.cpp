@@ -50,9 +50,22 @@ json::object effect_json(const Effect& effect) {
                         {"before", standing_json(difference.before)},
                         {"after", standing_json(difference.after)}};
   };
-  return {{"count", effect.count},
-          {"changed", list_of(effect.changed, difference_json)},
-          {"stamps", {{"before", effect.stamps_before}, {"after", effect.stamps_after}}}};
+  json::object object{{"count", effect.count},
+                      {"changed", list_of(effect.changed, difference_json)},
+                      {"stamps", {{"before", effect.stamps_before}, {"after", effect.stamps_after}}}};
+  if (!effect.reason.empty()) object["settings"] = effect.reason;
+  return object;
+}
+
+json::value settings_json(const std::optional<ServiceSettings>& settings) {
+  if (!settings) return nullptr;
+  const auto address = [](const Address& one) { return known_if(static_cast<bool>(one), to_string(one)); };
+  return {{"ipv4", address(settings->ipv4)},
+          {"ipv6", address(settings->ipv6)},
+          {"ports", json::value_from(settings->ports)},
+          {"removed_ports", json::value_from(settings->removed_ports)},
+          {"drain_deadline_s", settings->drain_deadline_s},
+          {"mtu", settings->mtu}};
 }
 
 json::object backend_json(const BackendView& view) {
@@ -68,6 +81,7 @@ json::object backend_json(const BackendView& view) {
           {"handshakes", known_if(view.status.has_value(), status.handshakes)},
           {"opened", known_if(view.status.has_value(), status.opened)},
           {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},
+          {"deadline_s", known_if(view.backend.drain != 0, view.deadline / 1s)},
           {"drained", view.drained}};
 }
 
@@ -113,9 +127,10 @@ json::object totals_json(const std::vector<BackendView>& backends) {
 
 json::object log_entry_json(const LogEntry& entry) {
   const auto time = static_cast<std::time_t>(entry.unix_seconds);
+  const Op op = entry.op == Op::stamps && !entry.effect.reason.empty() ? Op::settings : entry.op;
   json::object object{{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(time))},
                       {"who", entry.who},
-                      {"op", to_string(entry.op)},
+                      {"op", to_string(op)},
                       {"force", entry.force},
                       {"epoch", entry.epoch},
                       {"counter", entry.counter}};
@@ -168,7 +183,10 @@ json::object restore_json(const Outcome& outcome) {
 }
 
 json::object set_json(const FleetView& view, bool stale) {
-  return {{"version", version_json(view.set->version)}, {"stale", stale}, {"stamps", view.set->set.settings.stamps}};
+  return {{"version", version_json(view.set->version)},
+          {"stale", stale},
+          {"stamps", view.set->set.settings.stamps},
+          {"settings", settings_json(settings_in(view.set->set))}};
 }
 
 json::array backends_json(std::vector<BackendView> backends) {

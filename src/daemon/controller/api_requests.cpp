@@ -20,6 +20,7 @@ using Names = std::vector<std::string_view>;
 constexpr int backup_format = 1;
 constexpr size_t max_request_id = 64;
 constexpr size_t max_depth = 8;
+constexpr Ipv4 localhost{0x7f000001};
 
 json::object parse_object(std::string_view body) {
   if (body.starts_with("\xef\xbb\xbf")) body.remove_prefix(3);
@@ -59,6 +60,52 @@ std::optional<uint16_t> weight_in(const json::object& object) {
   return value->as_int64();
 }
 
+uint32_t number_from(const json::value& value, std::string_view name, uint32_t least, uint32_t most) {
+  if (!value.is_int64() || value.as_int64() < least || value.as_int64() > most) {
+    throw Error("{}: must be a whole number from {} to {}", name, least, most);
+  }
+  return value.as_int64();
+}
+
+std::optional<uint32_t> number_in(const json::object& object, std::string_view name, uint32_t least, uint32_t most) {
+  if (!object.contains(name)) return std::nullopt;
+  return number_from(object.at(name), name, least, most);
+}
+
+std::vector<uint16_t> ports_in(const json::object& object, std::string_view name) {
+  if (!object.contains(name)) return {};
+  const json::array* list = object.at(name).if_array();
+  if (list == nullptr || list->size() > Service::max_ports) {
+    throw Error("{}: must be a list of up to {} ports", name, Service::max_ports);
+  }
+  std::vector<uint16_t> ports;
+  for (const json::value& port : *list) ports.push_back(number_from(port, name, 1, UINT16_MAX));
+  return ports;
+}
+
+std::optional<Address> address_in(const json::object& object, std::string_view name) {
+  if (!object.contains(name)) return std::nullopt;
+  if (object.at(name).is_null()) return Address{};
+  const std::string text = boost::trim_copy(text_in(object, name));
+  try {
+    return service_address(text, name == "ipv4");
+  } catch (const Error& error) {
+    throw Error("{}: {}", name, error.what());
+  }
+}
+
+SettingsEdit settings_edit_in(const json::object& object) {
+  SettingsEdit edit{.ipv4 = address_in(object, "ipv4"),
+                    .ipv6 = address_in(object, "ipv6"),
+                    .drain_deadline_s = number_in(object, "drain_deadline_s", 1, max_drain_deadline_s),
+                    .add_ports = ports_in(object, "add_ports"),
+                    .remove_ports = ports_in(object, "remove_ports")};
+  if (const auto mtu = number_in(object, "mtu", least_mtu, UINT16_MAX)) edit.mtu = std::min(*mtu, largest_mtu);
+  const auto both = std::ranges::find_first_of(edit.add_ports, edit.remove_ports);
+  if (both != edit.add_ports.end()) throw Error("remove_ports: {} is to be added too; keep one", *both);
+  return edit;
+}
+
 std::optional<BackendState> state_in(const json::object& object) {
   if (!object.contains("state")) return std::nullopt;
   for (const BackendState state : {BackendState::active, BackendState::draining}) {
@@ -69,7 +116,7 @@ std::optional<BackendState> state_in(const json::object& object) {
 
 Op op_in(const json::object& object) {
   Names names;
-  for (const Op op : {Op::add, Op::drain, Op::undrain, Op::weight, Op::remove, Op::apply, Op::stamps}) {
+  for (const Op op : {Op::add, Op::drain, Op::undrain, Op::weight, Op::remove, Op::apply, Op::stamps, Op::settings}) {
     if (object.contains("op") && object.at("op") == to_string(op)) return op;
     names.emplace_back(to_string(op));
   }
@@ -77,6 +124,27 @@ Op op_in(const json::object& object) {
 }
 
 bool takes_weight(Op op) { return op == Op::add || op == Op::weight || op == Op::apply; }
+
+Names fields_of(Op op) {
+  Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
+  if (op == Op::settings) names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
+  names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms"});
+  if (takes_weight(op)) names.emplace_back("weight");
+  if (op == Op::drain || op == Op::remove) names.emplace_back("deadline_s");
+  return names;
+}
+
+// Any address may be drained or removed, since an earlier release may have let it in.
+void check_newcomer(Ipv4 address, const FleetConfig& fleet) {
+  // A fleet that is tried out on one host has all its nodes on loopback.
+  const auto on_loopback = [](Ipv4 node) { return node.value >> 24 == 127; };
+  if (address == localhost || (on_loopback(address) && std::ranges::none_of(fleet.balancers, on_loopback))) {
+    throw Error("{} is a loopback address; give the one at which balancers reach the backend", address);
+  }
+  if (std::ranges::count(fleet.controllers, address) + std::ranges::count(fleet.balancers, address) > 0) {
+    throw Error("{} is a controller or a balancer; a backend needs an address of its own", address);
+  }
+}
 
 Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   if (!value.is_string() && !value.is_object()) throw Error("must be an address, or an object with one");
@@ -87,10 +155,7 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   allow_only(entry, names);
 
   const Ipv4 address = node_address(boost::trim_copy(text_in(entry, "address")));
-  const bool taken = std::ranges::count(fleet.controllers, address) + std::ranges::count(fleet.balancers, address) > 0;
-  if (taken && (op == Op::add || op == Op::apply)) {
-    throw Error("{} is a controller or a balancer; a backend needs an address of its own", address);
-  }
+  if (op == Op::add || op == Op::apply) check_newcomer(address, fleet);
   return {address, weight_in(entry), state_in(entry)};
 }
 
@@ -137,20 +202,26 @@ Duration wait_in(const json::object& object) {
 
 std::string service_name(const Service& service) { return to_string(service.ipv4 ? service.ipv4 : service.ipv6); }
 
+// A backup may be from before the service gained an address. A controller that knows of no service takes any.
+bool is_ours(const std::string& name, const Service& service) {
+  return (!service.ipv4 && !service.ipv6) || service.has_address(parse_address(name).value_or(Address{}));
+}
+
 }  // namespace
 
 Change parse_change(std::string_view body, const FleetConfig& fleet) {
   const json::object object = parse_object(body);
   Change change{.op = op_in(object)};
-  Names names = {"op", change.op == Op::stamps ? "enabled" : "backends", "force", "dry_run", "request_id", "waited_ms"};
-  if (takes_weight(change.op)) names.emplace_back("weight");
-  allow_only(object, names);
+  allow_only(object, fields_of(change.op));
 
   change.force = flag_in(object, "force").value_or(false);
   change.dry_run = flag_in(object, "dry_run").value_or(false);
   change.request_id = request_id_in(object);
   change.waited = wait_in(object);
-  if (change.op != Op::stamps) {
+  change.deadline_s = number_in(object, "deadline_s", 1, max_drain_deadline_s);
+  if (change.op == Op::settings) {
+    change.settings = settings_edit_in(object);
+  } else if (change.op != Op::stamps) {
     change.targets = targets_in(object, change.op, fleet);
   } else if (const std::optional<bool> enabled = flag_in(object, "enabled")) {
     change.stamps = *enabled;
@@ -160,25 +231,25 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   return change;
 }
 
-std::string format_backup(const Record& whole, const FleetConfig& fleet) {
+std::string format_backup(const Record& whole, const Service& service) {
   const Bytes data = encode(whole);
   const auto is_member = [](const Record::Entry& entry) { return entry.backend.is_member(); };
   return json::serialize(json::object{{"format", backup_format},
-                                      {"service", service_name(fleet.service)},
+                                      {"service", service_name(service)},
                                       {"version", {{"epoch", whole.epoch}, {"counter", whole.counter}}},
                                       {"backends", std::ranges::count_if(whole.entries, is_member)},
                                       {"checksum", to_base64(digest(data))},
                                       {"data", to_base64(data)}});
 }
 
-Change parse_restore(std::string_view body, const FleetConfig& fleet) {
+Change parse_restore(std::string_view body, const Service& service) {
   const json::object object = parse_object(body);
   if (!object.contains("format") || object.at("format") != backup_format) {
     throw Error("format: must be {}; send a file that `hover backup` of this version wrote", backup_format);
   }
   allow_only(object, {"format", "service", "version", "backends", "checksum", "data", "request_id"});
-  if (text_in(object, "service") != service_name(fleet.service)) {
-    throw Error("service: this is a backup of another fleet; take one of {}", service_name(fleet.service));
+  if (!is_ours(text_in(object, "service"), service)) {
+    throw Error("service: this is a backup of another fleet; take one of {}", service_name(service));
   }
   const std::optional<Bytes> data = from_base64(text_in(object, "data"));
   if (!data || to_base64(digest(*data)) != text_in(object, "checksum")) {

@@ -11,8 +11,8 @@ namespace hover {
 [[nodiscard]] Change parse_change(std::string_view body, const FleetConfig& fleet);
 
 // The body is a document from format_backup().
-[[nodiscard]] Change parse_restore(std::string_view body, const FleetConfig& fleet);
-[[nodiscard]] std::string format_backup(const Record& whole, const FleetConfig& fleet);
+[[nodiscard]] Change parse_restore(std::string_view body, const Service& service);
+[[nodiscard]] std::string format_backup(const Record& whole, const Service& service);
 
 // "A,B,C", sorted.
 [[nodiscard]] std::vector<Ipv4> parse_addresses(const std::string& list);

@@ -1,5 +1,7 @@
 #include "daemon/controller/controller_loop.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/post.hpp>
 #include <ctime>
 
@@ -9,13 +11,34 @@ namespace hover {
 
 ControllerLoop::ControllerLoop(const Controller::Options& options, UdpSocket socket, EtcdStore store)
     : controller_(options, now()),
+      in_file_(settings_in(options.fleet)),
       socket_(std::move(socket)),
       metrics_("controller", options.address, options.keys),
+      service_(options.fleet.service),
       store_(std::move(store)) {}
 
 void ControllerLoop::set_keys(const NodeKeys& keys, const SigningKey& signing) {
   controller_.set_keys(keys, signing, now());
   metrics_.set_keys(keys);
+}
+
+Service ControllerLoop::service() const {
+  const std::scoped_lock lock(mutex_);
+  return service_;
+}
+
+void ControllerLoop::notice_settings() {
+  const SharedSet& set = controller_.set();
+  if (!set || set->set.settings.changed_at == settings_changed_at_) return;
+  settings_changed_at_ = set->set.settings.changed_at;
+  const std::optional<ServiceSettings> in_set = settings_in(set->set);
+  if (!in_set && !in_file_) spdlog::warn("the service has no address or port; give them with `hover settings`");
+  if (const std::string difference = in_set && in_file_ ? describe_difference(*in_file_, *in_set) : "";
+      !difference.empty()) {
+    spdlog::info("the set's settings are in force, not fleet.toml's: {}; `hover settings` changes them", difference);
+  }
+  const std::scoped_lock lock(mutex_);
+  service_ = controller_.settings().service;
 }
 
 void ControllerLoop::post(Job job) {
@@ -52,6 +75,7 @@ void ControllerLoop::turn() {
   const size_t count = incoming_.receive(socket_);
   for (size_t i = 0; i < count; ++i) controller_.handle_message(incoming_.source(i), incoming_.bytes(i), time);
   controller_.tick(time);
+  notice_settings();
 
   // The balancers' copy leaves before the acknowledgement does.
   outgoing_.send(controller_.take_datagrams());

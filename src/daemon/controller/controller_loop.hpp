@@ -28,6 +28,9 @@ class ControllerLoop {
   // `question` makes a request under the ticket that it is given, and `reader` gets the answer.
   void ask(Question question, Reader reader);
 
+  // The service in force. Any thread may ask.
+  [[nodiscard]] Service service() const;
+
   // Only between calls of run().
   void set_keys(const NodeKeys& keys, const SigningKey& signing);
 
@@ -36,8 +39,11 @@ class ControllerLoop {
 
  private:
   void turn();
+  void notice_settings();
 
   Controller controller_;
+  std::optional<ServiceSettings> in_file_;
+  uint64_t settings_changed_at_ = 0;
   UdpSocket socket_;
   ReceiveBatch incoming_;
   SendBatch outgoing_{socket_};
@@ -45,7 +51,8 @@ class ControllerLoop {
   Ticket last_ticket_ = 0;
   absl::flat_hash_map<Ticket, Reader> readers_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  Service service_;
   std::vector<Job> jobs_;
   Doorbell doorbell_;
 

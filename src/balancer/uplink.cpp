@@ -1,0 +1,96 @@
+#include "balancer/uplink.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Duration probe_interval = 500ms;
+constexpr Duration path_life = 1250ms;  // Outlasts one lost probe.
+constexpr Duration prompt = 500ms;
+constexpr Duration hop_cost = 20ms;  // So that noise does not pick the longer path.
+constexpr Duration forget_controller_after = 10min;
+constexpr uint32_t most_relayed_for_gate = 4;
+
+uint64_t milliseconds_of(Instant time) { return time.time_since_epoch() / 1ms; }
+
+}  // namespace
+
+Uplink::Uplink(Ipv4 self, const std::vector<Ipv4>& controllers, Channel& channel, const Peers& peers)
+    : self_(self), channel_(channel), peers_(peers) {
+  for (const Ipv4 controller : controllers) controllers_[controller] = Instant::max();
+}
+
+void Uplink::handle(const Received& message, Instant now) {
+  std::visit(Match{[&](const Greeting& greeting) {
+                     if (greeting.role != Role::controller) return;
+                     Instant& forget_at = controllers_[message.from];
+                     forget_at = std::max(forget_at, now + forget_controller_after);
+                   },
+                   [&](const SeekQuorum& probe) {
+                     const Path* path = best_path(now);
+                     if (path == nullptr) return;
+                     const auto round_trip_ms = static_cast<uint16_t>(path->round_trip / 1ms);
+                     channel_.reply(message, QuorumPath{probe.sent_at, round_trip_ms, path->nodes});
+                   },
+                   [&](const QuorumPath& offer) { learn(message.from, offer, now); },
+                   [&](const AskDrain& ask) { relay(message.from, ask, now); },
+                   [&](const DrainStands& word) { relay(word); }, [](const auto& /*other*/) {}},
+             message.message);
+}
+
+void Uplink::tick(Instant now) {
+  if (now < probe_at_) return;
+  probe_at_ = now + probe_interval;
+  relayed_.clear();
+  std::erase_if(controllers_, [&](const auto& entry) { return now > entry.second; });
+  std::erase_if(paths_, [&](const auto& entry) { return now > entry.second.good_until; });
+
+  const SeekQuorum probe{milliseconds_of(now)};
+  for (const Ipv4 controller : controllers()) channel_.send(controller, probe);
+  const Path* path = best_path(now);
+  if (path != nullptr && path->nodes.size() == 1 && path->round_trip < prompt) return;
+  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, probe);
+}
+
+std::vector<Ipv4> Uplink::controllers() const {
+  std::vector<Ipv4> addresses;
+  addresses.reserve(controllers_.size());
+  for (const auto& [address, forget_at] : controllers_) addresses.push_back(address);
+  return addresses;
+}
+
+void Uplink::learn(Ipv4 neighbour, const QuorumPath& offer, Instant now) {
+  const uint64_t waited_ms = std::min<uint64_t>(milliseconds_of(now) - offer.sent_at, UINT16_MAX);
+  Path path{{neighbour}, std::chrono::milliseconds(waited_ms + offer.round_trip_ms) + hop_cost, now + path_life};
+  path.nodes.insert(path.nodes.end(), offer.beyond.begin(), offer.beyond.end());
+  const bool loops = std::ranges::count(path.nodes, self_) > 0;
+  if (loops || path.nodes.size() > max_word_relays || path.round_trip >= word_life) {
+    paths_.erase(neighbour);
+  } else {
+    paths_[neighbour] = std::move(path);
+  }
+}
+
+void Uplink::relay(Ipv4 from, AskDrain ask, Instant now) {
+  const Path* path = best_path(now);
+  if (path == nullptr || ask.way_back.size() >= max_word_relays || relayed_.size() >= max_backends) return;
+  if (++relayed_[ask.question.gate] > most_relayed_for_gate) return;
+  ask.way_back.push_back(from);
+  channel_.send(path->nodes.front(), ask);
+}
+
+void Uplink::relay(DrainStands word) {
+  if (word.way_back.empty() || word.way_back.size() > max_word_relays) return;
+  const Ipv4 next = word.way_back.back();
+  word.way_back.pop_back();
+  channel_.send(next, word);
+}
+
+const Uplink::Path* Uplink::best_path(Instant now) const {
+  const Path* best = nullptr;
+  for (const auto& [neighbour, path] : paths_) {
+    if (now <= path.good_until && (best == nullptr || path.round_trip < best->round_trip)) best = &path;
+  }
+  return best;
+}
+
+}  // namespace hover

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "balancer/peers.hpp"
+#include "fleet/channel.hpp"
+
+namespace hover {
+
+// A balancer's way to the control plane: which controllers there are, and the quickest path to one that has a quorum.
+// It relays gates' questions about their drains along that path, and the signed answers back.
+//
+// It probes the controllers twice a second and, only while none answers promptly, its peers too. Each peer answers with
+// its own path, so a chain of balancers finds its way round any partition that leaves one.
+class Uplink {
+ public:
+  Uplink(Ipv4 self, const std::vector<Ipv4>& controllers, Channel& channel, const Peers& peers);
+
+  // Give it every message. It ignores those that are not its own.
+  void handle(const Received& message, Instant now);
+  void tick(Instant now);
+
+  // The configured ones, and any other that has greeted this balancer.
+  [[nodiscard]] std::vector<Ipv4> controllers() const;
+
+ private:
+  struct Path {
+    std::vector<Ipv4> nodes;  // From the next hop to the controller.
+    Duration round_trip{};
+    Instant good_until;
+  };
+
+  void learn(Ipv4 neighbour, const QuorumPath& offer, Instant now);
+  void relay(Ipv4 from, AskDrain ask, Instant now);
+  void relay(DrainStands word);
+  [[nodiscard]] const Path* best_path(Instant now) const;
+
+  Ipv4 self_;
+  Channel& channel_;
+  const Peers& peers_;
+  std::map<Ipv4, Instant> controllers_;          // When each is forgotten.
+  std::map<Ipv4, Path> paths_;                   // By next hop.
+  absl::flat_hash_map<Ipv4, uint32_t> relayed_;  // For each gate, since the last probe.
+  Instant probe_at_;
+};
+
+}  // namespace hover

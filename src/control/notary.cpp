@@ -1,0 +1,59 @@
+#include "control/notary.hpp"
+
+#include "fleet/drain.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Duration read_interval = 100ms;
+constexpr size_t most_copies = 10;
+constexpr size_t gates_per_tick = 64;  // A few milliseconds of signing, which is all that a change may wait.
+
+// A backend that has left the set is sent no more packets, so its drain can only be finished.
+bool stands(const Backend& entry, const DrainQuestion& question, Duration fleet_deadline) {
+  if (!entry.is_member()) return true;
+  return entry.drain != 0 && entry.drain == question.drain &&
+         deadline_of(entry.drain, fleet_deadline) <= question.deadline_s * 1s;
+}
+
+}  // namespace
+
+void Notary::ask(const Received& message, const AskDrain& ask) {
+  if (ask.way_back.size() > max_word_relays || waiting_.size() >= max_backends) return;
+  std::vector<Copy>& copies = waiting_[ask.question.gate];
+  if (copies.size() == most_copies) copies.erase(copies.begin());
+  copies.push_back({message.from, ask});
+}
+
+bool Notary::begin_read(Instant now) {
+  if (waiting_.empty() || !round_.empty() || now < read_at_) return false;
+  round_.swap(waiting_);
+  read_at_ = now + read_interval;
+  return reading_ = true;
+}
+
+void Notary::end_read(const BackendSet* confirmed, Duration fleet_deadline) {
+  reading_ = false;
+  Questions asked = std::exchange(round_, {});
+  if (confirmed == nullptr) return;
+  for (const Backend& entry : confirmed->backends) {
+    const auto found = asked.find(entry.address);
+    if (found == asked.end()) continue;
+    std::erase_if(found->second, [&](const Copy& copy) { return !stands(entry, copy.ask.question, fleet_deadline); });
+    round_.insert(asked.extract(found));
+  }
+}
+
+void Notary::tick(const SigningKey& key) {
+  for (size_t gates = 0; gates < gates_per_tick && !reading_ && !round_.empty(); ++gates) {
+    const auto answered = round_.extract(round_.begin());
+    std::optional<DrainStands> word;
+    for (const auto& [from, ask] : answered.mapped()) {
+      if (!word || word->question != ask.question) word = DrainStands{ask.question, sign(key, word_for(ask.question))};
+      word->way_back = ask.way_back;
+      channel_.send(from, *word);
+    }
+  }
+}
+
+}  // namespace hover

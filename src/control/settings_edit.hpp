@@ -1,0 +1,26 @@
+// What a change does to the service's settings. These are pure functions.
+#pragma once
+
+#include <string>
+
+#include "fleet/service_settings.hpp"
+
+namespace hover {
+
+// Whatever it leaves out stays as it is. The zero address takes a family away.
+struct SettingsEdit {
+  std::optional<Address> ipv4;
+  std::optional<Address> ipv6;
+  std::optional<uint32_t> drain_deadline_s;
+  std::optional<uint16_t> mtu;
+  std::vector<uint16_t> add_ports;
+  std::vector<uint16_t> remove_ports;
+};
+
+// Throws Error if the result would serve nobody or, without `force`, would break connections.
+[[nodiscard]] ServiceSettings edited(ServiceSettings settings, const SettingsEdit& edit, bool force);
+
+// Such as "ports 443 -> 443, 8883; mtu 1500 -> 9000". Empty if they are the same.
+[[nodiscard]] std::string describe_difference(const ServiceSettings& before, const ServiceSettings& after);
+
+}  // namespace hover

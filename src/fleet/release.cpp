@@ -1,0 +1,7 @@
+#include "fleet/release.hpp"
+
+namespace hover {
+
+const char* release() { return HOVER_VERSION; }
+
+}  // namespace hover

@@ -1,0 +1,8 @@
+#pragma once
+
+namespace hover {
+
+// Of this program, such as "0.4.0".
+[[nodiscard]] const char* release();
+
+}  // namespace hover

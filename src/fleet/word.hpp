@@ -1,0 +1,31 @@
+// A quorum's word that a drain still stands, without which no gate ends a connection (journal/fresh-word.md).
+#pragma once
+
+#include "fleet/crypto.hpp"
+#include "fleet/time.hpp"
+
+namespace hover {
+
+// From when the gate asked, on its own clock.
+inline constexpr Duration word_life = 3s;
+// The most balancers that a question may pass through.
+inline constexpr size_t max_word_relays = 8;
+
+// "My drain is past this deadline. Does it still stand?"
+struct DrainQuestion {
+  Ipv4 gate;
+  uint64_t drain = 0;
+  uint32_t deadline_s = 0;
+  Digest nonce{};  // No other node can foresee it, so none can get the answer before the gate has asked.
+
+  friend bool operator==(const DrainQuestion&, const DrainQuestion&) = default;
+};
+
+// What a controller signs to say yes. It is longer than a Version, which is all else that the key signs.
+[[nodiscard]] inline Bytes word_for(const DrainQuestion& question) {
+  Bytes bytes = encode(std::string("this drain stands"));
+  Writer(bytes).write(question);
+  return bytes;
+}
+
+}  // namespace hover

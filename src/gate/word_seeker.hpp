@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "fleet/channel.hpp"
+#include "fleet/fleet_config.hpp"
+
+namespace hover {
+
+// Gets a quorum's word that an overdue drain still stands. It asks a controller, and nodes that have lately polled this
+// gate, each in turn and at a fixed rate however long the silence lasts.
+class WordSeeker {
+ public:
+  // `secret` must be random, and never leave this process.
+  WordSeeker(Ipv4 self, const FleetConfig& config, Channel& channel, uint64_t secret);
+
+  void hear_from(Ipv4 neighbour, Instant now) { heard_at_[neighbour] = now; }
+
+  // Call it at each tick for as long as the word is wanted.
+  void seek(uint64_t drain, Duration deadline, Instant now);
+  // The link to `node` has only just come up, so it has not heard the question.
+  void repeat(Ipv4 node);
+  void take(const DrainStands& word, std::span<const VerifyingKey> keys, Instant now);
+
+  [[nodiscard]] bool has_word(uint64_t drain, Instant now) const { return drain == vouched_ && now < good_until_; }
+
+ private:
+  struct Asked {
+    DrainQuestion question;
+    Instant at;
+  };
+
+  [[nodiscard]] std::vector<Ipv4> neighbours(Instant now);
+
+  Ipv4 self_;
+  std::vector<Ipv4> controllers_;
+  std::vector<Ipv4> balancers_;
+  Channel& channel_;
+  uint64_t secret_;
+  std::map<Ipv4, Instant> heard_at_;
+  std::deque<Asked> unanswered_;  // Oldest first.
+  uint64_t asked_ = 0;
+  size_t turn_;
+  Instant ask_at_;
+  uint64_t vouched_ = 0;
+  Instant good_until_;
+};
+
+}  // namespace hover

@@ -1,0 +1,286 @@
+// Real controllers, real gates' members and real balancers' uplinks, on a network that can be cut and slowed.
+#include <gmock/gmock.h>
+
+#include "balancer/uplink.hpp"
+#include "gate/standing.hpp"
+#include "unit/control_rig.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Ipv4 backend{1000};
+const std::vector<Ipv4> controllers = {{1}, {2}, {3}};
+const std::vector<Ipv4> relays = {{31}, {32}, {33}};
+
+class Word : public testing::Test, public ControlRig {
+ protected:
+  struct Host {
+    Host(Word& rig, Ipv4 address, ByteView stored, uint64_t life)
+        : channel(address, rig.keys.control, ++rig.seed),
+          member(address, rig.fleet, rig.keys, channel, stored, life, ++rig.seed, rig.now) {}
+
+    Channel channel;
+    Member member;
+    Bytes disk;
+    bool has_connections = true;
+    bool closed = false;
+  };
+
+  struct Relay {
+    Relay(Word& rig, Ipv4 address)
+        : channel(address, rig.keys.control, ++rig.seed),
+          peers(address, relays),
+          uplink(address, controllers, channel, peers) {}
+
+    Channel channel;
+    Peers peers;
+    Uplink uplink;
+  };
+
+  Word() {
+    intercept = [this](Ipv4 from, const Datagram& datagram) { return carry(from, datagram); };
+    each_step = [this] { step_nodes(); };
+    for (const Ipv4 address : relays) relay_nodes.try_emplace(address, *this, address);
+    boot(backend);
+    change(Op::add);
+  }
+
+  Host& boot(Ipv4 address, Bytes disk = {}, uint64_t life = 1) {
+    hosts.erase(address);
+    Host& started = hosts.try_emplace(address, *this, address, disk, life).first->second;
+    started.disk = std::move(disk);
+    return started;
+  }
+  Host& host() { return hosts.at(backend); }
+
+  void change(Op op, std::optional<uint32_t> deadline_s = std::nullopt) {
+    Change change{.op = op, .deadline_s = deadline_s};
+    for (const auto& [address, one] : hosts) change.targets.push_back({address});
+    ASSERT_EQ(commit(change).effect.ruling, Ruling::done);
+    run(1s);
+  }
+
+  void separate(Ipv4 node, const std::vector<Ipv4>& others) {
+    for (const Ipv4 other : others) separated.insert({{node, other}, {other, node}});
+  }
+
+  // What a relay with the fleet's control key, but not its signing key, can make the gate hear.
+  void tell_gate(const Message& message) {
+    relay_nodes.at(relays[0]).channel.send(backend, message);
+    step();
+  }
+
+  uint64_t seed = 5000;
+  std::map<Ipv4, Host> hosts;
+  std::map<Ipv4, Relay> relay_nodes;
+  std::set<std::pair<Ipv4, Ipv4>> separated;
+  std::map<Ipv4, Duration> lag;  // Of what the controllers send there.
+  std::vector<DrainQuestion> questions;
+  std::vector<DrainStands> words;
+
+ private:
+  bool carry(Ipv4 from, const Datagram& datagram) {
+    if (const auto seen = peek(datagram.bytes)) {
+      if (const auto* ask = std::get_if<AskDrain>(&seen->message)) questions.push_back(ask->question);
+      if (const auto* word = std::get_if<DrainStands>(&seen->message)) words.push_back(*word);
+    }
+    if (separated.contains({from, datagram.to})) return true;
+    if (!hosts.contains(datagram.to) && !relay_nodes.contains(datagram.to)) return false;
+    in_flight_.emplace(now + (from.value <= controllers.size() ? lag[datagram.to] : 0s), std::pair(from, datagram));
+    return true;
+  }
+
+  void arrive(Ipv4 from, const Datagram& datagram) {
+    if (const auto relay = relay_nodes.find(datagram.to); relay != relay_nodes.end()) {
+      if (const auto got = relay->second.channel.receive(from, datagram.bytes)) relay->second.uplink.handle(*got, now);
+      return;
+    }
+    Host& to = hosts.at(datagram.to);
+    const auto got = to.channel.receive(from, datagram.bytes);
+    if (!got) return;
+    to.member.handle(*got, now);
+    if (const auto* poll = std::get_if<Poll>(&got->message)) {
+      const GateStatus status{.accepting = to.member.is_active(), .drain = to.member.drain_age(now), .connections = 1};
+      to.channel.reply(*got, PollAnswer{poll->serial, to.member.version(), status});
+    }
+  }
+
+  void step_nodes() {
+    while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
+      const auto [from, datagram] = in_flight_.extract(in_flight_.begin()).mapped();
+      arrive(from, datagram);
+    }
+    for (auto& [address, relay] : relay_nodes) {
+      relay.uplink.tick(now);
+      if (now.time_since_epoch() % 250ms == 0ms) relay.channel.send(backend, Poll{});
+      for (const Datagram& datagram : relay.channel.take_outgoing()) deliver(address, datagram);
+    }
+    for (auto& [address, one] : hosts) {
+      one.member.tick(now, one.has_connections);
+      one.closed = one.closed || one.member.must_close(now);
+      if (auto bytes = one.member.take_to_store()) one.disk = std::move(*bytes);
+      for (const Datagram& datagram : one.channel.take_outgoing()) deliver(address, datagram);
+    }
+  }
+
+  std::multimap<Instant, std::pair<Ipv4, Datagram>> in_flight_;
+};
+
+TEST_F(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
+  change(Op::drain);
+  run(drain_deadline - 2s);
+  EXPECT_FALSE(host().closed);
+  EXPECT_THAT(questions, testing::IsEmpty());
+  run(1500ms);
+  for (const Instant end = now + 10s; now < end; step()) ASSERT_TRUE(host().member.must_close(now));
+}
+
+TEST_F(Word, UndrainAcrossAPartitionEndsNoConnection) {
+  change(Op::drain, 10);
+  for (const Ipv4 node : {backend, relays[0]}) separate(node, {{1}, {2}, {3}, relays[1], relays[2]});
+  change(Op::undrain);
+  run(30s);
+  EXPECT_TRUE(host().member.is_draining()) << "it has not heard";
+  EXPECT_FALSE(host().closed);
+}
+
+TEST_F(Word, OldDiskRevivesADrainButEndsNoConnection) {
+  change(Op::drain, 5);
+  const Bytes old = host().disk;
+  change(Op::undrain);
+  separate(backend, controllers);
+  boot(backend, old);
+  run(20s);
+  EXPECT_TRUE(host().member.is_draining());
+  EXPECT_THAT(questions, testing::Not(testing::IsEmpty()));
+  EXPECT_FALSE(host().closed);
+}
+
+TEST_F(Word, ControllerWithoutAQuorumGivesNone) {
+  change(Op::drain, 5);
+  run(3900ms);
+  link = [](size_t, const StoreCall&) { return StoreReply{}; };
+  run(20s);
+  EXPECT_FALSE(host().closed);
+  link = nullptr;
+  run(2s);
+  EXPECT_TRUE(host().closed);
+}
+
+TEST_F(Word, ItComesThroughAChainOfBalancers) {
+  change(Op::drain, 5);
+  separate(backend, {{1}, {2}, {3}, relays[1], relays[2]});
+  separate(relays[0], {{1}, {2}, {3}, relays[2]});
+  separate(relays[1], controllers);
+  run(10s);
+  EXPECT_TRUE(host().closed);
+}
+
+TEST_F(Word, ItGoesRoundEveryLaggedNode) {
+  change(Op::drain, 5);
+  separate(backend, {relays[1], relays[2]});
+  lag = {{backend, 5s}, {relays[0], 5s}, {relays[1], 5s}};
+  run(10s);
+  EXPECT_TRUE(host().closed);
+}
+
+TEST_F(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
+  change(Op::drain, 5);
+  separate(backend, relays);
+  lag[backend] = word_life;
+  run(15s);
+  EXPECT_THAT(words, testing::Not(testing::IsEmpty()));
+  EXPECT_FALSE(host().closed);
+  lag[backend] = 2500ms;
+  run(5s);
+  EXPECT_TRUE(host().closed);
+}
+
+TEST_F(Word, RelayCanNeitherForgeNorReplayIt) {
+  change(Op::drain, 5);
+  run(6s);
+  const DrainStands genuine = words.at(0);
+  link = [](size_t, const StoreCall&) { return StoreReply{}; };
+  boot(backend, host().disk);
+  run(5s);
+
+  const DrainQuestion open = questions.back();
+  tell_gate(genuine);
+  tell_gate(DrainStands{open, genuine.signature});
+  tell_gate(DrainStands{open, sign(SigningKey{{8}}, word_for(open))});
+  run(100ms);
+  EXPECT_FALSE(host().closed);
+  tell_gate(DrainStands{open, sign(signing, word_for(open))});
+  run(100ms);
+  EXPECT_TRUE(host().closed) << "the same way, with the key";
+}
+
+TEST_F(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
+  fleet.drain_deadline = 5s;
+  boot(backend);
+  change(Op::drain);
+  run(drain_deadline / 2);
+  EXPECT_FALSE(host().closed);
+}
+
+TEST_F(Word, GateThatHoldsNothingDoesNotAsk) {
+  host().has_connections = false;
+  change(Op::drain, 1);
+  run(5s);
+  EXPECT_THAT(questions, testing::IsEmpty());
+}
+
+TEST_F(Word, EighteenHundredGatesShareAFewReads) {
+  for (uint32_t index = 1; index < 1800; ++index) boot({backend.value + index});
+  change(Op::add);
+  change(Op::drain, 4);
+  run(2s);
+  size_t reads = 0;
+  link = [&](size_t, const StoreCall& call) { return ++reads, store.call(call); };
+  run(2s);
+  EXPECT_TRUE(std::ranges::all_of(hosts, [](const auto& entry) { return entry.second.closed; }));
+  EXPECT_LE(reads, controllers.size() * 2 * 11);
+}
+
+TEST_F(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
+  const SharedSet older = controller().set();
+  change(Op::drain);
+  separate(backend, controllers);
+  boot(backend, host().disk, 2);
+  EXPECT_TRUE(host().member.is_draining());
+  run(1s);
+  tell_gate(SetPart{older->version, older->signature, older->set.settings, 0, 0, 1, older->set.backends});
+  run(1s);
+  EXPECT_TRUE(host().member.is_draining());
+  EXPECT_EQ(host().member.version(), controller().set()->version);
+}
+
+TEST_F(Word, DrainsAgeOutlastsTheProcessButOnlyHearsayBringsItAcrossAReboot) {
+  change(Op::drain);
+  run(20s);
+  EXPECT_NEAR(boot(backend, host().disk).member.drain_age(now).milliseconds, 21'000, 500);
+  EXPECT_EQ(boot(backend, host().disk, 2).member.drain_age(now).milliseconds, 0);
+  run(1s);
+  EXPECT_NEAR(boot(backend, host().disk, 2).member.drain_age(now).milliseconds, 22'000, 500);
+}
+
+TEST_F(Word, DamagedFileCountsAsNone) {
+  change(Op::drain);
+  const Bytes intact = host().disk;
+  for (size_t at = 0; at < intact.size(); ++at) {
+    Bytes damaged = intact;
+    damaged[at] ^= 1;
+    ASSERT_EQ(boot(backend, damaged).member.version(), Version{}) << at;
+  }
+}
+
+TEST_F(Word, BalancerLearnsOfAControllerThatGreetsIt) {
+  Uplink& uplink = relay_nodes.at(relays[0]).uplink;
+  uplink.handle({.from = {4}, .message = Greeting{.role = Role::controller}}, now);
+  EXPECT_THAT(uplink.controllers(), testing::ElementsAre(Ipv4{1}, Ipv4{2}, Ipv4{3}, Ipv4{4}));
+  uplink.tick(now + 1h);
+  EXPECT_EQ(uplink.controllers(), controllers);
+}
+
+}  // namespace
+}  // namespace hover
