@@ -3,28 +3,37 @@
     blob N        N bytes of filler
     options       what the kernel negotiated for this connection
     terms         the same in full, with window scales and the segment size
+    congestion X  uses that congestion control
     later S       an answer now, and another S seconds later
     leave PATH    an answer now; once that file exists, another, and the connection is closed
+    note PATH     adds a line to that file
+    close         an answer, and the server closes first
+    abort         no answer but a RST
     unlisten      stops listening, and keeps its connections
-    listen        listens again
+    listen [N]    listens again, with IP protocol N
     stall S       accepts nobody for S seconds, with room in its queue for one
     anything else the line itself
+
+To a phone whose port is in GREETED_PORTS it speaks first.
 """
 
 import asyncio
 import os
 import socket
+import struct
 import sys
 import time
 
 BACKLOG = 1024
+GREETED_PORTS = range(900, 1000)
 TCP_INFO_OPTIONS = {1: "timestamps", 2: "sack", 4: "wscale"}
 
 
 class Server:
-    async def listen(self):
-        listener = socket.create_server(("::", int(os.environ["HOVER_PORT"])), family=socket.AF_INET6,
-                                        dualstack_ipv6=True)
+    async def listen(self, protocol=socket.IPPROTO_TCP):
+        listener = socket.socket(socket.AF_INET6, socket.SOCK_STREAM, protocol)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind(("::", int(os.environ["HOVER_PORT"])))
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 16)
         self.listener = await asyncio.start_server(self.serve, sock=listener, limit=1 << 22, backlog=BACKLOG)
         self.socket = listener
@@ -33,6 +42,8 @@ class Server:
         def answer(text):
             writer.write(f"{os.environ['HOVER_NODE']} {text}\n".encode())
 
+        if writer.get_extra_info("peername")[1] in GREETED_PORTS:
+            answer("welcome")
         while line := (await reader.readline()).decode().strip():
             match line.split():
                 case ["blob", size]:
@@ -43,6 +54,8 @@ class Server:
                 case ["terms"]:
                     info = writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 20)
                     line = f"options={info[5]} scales={info[6]:x} mss={int.from_bytes(info[16:], sys.byteorder)}"
+                case ["congestion", name]:
+                    writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name.encode())
                 case ["later", seconds]:
                     asyncio.get_running_loop().call_later(float(seconds), answer, "now")
                 case ["stall", seconds]:
@@ -57,10 +70,20 @@ class Server:
                         await asyncio.sleep(0.02)
                     answer("goodbye")
                     break
+                case ["note", path]:
+                    with open(path, "a") as notes:
+                        print(os.environ["HOVER_NODE"], file=notes)
+                case ["close"]:
+                    answer(line)
+                    break
+                case ["abort"]:
+                    writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER,
+                                                               struct.pack("ii", 1, 0))
+                    break
                 case ["unlisten"]:
                     self.listener.close()
-                case ["listen"]:
-                    await self.listen()
+                case ["listen", *protocol]:
+                    await self.listen(*map(int, protocol))
             answer(line)
         writer.close()
 

@@ -8,6 +8,7 @@ from scapy.layers.inet6 import IPv6
 
 PATIENCE_S = 8
 RESEND_S = 0.25
+STAMP_BITS = 14
 
 
 def timestamp_of(segment):
@@ -96,6 +97,17 @@ class Puppet:
         self.believe(self.syn(via))
         self.send(via)
         return self.ask(via)[0]
+
+    def stamp(self):
+        return self.echo % 2**STAMP_BITS
+
+    def is_stamped(self):
+        """Connects, and tells whether the low bits of the server's timestamp stand still."""
+        self.connect(via=0)
+        before = self.stamp()
+        time.sleep(0.02)
+        self.ask(via=0)
+        return self.stamp() == before
 
     def next_data(self, send=lambda: None):
         return self.until(lambda segment: segment[TCP].seq == self.ack and data_of(segment), send)

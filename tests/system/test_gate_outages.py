@@ -1,94 +1,102 @@
-"""Connections that end while no gate runs, under real TCP."""
-
-import contextlib
+"""Connected phones never need the gate's process, or its folder."""
 
 import pytest
 
-from conftest import eventually
-from wire import BACKENDS, shared_wire  # noqa: F401
+from conftest import BIN, ROOT, eventually
+from wire import chatter, shared_wire  # noqa: F401
 
-GATES = f"gate:0-{BACKENDS - 1}"
-
-
-def on_backends(wire, script):
-    return [line for index in range(BACKENDS)
-            for line in wire.lab.sh(f"backend:{index}", script, check=False).splitlines()]
+MEGABYTE = "y" * 1_000_000
 
 
-def gates_accepting(wire):
-    return on_backends(wire, "curl -s http://$HOVER_ADDRESS:6083/metrics | grep '^hover_gate_accepting'")
+@pytest.fixture
+def calls(wire):
+    """One of each kind on backend 0, which its balancer can place without asking."""
+    wire.activate(0)
+    calls = wire.mixed_calls(1)
+    assert all(call.works() for call in calls)
+    return calls
 
 
-@contextlib.contextmanager
-def gates_dead(wire, disk="kept"):
-    wire.lab.do("kill", GATES)
-    eventually(lambda: not gates_accepting(wire))
+def test_a_connection_carries_on_while_its_gate_is_dead_and_after(wire, calls):
+    with wire.down("gate", 0):
+        assert {call.ask(MEGABYTE) for call in calls} == {("backend:0", MEGABYTE)}
+    assert all(call.works() for call in calls)
+
+
+def test_a_gate_may_be_killed_and_its_folder_wiped_under_traffic(wire, calls):
+    with chatter(calls) as carry_on:
+        wire.lab.sh("backend:0", f"rm -r {wire.gate_folder(0)}/*")
+        later = wire.mixed_calls(2)
+        for disk in "kept", "empty", "empty":
+            carry_on()
+            with wire.down("gate", 0, disk):
+                carry_on()
+    assert all(call.works() for call in later + wire.mixed_calls(2))
+
+
+def test_a_full_folder_stops_neither_the_gate_nor_a_phone(wire, calls):
+    folder = wire.gate_folder(0)
+    with wire.down("gate", 0):
+        wire.lab.sh("backend:0", f"mount -t tmpfs -o size=16m full {folder}")
     try:
-        yield
+        with chatter(calls):
+            assert "No space" in wire.lab.exec("backend:0", "cp", "/dev/zero", folder, check=False).stderr
+            later = wire.mixed_calls(100)
+            assert wire.gate_metric(0, "accepting") == 1
+            wire.restart("gate", 0)
+            assert all(call.works() for call in later + wire.mixed_calls(2))
+        assert "No space" in (wire.lab.dir / "logs/gate:0.log").read_text()
     finally:
-        wire.lab.do("start", GATES, f"disk={disk}")
-        eventually(lambda: gates_accepting(wire) == ["hover_gate_accepting 1"] * BACKENDS)
+        with wire.down("gate", 0):
+            wire.lab.sh("backend:0", f"umount --lazy {folder}")
 
 
-def call_whose_window_is_shut(wire, size):
-    [call] = wire.calls(1)
-    call.connection.sendall(f"blob {size}\n".encode())
+def test_a_gate_deletes_the_caches_of_an_older_release(wire, calls):
+    folder = wire.gate_folder(0)
+    with wire.down("gate", 0):
+        wire.lab.sh("backend:0", f"cp {ROOT}/tests/golden/0.3.0/connections {folder}; touch {folder}/loans")
+    assert not {"connections", "loans"} & set(wire.lab.sh("backend:0", f"ls {folder}").split())
+    assert all(call.works() for call in calls)
+
+
+def test_a_gate_that_cannot_start_names_the_fix_and_leaves_the_last_one_serving(wire, calls):
+    filters = "tc filter show dev eth0 ingress; tc filter show dev hover0 egress; ip rule"
+    start = (f"timeout 10 {BIN}/hover gate --config {wire.lab.dir}/fleet/fleet.toml --address $HOVER_ADDRESS "
+             f"--state-dir {wire.gate_folder(0)}")
+    with chatter(calls), wire.down("gate", 0), wire.setting("net.ipv4.tcp_syncookies", 0):
+        before = wire.lab.sh("backend:0", filters)
+        refusal = wire.lab.exec("backend:0", "sh", "-c", start, check=False)
+        assert refusal.returncode == 1 and "net.ipv4.tcp_syncookies=1" in refusal.stderr
+        assert wire.lab.sh("backend:0", filters) == before
+
+
+def test_a_silent_phone_hears_of_an_abort_while_its_gate_is_dead(wire, calls):
+    with wire.down("gate", 0):
+        wire.lab.sh("backend:0", "ss -K -t state established sport = $HOVER_PORT")
+        assert all(call.is_reset() for call in calls)
+
+
+def test_a_servers_last_words_arrive_while_its_gate_is_dead(wire, calls, tmp_path):
+    for call in calls:
+        call.ask(f"leave {tmp_path}/now")
+    with wire.down("gate", 0):
+        (tmp_path / "now").touch()
+        assert {call.lines.read() for call in calls} == {"backend:0 goodbye\n"}
+
+
+@pytest.mark.parametrize("gate", ["dead", "replaced twice"])
+def test_a_window_that_opens_is_heard_of(wire, calls, gate):
+    size = 8_000_000
+    for call in calls:
+        call.say(f"blob {size}")
     # Until it has backed off, the timer may only be holding back a last short segment.
-    eventually(lambda: on_backends(wire, "ss -tioO | grep 'persist.*backoff'"))
-    return call
-
-
-def test_a_silent_phone_hears_of_an_abort_that_came_while_its_gate_was_dead(wire):
-    calls = wire.mixed_calls(1)
-    assert all(call.works() and call.works() for call in calls)
-    with gates_dead(wire):
-        on_backends(wire, "ss -K -t state established sport = $HOVER_PORT")
-    for call in calls:
-        with pytest.raises(ConnectionResetError):
-            call.connection.recv(1)
-
-
-@pytest.mark.parametrize("disk", ["kept", "empty"])
-def test_a_closed_socket_whose_last_try_fell_in_an_outage_still_delivers(wire, tmp_path, disk):
-    tries, signal = 5, tmp_path / "leave"  # Linux's own 8 would take 102 s.
-    calls = wire.mixed_calls(1)
-    for call in calls:
-        call.ask(f"leave {signal}")
-    wire.set_on_backends("ipv4/tcp_orphan_retries", tries)
-    try:
-        with gates_dead(wire, disk):
-            signal.touch()
-            eventually(lambda: len(on_backends(wire, f"ss -ti state fin-wait-1 | grep backoff:{tries}")) == len(calls))
-        for call in calls:
-            assert call.lines.read() == f"{call.backend} goodbye\n"
-    finally:
-        wire.set_on_backends("ipv4/tcp_orphan_retries", 0)
-
-
-@pytest.mark.parametrize("wire", ["udp"], indirect=True)  # A shortcut in the kernel would pass the window.
-def test_a_window_that_opened_in_an_outage_is_heard_of(wire):
-    probes, size = 4, 2_000_000  # Linux's own 15 would take 10 minutes.
-    call = call_whose_window_is_shut(wire, size)
-    wire.set_on_backends("ipv4/tcp_retries2", probes)
-    try:
-        with gates_dead(wire):
-            head = call.connection.recv(size)
-            eventually(lambda: on_backends(wire, f"ss -to | grep 'persist,.*,{probes})'"), patience_s=120)
-        assert head.decode() + call.lines.readline() == f"{call.backend} {'x' * size}\n"
-    finally:
-        wire.set_on_backends("ipv4/tcp_retries2", 15)
-
-
-@pytest.mark.parametrize("wire", ["udp"], indirect=True)
-def test_a_phone_is_heard_though_a_window_probe_was_all_that_answered_a_gate_without_state(wire):
-    size = 2_000_000
-    call = call_whose_window_is_shut(wire, size)
-    wire.set_on_backends("ipv4/tcp_invalid_ratelimit", 600_000)  # So only the first gate's probe is answered.
-    try:
+    shut = "ss -tioO | grep -c 'persist.*backoff'"
+    eventually(lambda: wire.lab.sh("backend:0", shut, check=False) == str(len(calls)))
+    if gate == "dead":
+        with wire.down("gate", 0):
+            answers = {call.hear() for call in calls}
+    else:
         for _ in range(2):
-            with gates_dead(wire, "empty"):
-                pass
-        call.connection.settimeout(60)
-        assert call.lines.readline() == f"{call.backend} {'x' * size}\n"
-    finally:
-        wire.set_on_backends("ipv4/tcp_invalid_ratelimit", 500)
+            wire.restart("gate", 0, disk="empty")
+        answers = {call.hear() for call in calls}
+    assert answers == {("backend:0", "x" * size)}

@@ -6,7 +6,7 @@ from scapy.layers.inet6 import (ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt, IPv
                                 fragment6)
 
 from puppet import data_of
-from wire import BALANCERS, FAMILIES, TIMESTAMPS, shared_wire  # noqa: F401
+from wire import BALANCERS, FAMILIES, PHONES, TIMESTAMPS, decoded, shared_wire  # noqa: F401
 
 SMALL_MTU = 1280
 
@@ -67,6 +67,8 @@ def test_too_big_about_a_segment_never_sent_changes_nothing(wire, ipv6):
 def test_a_megabyte_passes_each_way_on_a_1500_byte_network(wire, ipv6, timestamps):
     [call] = wire.calls(1, ipv6, timestamps)
     assert call.ask("y" * 1_000_000) == (call.backend, "y" * 1_000_000)
+    for node in PHONES[timestamps], call.backend:
+        assert [wire.counter(node, name) for name in ("TcpInCsumErrors", "IpInHdrErrors")] == [0, 0]
 
 
 @FAMILIES
@@ -92,6 +94,24 @@ def test_fragments_find_their_backend(wire, ipv6, order, balancers):
 
 
 @FAMILIES
+def test_a_handshake_can_end_in_fragments(wire, ipv6):
+    phone = wire.puppet(ipv6)
+    phone.believe(phone.syn(via=0))
+    answer = phone.ask(0, "y" * 1000, lambda segment: [wire.send(1, piece) for piece in pieces_of(phone, segment)])
+    assert answer[1] == "y" * 1000
+
+
+@FAMILIES
+def test_a_syn_with_a_wrong_checksum_is_not_answered(wire, ipv6):
+    phone = wire.puppet(ipv6)
+    syn = decoded(bytes(phone.ip() / phone.tcp("S")))
+    syn[TCP].chksum ^= 0x0101
+    wire.send(0, syn)
+    assert not list(phone.receive(0.5))
+    assert phone.connect(via=0)
+
+
+@FAMILIES
 def test_ip_options_and_extension_headers_are_skipped(wire, ipv6):
     phone = wire.puppet(ipv6)
     if ipv6:
@@ -105,7 +125,7 @@ def test_ip_options_and_extension_headers_are_skipped(wire, ipv6):
 
 @FAMILIES
 def test_fast_open_is_never_negotiated(wire, ipv6):
-    wire.set_on_backends("ipv4/tcp_fastopen", 3)
+    wire.on_backends("sysctl net.ipv4.tcp_fastopen=3")
     phone = wire.puppet(ipv6)
     syn_ack = phone.syn(via=0, options=[(34, b"")], data=b"early\n")
     assert not {"TFO", 34, 254} & dict(syn_ack[TCP].options).keys()

@@ -1,7 +1,5 @@
 """The ways in which real TCP resets a connection behind a balancer that owns by 5-tuple alone."""
 
-import platform
-import re
 import time
 
 import pytest
@@ -9,7 +7,7 @@ from scapy.layers.inet import TCP
 
 from conftest import eventually
 from puppet import data_of
-from wire import BACKENDS, BALANCERS, FAMILIES, TIMESTAMPS, shared_wire  # noqa: F401
+from wire import BACKENDS, BALANCERS, FAMILIES, KINDS, TIMESTAMPS, shared_wire  # noqa: F401
 
 
 def works_everywhere(phone, backend):
@@ -25,13 +23,6 @@ def answer_strangers(phone, seconds):
             for via in range(BALANCERS):
                 phone.send(via)
     return strangers
-
-
-@pytest.fixture
-def cookies(wire):
-    wire.set_on_backends("ipv4/tcp_syncookies", 2)
-    yield
-    wire.set_on_backends("ipv4/tcp_syncookies", 1)
 
 
 @TIMESTAMPS
@@ -104,18 +95,17 @@ def test_a_reused_tuple_connects_where_its_last_handshake_was_left_unfinished(wi
 
 
 @TIMESTAMPS
-def test_a_cookie_handshake_survives_a_table_change_and_a_move(wire, cookies, timestamps):
+def test_a_handshake_survives_a_table_change_and_a_move(wire, timestamps):
     wire.activate(0)
     phone = wire.puppet(timestamps=timestamps)
     phone.believe(phone.syn(via=0))
     wire.activate(1)
-    # Without timestamps a cookie has no room for the other options.
-    assert phone.ask(2, "options") == (("backend:0", "timestamps,sack,wscale") if timestamps else ("backend:0",))
+    assert phone.ask(2, "options") == ("backend:0", "timestamps," * timestamps + "sack,wscale")
 
 
 @FAMILIES
 @TIMESTAMPS
-def test_a_cookie_handshake_survives_losing_its_ack_and_first_segment(wire, cookies, ipv6, timestamps):
+def test_a_handshake_survives_losing_its_ack_and_first_segment(wire, ipv6, timestamps):
     wire.activate(0)
     phone = wire.puppet(ipv6, timestamps)
     phone.believe(phone.syn(via=0))
@@ -127,25 +117,24 @@ def test_a_cookie_handshake_survives_losing_its_ack_and_first_segment(wire, cook
 
 @FAMILIES
 @TIMESTAMPS
-def test_a_silent_phone_whose_cookie_ack_was_lost_is_asked_for_it_again(wire, cookies, ipv6, timestamps):
+def test_a_silent_phone_whose_ack_was_lost_is_asked_for_it_again(wire, ipv6, timestamps):
     wire.activate(0)
     phone = wire.puppet(ipv6, timestamps)
     phone.believe(phone.syn(via=0))
-    reminder = phone.until(lambda segment: segment[TCP].flags == "A")
+    reminder = phone.until(lambda segment: segment[TCP].flags == "SA")
     assert (reminder[TCP].seq + 1) % 2**32 == phone.ack and reminder[TCP].ack == phone.seq
     phone.send(via=1)
     eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn state established dst [{phone.address}]"))
 
 
 @FAMILIES
-def test_a_silent_phone_that_missed_its_reset_is_not_accepted_again_by_its_cookie(wire, cookies, ipv6):
+def test_a_silent_phone_that_missed_its_reset_is_not_accepted_again_by_its_cookie(wire, ipv6):
     wire.activate(0)
     phone = wire.puppet(ipv6, timestamps=False)
     phone.believe(phone.syn(via=0))
     phone.send(via=0)
     sockets = f"state established dst [{phone.address}]"
     eventually(lambda: wire.lab.sh("backend:0", f"ss -Htn {sockets}"))
-    time.sleep(0.5)  # The gate lends the connection to its shortcut.
     wire.lab.sh("backend:0", f"ss -K {sockets}")
     assert ["R" in segment[TCP].flags for segment in wire.arrivals(phone.address, 1)] == [True]
 
@@ -157,110 +146,56 @@ def test_a_silent_phone_that_missed_its_reset_is_not_accepted_again_by_its_cooki
 
 @TIMESTAMPS
 @pytest.mark.parametrize("believed", [0, 1])
-def test_a_syn_that_got_a_cookie_and_then_a_socket_connects_by_either(wire, cookies, believed, timestamps):
+def test_a_syn_that_was_answered_twice_connects_by_either_answer(wire, believed, timestamps):
     wire.activate(0)
     phone = wire.puppet(timestamps=timestamps)
-    cookie = phone.syn(via=0)
-    wire.set_on_backends("ipv4/tcp_syncookies", 1)
-    later = phone.syn(via=0, wanted=lambda segment: segment[TCP].seq != cookie[TCP].seq)
-    phone.believe([cookie, later][believed])
-    options = {(True, 0): ("timestamps,sack,wscale",), (True, 1): ("timestamps,sack,wscale",),
-               (False, 0): (), (False, 1): ("sack,wscale",)}
-    assert phone.ask(1, "options") == ("backend:0", *options[timestamps, believed])
+    answers = [phone.syn(via=0), phone.syn(via=1)]
+    phone.believe(answers[believed])
+    phone.send_syn(via=0)
+    phone.send(via=0)
+    assert phone.ask(1, "options") == ("backend:0", "timestamps," * timestamps + "sack,wscale")
 
 
-@pytest.fixture
-def impatient(wire):
-    """The kernels give a handshake up after 3 s, as they do after 7 in a flood."""
-    if [int(part) for part in re.findall(r"\d+", platform.release())[:2]] < [6, 10]:
-        pytest.skip("a gate revives handshakes from Linux 6.10 on")
-    wire.set_on_backends("ipv4/tcp_synack_retries", 1)
-    yield
-    wire.set_on_backends("ipv4/tcp_synack_retries", 5)
-
-
-def forgotten_handshakes(wire):
-    """A phone of each kind that has had its SYN-ACK, of which the kernel no longer knows."""
-    phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]
+def unfinished_handshakes(wire):
+    """A phone of each kind that has had its SYN-ACK."""
+    phones = [wire.puppet(*kind) for kind in KINDS]
     for phone in phones:
         phone.believe(phone.syn(via=0))
-    time.sleep(3)
-    eventually(lambda: not any(wire.lab.sh("backend:0", f"ss -Htan dst [{phone.address}]") for phone in phones))
     return phones
 
 
-@pytest.mark.parametrize("syncookies", [1, 2])
-def test_a_handshake_that_the_kernel_gave_up_finishes_on_the_terms_that_were_agreed(wire, impatient, syncookies):
+def test_a_handshake_that_linux_would_have_given_up_finishes_on_the_terms_that_were_agreed(wire):
     wire.activate(0)
-    wire.set_on_backends("ipv4/tcp_syncookies", syncookies)
-    try:
-        phones = forgotten_handshakes(wire)
-        wire.activate(1)
-        late = [phone.ask(1, "terms") for phone in phones]
-        wire.activate(0)
-        for phone, terms in zip(phones, late):
-            prompt = wire.puppet(phone.ipv6, phone.timestamps)
-            prompt.connect(via=0)
-            assert terms == prompt.ask(0, "terms")
-            assert phone.ask(2, "blob 50000") == ("backend:0", "x" * 50000)
-    finally:
-        wire.set_on_backends("ipv4/tcp_syncookies", 1)
-
-
-def test_a_silent_phones_handshake_that_the_kernel_gave_up_while_its_gate_was_down_finishes(wire, impatient):
+    with wire.setting("net.ipv4.tcp_synack_retries", 1):  # Linux then gives up after 3 s.
+        phones = unfinished_handshakes(wire)
+        time.sleep(4)
+    wire.activate(1)
+    late = [phone.ask(1, "terms") for phone in phones]
     wire.activate(0)
-    phone = wire.puppet()
-    phone.believe(phone.syn(via=0))
-    wire.lab.do("kill", "gate:0")
-    time.sleep(4)
-    wire.lab.do("start", "gate:0")
-    phone.until(lambda segment: segment[TCP].flags == "A")
-    accepted = f"ss -Htn state established dst [{phone.address}]"
-    eventually(lambda: phone.send(via=1) or wire.lab.sh("backend:0", accepted))
-    assert works_everywhere(phone, 0)
+    for phone, terms in zip(phones, late):
+        prompt = wire.puppet(phone.ipv6, phone.timestamps)
+        prompt.connect(via=0)
+        assert terms == prompt.ask(0, "terms")
+        assert phone.ask(2, "blob 50000") == ("backend:0", "x" * 50000)
 
 
-def test_a_handshake_that_the_kernel_gave_up_finishes_though_its_first_bytes_are_still_missing(wire, impatient):
-    wire.activate(0)
-    for phone in forgotten_handshakes(wire):
-        accepted = f"ss -Htn state established dst [{phone.address}]"
-        eventually(lambda: phone.send(via=1, seq=phone.seq + len("hello\n")) or wire.lab.sh("backend:0", accepted))
-        assert works_everywhere(phone, 0)
-
-
-def test_a_handshake_that_the_kernel_gave_up_for_want_of_room_finishes_when_there_is_some(wire, impatient):
+def test_a_handshake_that_met_a_full_accept_queue_finishes_when_there_is_room(wire):
     wire.activate(0)
     [staller] = wire.calls(1)
     phones = [wire.puppet(ipv6) for ipv6 in (False, True, False, True)]
     for phone in phones:
         phone.believe(phone.syn(via=0))
-    staller.ask("stall 5")
+    staller.ask("stall 4")
     for phone in phones:
         phone.send(via=0)
     assert [phone.ask(via=1) for phone in reversed(phones)] == [("backend:0", "hello")] * len(phones)
 
 
-@TIMESTAMPS
-def test_a_cookies_ack_that_meets_the_socket_of_a_repeated_syn_is_not_reset(wire, cookies, timestamps):
-    wire.activate(0)
-    phone = wire.puppet(timestamps=timestamps)
-    cookie = phone.syn(via=0)
-    wire.set_on_backends("ipv4/tcp_syncookies", 1)
-    wire.lab.do("pause", "gate:0", "for_s=0.5")  # So that it takes both packets before it reads the kernel's answers.
-    phone.send_syn(via=0)
-    phone.believe(cookie)
-    phone.send(via=0)
-    assert phone.ask(via=0) == ("backend:0", "hello")
-
-
 def test_an_unfinished_handshake_outlives_its_gates_state(wire):
     wire.activate(0)
-    phones = [wire.puppet(ipv6, timestamps) for ipv6 in (False, True) for timestamps in (False, True)]
-    for phone in phones:
-        phone.believe(phone.syn(via=0))
-    time.sleep(16)  # The kernel's next SYN-ACK, at 31 s, is now further off than `ask` waits.
-    wire.lab.do("kill", "gate:0")
-    wire.lab.do("start", "gate:0", "disk=empty")
+    phones = unfinished_handshakes(wire)
+    with wire.down("gate", 0, disk="empty"):
+        time.sleep(1.5)
     assert [phone.ask(via=1) for phone in phones] == [("backend:0", "hello")] * len(phones)
 
 
@@ -297,10 +232,21 @@ def test_a_gates_rule_is_one_that_systemd_networkd_leaves_alone(wire, family):
     assert "proto kernel" in wire.lab.sh("backend:0", f"ip {family} -details rule show table 6080")
 
 
-def test_a_handshake_whose_ack_was_lost_is_not_taken_for_a_slow_path(wire):
-    phone = wire.puppet()
+@TIMESTAMPS
+def test_a_handshake_whose_ack_was_lost_is_not_taken_for_a_slow_path(wire, timestamps):
+    phone = wire.puppet(timestamps=timestamps)
     phone.believe(phone.syn(via=0))
     time.sleep(2.5)
     backend, _ = phone.ask(via=0)
     round_trip_ms = wire.lab.sh(backend, f"ss -tin dst {phone.address} | grep -oP ' rtt:\\K[0-9.]+'")
     assert float(round_trip_ms) < 1000
+
+
+@pytest.mark.parametrize("timestamps, bound_s", [(True, 0.9), (False, 2)], ids=["timestamps", "no-timestamps"])
+def test_a_servers_first_segment_is_repeated_well_before_3_s(wire, timestamps, bound_s):
+    """Only an echo can tell the kernel the handshake's round trip. Without one, its loss probe goes after a second."""
+    wire.activate(0)
+    phone = wire.puppet(timestamps=timestamps)
+    phone.believe(phone.syn(via=0))
+    phone.next_data(lambda: phone.send(0, "PA", b"hello\n"))
+    assert any(data_of(segment) for segment in phone.receive(bound_s))
