@@ -29,18 +29,27 @@ event = [
 ]
 """
 
+# The deadline passes with no quorum, which returns only when the lab restores it.
+OVERDUE = """
+duration_s = 4
+fleet = { balancers = 2, backends = 3, drain_deadline_s = 2 }
+traffic = { connections = 300, packets_per_s = 300 }
+event = [{ at_s = 0.2, do = "drain", target = "backend:0" }, { at_s = 1.5, do = "kill", target = "control:0-1" }]
+"""
+
 # The report's row that must catch it, and the edits that make the fault: (file, old text, new text).
 FAULTS = {
     "1-a-drain-closes-at-once": ("broken", [
-        ("gate/membership.cpp", "now - standing_.drain_began >", "now - standing_.drain_began + 1h >")]),
+        ("gate/standing.cpp", "is_overdue(now) && seeker_.has_word(standing_.entry.drain, now)", "is_draining()")]),
     "2-a-draining-backend-stays-in-service": ("new_on_draining", [
-        ("gate/gate.cpp", "membership_.is_active()", "true"),
+        ("gate/gate.cpp", "member_.is_active()", "true"),
+        ("gate/drain.cpp", "opens_nothing_ = drain_ != 0 &&", "opens_nothing_ = false &&"),
         ("fleet/maglev.cpp", "backend.state == BackendState::active", "backend.is_member()"),
         ("balancer/poller.cpp", "state == BackendState::active", "is_member()")]),
     "3-a-miss-is-sent-by-the-table": ("strays", [
-        ("balancer/balancer.cpp", "lookups_.hold(arrival, referral.bytes, now);",
+        ("balancer/balancer.cpp", "lookups_.hold(referral.errand, arrival, referral.bytes, now);",
          "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival.hash), referral.bytes);"
-         "lookups_.hold(arrival, referral.bytes, now);")]),
+         "lookups_.hold(referral.errand, arrival, referral.bytes, now);")]),
     "4-a-ready-balancer-keeps-its-table": ("worst_propagation_ms", [
         ("balancer/balancer.cpp", "table.version <= table_version_", "ready()")]),
     "4-a-weight-is-acknowledged-and-forgotten": ("lost_changes", [
@@ -94,6 +103,14 @@ def test_a_broken_product_is_caught(run_scenario, tmp_path, fault):
     row, edits = FAULTS[fault]
     report = run_scenario(SCENARIO, program=build_broken_lab(tmp_path, edits))
     assert caught(report, row), report["output"]
+
+
+def test_a_drain_that_is_overdue_at_the_end_is_judged(run_scenario, tmp_path):
+    report = run_scenario(OVERDUE)
+    assert report["exit_code"] == 0, report["output"]
+    never_closes = [("gate/standing.cpp", "return is_overdue(now) &&", "return false &&")]
+    report = run_scenario(OVERDUE, program=build_broken_lab(tmp_path, never_closes))
+    assert caught(report, "open_past_deadline"), report["output"]
 
 
 @pytest.mark.parametrize("rival, event", [("maglev", 'do = "kill", target = "balancer:0"'),
