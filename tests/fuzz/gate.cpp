@@ -131,7 +131,9 @@ class Rig {
 
   void offer_outbound(FuzzedDataProvider& input) {
     const Bytes before = edited(build_segment(reversed(next_segment(input))), input);
-    if (Bytes packet = before; !packet.empty() && host_.let_out(packet)) require(error_in(packet) == error_in(before));
+    if (Bytes packet = before; !packet.empty() && host_.let_out(last_sent_.outbound_flow(), packet)) {
+      require(error_in(packet) == error_in(before));
+    }
   }
 
   void change_socket(FuzzedDataProvider& input) {

@@ -1,14 +1,14 @@
-// A backend's host in memory: the gate's rules, applied as its programs apply them, and just enough TCP behind them.
+// A backend's host in memory: the twin of the gate's programs, and just enough TCP behind them.
 #pragma once
 
+#include <cstring>
 #include <map>
+#include <ostream>
 
 #include "fleet/build_packet.hpp"
 #include "fleet/time.hpp"
 #include "gate/host.hpp"
-#include "os/files.hpp"
-#include "packet/judge.hpp"
-#include "packet/tunnel.hpp"
+#include "support/gate_programs.hpp"
 
 namespace hover::testing {
 
@@ -33,24 +33,25 @@ class ModelHost final : public Host {
     Drop reason = Drop::none;
 
     friend bool operator==(Fate, Fate) = default;
+    friend std::ostream& operator<<(std::ostream& out, Fate fate) {
+      constexpr std::array actions = {"drop: ", "bounce", "deliver", "open", "answer", "reset", "show"};
+      out << actions.at(static_cast<size_t>(fate.action));
+      return fate.action == Action::drop ? out << drop_names[static_cast<size_t>(fate.reason)] : out;
+    }
   };
 
   explicit ModelHost(const Instant& now, GateLayout layout = GateLayout::for_connections(0))
-      : now_(now), layout_(layout) {
-    forget_tables();
+      : now_(now), memory_(layout) {
+    tables().host = {};
   }
 
-  [[nodiscard]] GateView view() const { return {reinterpret_cast<GateTables*>(memory_->bytes().data()), layout_}; }
+  [[nodiscard]] GateView view() const { return view_; }
   [[nodiscard]] GateTables& tables() const { return *view().tables; }
 
-  // As when the programs have been detached.
-  void forget_tables() {
-    memory_.emplace(layout_.size());
+  void reboot() {
+    std::memset(static_cast<void*>(&tables()), 0, view_.layout.size());
     tables().host = {};
     notices_.clear();
-  }
-  void reboot() {
-    forget_tables();
     sockets.clear();
     ++life;
   }
@@ -84,44 +85,32 @@ class ModelHost final : public Host {
     return sightings;
   }
 
-  // Takes a labelled packet. One that is to bounce is left with its new label.
+  // Takes a labelled packet, and leaves there what bounced.
   Fate take_in(Ipv4 source, Bytes& datagram) {
-    Label label;
-    if (!tables().balancers.contains(source)) return {.reason = Drop::untrusted_source};
-    if (const Drop fault = read_label(datagram.data(), std::to_address(datagram.end()), label); fault != Drop::none) {
-      return {.reason = fault};
+    const auto view_socket = [&](const Flow& flow) { return socket({}, flow); };
+    for (Bytes next = datagram;;) {
+      Admission admission = hover::take_in(view_, source, next, view_socket, now_.time_since_epoch() / 1us);
+      const Judgement& judgement = admission.judgement;
+      notify(admission.notice);
+      if (judgement.action == Action::bounce) {
+        datagram = admission.bytes;
+      } else if (judgement.action == Action::answer || judgement.action == Action::reset) {
+        sent.push_back(admission.bytes);
+      } else if (judgement.action == Action::deliver || judgement.action == Action::open) {
+        hand_to_kernel(judgement, admission.bytes);
+      }
+      if (admission.copy.empty()) return {judgement.action, judgement.reason};
+      next = std::move(admission.copy);
     }
-    if (label.leg != Leg::to_gate) return {.reason = Drop::bad_tunnel};
-    const ByteView bytes = std::span(datagram).subspan(label_size);
-    Inbound in{.step = static_cast<Step>(label.attempt)};
-    if (const Drop fault = read_inbound(bytes, in); fault != Drop::none) return {.reason = fault};
-
-    Judgement judgement;
-    do {
-      judgement = judge(view(), socket({}, in.packet.inbound_flow()), in, clock_us());
-      act(judgement, in, bytes.first(in.packet.length));
-    } while ((in.step = judgement.again) != Step::none);
-
-    if (judgement.action != Action::bounce) return {judgement.action, judgement.reason};
-    if (label.evidence == Evidence::lookup) return {.reason = Drop::no_owner};
-    label.leg = Leg::bounce;
-    write_label(datagram.data(), label, datagram[1] == protocol::ipv4);
-    return {Action::bounce};
   }
 
   // Passes a segment from the kernel through the gate. Returns whether it may leave.
-  bool let_out(Bytes& bytes) {
-    Packet packet;
-    if (parse(bytes.data(), std::to_address(bytes.end()), packet) != Drop::none) return false;
-    if (packet.kind != PacketKind::segment) return packet.kind == PacketKind::fragment;
-    const Flow flow = packet.outbound_flow();
+  bool let_out(const Flow& flow, Bytes& bytes) {
     const SocketView sender = socket({}, flow);
-    const Release leaving = release(view(), sender.state == SocketState::open ? sender : SocketView{}, packet,
-                                    hash_flow(tables().key, flow), clock_ms());
-    notify(leaving.notice, flow, {.isn = packet.ack - 1});
-    if (packet.timestamp_at == 0) return true;
-    rewrite(bytes, packet, packet.timestamp_at, leaving.timestamp);
-    return leaving.reason == Drop::none;
+    const Departure departure =
+        hover::let_out(view_, sender.state == SocketState::open ? sender : SocketView{}, bytes, clock_ms());
+    notify(departure.notice);
+    return departure.reason == Drop::none;
   }
 
   // The flow's socket sends a segment.
@@ -134,12 +123,11 @@ class ModelHost final : public Host {
     socket.send_next += payload.size() + (flags & tcp::fin);
     socket.sent_fin = socket.sent_fin || (flags & tcp::fin) != 0;
     socket.may_end = socket.may_end || socket.sent_fin;
-    if (Bytes bytes = build_segment(segment); let_out(bytes)) sent.push_back(std::move(bytes));
+    if (Bytes bytes = build_segment(segment); let_out(flow, bytes)) sent.push_back(std::move(bytes));
   }
 
   std::map<Flow, Socket, FlowOrder> sockets;
   std::vector<Bytes> delivered;  // To the kernel.
-  std::vector<Bytes> shown;      // To the firewall alone.
   std::vector<Bytes> sent;       // To phones.
   size_t opened = 0;
   uint64_t life = 1;
@@ -147,57 +135,16 @@ class ModelHost final : public Host {
   bool follows_rfc_1337 = false;
 
  private:
-  [[nodiscard]] uint64_t clock_us() const { return now_.time_since_epoch() / 1us; }
-
-  static Bytes bytes_of(const Address& service, const Flow& flow, const BareSegment& segment) {
-    const BarePacket packet(service, flow, segment);
-    return {packet.data(), packet.data() + packet.size()};
+  void notify(const Notice& notice) {
+    if (notice.kind != Notice::Kind::none) notices_.push_back(notice);
   }
 
-  static void rewrite(Bytes& bytes, const Packet& packet, uint32_t at, uint32_t value) {
-    std::array<uint8_t, 4> word{};
-    store32(word.data(), value);
-    rewrite_tcp(&bytes[packet.transport_at], at - packet.transport_at, word.data(), word.size());
-  }
-
-  void notify(Notice::Kind kind, const Flow& flow, const Syn& syn) {
-    if (kind != Notice::Kind::none) notices_.push_back({flow, syn, kind});
-  }
-
-  Drop read_inbound(ByteView bytes, Inbound& in) const {
-    Packet& packet = in.packet;
-    const Drop fault = parse(bytes.data(), std::to_address(bytes.end()), packet, Seek::except_in_syns);
-    if (fault != Drop::none) return fault;
-    if (!tables().service.has_address(packet.destination)) return Drop::not_service;
-    if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;
-    in.hash = hash_flow(tables().key, packet.inbound_flow());
-    if (!packet.opens()) return Drop::none;
-    SynHeader header;
-    std::copy(bytes.begin() + packet.transport_at, bytes.begin() + packet.payload_at, header.bytes);
-    if (!header.is_intact(packet)) return Drop::bad_checksum;
-    const Offer offer = header.read_offer(packet);
-    in.syn = read_syn(tables().host, packet, offer, load16(bytes.data()) >> (packet.source.is_ipv4() ? 0 : 4));
-    return Drop::none;
-  }
-
-  void act(const Judgement& judgement, const Inbound& in, ByteView original) {
-    if (judgement.action == Action::drop || judgement.action == Action::bounce) return;
-    const Flow flow = in.packet.inbound_flow();
-    Bytes bytes = judgement.replaced ? bytes_of(in.packet.destination, flow, judgement.segment)
-                                     : Bytes(original.begin(), original.end());
-    if (!judgement.replaced && in.packet.timestamp_at != 0)
-      rewrite(bytes, in.packet, in.packet.echo_at(), judgement.echo);
-    notify(judgement.notice, flow, judgement.action == Action::open ? Syn{.isn = judgement.phone_isn} : in.syn);
-    if (judgement.action == Action::show) return shown.push_back(std::move(bytes));
-    if (judgement.action == Action::answer || judgement.action == Action::reset)
-      return sent.push_back(std::move(bytes));
-
+  void hand_to_kernel(const Judgement& judgement, const Bytes& bytes) {
     Packet packet;
-    // The SYN that displaces a TIME_WAIT has a FIN, which the parser refuses once it has read the header.
     std::ignore = parse(bytes.data(), std::to_address(bytes.end()), packet);
     if (judgement.action == Action::open) open(packet, judgement.terms);
-    if (packet.kind == PacketKind::segment) receive(packet, std::span(bytes).subspan(packet.payload_at));
-    delivered.push_back(std::move(bytes));
+    if (packet.kind == PacketKind::segment) receive(packet, {bytes.data() + packet.payload_at, packet.payload_size()});
+    delivered.push_back(bytes);
   }
 
   void open(const Packet& packet, const Terms& terms) {
@@ -217,8 +164,15 @@ class ModelHost final : public Host {
     Socket& socket = sockets.at(flow);
     const bool waits = socket.state == SocketState::time_wait;
     const bool in_order = packet.seq == socket.receive_next;
-    if (packet.has(tcp::rst) ? in_order && !(waits && follows_rfc_1337) : packet.has(tcp::syn) && waits) {
+    if (packet.has(tcp::rst) && in_order && !(waits && follows_rfc_1337)) {
       sockets.erase(flow);
+      return;
+    }
+    if (packet.has(tcp::syn) && waits) {
+      socket = {
+          {.state = SocketState::handshake, .receive_next = packet.seq + 1, .send_next = socket.send_next + 65'537}};
+      transmit(flow, tcp::syn | tcp::ack);
+      socket.send_unacked = ++socket.send_next;
       return;
     }
     if (packet.has(tcp::rst) && waits) return;
@@ -241,8 +195,8 @@ class ModelHost final : public Host {
   }
 
   const Instant& now_;
-  GateLayout layout_;
-  std::optional<Mapping> memory_;
+  GateMemory memory_;
+  GateView view_ = memory_.view();
   std::vector<Notice> notices_;
 };
 

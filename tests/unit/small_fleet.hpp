@@ -100,6 +100,12 @@ class SmallFleet {
     commit([&](BackendSet& changed) { changed.settings = {on, changed.counter}; });
   }
 
+  // From now on the controller confirms the balancers' set, without which they call no connection an orphan.
+  void start_vouching() {
+    vouches_ = true;
+    control_set_.adopt(sign_set(set, signing_key_));
+  }
+
   void cut(Ipv4 from, Ipv4 to) { cuts_.emplace(from, to); }
   void heal() { cuts_.clear(); }
 
@@ -136,7 +142,7 @@ class SmallFleet {
       socket.send_next = call.server_seq;
     }
     Bytes bytes = build_segment(call.from_server(flags));
-    if (!host.let_out(bytes)) return std::nullopt;
+    if (!host.let_out(call.flow, bytes)) return std::nullopt;
     if (call.timestamps) call.echo = timestamp_of(bytes);
     return bytes;
   }
@@ -232,6 +238,7 @@ class SmallFleet {
   void carry_message(Ipv4 from, const Datagram& datagram) {
     if (const auto got = datagram.to == controller ? control_.receive(from, datagram.bytes) : std::nullopt) {
       if (const auto* ask = std::get_if<AskDrain>(&got->message)) notary_.ask(*got, *ask);
+      if (vouches_) control_.reply(*got, Greeting{Role::controller, true, control_set_.version()});
     }
     if (auto* node = running(backends, backend_address(0), datagram.to)) {
       ++node->messages;
@@ -271,6 +278,7 @@ class SmallFleet {
   std::vector<Flight> packets_;
   std::set<std::pair<Ipv4, Ipv4>> cuts_;
   std::optional<size_t> last_delivery_;
+  bool vouches_ = false;
   uint64_t starts_ = 0;
   uint32_t next_call_ = 0;
 };

@@ -1,0 +1,272 @@
+// What only the real kernel can show of the gate's programs: its timers, checksums, routes and firewall, and races.
+#include <linux/tcp.h>
+
+#include <thread>
+
+#include "daemon/bpf_frame.hpp"
+#include "daemon/gate/preflight.hpp"
+#include "lab/fleet/child.hpp"
+#include "os/socket.hpp"
+#include "os/tcp_sockets.hpp"
+#include "unit/kernel_bench.hpp"
+
+namespace hover::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+struct GateKernel : ::testing::Test {
+  void for_each_phone(auto story) {
+    testing::for_each_phone(bench, [&](Phone& phone, Bench& /*bench*/) { story(phone); });
+  }
+  void for_each_family(auto story) {
+    for_each_phone([&](Phone& phone) {
+      if (phone.timestamps) story(phone);
+    });
+  }
+
+  [[nodiscard]] tcp_info info(const Phone& phone) const {
+    tcp_info result{};
+    socklen_t size = sizeof result;
+    checked(getsockopt(bench.server_fd(phone.flow), IPPROTO_TCP, TCP_INFO, &result, &size), "read TCP_INFO");
+    return result;
+  }
+
+  // The copies of what the server last wrote, until one has waited out `timeouts`.
+  static std::vector<Packet> hear_copies(Phone& phone, uint32_t timeouts) {
+    std::vector<Packet> copies;
+    const auto count = [&] { return Stamp::read(copies.back().timestamp, phone.hash()).count; };
+    for (int wait = 0; wait < 3000 && (copies.empty() || count() < timeouts); ++wait) {
+      std::this_thread::sleep_for(10ms);
+      std::ranges::copy(phone.hear(), std::back_inserter(copies));
+    }
+    return copies;
+  }
+
+  // Reno's threshold shows whether it has taken a loss for real.
+  void connect_with_reno(Phone& phone) const {
+    phone.connect();
+    set_option(bench.server_fd(phone.flow), IPPROTO_TCP, TCP_CONGESTION, "reno");
+  }
+
+  static void acknowledge(Phone& phone, const Packet& packet) {
+    phone.server_seq = packet.end_seq();
+    phone.echo = packet.timestamp;
+    EXPECT_EQ(phone.say(""), delivered);
+  }
+
+  KernelBench bench;
+};
+
+TEST_F(GateKernel, TheSocketHasTheOptionsThatTheSynAckAgreedTo) {
+  for_each_phone([&](Phone& phone) {
+    Segment syn = phone.syn();
+    syn.flags |= tcp::ece | tcp::cwr;
+    phone.dial(syn);
+    ASSERT_EQ(phone.say(""), opened);
+    const tcp_info socket = info(phone);
+    constexpr uint8_t asked = TCPI_OPT_SACK | TCPI_OPT_WSCALE | TCPI_OPT_ECN;
+    EXPECT_EQ(socket.tcpi_options & (asked | TCPI_OPT_TIMESTAMPS),
+              asked | (phone.timestamps ? TCPI_OPT_TIMESTAMPS : 0));
+    EXPECT_EQ(std::tuple(+socket.tcpi_snd_wscale, +socket.tcpi_rcv_wscale), std::tuple(7, own_window_scale));
+    EXPECT_EQ(socket.tcpi_snd_mss, (phone.is_ipv4() ? 1420 : 1400) - (phone.timestamps ? 12 : 0));
+  });
+}
+
+// Without it the first timeout is 3 s.
+TEST_F(GateKernel, TheHandshakeTimesTheFirstRoundTripUnlessItsAnswerWasRepeated) {
+  for_each_family([&](Phone& phone) {
+    for (const bool stamps : {true, false}) {
+      bench.tables().stamps = stamps;
+      ++phone.flow.phone_port;
+      const uint64_t began_ms = bench.clock_ms();
+      phone.dial();
+      std::this_thread::sleep_for(20ms);
+      ASSERT_EQ(phone.say(""), opened);
+      EXPECT_GE(info(phone).tcpi_rtt, 20'000);
+      EXPECT_LE(info(phone).tcpi_rtt, 1000 * (bench.clock_ms() - began_ms + 2));
+    }
+    ++phone.flow.phone_port;
+    EXPECT_EQ(phone.send(phone.syn()), answered);
+    phone.connect();
+    EXPECT_EQ(info(phone).tcpi_rtt, 0);
+  });
+}
+
+TEST_F(GateKernel, TheAckOfACopyEndsTheBackoffAndUndoesNothing) {
+  for_each_family([&](Phone& phone) {
+    connect_with_reno(phone);
+    bench.write(phone.flow, "lost twice");
+    const std::vector<Packet> copies = hear_copies(phone, 2);
+    EXPECT_TRUE(std::ranges::is_sorted(copies, {}, &Packet::timestamp));
+    ASSERT_GE(info(phone).tcpi_backoff, 2);
+    acknowledge(phone, copies.back());
+    EXPECT_EQ(info(phone).tcpi_backoff, 0);
+    EXPECT_EQ(info(phone).tcpi_snd_ssthresh, 5);
+  });
+}
+
+TEST_F(GateKernel, TheAckOfTheOriginalUndoesANeedlessTimeout) {
+  for_each_family([&](Phone& phone) {
+    connect_with_reno(phone);
+    bench.write(phone.flow, "only late");
+    const Packet original = hear_copies(phone, 1).at(0);
+    ASSERT_EQ(info(phone).tcpi_snd_ssthresh, 5);
+    acknowledge(phone, original);
+    EXPECT_GT(info(phone).tcpi_snd_ssthresh, 5);
+    EXPECT_EQ(info(phone).tcpi_backoff, 0);
+  });
+}
+
+TEST_F(GateKernel, ASocketThatGivesUpInSilenceLeavesAGrave) {
+  for_each_family([&](Phone& phone) {
+    phone.connect();
+    bench.write(phone.flow, "never heard");
+    hear_copies(phone, 3);
+    bench.vanish(phone.flow);
+    EXPECT_EQ(phone.say("back again"), reset);
+  });
+}
+
+TEST_F(GateKernel, ALargeWriteIsCutIntoStampedSegmentsThatFitTheTunnel) {
+  for_each_phone([&](Phone& phone) {
+    for (const bool wrapped : {false, true}) {
+      bench.tables().router_count = 0;
+      ++phone.flow.phone_port;
+      phone.connect();
+      bench.tables().routers[0] = Bench::router;
+      bench.tables().router_count = wrapped ? 1 : 0;
+      bench.write(phone.flow, std::string(10'000, 'x'));
+      std::map<uint32_t, uint32_t> sizes;
+      for (int wait = 0; wait < 1000 && sizes.size() < 8; ++wait, std::this_thread::sleep_for(1ms)) {
+        for (const Bytes& sent : bench.take_sent()) {
+          ASSERT_EQ(is_tunnelled(sent.data(), Bench::router), wrapped);
+          ASSERT_TRUE(!wrapped || (load16(&sent[2]) == sent.size() && load16(&sent[24]) == sent.size() - 20));
+          const ByteView bytes = std::span(sent).subspan(wrapped ? outer_size : 0);
+          const Packet packet = parsed(bytes);
+          EXPECT_EQ(checksum_error(bytes), 0);
+          EXPECT_LE(packet.length, 1500 - tunnel_overhead);
+          EXPECT_EQ(Stamp::is_one(packet.timestamp, phone.hash()), phone.timestamps);
+          sizes[packet.seq] = packet.payload_size();
+        }
+      }
+      uint32_t total = 0;
+      for (const auto& [seq, size] : sizes) total += size;
+      EXPECT_EQ(total, 10'000);
+      bench.vanish(phone.flow);
+    }
+  });
+}
+
+TEST_F(GateKernel, ATooBigErrorMakesTheServerSendSmallerSegments) {
+  for_each_family([&](Phone& phone) {
+    phone.connect();
+    bench.write(phone.flow, std::string(1350, 'x'));
+    EXPECT_GT(phone.hear().at(0).length, 1300);
+    EXPECT_EQ(phone.send(phone.too_big(phone.server_seq, 1300)), delivered);
+    const Packet smaller = phone.hear().at(0);
+    EXPECT_EQ(std::tuple(smaller.seq, smaller.length), std::tuple(phone.server_seq, 1300));
+  });
+}
+
+TEST_F(GateKernel, ADamagedFirstSegmentOpensNothingAndItsCopyDoes) {
+  for_each_phone([&](Phone& phone) {
+    phone.dial();
+    Bytes damaged = build_segment(phone.next("pay 10"));
+    damaged.back() = '9';
+    EXPECT_NE(phone.send(damaged), opened);
+    EXPECT_THAT(phone.hear(), IsEmpty());
+    EXPECT_EQ(phone.say("pay 10"), opened);
+    EXPECT_EQ(bench.received(phone.flow), "pay 10");
+  });
+}
+
+TEST_F(GateKernel, AStatefulFirewallLetsConnectionsThroughThoughItInsistsOnAHandshake) {
+  set_sysctl("net/netfilter/nf_conntrack_tcp_loose", 0);
+  lab::run_tool({"nft", "-f", "-"}, R"(table inet wall {
+    chain in { type filter hook input priority 0; policy drop
+      iif lo accept; ct state invalid drop; ct state established,related accept; tcp dport 5222 tcp flags syn accept; }
+    chain out { type filter hook output priority 0; policy drop; oif lo accept; ct state established,related accept; }
+  })");
+  for (const bool rfc_1337 : {false, true}) {
+    for_each_phone([&](Phone& phone) {
+      bench.follow_rfc_1337(rfc_1337);
+      phone.flow.phone_port += rfc_1337 ? 1 : 0;
+      for (Phone user : {phone, phone.successor(), phone.successor(-1'000'000'000)}) {
+        user.dial();
+        bench.tables().host = read_host_options();  // The bench's own datagrams are tracked by now, as polls would be.
+        ASSERT_EQ(user.say("hello"), opened);
+        bench.write(user.flow, "welcome");
+        EXPECT_EQ(user.listen().payload_size(), 7);
+        user.be_hung_up_on();
+      }
+    });
+  }
+}
+
+// A server that ran before its gate, or whose phones still come by an older way.
+TEST_F(GateKernel, ASocketThatTheGateDidNotOpenCarriesOnUnstamped) {
+  for_each_phone([&](Phone& phone) {
+    bench.inject(build_segment(phone.syn()));
+    phone.hear_answer(phone.listen());
+    EXPECT_EQ(bench.socket(phone.flow).state, SocketState::handshake);
+    EXPECT_EQ(phone.send(phone.shifted(0, 1)), bounced);
+    ASSERT_EQ(phone.say("hello"), opened);
+    const uint32_t first = phone.echo;
+    bench.write(phone.flow, "welcome");
+    EXPECT_EQ(phone.listen().payload_size(), 7);
+    EXPECT_FALSE(bench.socket(phone.flow).stamped || Stamp::is_one(phone.echo, phone.hash()) ||
+                 after(first, phone.echo + 1));
+    EXPECT_EQ(phone.say("!"), delivered);
+    EXPECT_EQ(bench.received(phone.flow), "hello!");
+  });
+}
+
+TEST_F(GateKernel, RepliesAreStampedThoughTheRoutingRuleHasGone) {
+  for_each_family([&](Phone& phone) {
+    lab::run_tool({"ip", phone.is_ipv4() ? "-4" : "-6", "rule", "del", "priority", std::to_string(gate_routing_table)});
+    phone.connect();
+    bench.write(phone.flow, "hello");
+    EXPECT_TRUE(Stamp::is_one(phone.listen().timestamp, phone.hash()));
+  });
+}
+
+TEST_F(GateKernel, WhatTheProcessWritesReachesThePhoneOrThePrograms) {
+  for_each_phone([&](Phone& phone) {
+    const BarePacket refusal(test_service.address_for(phone.flow), phone.flow, reset_for(7));
+    bench.wiring().write({refusal.data(), refusal.size()});
+    EXPECT_EQ(phone.hear().at(0).seq, 7);
+
+    phone.connect();
+    const std::string reassembled(3000, 'x');
+    bench.wiring().write(in_udp(Bench::balancer, Bench::self, labelled({}, build_segment(phone.next(reassembled)))));
+    EXPECT_EQ(phone.send(phone.next()), delivered);
+    EXPECT_EQ(bench.received(phone.flow), reassembled);
+  });
+}
+
+TEST_F(GateKernel, TheCensusTellsLiveSocketsFromRemnantsAndADeadlineEndsOnlyTheLive) {
+  for_each_family([&](Phone& live) {
+    Phone gone = live;
+    ++gone.flow.phone_port;
+    for (Phone* phone : {&live, &gone}) phone->connect();
+    gone.be_hung_up_on();
+    TcpSockets sockets;
+    std::map<uint16_t, bool> by_port;
+    for (const Sighting& one : sockets.list(test_service)) {
+      if (one.flow.phone == live.flow.phone) by_port[one.flow.phone_port] = one.live;
+    }
+    EXPECT_EQ(by_port, (std::map<uint16_t, bool>{{live.flow.phone_port, true}, {gone.flow.phone_port, false}}));
+
+    const Address& service = test_service.address_for(live.flow);
+    EXPECT_FALSE(sockets.destroy(service, gone.flow));
+    EXPECT_TRUE(sockets.destroy(service, live.flow));
+    EXPECT_TRUE(live.hear().at(0).has(tcp::rst));
+    EXPECT_FALSE(sockets.destroy(service, live.flow));
+    EXPECT_EQ(bench.socket(live.flow).listener, Listener::ready);
+    EXPECT_EQ(live.say("missed it"), reset);
+  });
+}
+
+}  // namespace
+}  // namespace hover::testing

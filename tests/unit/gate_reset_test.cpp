@@ -1,0 +1,115 @@
+// A reset needs proof of ownership, and proof draws a reset: real balancers and gates, with and without timestamps.
+#include "unit/small_fleet.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct Resets : ::testing::TestWithParam<bool>, SmallFleet {
+  Resets() : SmallFleet(2, 2) {
+    start_vouching();
+    call = connect(Call(0, GetParam()));
+    run_for(2s);
+  }
+
+  [[nodiscard]] ModelHost& host() { return backends[call.backend].host; }
+
+  // Whether any backend answers with a RST that the phone would obey. A phone sends again what draws no answer.
+  bool is_reset_by(const Segment& segment) {
+    for (BackendNode& node : backends) node.host.sent.clear();
+    for (int copy = 0; copy < 2; ++copy) {
+      send(1, segment);
+      run_for(2500ms);
+    }
+    const auto obeyed = [&](const Bytes& bytes) {
+      return parsed(bytes).has(tcp::rst) && parsed(bytes).seq == segment.ack;
+    };
+    return std::ranges::any_of(backends,
+                               [&](const BackendNode& node) { return std::ranges::any_of(node.host.sent, obeyed); });
+  }
+
+  // A later phone gets the 5-tuple, and the other backend.
+  Call dial_the_other_backend() {
+    set_state(call.backend, BackendState::draining);
+    Call next(2, GetParam());
+    next.flow = call.flow;
+    next = dial(next);
+    EXPECT_NE(next.backend, call.backend);
+    return next;
+  }
+
+  // One that an upload has left far behind, as after a balancer's pause.
+  Segment stale_segment_of(Call& upload) {
+    Segment stale = upload.from_phone();
+    stale.payload.resize(100);
+    upload.phone_seq += 10'000'000;
+    reply(upload);
+    return stale;
+  }
+
+  Call call{0};
+};
+INSTANTIATE_TEST_SUITE_P(Timestamps, Resets, ::testing::Bool());
+
+TEST_P(Resets, APhoneThatMissedAnAbortIsReset) {
+  host().destroy_socket({}, call.flow);
+  EXPECT_TRUE(is_reset_by(call.from_phone()));
+}
+
+TEST_P(Resets, APhoneThatMissedAnAbortIsResetHalfAnHourLaterThoughItsGraveHasGone) {
+  host().destroy_socket({}, call.flow);
+  host().view().graves(hash_flow(keys.flow, call.flow)) = {};
+  for (int minute = 0; minute < 30; ++minute) {
+    now += 1min;
+    run_for(10ms);
+  }
+  run_for(2s);
+  EXPECT_TRUE(is_reset_by(call.from_phone()));
+}
+
+TEST_P(Resets, APhoneWhoseSocketWentInSilenceIsReset) {
+  host().sockets.clear();
+  EXPECT_TRUE(is_reset_by(call.from_phone()));
+}
+
+TEST_P(Resets, ARebootedBackendResetsItsPhones) {
+  reboot(call.backend);
+  run_for(2s);
+  EXPECT_TRUE(is_reset_by(call.from_phone()));
+}
+
+TEST_P(Resets, AfterARebootThatLosesTheDiskOnlyAStampIsProof) {
+  reboot(call.backend, false);
+  start_balancer(1);
+  run_for(2s);
+  EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
+}
+
+TEST_P(Resets, NobodyResetsAStranger) { EXPECT_FALSE(is_reset_by(Call(2, GetParam()).from_phone())); }
+
+TEST_P(Resets, AResetDrawsNone) {
+  host().destroy_socket({}, call.flow);
+  EXPECT_FALSE(is_reset_by(call.from_phone(tcp::rst | tcp::ack)));
+}
+
+TEST_P(Resets, SilenceOfAnotherMemberProvesNothing) {
+  backends[1 - call.backend].machine.reset();
+  reboot(call.backend);
+  run_for(2s);
+  EXPECT_FALSE(is_reset_by(call.from_phone()));
+}
+
+TEST_P(Resets, AGateThatLostItsFilesResetsNobody) {
+  start_gate(call.backend);
+  EXPECT_FALSE(is_reset_by(call.from_phone()));
+  EXPECT_EQ(send(1, call.from_phone()), call.backend);
+}
+
+TEST_P(Resets, TheSecondSegmentOfAHandshakeDrawsNoneFromTheTuplesLastOwner) {
+  host().destroy_socket({}, call.flow);
+  Call next = dial_the_other_backend();
+  next.phone_seq += 1'000;
+  EXPECT_FALSE(is_reset_by(next.from_phone()));
+}
+
+}  // namespace
+}  // namespace hover::testing

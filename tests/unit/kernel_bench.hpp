@@ -1,0 +1,74 @@
+// The gate's loaded programs, wired as a gate wires them, in front of real sockets. It takes root.
+#pragma once
+
+#include <sched.h>
+
+#include "daemon/gate/wiring.hpp"
+#include "unit/gate_bench.hpp"
+
+namespace hover::testing {
+
+// While it lives, its thread is in a network namespace of its own, whose only way out is a TAP device that the bench
+// reads. Each call returns once the kernel has done all that follows from it at once.
+class KernelBench final : public Bench {
+ public:
+  static constexpr const char* device = "eth0";
+
+  KernelBench();
+
+  [[nodiscard]] GateView view() const override { return programs.view(); }
+  uint64_t clock_ms() override;
+  SocketView socket(const Flow& flow) override { return programs.look(test_service.address_for(flow), flow); }
+  std::vector<Notice> take_notices() override { return programs.take_notices(); }
+  Fate take_in(Ipv4 source, Bytes& datagram) override;
+  std::vector<Bytes> take_sent() override;
+
+  void set_listener(Listener listener) override;
+  void set_options(const HostOptions& options) override;
+  void follow_rfc_1337(bool on) override;
+
+  std::string received(const Flow& flow) override;
+  void write(const Flow& flow, std::string_view text) override;
+  void finish(const Flow& flow) override;
+  void abort(const Flow& flow) override;
+  void vanish(const Flow& flow) override;
+
+  // Hands the device a bare IP packet. Returns how many connections the server got.
+  size_t inject(const Bytes& packet);
+  [[nodiscard]] int server_fd(const Flow& flow) const { return accepted_.at(flow).fd.get(); }
+  [[nodiscard]] int listener_fd() const { return listener_.get(); }
+  [[nodiscard]] Wiring& wiring() { return wiring_; }
+
+  GatePrograms& programs;
+
+ private:
+  // Also holds the thread to one core, whose queue of packets settle() then waits for.
+  class Isolation {
+   public:
+    Isolation();
+    ~Isolation();
+
+   private:
+    Fd outside_;
+    cpu_set_t cores_{};
+  };
+  struct Accepted {
+    Fd fd;
+    std::string received;
+  };
+
+  void settle() const;
+  size_t accept_all();
+
+  Isolation isolation_;
+  Fd tap_;
+  Fd barrier_;
+  NodeOptions options_;
+  Wiring wiring_{options_, programs};
+  Fd listener_;
+  Fd queued_;  // The caller that fills a full listener's queue.
+  std::map<Flow, Accepted, ModelHost::FlowOrder> accepted_;
+  std::vector<Bytes> sent_;
+};
+
+}  // namespace hover::testing
