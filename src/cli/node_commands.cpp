@@ -14,6 +14,7 @@ struct NodeFlags {
   std::string state_dir;
   unsigned threads = 1;
   std::string interface;
+  std::string ready_check;
   bool bootstrap = false;
 
   [[nodiscard]] NodeOptions options() const {
@@ -22,7 +23,8 @@ struct NodeFlags {
             .address = node_addresses("--address", {address}).front(),
             .state_dir = state_dir,
             .threads = threads,
-            .interface = interface};
+            .interface = interface,
+            .ready_check = ready_check};
   }
 };
 
@@ -53,6 +55,10 @@ void add_node_commands(CLI::App& app) {
   gate.add_option("--threads")->group("");  // Has no effect, but a unit that gives it must still start.
   gate.add_option("--interface", gate_flags->interface,
                   "The device on which balancers' packets arrive, by default the one with --address");
+  gate.add_option(
+          "--ready-check", gate_flags->ready_check,
+          "Get no new phones unless this answers: http://ADDRESS:PORT/PATH with 2xx or 3xx, or tcp://ADDRESS:PORT")
+      ->type_name("URL");
   gate.callback([gate_flags] { run_gate(gate_flags->options()); });
 
   const auto flags = std::make_shared<NodeFlags>();

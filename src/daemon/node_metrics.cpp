@@ -30,6 +30,11 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
                 std::max(Duration{}, overdue) / 1.0s);
   metrics.gauge("listening", "Whether its server listens.", status.listening);
   metrics.gauge("accepting", "Whether it takes new connections.", status.accepting);
+  for (const auto& [door, ill] : stats.ailments) {
+    metrics.gauge(
+        "unserved", "A port and family on which a phone would not be served, and why.", 1,
+        {{"port", std::to_string(door.port)}, {"family", door.ipv6 ? "ipv6" : "ipv4"}, {"reason", to_string(ill)}});
+  }
   metrics.gauge("connections", "Connections that it holds.", status.connections);
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);

@@ -44,6 +44,7 @@ struct Ailment {
 
 // Such as "IPv6 port 1883: no server listens".
 [[nodiscard]] std::string to_string(const Ailment& ailment);
+[[nodiscard]] std::string to_string(const std::vector<Ailment>& ailments);
 
 // Goes just before a gate's answer to a poll. That is every answer while it has ailments, and for a few seconds after.
 // Otherwise it is every answer to a balancer's poll of its control port, and one in 16 of a controller's.

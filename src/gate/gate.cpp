@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration tick_interval = 100ms;
 constexpr Duration closing_tick_interval = 10ms;
-constexpr Duration listener_check_interval = 250ms;
+constexpr Duration time_to_report_recovery = 3s;
+constexpr uint32_t controller_polls_per_checkup = 16;
 
 // A gate that starts or wakes takes no connections until every balancer has had time to poll it. Its programs take none
 // once it has not run for long enough to have missed a drain.
@@ -40,6 +41,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       claims_(tables_, remix(identity.seed + 2) | 1, stored.opened, now),
       reminders_(view, host),
       drain_(view, host),
+      health_(host),
       balancers_(config.balancers.begin(), config.balancers.end()),
       caught_up_at_(now + catch_up_time),
       last_tick_(now),
@@ -52,7 +54,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
   tables_.router_count = config.routers.size();
   for (const Ipv4 balancer : balancers_) tables_.balancers.add(balancer);
   follow_standing(now);
-  check_listeners();
+  examine(now);
 }
 
 // A process that has lost its disk knows less than the tables that it has inherited, until it has a set again.
@@ -77,13 +79,13 @@ void Gate::follow_standing(Instant now) {
   drain_.follow(standing.entry.drain);
 }
 
-void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
+void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
   if (member_.handle(*received, now)) follow_standing(now);
   std::visit(Match{
                  [&](const Hello&) { channel_.reply(*received, greeting()); },
-                 [&](const Poll& poll) { answer_poll(*received, poll, now); },
+                 [&](const Poll& poll) { answer_poll(*received, poll, port, now); },
                  [&](const Lookup& lookup) {
                    ++stats_.lookups;
                    channel_.reply(*received, answer_lookup(view_, host_, lookup));
@@ -98,7 +100,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 }
 
 // A balancer takes the claims for complete as of its poll.
-void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
+void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port, Instant now) {
   if (!census_ended_) return;
   ++stats_.polls;
   take_notices(now);
@@ -109,12 +111,17 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     members_ = poll.members;
     answer.claims = claims_.page_after(poll.cursor);
   }
+  const bool introduces = poll.wants_claims ? port == control_port : poll.serial % controller_polls_per_checkup == 1;
+  if (introduces || now < report_health_until_) {
+    channel_.reply(message, Checkup{poll.serial, std::string(this_release), health_.ailments()});
+  }
   channel_.reply(message, answer);
 }
 
 void Gate::take_notices(Instant now) {
   for (const Notice& notice : host_.take_notices()) {
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened) reminders_.take(notice, now);
+    if (notice.kind == Notice::Kind::opened) health_.note_phone(notice.flow);
     if (notice.kind != Notice::Kind::answered && claims_.take(notice)) ++stats_.status.opened;
   }
 }
@@ -127,10 +134,7 @@ Instant Gate::tick(Instant now) {
   member_.tick(now, claims_.connections() != 0 || drain_.handshakes() != 0 || drain_.may_hold_connections());
   follow_standing(now);
   call_balancers(now);
-  if (now >= check_listeners_at_) {
-    check_listeners();
-    check_listeners_at_ = now + listener_check_interval;
-  }
+  if (now >= examine_at_) examine(now);
   take_notices(now);
   claims_.tick(host_.clock_ms(), now);
   reminders_.tick(elapsed, now);
@@ -175,6 +179,7 @@ void Gate::set_keys(const NodeKeys& keys) {
 GateStats Gate::stats(Instant now) const {
   GateStats stats = stats_;
   stats.status = status(now);
+  stats.ailments = health_.ailments();
   stats.standing = member_.standing();
   stats.drain_deadline = member_.drain_deadline();
   stats.closed_at_deadline = drain_.closed();
@@ -188,9 +193,8 @@ bool Gate::takes_connections(Instant now) const {
 }
 
 GateStatus Gate::status(Instant now) const {
-  const bool listening = has(Listener::ready) || has(Listener::full);
-  return {.accepting = listening && takes_connections(now),
-          .listening = listening,
+  return {.accepting = health_.serves_any() && takes_connections(now),
+          .listening = health_.listens(),
           .applied = member_.standing().version.counter,
           .drain = member_.drain_age(now),
           .connections = std::max(claims_.connections(), drain_.may_hold_connections() ? 1U : 0U),
@@ -199,14 +203,11 @@ GateStatus Gate::status(Instant now) const {
           .life = tables_.life};
 }
 
-void Gate::check_listeners() {
-  listeners_.clear();
-  for (const Address& address : {tables_.service.ipv4, tables_.service.ipv6}) {
-    for (const uint16_t port : tables_.service.ports) {
-      // No phone has port 0, so this flow can only find a listener.
-      if (address && port != 0) listeners_.push_back(host_.socket(address, {address, 0, port}).listener);
-    }
-  }
+void Gate::examine(Instant now) {
+  examine_at_ = now + tick_interval - closing_tick_interval;
+  health_.examine(tables_.service, member_.is_active());
+  health_.set_general(!wired_ ? Ill::not_wired : !ready_ ? std::optional(Ill::not_ready) : std::nullopt);
+  if (!health_.ailments().empty()) report_health_until_ = now + time_to_report_recovery;
 }
 
 void Gate::call_balancers(Instant now) {

@@ -2,8 +2,10 @@
 
 #include <absl/container/btree_set.h>
 
+#include "fleet/ports.hpp"
 #include "gate/claims.hpp"
 #include "gate/drain.hpp"
+#include "gate/health.hpp"
 #include "gate/reminders.hpp"
 #include "gate/standing.hpp"
 
@@ -13,6 +15,7 @@ namespace hover {
 struct GateStats {
   GateStatus status;
   Enrolment standing;
+  std::vector<Ailment> ailments;
   Duration drain_deadline{};
   uint64_t polls = 0;
   uint64_t lookups = 0;
@@ -47,7 +50,8 @@ class Gate {
   Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const Stored& stored,
        const GateView& view, Host& host, Instant now);
 
-  void handle_message(Ipv4 source, ByteView datagram, Instant now);
+  // Balancers poll by the data port, so that health covers the way that phones' packets take.
+  void handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port = control_port);
 
   // Returns when to call it next.
   Instant tick(Instant now);
@@ -60,19 +64,19 @@ class Gate {
   // For Stored::opened. Losing it costs only that some phones are not reset after a reboot.
   [[nodiscard]] std::optional<Bytes> take_opened(Instant now);
 
-  // While the host is not set up to carry phones' packets, the gate takes no new connections.
+  // While the host is not set up to carry phones' packets, the gate answers no SYN.
   void set_wired(bool wired) { wired_ = wired; }
+  // What the server says of itself. It steers balancers, and refuses nobody.
+  void set_ready(bool ready) { ready_ = ready; }
   void set_keys(const NodeKeys& keys);
   [[nodiscard]] GateStats stats(Instant now) const;
-
-  // Whether any of the service's addresses and ports has such a listener.
-  [[nodiscard]] bool has(Listener listener) const { return std::ranges::count(listeners_, listener) != 0; }
+  [[nodiscard]] std::vector<Ailment> ailments() const { return health_.ailments(); }
 
  private:
   void follow_standing(Instant now);
   void take_notices(Instant now);
-  void answer_poll(const Received& message, const Poll& poll, Instant now);
-  void check_listeners();
+  void answer_poll(const Received& message, const Poll& poll, uint16_t port, Instant now);
+  void examine(Instant now);
   void call_balancers(Instant now);
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
@@ -86,16 +90,18 @@ class Gate {
   Claims claims_;
   Reminders reminders_;
   Drain drain_;
+  Health health_;
   absl::btree_set<Ipv4> balancers_;
-  std::vector<Listener> listeners_;
   Instant caught_up_at_;
   Instant last_tick_;
-  Instant check_listeners_at_;
+  Instant examine_at_;
+  Instant report_health_until_;
   Instant store_opened_at_;
   Instant census_began_;
   std::optional<Instant> census_ended_;
   bool in_census_ = false;
   bool wired_ = true;
+  bool ready_ = true;
   Instant next_call_;
   Instant lonely_at_;
   uint64_t calls_;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "packet/bare_segment.hpp"
+#include "packet/examination.hpp"
 #include "packet/gate_tables.hpp"
 #include "packet/socket_view.hpp"
 
@@ -33,6 +34,20 @@ class Host {
   virtual bool destroy_socket(const Address& service, const Flow& flow) = 0;
 
   virtual void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) = 0;
+
+  // The rest is for health. By default a host has no faults but those that socket() shows.
+
+  // The queue of the listener that the flow would reach.
+  [[nodiscard]] virtual QueueView queue(const Address& service, const Flow& flow) {
+    return {socket(service, flow).listener};
+  }
+
+  // Leaves a connection, already closed, in the server's queue.
+  virtual void knock(const Address& /*service*/, uint16_t /*port*/) {}
+
+  // `index` is under max_probes.
+  virtual void probe(const Address& /*service*/, uint16_t /*port*/, uint32_t /*index*/) {}
+  [[nodiscard]] virtual ProbeAnswer take_probe_answer(uint32_t /*index*/) { return ProbeAnswer::answered; }
 };
 
 }  // namespace hover

@@ -43,7 +43,7 @@ std::vector<Sighting> TcpSockets::list(const Service& service) {
       const inet_diag_msg& socket = socket_in(answer);
       const Flow flow{address_of(socket.id.idiag_dst), ntohs(socket.id.idiag_dport), ntohs(socket.id.idiag_sport)};
       // The host's own calls to the service are no phone's.
-      if (service.has_address(address_of(socket.id.idiag_src)) && !service.has_address(flow.phone)) {
+      if (service.has_address(address_of(socket.id.idiag_src)) && !service.has_address(flow.phone) && !is_probe(flow)) {
         sockets.push_back({flow, is_live(socket)});
       }
     });

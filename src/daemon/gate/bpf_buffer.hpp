@@ -72,20 +72,23 @@ HOVER_INLINE bool wrap(__sk_buff* buffer, Ipv4 from, Ipv4 to, FlowHash hash) {
 // In a frame's tc_index, which TCP leaves zero: the gate has finished with it.
 inline constexpr uint32_t released = data_port;
 
-// Sends the packet by the host's routes. They are asked with no source, since the service's leads back to the gate, and
-// as for a packet that `forwarding_device` took, which is the only way that a program can ask.
-HOVER_INLINE int send_by_routes(__sk_buff* buffer, uint32_t forwarding_device, const Address& to, FlowHash hash) {
+// Asks the host's routes. It asks with no source, since the service's leads back to the gate, and as for a packet that
+// `forwarding_device` took, which is the only way that a program can ask.
+HOVER_INLINE bool find_route(__sk_buff* buffer, uint32_t forwarding_device, const Address& to, FlowHash hash,
+                             bpf_fib_lookup& route) {
   constexpr uint8_t inet = 2, inet6 = 10;
-  alignas(8) bpf_fib_lookup route{};
   route.family = to.is_ipv4() ? inet : inet6;
   route.l4_protocol = protocol::tcp;
   route.dport = hash.low();  // Spreads the flows over equal paths.
   route.ifindex = forwarding_device;
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst), to.is_ipv4() ? to.tail >> 32 : to.head);
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst + 2), to.is_ipv4() ? 0 : to.tail);
-  if (call<long>(BPF_FUNC_fib_lookup, buffer, &route, sizeof route, skip_neighbour) != BPF_FIB_LKUP_RET_SUCCESS) {
-    return TC_ACT_SHOT;
-  }
+  return call<long>(BPF_FUNC_fib_lookup, buffer, &route, sizeof route, skip_neighbour) == BPF_FIB_LKUP_RET_SUCCESS;
+}
+
+HOVER_INLINE int send_by_routes(__sk_buff* buffer, uint32_t forwarding_device, const Address& to, FlowHash hash) {
+  alignas(8) bpf_fib_lookup route{};
+  if (!find_route(buffer, forwarding_device, to, hash, route)) return TC_ACT_SHOT;
   bpf_redir_neigh next_hop{.nh_family = route.family};
   for (int i = 0; i < 4; ++i) next_hop.ipv6_nh[i] = route.ipv6_dst[i];
   buffer->tc_index = released;

@@ -7,11 +7,24 @@
 
 // The kernel's types, with only the fields that are read. libbpf finds each by name in the running kernel.
 // NOLINTBEGIN(readability-identifier-naming, bugprone-reserved-identifier)
+struct list_head {
+  list_head* next;
+};
+struct wait_queue_head {
+  list_head head;
+};
+struct socket_wq;  // It starts with a wait_queue_head.
+struct request_sock;
+struct request_sock_queue {
+  request_sock* rskq_accept_head;
+};
 struct sock {
+  socket_wq* sk_wq;
   int sk_rcvbuf;
   uint32_t sk_ack_backlog, sk_max_ack_backlog;
 };
 struct inet_connection_sock {
+  request_sock_queue icsk_accept_queue;
   uint8_t icsk_retransmits, icsk_probes_out;
 };
 struct minmax_sample {
@@ -48,10 +61,12 @@ struct tcp_request_sock {
 #ifdef __bpf__
 #define HOVER_FIELD(field) __builtin_preserve_access_index(field)
 #define HOVER_FIELD_INFO(field, what) __builtin_preserve_field_info(field, what)
+#define HOVER_TYPE_ID(value) __builtin_btf_type_id(value, 1)
 #else
 #define HOVER_FIELD(field) (field)
 #define HOVER_FIELD_INFO(field, what) \
   uint32_t { what }
+#define HOVER_TYPE_ID(value) sizeof(value)
 #endif
 
 namespace hover {

@@ -2,7 +2,7 @@
 // The gate's programs: packet/judge.hpp where the balancers' packets come in, and packet/release.hpp where the
 // server's go out. They need no process.
 #include "daemon/gate/bpf_buffer.hpp"
-#include "daemon/gate/bpf_socket.hpp"
+#include "daemon/gate/bpf_queue.hpp"
 #include "daemon/gate/gate_layout.hpp"
 #include "packet/judge.hpp"
 
@@ -18,7 +18,7 @@ extern "C" {
 // The next process takes over a map of the same name, so a name changes with its map's layout.
 [[gnu::section(".maps")]] MappedValue hover_tables_1;
 [[gnu::section(".maps")]] RingBuffer hover_notices_1;
-[[gnu::section(".maps")]] MappedValue devices_map;
+[[gnu::section(".maps")]] MappedValue local_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".rodata")]] extern const volatile hover::GateConstants constants = {};
 // The kernel lets only a program whose licence is compatible with its own read or make a socket.
@@ -34,6 +34,9 @@ namespace {
 constexpr int not_ours = TC_ACT_UNSPEC;  // Leaves the frame to any other filter, and then to the kernel.
 constexpr uint32_t datagram_at = ethernet_size + outer_size;
 constexpr uint32_t tunnelled_at = datagram_at + label_size;
+constexpr uint8_t control_format = 1;  // A control message starts with it, and a label does not.
+// In a frame's tc_index. Its link header is blank, so the kernel drops it unless the gate's filter takes it.
+constexpr uint32_t from_process = released + 1;
 constexpr uint32_t usual_headers_size = 40 + 60;
 
 // All that is known of one frame.
@@ -71,9 +74,9 @@ namespace hover {
 
 HOVER_INLINE GateView find_gate() { return {only_value<GateTables>(&hover_tables_1), {constants.rows}}; }
 
-HOVER_INLINE GateDevices devices() {
-  const auto* found = only_value<GateDevices>(&devices_map);
-  return found != nullptr ? *found : GateDevices{};
+HOVER_INLINE uint32_t device(uint32_t GateLocal::* which) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr ? local->*which : 0;
 }
 
 HOVER_INLINE void count(uint64_t GateCounts::* what, uint64_t packets = 1) {
@@ -147,7 +150,7 @@ struct ByStep {
 // ---- Acting ----
 
 HOVER_INLINE int send(__sk_buff* buffer, const Address& to, FlowHash hash) {
-  const int action = send_by_routes(buffer, devices().own, to, hash);
+  const int action = send_by_routes(buffer, device(&GateLocal::own_device), to, hash);
   return action == TC_ACT_SHOT ? drop(Drop::send_failed) : action;
 }
 
@@ -262,20 +265,22 @@ HOVER_INLINE int judge_and_act(__sk_buff* buffer, bpf_sock* socket, Work& work) 
   if (work.judgement.notice != Notice::Kind::none) tell_process(buffer, work);
   if (action == Action::answer || action == Action::reset) return reply(buffer, work);
   // Netfilter takes a frame for any of the host's addresses, and TCP only one that was sent to the host's own.
-  call<long>(BPF_FUNC_skb_change_type, buffer, action == Action::show ? PACKET_MULTICAST : PACKET_HOST);
-  if (action == Action::show) return TC_ACT_OK;
+  if (action == Action::show)
+    return call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_MULTICAST) == 0 ? TC_ACT_OK : TC_ACT_SHOT;
   return socket != nullptr ? hand_to_kernel(buffer, socket, work) : TC_ACT_SHOT;
 }
 
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
-  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->vlan_present != 0 || buffer->gso_size != 0 ||
-      (buffer->pkt_type != PACKET_HOST && buffer->tc_index != released)) {
+  if (buffer->tc_index == from_process) call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
+      buffer->vlan_present != 0 || buffer->gso_size != 0) {
     return not_ours;
   }
   const Frame frame = reach(buffer, tunnelled_at);
   const uint8_t* outer = frame.begin + ethernet_size;
   if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
+  if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return not_ours;
   if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
   if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
   return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
@@ -327,6 +332,21 @@ HOVER_STEP(stamp_segment) {
                                                                                                     : TC_ACT_SHOT;
 }
 
+// It counts only if it could have gone on to a phone. The answer of a host behind this one came in by some device.
+HOVER_STEP(take_probe_answer) {
+  const Packet& packet = work.in.packet;
+  auto* local = only_value<GateLocal>(&local_map);
+  const GateTables& tables = *gate.tables;
+  alignas(8) bpf_fib_lookup route{};
+  if (local != nullptr && packet.has(tcp::syn) &&
+      find_route(buffer, local->own_device,
+                 tables.router_count != 0 ? Address::of(tables.routers[0]) : packet.destination, {}, route)) {
+    local->probe_answers[bounded((packet.ack - 1) % max_probes, max_probes)].set(
+        buffer->ingress_ifindex != 0 ? ProbeAnswer::diverted : ProbeAnswer::answered);
+  }
+  return TC_ACT_SHOT;
+}
+
 HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
   alignas(8) uint8_t source[16];
   if (buffer->protocol == __builtin_bswap16(ethertype_ipv4)) {
@@ -336,16 +356,20 @@ HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
          service.has_address(Address::from_ipv6(source));
 }
 
+// A step, so that its stack is not added to stamping's: Linux 6.12 gives a chain of calls 512 bytes in all.
+HOVER_STEP(send_outbound) { return send_to_phone(buffer, *gate.tables, work.in.packet.destination, work.in.hash); }
+
 // `stamped` says that the gate's process made the packet, and it is finished.
 HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamped) {
   Work work;
   const Packet& packet = work.in.packet;
   if (const auto fault = static_cast<Drop>(parse_plain(buffer, work)); fault != Drop::none) return drop(fault);
   if (packet.kind == PacketKind::too_big || packet.opens()) return drop(Drop::not_service);
+  if (is_probe(packet.outbound_flow())) return take_probe_answer(buffer, work);
   work.in.hash = hash_flow(tables.key, packet.outbound_flow());
   if (!stamped && packet.kind == PacketKind::segment && stamp_segment(buffer, work) != TC_ACT_OK) return TC_ACT_SHOT;
   count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
-  return send_to_phone(buffer, tables, packet.destination, work.in.hash);
+  return send_outbound(buffer, work);
 }
 
 // A TUN device's packets have no link header. The kernel fills in this blank one as it sends the frame.
@@ -377,15 +401,16 @@ extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   return let_out(buffer, *tables, false);
 }
 
-// What the process writes into the gate's own device: a packet for a phone, or a datagram that came in fragments.
+// What the process writes into the gate's own device: a packet for a phone, a probe, or a datagram that came in
+// fragments.
 extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
   if (is_from_service(buffer, tables->service)) return let_out(buffer, *tables, true);
-  buffer->tc_index = released;
+  buffer->tc_index = from_process;
   buffer->queue_mapping = 0;
-  return call<int>(BPF_FUNC_redirect, devices().fleet, uint64_t{BPF_F_INGRESS});
+  return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
 }
 
 // Never attached. The process runs it on a SocketQuestion.
@@ -395,6 +420,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
   if (!read_bytes(buffer, 0, &question, sizeof question)) return TC_ACT_SHOT;
   if (bpf_sock* socket = find_socket(buffer, question.service, question.flow)) {
     view_socket(buffer, question.service, question.flow, socket, question.socket);
+    if (question.flow.phone_port == 0) question.queue = view_queue(socket);
     call<long>(BPF_FUNC_sk_release, socket);
   }
   return overwrite(buffer, 0, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;

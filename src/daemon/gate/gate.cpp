@@ -7,8 +7,9 @@
 #include <future>
 
 #include "daemon/bpf_frame.hpp"
+#include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/preflight.hpp"
-#include "daemon/gate/wiring.hpp"
+#include "daemon/gate/ready_check.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/capabilities.hpp"
@@ -19,59 +20,6 @@ namespace {
 
 constexpr Duration host_check_interval = 500ms;
 constexpr size_t max_stored_size = 128 << 20;
-
-// Logs a fault when it begins or changes, and says when it has ended.
-class Alarm {
- public:
-  explicit Alarm(std::string_view all_clear) : all_clear_(all_clear) {}
-
-  void set(std::string_view fault) {
-    if (fault == fault_) return;
-    fault_ = fault;
-    fault.empty() ? spdlog::info("{}", all_clear_) : spdlog::error("{}", fault);
-  }
-
-  // Returns whether `work` threw no Error.
-  bool attempt(auto work) {
-    try {
-      work();
-      set({});
-    } catch (const Error& error) {
-      set(error.what());
-    }
-    return fault_.empty();
-  }
-
- private:
-  std::string_view all_clear_;
-  std::string fault_;
-};
-
-class LinuxHost final : public Host {
- public:
-  LinuxHost(GatePrograms& programs, const Wiring& wiring) : programs_(programs), wiring_(wiring) {}
-
-  uint64_t clock_ms() override { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }
-  SocketView socket(const Address& service, const Flow& flow) override { return programs_.look(service, flow); }
-  std::vector<Notice> take_notices() override { return programs_.take_notices(); }
-
-  bool destroy_socket(const Address& service, const Flow& flow) override {
-    bool destroyed = false;
-    closing_.attempt([&] { destroyed = sockets_.destroy(service, flow); });
-    return destroyed;
-  }
-
-  void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override {
-    const BarePacket packet(service, flow, segment);
-    wiring_.write({packet.data(), packet.size()});
-  }
-
- private:
-  GatePrograms& programs_;
-  const Wiring& wiring_;
-  TcpSockets sockets_;
-  Alarm closing_{"connections can be closed again"};
-};
 
 // All of it can be learnt again, so a file that cannot be read costs only the wait for that.
 Bytes read_stored(const std::filesystem::path& path) {
@@ -100,10 +48,13 @@ class GateDaemon {
               {read_stored(options.state_dir / "standing"), read_stored(options.state_dir / "opened")},
               programs_.view(), host_, now()),
         metrics_("gate", options.address, keys) {
-    if (gate_.has(Listener::multipath)) throw Error("{}", multipath_listener_fault);
+    for (const Ailment& ailment : gate_.ailments()) {
+      if (ailment.ill == Ill::multipath_listener) throw Error("{}", to_string(ailment));
+    }
   }
 
-  void run() {
+  void run(const std::optional<ReadyTarget>& ready_target) {
+    if (ready_target) ready_check_.emplace(*ready_target);
     programs_.view().tables->host = read_host_options();
     wiring_.mend();
     // Those of 0.3.0, which would mislead it if it were started again.
@@ -134,11 +85,12 @@ class GateDaemon {
 
   Instant tick(Instant time) {
     gate_.set_wired(wiring_alarm_.attempt([&] { wiring_.mend(); }));
+    gate_.set_ready(!ready_check_ || ready_check_->passes());
     const Instant next = gate_.tick(time);
+    health_alarm_.set(to_string(gate_.ailments()));
     if (time >= check_host_at_) {
       check_host_at_ = time + host_check_interval;
       programs_.view().tables->host = read_host_options();
-      listener_alarm_.set(gate_.has(Listener::multipath) ? multipath_listener_fault : "");
     }
     if (gate_.begin_census(time)) begin_census();
     store_opened(time);
@@ -169,12 +121,16 @@ class GateDaemon {
     }
   }
 
-  // The programs leave to the kernel a datagram that came in fragments, or by a device that they are not on. It goes
-  // back to them whole.
+  // The programs leave to the kernel a control message, and a datagram that came in fragments, or by a device that they
+  // are not on. That goes back to them whole.
   void pass_datagrams() {
     const size_t count = datagrams_.receive(data_);
     for (size_t i = 0; i < count; ++i) {
       const ByteView datagram = datagrams_.bytes(i);
+      if (!datagram.empty() && datagram[0] == Envelope::current_format) {
+        gate_.handle_message(datagrams_.source(i), datagram, now(), data_port);
+        continue;
+      }
       Bytes packet(outer_size);
       write_outer_headers(packet.data(), datagrams_.source(i), options_.address, {}, datagram.size());
       packet.insert(packet.end(), datagram.begin(), datagram.end());
@@ -194,7 +150,8 @@ class GateDaemon {
   Gate gate_;
   MetricsServer metrics_;
   Alarm wiring_alarm_{"the host is set up for the gate again"};
-  Alarm listener_alarm_{"the server no longer listens with Multipath TCP"};
+  Alarm health_alarm_{"every port is served"};
+  std::optional<ReadyCheck> ready_check_;
   Alarm disk_{"the state folder can be written again"};
   Instant check_host_at_;
   Doorbell census_done_;
@@ -216,8 +173,10 @@ void check_host(const NodeOptions& options) {
 
 void run_gate(const NodeOptions& options) {
   const NodeKeys keys = options.load_keys();
+  const auto ready_target =
+      options.ready_check.empty() ? std::nullopt : std::optional(ReadyTarget::parse(options.ready_check));
   check_host(options);
-  GateDaemon(options, keys).run();
+  GateDaemon(options, keys).run(ready_target);
 }
 
 }  // namespace hover

@@ -2,6 +2,7 @@
 // What the gate's programs and their loader agree on, beyond the tables.
 #pragma once
 
+#include "packet/examination.hpp"
 #include "packet/gate_tables.hpp"
 
 namespace hover {
@@ -11,10 +12,11 @@ struct GateConstants {
   uint32_t rows;
 };
 
-// The devices, which can be made anew while the programs run.
-struct GateDevices {
-  uint32_t own;    // The gate's TUN device.
-  uint32_t fleet;  // One that takes the balancers' packets.
+// What belongs to one process's programs, and is not handed on.
+struct GateLocal {
+  uint32_t own_device;    // The gate's TUN device. Devices can be made anew while the programs run.
+  uint32_t fleet_device;  // One that takes the balancers' packets.
+  Shared<ProbeAnswer> probe_answers[max_probes];
 };
 
 // What the programs count on each CPU.
@@ -42,6 +44,7 @@ struct SocketQuestion {
   Address service;
   Flow flow;
   SocketView socket;
+  QueueView queue;
 };
 
 }  // namespace hover

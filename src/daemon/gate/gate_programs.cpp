@@ -30,7 +30,7 @@ BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
     object.set_value_size(tables_map, layout.size());
     object.set_ring_size(notices_map, std::max<size_t>(512 << 10, std::bit_ceil(size_t{layout.rows} * 64)));
   }
-  object.set_value_size("devices_map", sizeof(GateDevices));
+  object.set_value_size("local_map", sizeof(GateLocal));
   object.set_value_size("counts_map", sizeof(GateCounts));
   const GateConstants constants{layout.rows};
   object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
@@ -44,15 +44,15 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
     : layout_(GateLayout::for_connections(connections)),
       object_(load_programs(layout_, earlier)),
       tables_(object_.map_fd(tables_map), layout_.size()),
-      devices_(object_.map_fd("devices_map"), sizeof(GateDevices)),
+      local_(object_.map_fd("local_map"), sizeof(GateLocal)),
       look_(object_.program_fd("hover_gate_look")),
       ring_(object_.map_fd(notices_map),
             [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {}
 
-SocketView GatePrograms::look(const Address& service, const Flow& flow) const {
+SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) const {
   SocketQuestion question{.service = service, .flow = flow};
   run_program(look_, {reinterpret_cast<uint8_t*>(&question), sizeof question});
-  return question.socket;
+  return question;
 }
 
 std::vector<Notice> GatePrograms::take_notices() {

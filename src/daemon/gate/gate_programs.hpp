@@ -20,10 +20,10 @@ class GatePrograms {
   GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
 
   [[nodiscard]] GateView view() const { return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_}; }
-  [[nodiscard]] GateDevices& devices() const { return *reinterpret_cast<GateDevices*>(devices_.bytes().data()); }
+  [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] const BpfObject& object() const { return object_; }
 
-  [[nodiscard]] SocketView look(const Address& service, const Flow& flow) const;
+  [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const;
   [[nodiscard]] std::vector<Notice> take_notices();
   [[nodiscard]] GateCounts counts() const;
 
@@ -31,7 +31,7 @@ class GatePrograms {
   GateLayout layout_;
   BpfObject object_;
   Mapping tables_;
-  Mapping devices_;
+  Mapping local_;
   int look_;
   std::vector<Notice> notices_;
   RingReader ring_;

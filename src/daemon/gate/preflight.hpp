@@ -20,10 +20,6 @@ inline constexpr uint16_t gate_filter_priority = 6080;
 [[nodiscard]] std::vector<std::string> gate_host_faults(const FleetConfig& fleet, Ipv4 address,
                                                         const std::string& interface);
 
-inline constexpr std::string_view multipath_listener_fault =
-    "the server listens with Multipath TCP, for which Linux lets no gate open connections; set net.mptcp.enabled=0 and "
-    "restart the server";
-
 [[nodiscard]] HostOptions read_host_options();
 
 }  // namespace hover

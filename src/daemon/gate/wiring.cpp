@@ -35,7 +35,8 @@ std::vector<uint32_t> attached_gate_programs() {
 void Wiring::mend() {
   const GateTables& tables = *programs_.view().tables;
   const bool same_service = ipv4_ == tables.service.ipv4 && ipv6_ == tables.service.ipv6 && mtu_ == tables.mtu;
-  if (!changes_.changed() && same_service && whole_) return;
+  // The kernel gives no notice of a change to its cookies.
+  if (!changes_.changed() && same_service && whole_ && sysctl_value("net/ipv4/tcp_syncookies") != 0) return;
   whole_ = false;
   ipv4_ = tables.service.ipv4;
   ipv6_ = tables.service.ipv6;
@@ -54,9 +55,9 @@ void Wiring::mend() {
 
 // Its MTU leaves room for the tunnel, and holds the server's segments to that.
 void Wiring::open_device() {
-  if (!device_ || if_nametoindex(gate_device) != programs_.devices().own) {
+  if (!device_ || if_nametoindex(gate_device) != programs_.local().own_device) {
     device_.emplace(gate_device, TunQueue::Lifetime::persistent);
-    programs_.devices().own = device_index(gate_device);
+    programs_.local().own_device = device_index(gate_device);
   }
   DeviceRouting(gate_device).bring_up(std::max(mtu_, least_mtu), 1);
   allow_route_lookups("ipv4");
@@ -71,7 +72,7 @@ void Wiring::attach_filters() {
       attach_filter(place, programs_.object().program_fd(program));
     }
   };
-  const unsigned own = programs_.devices().own;
+  const unsigned own = programs_.local().own_device;
   attach(own, Side::egress, GatePrograms::out);
   attach(own, Side::ingress, GatePrograms::own);
 
@@ -79,7 +80,7 @@ void Wiring::attach_filters() {
   for (const Link& device : wanted) {
     attach(device.index, Side::egress, GatePrograms::net);
     attach(device.index, Side::ingress, GatePrograms::in);
-    programs_.devices().fleet = device.index;
+    programs_.local().fleet_device = device.index;
   }
   // While its routes are gone, a device that was the fleet's keeps the filters of this process.
   for (const Link& device : list_links()) {

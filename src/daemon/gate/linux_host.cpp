@@ -1,0 +1,40 @@
+#include "daemon/gate/linux_host.hpp"
+
+#include "os/tcp_call.hpp"
+
+namespace hover {
+
+uint64_t LinuxHost::clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }
+
+SocketView LinuxHost::socket(const Address& service, const Flow& flow) { return programs_.look(service, flow).socket; }
+
+QueueView LinuxHost::queue(const Address& service, const Flow& flow) { return programs_.look(service, flow).queue; }
+
+bool LinuxHost::destroy_socket(const Address& service, const Flow& flow) {
+  bool destroyed = false;
+  closing_.attempt([&] { destroyed = sockets_.destroy(service, flow); });
+  return destroyed;
+}
+
+void LinuxHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {
+  write({service, flow, segment});
+}
+
+// On one host the handshake is over before connect() returns. If it fails, the probes say why.
+void LinuxHost::knock(const Address& service, uint16_t port) { std::ignore = call_and_hang_up(service, port, 0s); }
+
+void LinuxHost::probe(const Address& service, uint16_t port, uint32_t index) {
+  const Flow flow = probe_flow(service.is_ipv4(), port);
+  const uint32_t isn = ++probes_ << 16 | index;
+  write({service, flow, {.seq = isn, .options = {.mss = 1220}, .window = 1024, .flags = tcp::syn}});
+  write({service, flow, {.seq = isn + 1, .flags = tcp::rst}});
+}
+
+ProbeAnswer LinuxHost::take_probe_answer(uint32_t index) {
+  Shared<ProbeAnswer>& cell = programs_.local().probe_answers[index];
+  const ProbeAnswer answer = cell.get();
+  if (answer != ProbeAnswer::none) cell.set(ProbeAnswer::none);
+  return answer;
+}
+
+}  // namespace hover

@@ -1,0 +1,69 @@
+#include "daemon/gate/ready_check.hpp"
+
+#include <boost/url/parse.hpp>
+
+#include "daemon/alarm.hpp"
+#include "fleet/text.hpp"
+#include "os/fd.hpp"
+#include "os/tcp_call.hpp"
+
+namespace hover {
+namespace {
+
+// So a server that hangs is found in 1.5 s, and one slow answer in two is forgiven.
+constexpr Duration rest = 250ms;
+constexpr Duration timeout = 500ms;
+constexpr int failures_until_out = 2;
+
+}  // namespace
+
+ReadyTarget ReadyTarget::parse(const std::string& url) {
+  const auto parsed = boost::urls::parse_uri(url);
+  const bool is_http = parsed && parsed->scheme() == "http";
+  if (!parsed || (!is_http && parsed->scheme() != "tcp") || parsed->has_userinfo()) {
+    throw Error("--ready-check: \"{:.80}\" is not a URL such as http://127.0.0.1:8080/ready or tcp://127.0.0.1:9000",
+                url);
+  }
+  const std::string host = parsed->host_address();
+  const auto address = parse_address(host == "localhost" ? "127.0.0.1" : host);
+  if (!address)
+    throw Error("--ready-check: \"{:.80}\" is not an IP address; a name would make health depend on DNS", host);
+  const uint16_t port = parsed->has_port() || !is_http ? parsed->port_number() : 80;
+  if (port == 0) throw Error("--ready-check: {:.80} needs a port from 1 to 65535", url);
+
+  ReadyTarget target{is_http, *address, port, {.path = parsed->path().empty() ? "/" : parsed->path()}};
+  for (const auto& parameter : parsed->params()) target.request.query[parameter.key] = parameter.value;
+  return target;
+}
+
+ReadyCheck::ReadyCheck(ReadyTarget target)
+    : target_(std::move(target)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void ReadyCheck::run(const std::stop_token& stop) {
+  Alarm alarm("the readiness check passes again");
+  for (int failures = 0; !stop.stop_requested(); std::this_thread::sleep_for(rest)) {
+    try {
+      ask();
+      failures = 0;
+      passes_ = true;
+      alarm.set({});
+    } catch (const Error& error) {
+      failures = std::min(failures + 1, failures_until_out);
+      if (failures < failures_until_out) continue;
+      passes_ = false;
+      alarm.set(fmt::format("the readiness check fails: {}", error.what()));
+    }
+  }
+}
+
+// A new connection each time, since a server that has stopped accepting may still answer on an old one.
+void ReadyCheck::ask() const {
+  if (!target_.is_http) {
+    if (const int error = call_and_hang_up(target_.address, target_.port, timeout)) fail("connect", error);
+    return;
+  }
+  const unsigned status = HttpClient(to_string(target_.address), target_.port).send(target_.request, timeout).status;
+  if (status < 200 || status >= 400) throw Error("the server answers with status {}", status);
+}
+
+}  // namespace hover

@@ -1,0 +1,103 @@
+#include "gate/health.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace hover {
+namespace {
+
+// In looks. A frozen server is found in 1.3 s, and a firewall in 1 s, which leaves time for a poll within 2 s.
+constexpr uint32_t unattended_until_knock = 3;
+constexpr uint32_t waited_until_stuck = 10;
+constexpr uint32_t probe_interval = 5;
+constexpr uint32_t unanswered_until_blocked = 5;
+
+// A server that accepts one connection now and then stays out, and does not flap.
+constexpr uint32_t progress_until_trusted = waited_until_stuck + 2;
+
+}  // namespace
+
+std::optional<Ill> Health::Watched::ill() const {
+  if (listener == Listener::none) return Ill::no_listener;
+  if (listener == Listener::multipath) return Ill::multipath_listener;
+  if (stuck_for != 0) return Ill::not_accepting;
+  if (diverted) return Ill::diverted;
+  if (unanswered > unanswered_until_blocked) return Ill::blocked;
+  return std::nullopt;
+}
+
+void Health::examine(const Service& service, bool may_knock) {
+  if (const std::vector<Door> doors = doors_of(service); !std::ranges::equal(doors, doors_, {}, {}, &Watched::door)) {
+    std::vector<Watched> next;
+    for (const Door door : doors) {
+      const auto known = std::ranges::find(doors_, door, &Watched::door);
+      next.push_back(known != doors_.end() ? *known : Watched{door});
+    }
+    doors_ = std::move(next);
+  }
+  for (uint32_t index = 0; index < doors_.size(); ++index) {
+    Watched& watched = doors_[index];
+    watch_queue(watched, watched.door.address_in(service), may_knock);
+    probe(watched, watched.door.address_in(service), index);
+  }
+}
+
+void Health::note_phone(const Flow& flow) {
+  const auto found = std::ranges::find(doors_, Door{flow.service_port, !flow.phone.is_ipv4()}, &Watched::door);
+  if (found != doors_.end()) found->unattended = 0;
+}
+
+// A busy server is slow to accept, but the oldest connection in its queue keeps changing.
+void Health::watch_queue(Watched& watched, const Address& service, bool may_knock) {
+  // No phone has port 0, so this flow can only find a listener.
+  const Address caller{service.head, service.tail ^ uint64_t{watched.caller} << 56};
+  const QueueView queue = host_.queue(service, {caller, 0, watched.door.port});
+  watched.listener = queue.listener;
+  const bool progressed = std::exchange(watched.oldest, queue.oldest) != queue.oldest;
+  watched.waited = queue.oldest == 0 || progressed ? 0 : watched.waited + 1;
+  watched.unattended = queue.oldest == 0 && queue.unattended ? watched.unattended + 1 : 0;
+  if (queue.oldest == 0 && !queue.unattended) ++watched.caller;
+
+  if (watched.waited >= waited_until_stuck) {
+    watched.stuck_for = progress_until_trusted;
+  } else if (watched.stuck_for != 0) {
+    watched.stuck_for = queue.oldest == 0 && !queue.unattended ? 0 : watched.stuck_for - 1;
+  }
+  if (may_knock && watched.unattended % (2 * unattended_until_knock) == unattended_until_knock) {
+    host_.knock(service, watched.door.port);
+  }
+}
+
+void Health::probe(Watched& watched, const Address& service, uint32_t index) {
+  if (const ProbeAnswer answer = host_.take_probe_answer(index); answer != ProbeAnswer::none) {
+    watched.unanswered = 0;
+    watched.diverted = answer == ProbeAnswer::diverted;
+  }
+  // The kernel ignores a SYN while the queue is full.
+  if (watched.listener != Listener::ready) return;
+  const bool hurries = watched.unanswered != 0 && watched.unanswered <= unanswered_until_blocked;
+  if (watched.probe_in != 0 && --watched.probe_in != 0 && !hurries) return;
+  watched.probe_in = probe_interval;
+  ++watched.unanswered;
+  host_.probe(service, watched.door.port, index);
+}
+
+std::vector<Ailment> Health::ailments() const {
+  std::vector<Ailment> ailments;
+  for (const Watched& watched : doors_) {
+    const auto own = watched.ill();
+    // A host that is not set up answers no probe either.
+    if (const auto ill = general_ && own.value_or(Ill::blocked) == Ill::blocked ? general_ : own) {
+      ailments.push_back({watched.door, *ill});
+    }
+  }
+  return ailments;
+}
+
+bool Health::listens() const {
+  return std::ranges::any_of(doors_, [](const Watched& watched) {
+    return watched.listener == Listener::ready || watched.listener == Listener::full;
+  });
+}
+
+}  // namespace hover

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "fleet/checkup.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Finds out, for each door of the service, whether a phone would be served there. A server that is well sees nothing of
+// it, unless it is both busy and without phones.
+//
+// Time is counted in calls of examine(), which should come every 100 ms. So a pause of the whole host blames nobody.
+class Health {
+ public:
+  explicit Health(Host& host) : host_(host) {}
+
+  // `may_knock` says that the gate may open a connection of its own to a server that may be frozen.
+  void examine(const Service& service, bool may_knock);
+
+  // While phones come, they show whether the server accepts.
+  void note_phone(const Flow& flow);
+
+  // What ails every door, if anything does.
+  void set_general(std::optional<Ill> ill) { general_ = ill; }
+
+  [[nodiscard]] std::vector<Ailment> ailments() const;
+  [[nodiscard]] bool serves_any() const { return ailments().size() < doors_.size(); }
+  [[nodiscard]] bool listens() const;
+
+ private:
+  struct Watched {
+    Door door;
+    Listener listener = Listener::none;
+    uint8_t caller = 0;  // Picks one of the listeners that share a port.
+    uint32_t oldest = 0;
+    uint32_t waited = 0;      // Looks that have found `oldest` there.
+    uint32_t unattended = 0;  // Looks that have found neither a connection nor a thread.
+    uint32_t stuck_for = 0;   // Looks until it is trusted again.
+    uint32_t probe_in = 0;    // Looks until the next probe.
+    uint32_t unanswered = 0;
+    bool diverted = false;
+
+    [[nodiscard]] std::optional<Ill> ill() const;
+  };
+
+  void watch_queue(Watched& watched, const Address& service, bool may_knock);
+  void probe(Watched& watched, const Address& service, uint32_t index);
+
+  Host& host_;
+  std::vector<Watched> doors_;
+  std::optional<Ill> general_;
+};
+
+}  // namespace hover
