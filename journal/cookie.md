@@ -1,0 +1,53 @@
+# The cookie: 14 bits name the backend
+
+## The problem
+
+A gate answers every SYN with a cookie, and 32 bits must do four jobs:
+
+1. hold the SYN's options;
+2. keep a blind ACK from opening a socket;
+3. be accepted by no other backend, since a repeated SYN can reach two;
+4. let a balancer that never saw the SYN tell this ACK from a flood's, and know whom to ask, when the phone has no timestamps.
+
+## Options
+
+These were calculated, not built. Eight bits go to the options in each, and a cookie is tried against two periods of time.
+
+| The other 24 bits | Another backend accepts it | A balancer's filter passes a fake | A blind ACK opens a socket, in a SYN flood |
+| --- | --- | --- | --- |
+| A MAC under the backend's own key | 2^-23 | all: it cannot check | 2^-23 for each gate that is asked |
+| 8 bits that any node can check, and a MAC of 16 | 2^-15 | 2^-8 | the same |
+| The id, masked, and a MAC of 10; the balancer sends to whoever is named | never | 11% at 1,800 backends | 1,800 times 2^-23 |
+| **The same, but the named gate must be the table's choice or claim the bucket** | never | 11% times the filter's 1.4% | 2^-23 for each of 3 to 6 gates |
+
+The third row was the first idea, and is a trap: a balancer that finds whichever backend would accept a number does the attacker's search for him. The name
+may say whom to ask only among the few gates that could have had that SYN.
+
+The mask covers the phone's own first sequence number. Without that, any early segment would name its gate, which would make the `unsure` answer of
+[orphans.md](orphans.md) exact. But then only the 10-bit MAC would tell a second segment from a first, and once in 512 a socket would be made that skipped the first bytes.
+
+The price of an exact id is that only 10 bits tie a cookie to one boot. A cookie of an earlier boot passes once in 512, and only while the cache is unsure; a stamp
+in the echo takes that to once in 16,384.
+
+## The echo counts against, and not for
+
+A valid echo is 24 more bits of proof, and could be required of a cookie that the cache does not know. An attacker would just leave the timestamp out, so that stops only a careless flood.
+And it would refuse, in every flood, the real phones whose middlebox rewrites echoes. A phantom socket costs a server little, and a broken connection is what we count first. So
+an echo refuses a cookie when it is this backend's stamp from past a handshake or from another boot, and is otherwise not needed.
+
+## The cache
+
+While it has lost nothing, a cookie that it does not know is refused: outside a flood a blind ACK has no chance at all. It is one word for each handshake, changed by compare-and-swap. With two words, two cores
+could each take the same free cell and neither would know that the other's was lost, and then a real phone would be refused.
+
+- **Which to evict.** Keeping the old and refusing the new was rejected on paper: after a flood the table would stay full of fakes for a cookie's lifetime, every real SYN would count as lost, and the
+  doubt would last twice as long. Evicting the oldest ends it exactly one lifetime after the flood.
+- **When to forget.** Not when the ACK is passed to the kernel, which may still drop it for a full queue or a firewall. A handshake is forgotten once its socket is seen.
+- **The lifetime** is 35 minutes, not 15. Phones stay silent for 30, and one whose ACK and whose reminders were all lost is connected all that time.
+- **Two phones on one 5-tuple.** If the first phone's ACK arrives between the second's SYN and its ACK, the first socket shuts the second phone out for good, and neither side's challenge ACKs end
+  it. Letting the later SYN win fails the other way round, for a delayed copy of an old SYN. So an overtaken handshake must be heard twice, half a second apart.
+
+## Repeats
+
+Linux repeats a SYN-ACK five times, and not at all in a flood. A mode switch is what this design set out to avoid, so repeats are earned instead: 20 a second, and one for each handshake that finishes.
+Real loss is in proportion to real connections, and a flood earns nothing.
