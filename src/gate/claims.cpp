@@ -1,5 +1,6 @@
 #include "gate/claims.hpp"
 
+#include <algorithm>
 #include <bit>
 
 namespace hover {
@@ -20,9 +21,10 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
   Reader reader(earlier);
   uint32_t format = 0;
   reader.read(format);
-  for (uint64_t hash = 0; format == stored_format && (reader.read(hash), reader.ok());) {
-    keep_for_phone(hash, find_or_claim({hash}), now);
-  }
+  std::vector<uint64_t> hashes;
+  for (uint64_t hash = 0; format == stored_format && (reader.read(hash), reader.ok());) hashes.push_back(hash);
+  std::ranges::sort(hashes);  // The map's order differs from run to run, and a simulation must replay.
+  for (const uint64_t hash : hashes) keep_for_phone(hash, find_or_claim({hash}), now);
   most_gone_ = gone_.size() + most_gone_in_one_boot;
   unstored_ = false;
   tables_.answered.has_news.set(1);
@@ -63,17 +65,19 @@ void Claims::finish_census(std::span<const Sighting> sockets, Instant now) {
     entry.heard_in = census_;
     entry.misses = 0;
   }
-  for (auto next = entries_.begin(); next != entries_.end();) {
-    const auto place = next++;
-    auto& [hash, entry] = *place;
+  std::vector<uint64_t> missing;
+  for (auto& [hash, entry] : entries_) {
     if (entry.heard_in == census_ || entry.state == State::gone) continue;
     if (entry.state == State::open) enter(entry, State::unheard);
-    if (++entry.misses < misses_until_gone) continue;
-    if (entry.state == State::unheard) {
+    if (++entry.misses >= misses_until_gone) missing.push_back(hash);
+  }
+  std::ranges::sort(missing);
+  for (const uint64_t hash : missing) {
+    if (Entry& entry = entries_.at(hash); entry.state == State::unheard) {
       keep_for_phone(hash, entry, now);
     } else {
       log_.release(claim_for(hash));
-      entries_.erase(place);
+      entries_.erase(hash);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "fleet/release.hpp"
 #include "gate/ownership.hpp"
 #include "packet/tunnel.hpp"
 
@@ -25,8 +26,8 @@ constexpr uint32_t callers = 20;
 constexpr Duration lonely_after = 1s;
 
 // The rest after a census, which for a dense backend follows from how long it took.
-Duration rest_after_census(Duration took, bool drain_waits) {
-  return drain_waits ? std::clamp<Duration>(10 * took, 200ms, 3s) : std::clamp<Duration>(200 * took, 20s, 5min);
+Duration rest_after_census(Duration took, bool urgent) {
+  return urgent ? std::clamp<Duration>(10 * took, 200ms, 3s) : std::clamp<Duration>(200 * took, 20s, 5min);
 }
 
 }  // namespace
@@ -113,7 +114,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port,
   }
   const bool introduces = poll.wants_claims ? port == control_port : poll.serial % controller_polls_per_checkup == 1;
   if (introduces || now < report_health_until_) {
-    channel_.reply(message, Checkup{poll.serial, std::string(this_release), health_.ailments()});
+    channel_.reply(message, Checkup{poll.serial, release(), health_.ailments()});
   }
   channel_.reply(message, answer);
 }
@@ -144,11 +145,12 @@ Instant Gate::tick(Instant now) {
 
 bool Gate::begin_census(Instant now) {
   if (in_census_) return false;
-  if (census_ended_ &&
-      now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, drain_.needs_census())) {
+  const bool urgent = drain_.needs_census() || tables_.lost_notice.get() != 0;
+  if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
     return false;
   }
   take_notices(now);
+  tables_.lost_notice.set(0);
   claims_.begin_census();
   drain_.begin_census();
   census_began_ = now;

@@ -57,6 +57,7 @@ struct alignas(64) GateTables {
 
   alignas(64) Shared<uint64_t> unsure_until_ms;  // Till then, the SYN cache may lack a handshake that is under way.
   Credit syn_notices;                            // So that a flood's cannot crowd out the others.
+  Shared<uint32_t> lost_notice;                  // The programs set it, and the next census clears it.
   alignas(64) TrustedHosts balancers;
   AnsweredBuckets answered;
 };

@@ -163,6 +163,12 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   const Packet& packet = in.packet;
   const uint64_t now_ms = now_us / 1000;
   if (socket.listener != Listener::ready) return judgement.drop(Drop::not_opened);
+  // Linux would refuse at every attempt an option that the host has turned off since the SYN.
+  if (const Offer agreed = Offer::unpack(finish.offer, packet.source.is_ipv4());
+      (agreed.timestamps && !tables.host.timestamps) ||
+      (agreed.scale != Offer::no_scale && !tables.host.window_scaling)) {
+    return judgement.replace(Action::reset, reset_for(packet.ack));
+  }
   if (detail::is_in_doubt(gate, in.hash, finish.cached, now_ms)) return judgement.drop(Drop::out_of_order);
   if (socket.state != SocketState::none) return detail::end_remnant(socket, in.step, judgement);
   if (tables.host.tracks_connections && in.step < Step::showed_syn_ack) {

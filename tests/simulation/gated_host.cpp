@@ -93,6 +93,7 @@ void GatedHost::notify(const Notice& notice) {
   if (notices_.size() < world_.plan.notice_room) return notices_.push_back(notice);
   world_.time.trace("{} loses a notice about port {}", address_, notice.flow.phone_port);
   ++world_.tally["notices lost"];
+  if (notice.kind != Notice::Kind::answered) gate_.tables->lost_notice.set(1);
 }
 
 }  // namespace hover::sim

@@ -91,7 +91,11 @@ HOVER_INLINE int drop(Drop reason) {
 HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn) {
   if (kind == Notice::Kind::none) return;
   auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
-  if (notice == nullptr) return;
+  if (notice == nullptr) {
+    GateTables* tables = find_gate().tables;
+    if (tables != nullptr && kind != Notice::Kind::answered) tables->lost_notice.set(1);
+    return;
+  }
   *notice = {flow, syn, kind};
   call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
 }
