@@ -3,6 +3,13 @@
 #include "packet/judge.hpp"
 
 namespace hover {
+namespace {
+
+// A RST takes its number from the ACK that drew it. A stale segment of a live upload fits no socket, yet its ACK is
+// current, and its phone would obey.
+bool would_reset_its_phone(const SocketView& socket, uint32_t ack) { return socket.owns({Proof::quoted_seq, ack}); }
+
+}  // namespace
 
 LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& lookup) {
   const Address& service = gate.tables->service.address_for(lookup.flow);
@@ -23,7 +30,7 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
   if (gate.graves(hash).has_owner(hash, numbers)) return {lookup.serial, Ownership::established};
   // A bare RST may also be for another backend that answered the same SYN, so it is acted on here and not sent for.
   if (lookup.proof == Proof::seq) gate.syns(hash).forget(Handshake::named(hash, lookup.seq - 1));
-  return {lookup.serial, Ownership::none, under_way};
+  return {lookup.serial, Ownership::none, under_way || would_reset_its_phone(socket, lookup.ack)};
 }
 
 bool reset_orphan(const GateView& gate, Host& host, const Orphan& orphan, bool claimed) {
@@ -34,7 +41,7 @@ bool reset_orphan(const GateView& gate, Host& host, const Orphan& orphan, bool c
   const bool may_be_opening =
       !is_past_handshake(tables, hash, orphan.timestamp_echo) && may_be_under_way(gate, hash, host.clock_ms());
   if (!service || !opened_here || may_be_opening ||
-      host.socket(service, orphan.flow).owns({Proof::seq_and_ack, orphan.seq, orphan.ack})) {
+      would_reset_its_phone(host.socket(service, orphan.flow), orphan.ack)) {
     return false;
   }
   host.send_to_phone(service, orphan.flow, reset_for(orphan.ack));

@@ -111,5 +111,21 @@ TEST_P(Resets, TheSecondSegmentOfAHandshakeDrawsNoneFromTheTuplesLastOwner) {
   EXPECT_FALSE(is_reset_by(next.from_phone()));
 }
 
+TEST_P(Resets, AStaleSegmentOfALiveConnectionDrawsNone) { EXPECT_FALSE(is_reset_by(stale_segment_of(call))); }
+
+TEST_P(Resets, AStaleSegmentOfALiveConnectionDrawsNoneFromTheTuplesLastOwner) {
+  host().destroy_socket({}, call.flow);
+  Call next = dial_the_other_backend();
+  ASSERT_EQ(send(0, next.from_phone()), next.backend);
+  EXPECT_FALSE(is_reset_by(stale_segment_of(next)));
+}
+
+// Linux takes back its window when it is short of memory.
+TEST_P(Resets, ASegmentBeyondAWindowThatHasShrunkDrawsNone) {
+  host().sockets.at(call.flow).window = 0;
+  call.phone_seq += 1'000'000;
+  EXPECT_FALSE(is_reset_by(call.from_phone()));
+}
+
 }  // namespace
 }  // namespace hover::testing
