@@ -181,6 +181,43 @@ TEST_F(GateKernel, ADamagedFirstSegmentOpensNothingAndItsCopyDoes) {
   });
 }
 
+// Some cards give the kernel the sum of the whole frame, and it logs a hardware fault if that turns out wrong. The test
+// run makes that sum before the program, and fails if it is wrong afterwards.
+TEST_F(GateKernel, TheSumThatACardGaveStaysRight) {
+  constexpr uint32_t with_sum = 1 << 2;  // BPF_F_TEST_SKB_CHECKSUM_COMPLETE, of Linux 6.11.
+  const auto run = [&](const Segment& segment, bool udp_checksum) {
+    Bytes ip = in_udp(Bench::balancer, Bench::self, labelled({}, build_segment(segment)));
+    const uint32_t size = ip.size() - 20;
+    const uint32_t pseudo =
+        pseudo_header_sum(Address::of(Bench::balancer), Address::of(Bench::self), protocol::udp, size);
+    if (udp_checksum) store16(&ip[26], checksum(add_words(pseudo, &ip[20], size)));
+    const Bytes frame = in_ethernet(ip);
+    bpf_test_run_opts options{.sz = sizeof options,
+                              .data_in = frame.data(),
+                              .data_size_in = static_cast<uint32_t>(frame.size()),
+                              .flags = with_sum};
+    return bpf_prog_test_run_opts(bench.programs.object().program_fd(GatePrograms::in), &options);
+  };
+  if (run(Call(0).from_server(), false) == -EINVAL) GTEST_SKIP() << "this kernel cannot test it";
+  for (const bool udp_checksum : {false, true}) {
+    for_each_phone([&](Phone& phone) {
+      phone.flow.phone_port += udp_checksum ? 1 : 0;
+      SCOPED_TRACE(udp_checksum ? "with a UDP checksum" : "with no UDP checksum");
+      EXPECT_EQ(run(phone.next("stranger"), udp_checksum), 0);
+      EXPECT_EQ(run(phone.syn(), udp_checksum), 0);
+      phone.dial();
+      bench.tables().host.tracks_connections = true;
+      EXPECT_EQ(run(phone.next("shown"), udp_checksum), 0);
+      ASSERT_EQ(phone.say(""), opened);
+      EXPECT_EQ(run(phone.next("delivered"), udp_checksum), 0);
+      Segment odd = phone.next("odd");
+      odd.timestamp.reset();
+      odd.options = {tcp_option::nop, tcp_option::timestamp, 10, 0, 0, 0, 1, 1, 2, 3, 4};
+      EXPECT_EQ(run(odd, udp_checksum), 0);
+    });
+  }
+}
+
 TEST_F(GateKernel, AStatefulFirewallLetsConnectionsThroughThoughItInsistsOnAHandshake) {
   set_sysctl("net/netfilter/nf_conntrack_tcp_loose", 0);
   lab::run_tool({"nft", "-f", "-"}, R"(table inet wall {

@@ -176,6 +176,11 @@ HOVER_INLINE bool relabel(__sk_buff* buffer, auto change) {
   const uint64_t before = load<uint32_t>(bytes + 4);
   write_label(bytes, label, bytes[1] == protocol::ipv4);
   const uint64_t after = load<uint32_t>(bytes + 4);
+  // A checksum makes up for the change in the sum of the whole frame. With none, that sum must change.
+  uint16_t sum = 0;
+  if (read_bytes(buffer, datagram_at - 2, &sum, sizeof sum) && sum == 0) {
+    return overwrite(buffer, datagram_at, bytes, label_size);
+  }
   return call<long>(BPF_FUNC_skb_store_bytes, buffer, datagram_at, bytes, label_size, 0ULL) == 0 &&
          call<long>(BPF_FUNC_l4_csum_replace, buffer, datagram_at - 2, before, after, 4ULL | BPF_F_MARK_MANGLED_0) == 0;
 }
