@@ -22,7 +22,18 @@ Same lab, same inputs, on a busy 32-core virtual machine with Linux 7.3.
 
 | Input | The copy (0.3.0) | The kernel's socket |
 | --- | --- | --- |
-@@TABLE@@
+| 100 phones whose ACK is lost in a small flood, while the gate loses its disk | 100 hang | 0 |
+| 100 phones that are silent for 20 s of a flood of 400,000 SYNs | 100 hang | 0 |
+| 50 phones without timestamps whose repeated SYN reaches a second backend, in a flood | 16 accepted twice | 0 |
+| 50 phones that speak 90 s after an abort whose RST was lost | 50 never told | 0 |
+| A backend's `/run` fills up | 14 crashes, 32 of 32 connections silent | none, 0 of 28 |
+| Phones behind a second link | 20 of 20 silent | 0 |
+| `small-fleet-flood.toml` | 15 broken, at three quarters of its size | 0, at full size |
+| Packets sent to a fake SYN's address, at 2,000 a second; at 30,000 | 6.69; 1.81 | 1.03; 1.00 |
+| Cores of the gate's process in a flood of 30,000 SYNs a second; in the 10 s after it | 0.98; 0.094 | 0.018; 0.006 |
+| Its memory before and after that flood | 12 and 37 MB | 13 and 17 MB |
+
+The last three rows are by `experiments/flood_cost.py`. The process's cores leave out the BPF programs, which now do the work.
 
 ## What is remembered, and why that is not a copy
 
@@ -56,3 +67,6 @@ with Linux's default buffers, and far less for a young connection.
 - One empty listing of the sockets was taken as final for a drain. A listing that spans several netlink messages can skip a socket, so it takes two.
 - A TIME_WAIT under `tcp_rfc1337=1` was ended by a SYN with a FIN, which the listener ignores. Conntrack calls that packet invalid, so behind an ordinary
   firewall the new connection waited a minute. It is now a plain SYN and then a RST.
+- A review found the one way to reset a live connection. A stale segment of a fast upload is too far behind to fit its own socket, so every gate said no and it passed for an orphan. But its ACK was current, and
+  a RST takes its number from that. What vetoes a reset must be the ACK alone: any socket that sent that number.
+- A lost notice left a connection unclaimed until the next census, up to five minutes away. The simulation found it at seed 1,495; a loss now hurries the census.

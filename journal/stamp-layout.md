@@ -9,7 +9,7 @@ not stamps, and a packet strayed whenever that claim was late.
 | At 100 ms | No stamp | 0.3.0 | Now |
 | --- | --- | --- | --- |
 | The fifth push in a row that loses two copies | 0.7 s | 5.6 s | 0.6 s |
-| 2 MB after a needless timeout | 0.87 s | 5.1 s | 0.87 s |
+| 2 MB after a needless timeout | 0.87 s | 5.5 s | 0.87 s |
 
 ## The layout
 
