@@ -43,10 +43,12 @@ void Workload::fill(const TableView& view) {
   Tables& tables = view.tables();
   configure_tables(tables, config_, key_, balancer);
   install_table(tables, table_);
-  install_standby(tables, set_.set.backends);
+  const DoorIndex door = tables.door_at(service_port, false);
+  install_standby(tables, door, set_.set.backends);
   tables.stamps.set(1);
   for (const Backend& backend : set_.set.backends) {
-    tables.routes[index_of(backend.id)].set(Route{.next_hop = backend.address, .accepting = true}.pack());
+    tables.routes[index_of(backend.id)].set(Route{backend.address}.pack());
+    tables.open_doors[index_of(backend.id)].set(door.bit());
   }
 
   ClaimIndex claims(view);

@@ -2,11 +2,15 @@
 
 #include <numeric>
 
+#include "balancer/phone_search.hpp"
+#include "fleet/release.hpp"
+
 namespace hover {
 namespace {
 
 constexpr Duration router_greeting_interval = 100ms;  // Controllers are greeted with the routers.
 constexpr Duration peer_greeting_interval = 250ms;
+constexpr Duration report_interval = 1s;
 
 // A balancer that has not run at all for this long must catch up. After less, the next polls bring it up to date sooner
 // than it could leave and return. And a starved thread can be away for seconds, while its peers are probably as busy.
@@ -30,17 +34,16 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       allowances_(view.tables()),
       claims_(view),
       peers_(identity.address, config.balancers),
-      poller_(view.tables(), channel_, claims_, peers_),
+      uplink_(identity.address, config.controllers, channel_, peers_),
+      health_(view.tables()),
+      poller_(view.tables(), channel_, claims_, peers_, health_),
       lookups_(view, claims_, poller_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
       relays_(relays_per_second),
       last_tick_(now),
       last_ran_(now) {
-  channel_.limit_relays([this](const Envelope& envelope) {
-    if (envelope.type == message_type<Poll>) return poller_.admits_relay(envelope.from);
-    return envelope.type == message_type<PollAnswer> || relays_.spend_share(envelope.from);
-  });
+  channel_.set_relay_rule([this](const Envelope& envelope) { return relay_port(envelope); });
   configure_tables(view.tables(), config, keys.flow, identity.address);
   if (exchange_.adopt(std::move(stored))) follow_set(now);
 }
@@ -50,6 +53,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
   const Ipv4 from = received->from;
+  uplink_.handle(*received, now);
   std::visit(Match{
                  [&](const Hello&) {
                    poller_.hurry(from, now);
@@ -61,6 +65,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                  [&](const SetPart& part) {
                    if (exchange_.take(*received, part, now)) follow_set(now);
                  },
+                 [&](const Checkup& checkup) { poller_.take(from, checkup); },
                  [&](const PollAnswer& answer) {
                    hear_version(*received, answer.version, false, now);
                    poller_.take(*received, answer, now);
@@ -69,9 +74,20 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                    if (const auto gate = poller_.member_at(from)) lookups_.take(*gate, answer);
                  },
                  [&](const Explain& request) { channel_.reply(*received, explain(request)); },
+                 [&](const FindPhone& request) {
+                   if (!exchange_.set()) return;
+                   channel_.reply(*received, search_claims(request, view_.tables().key, claims_, exchange_.set()->set));
+                 },
                  [](const auto& /*other*/) {},
              },
              received->message);
+}
+
+// A poll pays for its answer's way back.
+std::optional<uint16_t> Balancer::relay_port(const Envelope& envelope) {
+  if (envelope.type == message_type<Poll>) return poller_.relay_poll(envelope.from, envelope.to);
+  const bool answers_poll = envelope.type == message_type<PollAnswer> || envelope.type == message_type<Checkup>;
+  return answers_poll || relays_.spend_share(envelope.from) ? std::optional(control_port) : std::nullopt;
 }
 
 void Balancer::hear_greeting(const Received& message, const Greeting& greeting, Instant now) {
@@ -93,6 +109,7 @@ void Balancer::follow_set(Instant now) {
   new_set_ = exchange_.set();
   poller_.follow(new_set_, now);
   install_settings(view_.tables(), in_force(new_set_.get(), config_));
+  health_.follow(new_set_);
   view_.tables().stamps.set(new_set_->set.settings.stamps ? 1 : 0);
 }
 
@@ -150,7 +167,9 @@ void Balancer::tick(Instant now) {
   allowances_.tick(elapsed);
   relays_.earn(paid);
   exchange_.tick(now);
+  uplink_.tick(now);
   poller_.tick(paid, now);
+  health_.tick(elapsed);
   claims_.tick();
   lookups_.tick(paid, now);
   reassembler_.tick(now);
@@ -159,6 +178,7 @@ void Balancer::tick(Instant now) {
     greet_routers_at_ = greet_peers_at_ = now;
   }
   greet(now);
+  if (now >= report_at_) report(now);
 }
 
 bool Balancer::has_caught_up(Instant now) const {
@@ -181,7 +201,7 @@ void Balancer::withdraw(Instant now) {
 void Balancer::set_fault(std::string fault) {
   if (fault == fault_) return;
   fault_ = std::move(fault);
-  greet_routers_at_ = greet_peers_at_ = Instant::min();
+  greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
 }
 
 void Balancer::greet(Instant now) {
@@ -190,7 +210,7 @@ void Balancer::greet(Instant now) {
   if (now >= greet_routers_at_) {
     greet_routers_at_ = now + router_greeting_interval - tick_interval / 2;
     for (const Ipv4 router : config_.routers) channel_.send(router, greeting);
-    for (const Ipv4 controller : config_.controllers) channel_.send(controller, greeting);
+    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, greeting);
   }
   if (now >= greet_peers_at_) {
     greet_peers_at_ = now + peer_greeting_interval;
@@ -200,6 +220,13 @@ void Balancer::greet(Instant now) {
       for (const Reach& page : pages) channel_.send(peer, page);
     }
   }
+}
+
+void Balancer::report(Instant now) {
+  report_at_ = now + report_interval;
+  const NodeReport report{std::string(release()), engine_, fault_.substr(0, NodeReport::max_fault),
+                          health_.out_of_reach(NodeReport::max_gates)};
+  for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, report);
 }
 
 Explanation Balancer::explain(const Explain& request) const {
@@ -212,7 +239,7 @@ Explanation Balancer::explain(const Explain& request) const {
       list.push_back(exchange_.set()->set.backends.at(index_of(id)).address);
     }
   };
-  if (const Verdict placed = place_syn(tables, hash); placed.next_hop) {
+  if (const Verdict placed = place_syn(tables, hash, tables.door_of(request.flow)); placed.next_hop) {
     name(explanation.syn_goes_to, placed.label.backend);
   }
   for (const auto& cell : bucket_of(view_, hash).entries) {

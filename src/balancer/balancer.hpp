@@ -5,6 +5,7 @@
 #include "balancer/fragments.hpp"
 #include "balancer/lookups.hpp"
 #include "balancer/steering.hpp"
+#include "balancer/uplink.hpp"
 #include "fleet/set_exchange.hpp"
 
 namespace hover {
@@ -26,7 +27,7 @@ struct BalancerStats {
 // errands that the decision refers to it. It makes no system call, and is not thread-safe.
 //
 // Give it each control datagram and each referral, and call tick() every tick_interval. After any of them, send
-// take_datagrams() to control ports and take_packets() to data ports. When take_new_set() gives a set, store it, and
+// take_datagrams() and take_packets(). When take_new_set() gives a set, store it, and
 // pass its build_table() to handle_table() whenever that is ready.
 //
 // Queue each Lane apart and serve them in turns. Empty Lane::poll_answers before each tick, which judges the gates.
@@ -61,20 +62,25 @@ class Balancer {
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
 
+  [[nodiscard]] std::vector<std::string> take_news() { return health_.take_news(); }  // For the log.
+
   // Whether it wants traffic.
   [[nodiscard]] bool ready() const { return !catch_up_ && !withdrawn_ && fault_.empty(); }
 
   void set_keys(const NodeKeys& keys);
+  void set_engine(std::string_view name) { engine_ = name; }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
 
  private:
+  [[nodiscard]] std::optional<uint16_t> relay_port(const Envelope& envelope);
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
   void follow_set(Instant now);
   [[nodiscard]] bool has_caught_up(Instant now) const;
   void notice_pause(Instant now);
   void greet(Instant now);
+  void report(Instant now);
   void look_up(const Referral& referral, Instant now);
   void gather(const Referral& referral, Instant now);
   [[nodiscard]] Explanation explain(const Explain& request) const;
@@ -87,6 +93,8 @@ class Balancer {
   Allowances allowances_;
   ClaimIndex claims_;
   Peers peers_;
+  Uplink uplink_;
+  Health health_;
   Poller poller_;
   Lookups lookups_;
   Reassembler reassembler_;
@@ -100,6 +108,8 @@ class Balancer {
   Instant last_ran_;
   Instant greet_routers_at_;
   Instant greet_peers_at_;
+  Instant report_at_;
+  std::string engine_;
   std::string fault_;
   bool withdrawn_ = false;
 };

@@ -20,8 +20,9 @@ namespace hover {
 class Budget {
  public:
   Budget() = default;
-  // It saves up a fifth of a second's worth, and starts full.
-  explicit Budget(double per_second) { resize(per_second, per_second / 5); }
+  // It starts full, and saves up `burst`, or else a fifth of a second's worth.
+  Budget(double per_second, double burst) : per_second_(per_second), burst_(burst) {}
+  explicit Budget(double per_second) : Budget(per_second, per_second / 5) {}
 
   void resize(double per_second, double burst) {
     per_second_ = per_second;

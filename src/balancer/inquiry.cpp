@@ -18,7 +18,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
     if (const Tracked entry = find_tracked(view, hash_, packet.seq))
       consider(view, entry.backend(), &Candidate::tracked);
   }
-  if (const Verdict placed = place_syn(view.tables(), hash_); placed.next_hop) {
+  if (const Verdict placed = place_syn(view.tables(), arrival); placed.next_hop) {
     consider(view, placed.label.backend);
     ends_handshake_ = is_named(placed.label.backend);
   }

@@ -163,13 +163,14 @@ std::vector<Bytes> Lookups::release(PendingMap::iterator found) {
 void Lookups::ask(Pending& pending) {
   for (Candidate& candidate : pending.inquiry.candidates()) {
     if (candidate.answered || candidate.asks == Inquiry::max_asks) continue;
-    if (candidate.asked) {
+    const bool is_repeat = candidate.asked;
+    if (is_repeat) {
       const bool overdue = pending.rounds >= candidate.first_asked_in + rounds_until_ask.at(candidate.asks);
       if (!overdue || is_silent(candidate.gate) || !repeats_.spend()) continue;
     }
     if (candidate.asks++ == 0) candidate.first_asked_in = pending.rounds;
     candidate.asked = true;
-    candidate.answered = !poller_.send(candidate.gate, pending.inquiry.question());
+    candidate.answered = !poller_.send(candidate.gate, pending.inquiry.question(), is_repeat);
   }
 }
 

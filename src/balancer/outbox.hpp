@@ -12,7 +12,7 @@ struct Outbox {
     Bytes bytes(label_size + packet.size());
     write_label(bytes.data(), verdict.label, packet[0] >> 4 == 4);
     std::ranges::copy(packet, &bytes[label_size]);
-    packets.push_back({verdict.next_hop, std::move(bytes)});
+    packets.push_back({verdict.next_hop, std::move(bytes), data_port});
     ++forwarded;
   }
 

@@ -1,7 +1,5 @@
 #include "balancer/poller.hpp"
 
-#include "balancer/steering.hpp"
-
 namespace hover {
 namespace {
 
@@ -14,6 +12,10 @@ constexpr uint32_t misses_until_detour = 1;
 constexpr uint32_t misses_until_silent = 6;
 constexpr uint32_t missed_turns_until_silent = 3;
 constexpr Duration longest_silence = missed_turns_until_silent * longest_interval;
+
+// After a poll by each of the other ways, one goes to the control port.
+constexpr uint32_t ways_in_a_round = 3;
+constexpr uint32_t answers_until_ailments_lapse = 3;
 
 // As shares of the turns in one second. Together with those they make twice the quiet rate.
 constexpr double spare_rate = 0.85;
@@ -41,8 +43,25 @@ constexpr uint32_t max_hurried = 256;
 // A poll that only brought the link up, and is being followed by another, was not missed.
 bool Poller::Watched::overdue() const { return misses > 1 && !queued && !hurried; }
 
-std::optional<Instant> Poller::Watched::time_of(uint32_t poll) const {
-  return serial - poll < sent_at.size() ? std::optional(sent_at.at(poll % sent_at.size())) : std::nullopt;
+std::optional<Poller::Sent> Poller::Watched::find_sent(uint32_t poll) const {
+  return serial - poll < sent.size() ? std::optional(sent.at(poll % sent.size())) : std::nullopt;
+}
+
+Condition::Contact Poller::Watched::contact() const {
+  if (!unreached) return Condition::Contact::answers;
+  const bool speaks = probe_answered && serial - answered <= misses_until_silent;
+  return speaks ? Condition::Contact::control_only : Condition::Contact::silent;
+}
+
+bool Poller::Watched::probe_is_next() const {
+  return hears_data_port && misses % ways_in_a_round == ways_in_a_round - 1;
+}
+
+// A gate that answers on its control port with no checkup is 0.3.0's.
+void Poller::Watched::note_checkup_or_none(uint32_t poll, bool was_probe) {
+  answers_since_checkup = checked == poll ? 0 : answers_since_checkup + 1;
+  if (answers_since_checkup == answers_until_ailments_lapse) ailments.clear();
+  if (was_probe && checked != poll) hears_data_port = false;
 }
 
 // Retries and detours multiply the polls, which would keep a congested network or host congested. So a gate whose
@@ -69,6 +88,7 @@ void Poller::follow(SharedSet set, Instant now) {
       if (member_at(gate.address) == backend_id(index)) members_.erase(gate.address);
       if (address) members_[address] = backend_id(index);
       claims_.forget(backend_id(index));
+      health_.forget(backend_id(index));
       hurried_ -= gate.hurried ? 1 : 0;
       connections_ -= gate.connections;
       gate = {.address = address, .serial = gate.serial, .answered = gate.serial};
@@ -106,7 +126,7 @@ void Poller::tick(Duration elapsed, Instant now) {
       retry(backend_id(index), now);
     }
     claims_complete_at_ = std::min(claims_complete_at_, gate.complete_at);
-    any_silent_ = any_silent_ || gate.silent;
+    any_silent_ = any_silent_ || gate.silent();
   }
   poll_queued(now);
   if (routes_stale_) publish_routes();
@@ -123,16 +143,23 @@ Ipv4 Poller::relay_for(BackendId id, Instant now) const {
 // With nothing to spare for trying both ways, turns try each in turn.
 void Poller::take_turn(BackendId id, Instant now) {
   Watched& gate = gates_[index_of(id)];
+  if (gate.probe_is_next()) return poll(id, probe, now);
   const Ipv4 relay = relay_for(id, now);
   const bool paid_for_both = gate.via && gate.misses == 0;  // By the longer wait for this turn.
-  if (!relay || paid_for_both || (!gate.silent && spare_.spend())) return poll(id, {true, relay}, now);
-  poll(id, gate.misses % 2 == 0 ? Ways{} : Ways{false, relay}, now);
+  if (!relay || paid_for_both || (!gate.unreached && spare_.spend())) return poll(id, {true, relay}, now);
+  poll(id, gate.misses % ways_in_a_round == 1 ? Ways{false, relay} : Ways{}, now);
 }
 
 void Poller::retry(BackendId id, Instant now) {
   if (!spare_.has(2)) return;
-  const Ipv4 relay = relay_for(id, now);
-  if (spare_.spend(relay ? 2 : 1)) poll(id, {true, relay}, now);
+  const Ways ways = gates_[index_of(id)].probe_is_next() ? probe : Ways{true, relay_for(id, now)};
+  if (spare_.spend(ways.relay ? 2 : 1)) poll(id, ways, now);
+}
+
+std::optional<uint16_t> Poller::relay_poll(Ipv4 peer, Ipv4 gate) {
+  if (!spare_.spend_share(peer, 2)) return std::nullopt;
+  const auto id = member_at(gate);
+  return id && gates_[index_of(*id)].hears_data_port ? data_port : control_port;
 }
 
 void Poller::poll(BackendId id, Ways ways, Instant now) {
@@ -144,51 +171,79 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   request.wants_claims = true;
   request.cursor = gate.cursor;
-  if (ways.direct) channel_.send(gate.address, request);
+  if (ways.direct && gate.hears_data_port && !ways.is_probe) {
+    channel_.send_to_data_port(gate.address, request);
+  } else if (ways.direct) {
+    channel_.send(gate.address, request);
+  }
   if (ways.relay) channel_.send(gate.address, request, ways.relay);
 
   const bool has_missed_turns = gate.misses >= missed_turns_until_silent && now - gate.asked_at >= longest_silence;
-  if (!gate.silent && (gate.misses >= misses_until_silent || has_missed_turns)) {
-    gate.silent = true;
+  gate.unreached = gate.unreached || gate.misses >= misses_until_silent || has_missed_turns;
+  if (gate.contact() != health_.of(id).contact) {
     gate.via = {};
-    routes_stale_ = true;
+    note_contact(id, health_.of(id));
   }
   ++gate.direct_misses;
   if (++gate.misses == 1) gate.asked_at = now;
-  gate.sent_at.at(gate.serial % gate.sent_at.size()) = now;
+  gate.sent.at(gate.serial % gate.sent.size()) = {now, ways.is_probe};
   const Duration wait = gate.misses == 1 ? std::max(gate.patience, retry_interval) : retry_interval;
-  gate.retry_at = gate.silent ? Instant::max() : now + wait;
+  gate.retry_at = gate.unreached ? Instant::max() : now + wait;
   gate.turn_at = now + std::max(wait, interval());
+}
+
+void Poller::take(Ipv4 from, const Checkup& checkup) {
+  const auto id = member_at(from);
+  if (!id) return;
+  Watched& gate = gates_[index_of(*id)];
+  if (!after(checkup.serial, gate.answered) || after(checkup.serial, gate.serial)) return;
+  gate.checked = checkup.serial;
+  gate.ailments = checkup.ailments;
+  gate.hears_data_port = true;
 }
 
 void Poller::take(const Received& message, const PollAnswer& answer, Instant now) {
   const auto id = member_at(message.from);
   if (!id) return;
   Watched& gate = gates_[index_of(*id)];
-  note_way(gate, message.via);
+  const std::optional<Sent> sent = gate.find_sent(answer.serial);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
-  if (!after(answer.serial, gate.answered) || after(answer.serial, gate.serial)) return;
-  if (!message.via) gate.note_round_trip(now - gate.time_of(answer.serial).value_or(now - longest_interval));
+  const bool is_news = after(answer.serial, gate.answered) && !after(answer.serial, gate.serial);
+  if (is_news) gate.note_checkup_or_none(answer.serial, sent && sent->is_probe);
+  const bool by_phones_way = !(sent && sent->is_probe && gate.hears_data_port);
+  if (by_phones_way) note_way(gate, message.via);
+  if (!is_news) return;
+  if (!message.via) gate.note_round_trip(sent ? now - sent->at : longest_interval);
   gate.answered = answer.serial;
   hurried_ -= std::exchange(gate.hurried, false) ? 1 : 0;
 
-  routes_stale_ = routes_stale_ || !gate.heard || gate.silent || gate.accepting != answer.status.accepting;
-  gate.heard = true;
-  gate.silent = false;
-  gate.misses = 0;
-  gate.accepting = answer.status.accepting;
-  if (gate.drain != 0 && gate.drain == answer.status.drain.drain) answer.status.drain.backdate(gate.drain_began, now);
-
-  const Backend& entry = set_->set.backends[index_of(*id)];
-  const bool about_to_accept = entry.state == BackendState::active && answer.status.applied < entry.changed_at;
-  gate.retry_at = about_to_accept ? now + fetch_time : Instant::max();
-  const auto rest = std::chrono::duration_cast<Duration>(interval() * (gate.via ? detour_stretch : 1));
-  if (gate.turn_at > now || gate.via) gate.turn_at = gate.time_of(gate.serial).value_or(now) + rest;
-  connections_ -= std::exchange(gate.connections, answer.status.connections);
+  const GateStatus& status = answer.status;
+  gate.probe_answered = !by_phones_way;
+  if (by_phones_way) note_reached(*id, status, now);
+  note_contact(*id, {{}, true, status.accepting, status.listening, gate.ailments});
+  if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
+  connections_ -= std::exchange(gate.connections, status.connections);
   connections_ += gate.connections;
   claims_.expect(connections_);
   note_claims(*id, answer);
   poll_queued(now);
+}
+
+void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
+  Watched& gate = gates_[index_of(id)];
+  gate.unreached = false;
+  gate.misses = 0;
+  const Backend& entry = set_->set.backends[index_of(id)];
+  const bool about_to_accept = entry.state == BackendState::active && status.applied < entry.changed_at;
+  gate.retry_at = about_to_accept ? now + fetch_time : Instant::max();
+  const auto rest = std::chrono::duration_cast<Duration>(interval() * (gate.via ? detour_stretch : 1));
+  if (gate.turn_at > now || gate.via) gate.turn_at = gate.sent.at(gate.serial % gate.sent.size()).at + rest;
+}
+
+void Poller::note_contact(BackendId id, Condition condition) {
+  condition.contact = gates_[index_of(id)].contact();
+  routes_stale_ = routes_stale_ || condition.contact != health_.of(id).contact;
+  health_.set(set_->set.backends[index_of(id)], std::move(condition));
 }
 
 void Poller::note_way(Watched& gate, Ipv4 via) {
@@ -206,7 +261,7 @@ void Poller::note_claims(BackendId id, const PollAnswer& answer) {
   gate.cursor = page.next;
   if (page.kind == PageKind::delta || !page.more) gate.has_all_claims = true;
   if (!page.more) {
-    gate.complete_at = gate.time_of(answer.serial).value_or(gate.complete_at);
+    if (const auto sent = gate.find_sent(answer.serial)) gate.complete_at = sent->at;
   } else if (page.kind != PageKind::delta || ++gate.pages <= max_pages_per_tick) {
     enqueue(id);
   }
@@ -225,7 +280,7 @@ void Poller::poll_queued(Instant now) {
   for (; !queue_.empty() && hurried_ < max_hurried; queue_.pop_front()) {
     Watched& gate = gates_[index_of(queue_.front())];
     if (!std::exchange(gate.queued, false)) continue;
-    poll(queue_.front(), {true, relay_for(queue_.front(), now)}, now);
+    poll(queue_.front(), gate.probe_answered ? probe : Ways{true, relay_for(queue_.front(), now)}, now);
     gate.hurried = true;
     ++hurried_;
   }
@@ -233,7 +288,7 @@ void Poller::poll_queued(Instant now) {
 
 void Poller::excuse_misses() {
   for (Watched& gate : gates_) {
-    if (gate.silent) continue;
+    if (gate.unreached) continue;
     gate.misses = 0;
     if (!gate.via) gate.direct_misses = 0;
     gate.retry_at = Instant::max();
@@ -251,15 +306,19 @@ void Poller::start_over(Instant now) {
 
 bool Poller::caught_up(bool needed) const {
   return std::ranges::all_of(gates_, [&](const Watched& gate) {
-    return !gate.address || gate.has_all_claims || gate.silent || (needed && gate.overdue());
+    return !gate.address || gate.has_all_claims || gate.silent() || (needed && gate.overdue());
   });
 }
 
-bool Poller::send(BackendId backend, const Message& message) {
-  if (index_of(backend) >= gates_.size()) return false;
+bool Poller::send(BackendId backend, const Message& message, bool is_repeat) {
+  if (index_of(backend) >= gates_.size() || !gates_[index_of(backend)].address) return false;
   const Watched& gate = gates_[index_of(backend)];
-  if (gate.address) channel_.send(gate.address, message, gate.via);
-  return static_cast<bool>(gate.address);
+  if (is_repeat && gate.hears_data_port && !gate.via && !gate.unreached) {
+    channel_.send_to_data_port(gate.address, message);
+  } else {
+    channel_.send(gate.address, message, gate.via);
+  }
+  return true;
 }
 
 std::optional<BackendId> Poller::member_at(Ipv4 address) const {
@@ -273,7 +332,8 @@ std::vector<Reach> Poller::reach() const {
     if (index % Reach::max_bits == 0) pages.push_back({backend_id(index)});
     if (index % 8 == 0) pages.back().bits.push_back(0);
     const Watched& gate = gates_[index];
-    if (gate.heard && gate.direct_misses <= misses_until_detour) pages.back().bits.back() |= 1 << index % 8;
+    if (health_.of(backend_id(index)).heard && gate.direct_misses <= misses_until_detour)
+      pages.back().bits.back() |= 1 << index % 8;
   }
   return pages;
 }
@@ -283,27 +343,13 @@ void Poller::describe(BalancerLoad& load) const {
   load.detoured_backends = std::ranges::count_if(gates_, [](const Watched& gate) { return bool{gate.via}; });
 }
 
-// Health steers new connections only. If it would rule out every backend, the fault is more likely this balancer's.
 void Poller::publish_routes() {
   routes_stale_ = false;
-  std::vector<Backend> active;
-  std::ranges::copy_if(set_->set.backends, std::back_inserter(active),
-                       [](const Backend& backend) { return backend.state == BackendState::active; });
-  std::vector<Backend> accepting;
-  std::ranges::copy_if(active, std::back_inserter(accepting), [&](const Backend& backend) {
-    const Watched& gate = gates_[index_of(backend.id)];
-    return gate.accepting && !gate.silent;
-  });
-  if (accepting.empty()) accepting = std::move(active);
-
-  std::vector<bool> accepts(gates_.size());
-  for (const Backend& backend : accepting) accepts[index_of(backend.id)] = true;
   for (size_t index = 0; index < gates_.size(); ++index) {
     const Watched& gate = gates_[index];
-    const Route route{gate.via ? gate.via : gate.address, accepts[index], gate.silent, bool{gate.via}};
+    const Route route{gate.via ? gate.via : gate.address, gate.unreached, bool{gate.via}};
     if (tables_.routes[index].get() != route.pack()) tables_.routes[index].set(route.pack());
   }
-  install_standby(tables_, accepting);
 }
 
 }  // namespace hover

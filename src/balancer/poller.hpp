@@ -4,13 +4,14 @@
 
 #include "balancer/budget.hpp"
 #include "balancer/claim_index.hpp"
+#include "balancer/health.hpp"
 #include "balancer/peers.hpp"
 #include "fleet/channel.hpp"
 
 namespace hover {
 
-// Polls every member's gate. From the answers it keeps the claims, each gate's health and the way to it, and so the
-// routes in the tables.
+// Polls every member's gate. From the answers it keeps the claims, each gate's condition and the way to it, and so the
+// routes in the tables. A gate that sends checkups is polled on its data port, which is where phones' packets go.
 //
 // Each gate has one turn in each interval, whether it answers or not. Whatever trouble adds to that, here or as a relay
 // for a peer, draws on one spare budget that is smaller than the turns together.
@@ -19,18 +20,19 @@ namespace hover {
 // busy does not take its own absence for the gates'.
 class Poller {
  public:
-  Poller(Tables& tables, Channel& channel, ClaimIndex& claims, const Peers& peers)
-      : tables_(tables), channel_(channel), claims_(claims), peers_(peers) {}
+  Poller(Tables& tables, Channel& channel, ClaimIndex& claims, const Peers& peers, Health& health)
+      : tables_(tables), channel_(channel), claims_(claims), peers_(peers), health_(health) {}
 
   void follow(SharedSet set, Instant now);
+  void take(Ipv4 from, const Checkup& checkup);
   void take(const Received& message, const PollAnswer& answer, Instant now);
   void tick(Duration elapsed, Instant now);
 
   // Answers may have been dropped at this host, so the polls that lack one say nothing about their gates.
   void excuse_misses();
 
-  // Whether there is room to relay a poll of `peer`'s, and its answer.
-  [[nodiscard]] bool admits_relay(Ipv4 peer) { return spare_.spend_share(peer, 2); }
+  // The port to which a poll of `peer`'s is relayed, if there is room for it and its answer.
+  [[nodiscard]] std::optional<uint16_t> relay_poll(Ipv4 peer, Ipv4 gate);
 
   // Polls the gate at `address`, if there is one, ahead of its turn.
   void hurry(Ipv4 address, Instant now);
@@ -46,55 +48,72 @@ class Poller {
   [[nodiscard]] Instant claims_complete_at() const { return claims_complete_at_; }
   [[nodiscard]] bool any_silent() const { return any_silent_; }
 
-  // Sends to a member's gate by the way that works. Returns false if the id is not a member's.
-  bool send(BackendId backend, const Message& message);
+  // Sends to a member's gate by the way that works. Returns false if the id is not a member's. A repeat goes to
+  // the data port where it can, in case the other is blocked.
+  bool send(BackendId backend, const Message& message, bool is_repeat = false);
 
   [[nodiscard]] std::optional<BackendId> member_at(Ipv4 address) const;
   [[nodiscard]] std::vector<Reach> reach() const;
   void describe(BalancerLoad& load) const;
 
  private:
+  struct Sent {
+    Instant at;
+    bool is_probe = false;  // To the control port of a gate that should answer on its data port.
+  };
+
   struct Watched {
     Ipv4 address;  // None unless the id is a member's.
     Ipv4 via;
     Instant turn_at;
     Instant retry_at = Instant::max();     // A poll before its turn, if the spare budget allows.
     Instant asked_at;                      // Of the first poll that has no answer.
-    std::array<Instant, 8> sent_at{};      // Of the latest polls, by serial.
+    std::array<Sent, 8> sent{};            // The latest polls, by serial.
     Instant complete_at = Instant::min();  // When the last poll was sent whose answer left no claim untold.
     Duration patience{};                   // For an answer, before a retry.
     uint32_t serial = 0;
     uint32_t answered = 0;  // The newest serial that was answered.
-    uint32_t misses = 0;    // Polls since the last answer, the one in flight included.
+    uint32_t misses = 0;    // Polls since the last answer that was not a probe's, the one in flight included.
     uint32_t direct_misses = 0;
-    uint32_t pages = 0;  // Of changes to its claims, in this tick.
     uint32_t connections = 0;
+    uint32_t pages = 0;  // Of changes to its claims, in this tick.
     ClaimCursor cursor;
     uint64_t drain = 0;
     Instant drain_began;
-    bool heard = false;
-    bool silent = false;
-    bool accepting = false;
+    std::vector<Ailment> ailments;
+    uint32_t checked = 0;  // The serial of its last checkup.
+    uint32_t answers_since_checkup = 0;
+    bool hears_data_port = false;
+    bool probe_answered = false;  // Since those misses began.
+    bool unreached = false;       // It has missed too many.
     bool has_all_claims = false;
     bool queued = false;
     bool hurried = false;
 
     [[nodiscard]] bool overdue() const;
-    [[nodiscard]] std::optional<Instant> time_of(uint32_t poll) const;
+    [[nodiscard]] std::optional<Sent> find_sent(uint32_t poll) const;
+    [[nodiscard]] Condition::Contact contact() const;
+    [[nodiscard]] bool silent() const { return contact() == Condition::Contact::silent; }
+    [[nodiscard]] bool probe_is_next() const;
     void note_round_trip(Duration took);
+    void note_checkup_or_none(uint32_t poll, bool was_probe);
   };
 
   // The ways that one poll takes.
   struct Ways {
     bool direct = true;
     Ipv4 relay;
+    bool is_probe = false;
   };
+  static constexpr Ways probe{true, {}, true};
 
   [[nodiscard]] Duration interval() const;
   [[nodiscard]] Ipv4 relay_for(BackendId id, Instant now) const;
   void take_turn(BackendId id, Instant now);
   void retry(BackendId id, Instant now);
   void poll(BackendId id, Ways ways, Instant now);
+  void note_reached(BackendId id, const GateStatus& status, Instant now);
+  void note_contact(BackendId id, Condition condition);
   void note_way(Watched& gate, Ipv4 via);
   void note_claims(BackendId id, const PollAnswer& answer);
   void enqueue(BackendId id);
@@ -105,6 +124,7 @@ class Poller {
   Channel& channel_;
   ClaimIndex& claims_;
   const Peers& peers_;
+  Health& health_;
   SharedSet set_;
   std::vector<Watched> gates_;  // By id.
   absl::flat_hash_map<Ipv4, BackendId> members_;

@@ -49,13 +49,14 @@ void install_table(Tables& tables, const BuiltTable& table) {
   tables.live_table.set(live.pack());
 }
 
-void install_standby(Tables& tables, std::span<const Backend> accepting) {
+void install_standby(Tables& tables, DoorIndex door, std::span<const Backend> accepting) {
   const uint64_t total = total_weight(accepting);
   uint64_t weight_so_far = 0;
   uint32_t slot = 0;
   for (const Backend& backend : accepting) {
     weight_so_far += backend.weight;
-    for (; slot * total < weight_so_far * Tables::standby_slots; ++slot) tables.standby[slot].set(backend.id);
+    for (; slot * total < weight_so_far * Tables::standby_slots; ++slot)
+      tables.standby[door.value][slot].set(backend.id);
   }
 }
 

@@ -39,7 +39,7 @@ void install_settings(Tables& tables, const InForce& settings);
 // Fills the idle buffer, then swaps.
 void install_table(Tables& tables, const BuiltTable& table);
 
-// Shares the standby slots among `accepting` by weight.
-void install_standby(Tables& tables, std::span<const Backend> accepting);
+// Shares a door's standby slots among `accepting` by weight.
+void install_standby(Tables& tables, DoorIndex door, std::span<const Backend> accepting);
 
 }  // namespace hover

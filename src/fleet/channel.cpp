@@ -31,7 +31,7 @@ std::optional<Message> decode_message(const Opened& opened) {
 
 Lane lane_of(const Envelope& envelope, Ipv4 self) {
   if (envelope.to != self) return Lane::relays;
-  if (envelope.type == message_type<PollAnswer>) return Lane::poll_answers;
+  if (envelope.type == message_type<PollAnswer> || envelope.type == message_type<Checkup>) return Lane::poll_answers;
   return envelope.type == message_type<LookupAnswer> ? Lane::lookup_answers : Lane::changes;
 }
 
@@ -67,6 +67,11 @@ Channel::Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed)
 
 void Channel::send(Ipv4 to, const Message& message, Ipv4 via) { seal(to, via, message, link_to(to).echo); }
 
+void Channel::send_to_data_port(Ipv4 gate, const Message& message) {
+  send(gate, message);
+  outgoing_.back().port = data_port;
+}
+
 std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram) {
   const auto opened = open_envelope(datagram);
   if (!opened || !authentic(datagram)) return drop(Drop::bad_message);
@@ -75,8 +80,9 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram) {
 
   if (envelope.to != self_) {
     if (via || !linked(source)) return drop(Drop::untrusted_source);
-    if (admits_relay_ && !admits_relay_(envelope)) return drop(Drop::over_budget);
-    outgoing_.push_back({envelope.to, Bytes(datagram.begin(), datagram.end())});
+    const std::optional<uint16_t> port = relay_rule_(envelope);
+    if (!port) return drop(Drop::over_budget);
+    outgoing_.push_back({envelope.to, Bytes(datagram.begin(), datagram.end()), *port});
     return std::nullopt;
   }
   if (via && !linked(via)) return drop(Drop::untrusted_source);

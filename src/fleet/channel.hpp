@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "fleet/messages.hpp"
+#include "fleet/ports.hpp"
 #include "packet/drop.hpp"
 
 namespace hover {
@@ -33,8 +34,8 @@ inline constexpr uint8_t message_type = boost::mp11::mp_find<Message, Body>::val
 
 // Kinds of datagram that a balancer queues apart, so that none waits behind another.
 enum class Lane : uint8_t {
-  changes,  // And greetings, and all else that is rare.
-  poll_answers,
+  changes,       // And greetings, and all else that is rare.
+  poll_answers,  // And the checkups that go before them.
   lookup_answers,
   relays,  // For another node.
 };
@@ -43,10 +44,11 @@ inline constexpr size_t lane_count = 4;
 // The lane of a datagram that has come to `self`. Nothing in it has been checked yet.
 [[nodiscard]] Lane lane_of(ByteView datagram, Ipv4 self);
 
-// Bytes for another node's control port.
+// Bytes for another node. A gate takes messages on its data port too.
 struct Datagram {
   Ipv4 to;
   Bytes bytes;
+  uint16_t port = control_port;
 };
 
 struct Received {
@@ -74,10 +76,12 @@ class Channel {
 
   void set_keys(std::vector<ControlKey> keys) { keys_ = std::move(keys); }
 
-  // Relays only the datagrams that `admits`.
-  void limit_relays(std::function<bool(const Envelope&)> admits) { admits_relay_ = std::move(admits); }
+  // Says to which port a datagram is relayed, or that it is not. Without one, all go to the control port.
+  using RelayRule = std::function<std::optional<uint16_t>(const Envelope&)>;
+  void set_relay_rule(RelayRule rule) { relay_rule_ = std::move(rule); }
 
   void send(Ipv4 to, const Message& message, Ipv4 via = {});
+  void send_to_data_port(Ipv4 gate, const Message& message);
   void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
 
   // `source` is the address that the datagram came from.
@@ -115,7 +119,7 @@ class Channel {
   uint64_t nonce_;
   uint64_t session_;
   absl::flat_hash_map<Ipv4, Link> links_;
-  std::function<bool(const Envelope&)> admits_relay_;
+  RelayRule relay_rule_ = [](const Envelope& /*envelope*/) { return control_port; };
   std::vector<Datagram> outgoing_;
   DropCounts drops_;
 };

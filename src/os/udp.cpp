@@ -72,7 +72,8 @@ std::vector<UdpSocket> open_lanes(Ipv4 address, uint16_t port) {
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address.value, 1, 0),
       choose(Lane::relays),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, type_at),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<PollAnswer>, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<PollAnswer>, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<Checkup>, 0, 1),
       choose(Lane::poll_answers),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<LookupAnswer>, 0, 1),
       choose(Lane::lookup_answers),
@@ -131,7 +132,7 @@ void SendBatch::flush() {
 }
 
 void SendBatch::send(std::span<const Datagram> datagrams) {
-  for (const Datagram& datagram : datagrams) add(datagram.to, control_port, datagram.bytes);
+  for (const Datagram& datagram : datagrams) add(datagram.to, datagram.port, datagram.bytes);
   flush();
 }
 

@@ -96,7 +96,7 @@ class SendBatch {
   void add_ipv6(const Address& to, ByteView bytes);  // For a raw socket, which has no ports.
   void flush();
 
-  // Sends a channel's datagrams, each to its node's control port.
+  // Sends a channel's datagrams.
   void send(std::span<const Datagram> datagrams);
 
   // How many the kernel has refused since the last call.

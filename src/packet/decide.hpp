@@ -52,7 +52,8 @@ HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route rout
 inline constexpr uint32_t syn_rounds = 4;
 inline constexpr uint32_t attempts_per_round = 8;
 
-HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, const Label& bounce = {}) {
+HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex door, const Label& bounce = {}) {
+  if (!door) return Verdict::drop(Drop::not_service);
   const uint32_t round = bounce.leg == Leg::bounce ? bounce.attempt / attempts_per_round + 1 : 0;
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
   if (live.size == 0 || round >= syn_rounds) return Verdict::drop(Drop::no_backend);
@@ -60,16 +61,22 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, const Label&
     const uint32_t attempt = round * attempts_per_round + step;
     const uint32_t bits = attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
     const bool last = step + 1 == attempts_per_round;
-    const BackendId backend = last ? tables.standby[bits % Tables::standby_slots].get()
+    const BackendId backend = last ? tables.standby[door.value % DoorIndex::count][bits % Tables::standby_slots].get()
                                    : tables.maglev[live.buffer][scale(bits, live.size) % Tables::max_slots].get();
     if (round != 0 && backend == bounce.backend && !last) continue;
-    if (const Route route = tables.route(backend); route.accepting) {
+    if ((tables.open_doors[index_of(backend)].get() & door.bit()) != 0) {
+      const Route route = tables.route(backend);
+      if (!route.next_hop) break;  // It has just left the set.
       Verdict verdict = forward(live, backend, route, Evidence::table);
       verdict.label.attempt = attempt;
       return verdict;
     }
   }
   return Verdict::drop(Drop::no_backend);
+}
+
+HOVER_INLINE Verdict place_syn(const Tables& tables, const Arrival& arrival, const Label& bounce = {}) {
+  return place_syn(tables, arrival.hash, tables.door_of(arrival.packet.inbound_flow()), bounce);
 }
 
 // The entry for a segment at `seq`, which it moves along as the connection does. A NAT reuses 5-tuples, so an entry
@@ -115,7 +122,7 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
     claims_bucket |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate));
   });
   if (!member || claims_bucket) return claims_bucket;
-  const BackendId placed = place_syn(view.tables(), arrival.hash).label.backend;
+  const BackendId placed = place_syn(view.tables(), arrival).label.backend;
   bool is_placed = false;
   for_each_cookie_owner(arrival.hash, arrival.packet,
                         [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
@@ -181,10 +188,7 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
     label.leg = Leg::to_gate;
     return {route.next_hop, label};
   }
-  if (packet.opens()) {
-    if (!view.tables().opening.has_port(packet.destination_port)) return Verdict::drop(Drop::not_service);
-    return place_syn(view.tables(), arrival.hash, label);
-  }
+  if (packet.opens()) return place_syn(view.tables(), arrival, label);
   // An ICMP error quotes the server's sequence number, which only the gate can check.
   if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
   return decide_mid_stream(view, arrival, label);

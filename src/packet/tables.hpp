@@ -4,23 +4,33 @@
 #pragma once
 
 #include "packet/claim.hpp"
+#include "packet/parse.hpp"
 #include "packet/shared.hpp"
 
 namespace hover {
 
 // How to reach one backend.
 struct alignas(8) Route {
-  Ipv4 next_hop;           // The gate, or the peer that relays to it. None if the id is not a member's.
-  bool accepting = false;  // It may be sent SYNs.
+  Ipv4 next_hop;  // The gate, or the peer that relays to it. None if the id is not a member's.
   bool silent = false;
   bool detour = false;
 
   [[nodiscard]] HOVER_INLINE uint64_t pack() const {
-    return next_hop.value | uint64_t{accepting} << 32 | uint64_t{silent} << 33 | uint64_t{detour} << 34;
+    return next_hop.value | uint64_t{silent} << 32 | uint64_t{detour} << 33;
   }
   HOVER_INLINE static Route unpack(uint64_t word) {
-    return {{static_cast<uint32_t>(word)}, (word >> 32 & 1) != 0, (word >> 33 & 1) != 0, (word >> 34 & 1) != 0};
+    return {{static_cast<uint32_t>(word)}, (word >> 32 & 1) != 0, (word >> 33 & 1) != 0};
   }
+};
+
+// The number of one of the ports that take SYNs, in one family.
+struct DoorIndex {
+  static constexpr uint32_t count = 2 * Service::max_ports;
+
+  uint32_t value = 0;  // `count` or more if there is no such port.
+
+  HOVER_INLINE explicit operator bool() const { return value < count; }
+  [[nodiscard]] HOVER_INLINE uint32_t bit() const { return 1U << value % count; }
 };
 
 // Which of the two Maglev buffers is in use. Changing this one word swaps tables.
@@ -94,7 +104,7 @@ struct FilterEntry {
 // The tables of fixed size. Zeroed memory is a valid, empty set of them.
 struct Tables {
   static constexpr uint32_t max_slots = 1U << 20;
-  static constexpr uint32_t standby_slots = 4096;
+  static constexpr uint32_t standby_slots = 16'384;
 
   // Written before the first packet.
   FlowKey key;
@@ -113,10 +123,24 @@ struct Tables {
   Credits credits[2];  // By Engine.
   TrustedHosts trusted;
   Shared<uint64_t> routes[max_backends];
-  Shared<BackendId> standby[standby_slots];  // Accepting backends by weight, for when most of the table refuses.
+  Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
+  // Those backends by weight, for when most of the table is not among them.
+  Shared<BackendId> standby[DoorIndex::count][standby_slots];
   Shared<BackendId> maglev[2][max_slots];
 
   [[nodiscard]] HOVER_INLINE Route route(BackendId id) const { return Route::unpack(routes[index_of(id)].get()); }
+
+  // It does not branch, or the BPF verifier would follow the rest of a SYN's way once for each port.
+  [[nodiscard]] HOVER_INLINE DoorIndex door_at(uint16_t port, bool ipv6) const {
+    uint32_t places_from_end = 0;
+    for (uint32_t place = 0; place < Service::max_ports; ++place) {
+      places_from_end += detail::is_zero(opening.ports[place] ^ port) * (Service::max_ports - place);
+    }
+    return {2 * (Service::max_ports - places_from_end) + (ipv6 ? 1 : 0)};
+  }
+  [[nodiscard]] HOVER_INLINE DoorIndex door_of(const Flow& flow) const {
+    return door_at(flow.service_port, !flow.phone.is_ipv4());
+  }
 };
 
 // How user space sees the tables. XDP has a type of its own with the same functions, over BPF maps.

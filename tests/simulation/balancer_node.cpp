@@ -48,7 +48,7 @@ void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
   Arrival arrival;
   Verdict verdict = decide_datagram(view_, source, datagram.data(), datagram.data() + datagram.size(), arrival);
   if (world.plan.sabotage == Sabotage::guessing && verdict.errand == Errand::reserved_lookup && !arrival.bounced) {
-    const Verdict guess = place_syn(tables(), arrival.hash);
+    const Verdict guess = place_syn(tables(), arrival);
     verdict = {guess.next_hop, guess.label, verdict.errand};
   }
   world.time.trace("{} decides port {} seq {}: next hop {}, evidence {}, errand {}, drop {}", address(),

@@ -51,7 +51,7 @@ void check_shares(Fleet& fleet, const Operator& staff) {
     std::array<double, max_hosts> placed{};
     uint64_t choices = 0;
     for (uint64_t syn = 0; syn < syns; ++syn) {
-      const Ipv4 backend = place_syn(node.tables(), {syn * (UINT64_MAX / syns)}).next_hop;
+      const Ipv4 backend = place_syn(node.tables(), {syn * (UINT64_MAX / syns)}, DoorIndex{0}).next_hop;
       ++placed.at(number_of(backend));
       choices = choices * 31 + backend.value;
     }

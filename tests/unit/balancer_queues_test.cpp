@@ -74,7 +74,8 @@ TEST_F(Lanes, TheKernelSortsMessagesAsTheChannelDoesEvenWhileOneLaneOverflows) {
 
   ReceiveBatch in;
   std::set<Lane> used;
-  for (const Bytes& datagram : {sealed(here, SetPart{}), sealed(here, PollAnswer{}), sealed({3}, LookupAnswer{})}) {
+  for (const Bytes& datagram :
+       {sealed(here, SetPart{}), sealed(here, PollAnswer{}), sealed(here, Checkup{}), sealed({3}, LookupAnswer{})}) {
     out.add(here, port, datagram);
     out.flush();
     const Lane lane = *used.insert(lane_of(datagram, here)).first;

@@ -28,6 +28,9 @@ class BalancerRig {
     std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
     bool up = true;
     bool bounces = false;
+    bool is_old = false;  // It sends no checkups, and takes no messages on its data port.
+    uint16_t blocked_port = 0;
+    std::vector<Ailment> ailments;
     size_t polls = 0;
     std::vector<Lookup> asked;
     std::vector<Orphan> orphans;
@@ -73,7 +76,8 @@ class BalancerRig {
   [[nodiscard]] FlowHash hash_of(const Segment& segment) const { return hash_flow(keys_.flow, flow_of(segment)); }
   [[nodiscard]] Claim claim_of(const Segment& segment) const { return Claim::exact(hash_of(segment).high()); }
   [[nodiscard]] size_t tables_choice(const Segment& segment) const {
-    return index_of(place_syn(nodes[0].view.tables(), hash_of(segment)).label.backend);
+    const Tables& tables = nodes[0].view.tables();
+    return index_of(place_syn(tables, hash_of(segment), tables.door_of(flow_of(segment))).label.backend);
   }
   // The `nth` gate after the table's choice.
   [[nodiscard]] size_t other_gate(const Segment& segment, size_t nth = 1) const {
@@ -175,15 +179,20 @@ class BalancerRig {
         if (received && vouches_for) control_.reply(*received, Greeting{Role::controller, true, *vouches_for});
         post(controller, control_.take_outgoing());
       } else if (const size_t id = datagram.to.value - gate_at(0).value; id < gates.size() && gates[id].up) {
-        if (const auto received = gates[id].channel.receive(from, datagram.bytes)) play(gates[id], *received);
-        post(datagram.to, gates[id].channel.take_outgoing());
+        ScriptedGate& gate = gates[id];
+        if (datagram.port == gate.blocked_port || (gate.is_old && datagram.port == data_port)) continue;
+        if (const auto received = gate.channel.receive(from, datagram.bytes)) play(gate, *received, datagram.port);
+        post(datagram.to, gate.channel.take_outgoing());
       }
     }
   }
 
-  static void play(ScriptedGate& gate, const Received& received) {
+  static void play(ScriptedGate& gate, const Received& received, uint16_t port) {
     std::visit(Match{[&](const Poll& poll) {
                        ++gate.polls;
+                       if (!gate.is_old && (port == control_port || !gate.ailments.empty())) {
+                         gate.channel.reply(received, Checkup{poll.serial, "", gate.ailments});
+                       }
                        const GateStatus status{.accepting = true, .listening = true, .applied = poll.concerns};
                        gate.channel.reply(received,
                                           PollAnswer{poll.serial, {}, status, gate.claims.page_after(poll.cursor)});
@@ -198,7 +207,7 @@ class BalancerRig {
                received.message);
   }
 
-  FleetConfig config_{.service = {.ipv6 = *parse_address("2001:db8:5::1"), .ports = {5222}},
+  FleetConfig config_{.service = {.ipv6 = *parse_address("2001:db8:5::1"), .ports = {5222, 1883}},
                       .controllers = {controller},
                       .routers = {router},
                       .tracked_connections = 65'536,

@@ -166,11 +166,13 @@ class BalancerDaemon {
     send_failures_ += packets_out_.take_failures();
     counts.drops.count(Drop::send_failed, send_failures_);
     balancer_.set_engine_counts(counts);
+    balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
     balancer_.tick(time);
     forwarding_.tend(balancer_.ready(), time);
     metrics_.answer([&](Metrics& metrics) { describe(metrics, balancer_.stats()); });
 
+    for (const std::string& line : balancer_.take_news()) spdlog::info("{}", line);
     if (std::exchange(was_ready_, balancer_.ready()) != balancer_.ready()) {
       const Greeting state = balancer_.stats().greeting;
       spdlog::info("balancer {} is {}, with backend set {} and {} claims", options_.address,

@@ -1,0 +1,97 @@
+#include "balancer/health.hpp"
+
+#include <fmt/ranges.h>
+
+#include "balancer/steering.hpp"
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+// A door's SYNs go to all the backends of the best rank that any has. So if none is well, health is ignored: the fault
+// is more likely the observer's. Even then a backend with no listener is no use.
+enum class Rank : uint8_t { well, may_listen, deaf };
+
+Rank rank_at(Door door, const Condition& condition) {
+  const auto ailment = std::ranges::find(condition.ailments, door, &Ailment::door);
+  const bool ails = ailment != condition.ailments.end();
+  if (!condition.listening || (ails && ailment->ill == Ill::no_listener)) return Rank::deaf;
+  return !ails && condition.accepting && condition.contact == Condition::Contact::answers ? Rank::well
+                                                                                          : Rank::may_listen;
+}
+
+}  // namespace
+
+std::string Condition::complaint() const {
+  if (contact == Contact::silent) return "its gate does not answer";
+  if (contact == Contact::control_only) return explain(Ill::data_path);
+  if (ailments.empty()) return listening ? "" : explain(Ill::no_listener);
+  std::vector<std::string> reasons;
+  reasons.reserve(ailments.size());
+  for (const Ailment& ailment : ailments) reasons.push_back(to_string(ailment));
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+void Health::set(const Backend& backend, Condition condition) {
+  Condition& known = conditions_[index_of(backend.id)];
+  if (condition == known) return;
+  stale_ = true;
+  const std::string complaint = condition.complaint();
+  if (std::exchange(known, std::move(condition)).complaint() == complaint) return;
+  if (!news_budget_.spend()) {
+    ++untold_;
+  } else if (complaint.empty()) {
+    news_.push_back(fmt::format("backend {} is healthy again", backend.address));
+  } else {
+    news_.push_back(fmt::format("backend {} is unhealthy: {}", backend.address, complaint));
+  }
+}
+
+void Health::follow(SharedSet set) {
+  set_ = std::move(set);
+  publish();
+}
+
+void Health::tick(Duration elapsed) {
+  news_budget_.earn(elapsed);
+  if (untold_ != 0 && news_budget_.has(10) && news_budget_.spend()) {
+    news_.push_back(fmt::format("{} more changes of health were not logged", std::exchange(untold_, 0)));
+  }
+  if (stale_) publish();
+}
+
+std::vector<Ipv4> Health::out_of_reach(size_t most) const {
+  std::vector<Ipv4> gates;
+  if (!set_) return gates;
+  for (const Backend& backend : set_->set.backends) {
+    if (of(backend.id).contact == Condition::Contact::control_only && gates.size() < most)
+      gates.push_back(backend.address);
+  }
+  return gates;
+}
+
+void Health::publish() {
+  stale_ = false;
+  const std::vector<Backend>& backends = set_->set.backends;
+  std::vector<uint32_t> doors_open(max_backends);
+  std::vector<Backend> best;
+  for (const Door door : doors_of(tables_.opening)) {
+    Rank best_rank = Rank::deaf;
+    best.clear();
+    for (const Backend& backend : backends) {
+      if (backend.state != BackendState::active) continue;
+      const Rank rank = rank_at(door, of(backend.id));
+      if (rank < best_rank) best.clear();
+      best_rank = std::min(best_rank, rank);
+      if (rank == best_rank) best.push_back(backend);
+    }
+    const DoorIndex index = tables_.door_at(door.port, door.ipv6);
+    for (const Backend& backend : best) doors_open[index_of(backend.id)] |= index.bit();
+    install_standby(tables_, index, best);
+  }
+  for (size_t id = 0; id < max_backends; ++id) {
+    if (tables_.open_doors[id].get() != doors_open[id]) tables_.open_doors[id].set(doors_open[id]);
+  }
+}
+
+}  // namespace hover

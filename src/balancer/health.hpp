@@ -1,0 +1,59 @@
+#pragma once
+
+#include "balancer/budget.hpp"
+#include "fleet/messages.hpp"
+#include "packet/tables.hpp"
+
+namespace hover {
+
+// What a balancer knows of whether one backend would serve a phone. Poller keeps it.
+struct Condition {
+  enum class Contact : uint8_t {
+    answers,       // By the way that phones' packets take.
+    control_only,  // Its data port is out of reach.
+    silent,
+  };
+
+  Contact contact = Contact::answers;
+  bool heard = false;
+  bool accepting = false;
+  bool listening = true;
+  std::vector<Ailment> ailments;
+
+  // What is wrong, for people. Empty if nothing is known to be.
+  [[nodiscard]] std::string complaint() const;
+  friend bool operator==(const Condition&, const Condition&) = default;
+};
+
+// Steers SYNs, for each port and family by itself, and tells of each change in a backend's health.
+class Health {
+ public:
+  explicit Health(Tables& tables) : tables_(tables) {}
+
+  [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
+  void set(const Backend& backend, Condition condition);
+  void forget(BackendId id) { conditions_[index_of(id)] = {}; }
+
+  // Call after the set or the service's ports have changed.
+  void follow(SharedSet set);
+  void tick(Duration elapsed);
+
+  // Up to `most` gates that answer on their control port only.
+  [[nodiscard]] std::vector<Ipv4> out_of_reach(size_t most) const;
+
+  // Lines for the log. Changes beyond a budget are only counted.
+  [[nodiscard]] std::vector<std::string> take_news() { return std::exchange(news_, {}); }
+
+ private:
+  void publish();
+
+  Tables& tables_;
+  SharedSet set_;
+  std::vector<Condition> conditions_{max_backends};
+  std::vector<std::string> news_;
+  Budget news_budget_{10, 100};
+  uint64_t untold_ = 0;
+  bool stale_ = false;
+};
+
+}  // namespace hover

@@ -1,0 +1,133 @@
+// A SYN goes only where a phone would be served, on its own port and family.
+#include <gmock/gmock.h>
+
+#include "unit/balancer_rig.hpp"
+
+namespace hover::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr Door chat{5222, true};
+constexpr Door mqtt{1883, true};
+
+struct HealthTest : ::testing::Test, BalancerRig {
+  HealthTest() : BalancerRig(3, 100) {}
+
+  // How many SYNs each gate gets, for those that get any.
+  std::map<size_t, size_t> spread(Door door, uint32_t syns = 5'000) {
+    std::map<size_t, size_t> got;
+    for (uint32_t phone = 0; phone < syns; ++phone) {
+      Segment syn = segment(phone, tcp::syn);
+      syn.destination_port = door.port;
+      const Verdict verdict = offer(syn);
+      EXPECT_TRUE(verdict.next_hop);
+      ++got[index_of(verdict.label.backend)];
+    }
+    return got;
+  }
+  void afflict(size_t first, Ailment ailment) {
+    for (size_t gate = first; gate < gates.size(); ++gate) gates[gate].ailments = {ailment};
+    run_for(500ms);
+  }
+  std::vector<std::string> news() { return nodes[0].machine->take_news(); }
+};
+
+TEST_F(HealthTest, TheOnlyServerOfAPortGetsAllItsPhonesAndOtherPortsAreUntouched) {
+  afflict(1, {mqtt, Ill::no_listener});
+  EXPECT_THAT(spread(mqtt), ElementsAre(std::pair(0, 5'000)));
+  EXPECT_EQ(spread(chat).size(), 100);
+}
+
+TEST_F(HealthTest, AnAilmentOfTheOtherFamilyChangesNothing) {
+  afflict(1, {{mqtt.port, false}, Ill::no_listener});
+  EXPECT_EQ(spread(mqtt).size(), 100);
+}
+
+TEST_F(HealthTest, SharesAmongTheFewThatServeStayEven) {
+  afflict(7, {mqtt, Ill::not_accepting});
+  const auto got = spread(mqtt, 21'000);
+  ASSERT_EQ(got.size(), 7);
+  for (const auto& [gate, syns] : got) EXPECT_NEAR(syns, 3'000, 300);
+}
+
+TEST_F(HealthTest, ADoorThatNobodyServesIgnoresHealthByItself) {
+  afflict(0, {mqtt, Ill::not_ready});
+  gates[3].ailments.push_back({chat, Ill::not_ready});
+  run_for(500ms);
+  EXPECT_EQ(spread(mqtt).size(), 100);
+  EXPECT_EQ(spread(chat).size(), 99);
+}
+
+TEST_F(HealthTest, EvenThenABackendWithNoListenerIsPassedOver) {
+  gates[0].ailments = {{mqtt, Ill::not_ready}};
+  afflict(1, {mqtt, Ill::no_listener});
+  EXPECT_THAT(spread(mqtt), ElementsAre(std::pair(0, 5'000)));
+}
+
+TEST_F(HealthTest, AnAilingBackendKeepsItsConnectionsAndComesBackThoughItsLastCheckupsAreLost) {
+  own(99, segment(0));
+  afflict(99, {chat, Ill::not_accepting});
+  EXPECT_THAT(news(), ElementsAre(HasSubstr(to_string(gates[99].ailments[0]))));
+  EXPECT_FALSE(spread(chat).contains(99));
+  send(segment(0));
+  EXPECT_EQ(gates[99].packets.size(), 1);
+
+  gates[99].ailments.clear();
+  run_for(1300ms);
+  EXPECT_TRUE(spread(chat).contains(99));
+  EXPECT_THAT(news(), ElementsAre(HasSubstr("healthy again")));
+}
+
+TEST_F(HealthTest, ABlockedDataPortIsLeftOutInTwoSecondsAndStaysOutWhileItsClaimsStillCome) {
+  gates[5].blocked_port = data_port;
+  run_for(1900ms);
+  EXPECT_FALSE(spread(chat).contains(5));
+  own(5, segment(0));
+  run_for(10s);
+  EXPECT_THAT(news(), ElementsAre(HasSubstr(explain(Ill::data_path))));
+  EXPECT_EQ(load().claims, 1);
+  EXPECT_EQ(load().silent_backends, 0);
+
+  gates[5].blocked_port = 0;
+  run_for(1s);
+  EXPECT_TRUE(spread(chat).contains(5));
+}
+
+TEST_F(HealthTest, AGateWithABlockedDataPortThatThenCrashesIsSilent) {
+  gates[5].blocked_port = data_port;
+  run_for(3s);
+  gates[5].up = false;
+  run_for(3s);
+  EXPECT_EQ(load().silent_backends, 1);
+}
+
+TEST_F(HealthTest, ALookupGetsRoundABlockedControlPort) {
+  own(5, segment(0));
+  gates[5].blocked_port = control_port;
+  run_for(1s);
+  send(segment(0));
+  run_for(50ms);
+  EXPECT_EQ(gates[5].packets.size(), 1);
+}
+
+TEST_F(HealthTest, AGateThatGoesBackToTheOlderReleaseNeverLooksUnhealthy) {
+  gates[5].is_old = true;
+  run_for(5s);
+  EXPECT_THAT(news(), ElementsAre());
+  EXPECT_EQ(load().detoured_backends, 0);
+}
+
+TEST_F(HealthTest, AStormOfChangesIsLoggedWithinABudgetAndTheRestAreCounted) {
+  afflict(0, {chat, Ill::blocked});
+  afflict(0, {chat, Ill::not_ready});
+  afflict(0, {chat, Ill::not_wired});
+  run_for(2s);
+  const std::vector<std::string> lines = news();
+  EXPECT_LT(lines.size(), 130);
+  EXPECT_THAT(lines.back(), HasSubstr("more changes"));
+}
+
+}  // namespace
+}  // namespace hover::testing
