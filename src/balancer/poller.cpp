@@ -32,10 +32,8 @@ constexpr Duration fetch_time = 20ms;
 constexpr double catch_up_pace = 1.25;
 constexpr uint32_t least_turns_per_tick = 16;
 
-// A gate whose claims never stop changing gets 116,000 changes a second, and no more of the thread.
-constexpr uint32_t max_pages_per_tick = 4;
-
-// This keeps the answers within the socket's buffer when thousands of gates have snapshots to send.
+// This keeps the answers within the socket's buffer when thousands of gates have snapshots to send. A gate
+// has one page on its way at most, and then goes to the back of the queue.
 constexpr uint32_t max_hurried = 256;
 
 }  // namespace
@@ -116,9 +114,7 @@ void Poller::tick(Duration elapsed, Instant now) {
     if (++index >= gates_.size()) index = 0;
     Watched& gate = gates_[index];
     if (!gate.address) continue;
-    if (std::exchange(gate.pages, 0) > max_pages_per_tick) {
-      enqueue(backend_id(index));
-    } else if (now >= gate.turn_at && turns > 0) {
+    if (now >= gate.turn_at && turns > 0) {
       --turns;
       last_turn_ = index;
       take_turn(backend_id(index), now);
@@ -260,11 +256,8 @@ void Poller::note_claims(BackendId id, const PollAnswer& answer) {
   claims_.apply(id, page);
   gate.cursor = page.next;
   if (page.kind == PageKind::delta || !page.more) gate.has_all_claims = true;
-  if (!page.more) {
-    if (const auto sent = gate.find_sent(answer.serial)) gate.complete_at = sent->at;
-  } else if (page.kind != PageKind::delta || ++gate.pages <= max_pages_per_tick) {
-    enqueue(id);
-  }
+  if (page.more) return enqueue(id);
+  if (const auto sent = gate.find_sent(answer.serial)) gate.complete_at = sent->at;
 }
 
 void Poller::hurry(Ipv4 address, Instant now) {

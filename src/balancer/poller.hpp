@@ -76,7 +76,6 @@ class Poller {
     uint32_t misses = 0;    // Polls since the last answer that was not a probe's, the one in flight included.
     uint32_t direct_misses = 0;
     uint32_t connections = 0;
-    uint32_t pages = 0;  // Of changes to its claims, in this tick.
     ClaimCursor cursor;
     uint64_t drain = 0;
     Instant drain_began;

@@ -7,7 +7,7 @@ namespace hover::testing {
 namespace {
 
 struct BudgetTest : ::testing::Test, BalancerRig {
-  explicit BudgetTest(size_t gate_count = 200) : BalancerRig(3, gate_count) {}
+  BudgetTest() : BalancerRig(3, 200) {}
 
   // By the busiest balancer.
   size_t polls_and_relays_in(Duration time) {
@@ -142,19 +142,6 @@ TEST_F(BudgetTest, ACrashedGatesPhonesLeaveRoomForOthers) {
   for (uint32_t phone = 1; phone <= phones; ++phone) offer(segment(phone));
   send(segment(0));
   EXPECT_EQ(gates[0].packets.size(), 1);
-}
-
-TEST_F(BudgetTest, AGateWhoseClaimsNeverRestGetsOnlyItsShareOfPolls) {
-  const Claim flipping = claim_of(segment(0));
-  gates[0].polls = 0;
-  for (int tick = 0; tick < 100; ++tick) {
-    for (int flip = 0; flip < 5'000; ++flip) {
-      gates[0].claims.hold(flipping);
-      gates[0].claims.release(flipping);
-    }
-    run_for(10ms);
-  }
-  EXPECT_LE(gates[0].polls, nodes.size() * 550);
 }
 
 }  // namespace

@@ -22,6 +22,25 @@ TEST_F(PollerTest, LateAnswersBringNoMorePolls) {
   EXPECT_EQ(load(0).silent_backends, 0);
 }
 
+TEST_F(PollerTest, APhoneThatAlternatesItsEchoBringsNoMorePolls) {
+  const Call call = connect(Call(0));
+  run_for(1s);
+  const auto messages_in_two_seconds = [&](uint32_t flipped_bit) {
+    backends[call.backend].messages = 0;
+    Segment segment = call.from_phone();
+    for (int tick = 0; tick < 200; ++tick) {
+      for (int packet = 0; packet < 100; ++packet) {
+        segment.timestamp->echo ^= flipped_bit;
+        send(0, segment);
+      }
+      run_for(10ms);
+    }
+    return backends[call.backend].messages;
+  };
+  const size_t usual = messages_in_two_seconds(0);
+  EXPECT_LE(messages_in_two_seconds(1 << 13), usual + 3) << "a turn for each balancer may fall either side";
+}
+
 TEST_F(PollerTest, ASlowGateThatCrashesIsStillFoundSilent) {
   gates_delay = 300ms;
   run_for(2s);
