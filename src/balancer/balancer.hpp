@@ -94,7 +94,7 @@ class Balancer {
   ClaimIndex claims_;
   Peers peers_;
   Uplink uplink_;
-  Health health_;
+  HealthBoard health_;
   Poller poller_;
   Lookups lookups_;
   Reassembler reassembler_;

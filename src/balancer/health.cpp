@@ -32,7 +32,7 @@ std::string Condition::complaint() const {
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
-void Health::set(const Backend& backend, Condition condition) {
+void HealthBoard::set(const Backend& backend, Condition condition) {
   Condition& known = conditions_[index_of(backend.id)];
   if (condition == known) return;
   stale_ = true;
@@ -47,12 +47,12 @@ void Health::set(const Backend& backend, Condition condition) {
   }
 }
 
-void Health::follow(SharedSet set) {
+void HealthBoard::follow(SharedSet set) {
   set_ = std::move(set);
   publish();
 }
 
-void Health::tick(Duration elapsed) {
+void HealthBoard::tick(Duration elapsed) {
   news_budget_.earn(elapsed);
   if (untold_ != 0 && news_budget_.has(10) && news_budget_.spend()) {
     news_.push_back(fmt::format("{} more changes of health were not logged", std::exchange(untold_, 0)));
@@ -60,7 +60,7 @@ void Health::tick(Duration elapsed) {
   if (stale_) publish();
 }
 
-std::vector<Ipv4> Health::out_of_reach(size_t most) const {
+std::vector<Ipv4> HealthBoard::out_of_reach(size_t most) const {
   std::vector<Ipv4> gates;
   if (!set_) return gates;
   for (const Backend& backend : set_->set.backends) {
@@ -70,7 +70,7 @@ std::vector<Ipv4> Health::out_of_reach(size_t most) const {
   return gates;
 }
 
-void Health::publish() {
+void HealthBoard::publish() {
   stale_ = false;
   const std::vector<Backend>& backends = set_->set.backends;
   std::vector<uint32_t> doors_open(max_backends);

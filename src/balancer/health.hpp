@@ -26,9 +26,9 @@ struct Condition {
 };
 
 // Steers SYNs, for each port and family by itself, and tells of each change in a backend's health.
-class Health {
+class HealthBoard {
  public:
-  explicit Health(Tables& tables) : tables_(tables) {}
+  explicit HealthBoard(Tables& tables) : tables_(tables) {}
 
   [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
   void set(const Backend& backend, Condition condition);

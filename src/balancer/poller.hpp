@@ -20,7 +20,7 @@ namespace hover {
 // busy does not take its own absence for the gates'.
 class Poller {
  public:
-  Poller(Tables& tables, Channel& channel, ClaimIndex& claims, const Peers& peers, Health& health)
+  Poller(Tables& tables, Channel& channel, ClaimIndex& claims, const Peers& peers, HealthBoard& health)
       : tables_(tables), channel_(channel), claims_(claims), peers_(peers), health_(health) {}
 
   void follow(SharedSet set, Instant now);
@@ -123,7 +123,7 @@ class Poller {
   Channel& channel_;
   ClaimIndex& claims_;
   const Peers& peers_;
-  Health& health_;
+  HealthBoard& health_;
   SharedSet set_;
   std::vector<Watched> gates_;  // By id.
   absl::flat_hash_map<Ipv4, BackendId> members_;
