@@ -29,6 +29,19 @@ def test_an_option_that_a_host_turns_off_is_not_offered(wire, name, option):
     assert all(call.ask("blob 100000") == (call.backend, "x" * 100000) for call in without)
 
 
+@pytest.mark.parametrize("name", ["timestamps", "window_scaling"])
+def test_a_phone_that_was_promised_an_option_which_its_host_then_turns_off_is_told(wire, name):
+    phones = wire.phones(2) + wire.phones(2, ipv6=True)
+    with contextlib.ExitStack() as settings:
+        with wire.losing(sent="tcp flags & syn == 0"):
+            wire.dial(phones)
+            settings.enter_context(wire.setting(f"net.ipv4.tcp_{name}", 0))
+        for phone in phones:
+            with pytest.raises(ConnectionError):
+                Call(phone)
+    time.sleep(HOST_CHECK_S)
+
+
 @pytest.fixture
 def old(wire):
     """A call on backend 0, while every backend is active."""
@@ -43,6 +56,15 @@ def old(wire):
 def passed_over(wire):
     """Fails if any phone is refused, or connects and gets no answer."""
     return "backend:0" not in {call.backend for call in wire.mixed_calls(10)}
+
+
+def test_a_host_that_turns_syn_cookies_off_resets_nobody(wire, old):
+    wire.lab.sh("backend:0", "sysctl net.ipv4.tcp_syncookies=0")
+    try:
+        eventually(lambda: wire.gate_metric(0, "accepting") == 0)
+        assert passed_over(wire)
+    finally:
+        wire.lab.sh("backend:0", "sysctl net.ipv4.tcp_syncookies=1")
 
 
 def test_a_multipath_listener_is_sent_no_phone_that_it_could_not_accept(wire, old):
