@@ -78,8 +78,7 @@ double forward_by_sockets(Forwarder forwarder, Workload& workload, const TableVi
   Sink sink;
   ReferralQueue referrals;
   std::optional<SocketEngine> engine;
-  if (forwarder == Forwarder::windhover)
-    engine.emplace(Workload::balancer, threads, std::span<const TunQueue>(), view, referrals);
+  if (forwarder == Forwarder::windhover) engine.emplace(Workload::balancer, threads, nullptr, view, referrals);
   std::vector<std::jthread> others;
   for (unsigned i = 0; i < threads; ++i) {
     if (forwarder == Forwarder::bare) others.emplace_back(forward_barely);

@@ -26,26 +26,57 @@ uint32_t EcmpGroup::pick(FlowId flow) const {
   return std::ranges::max(members, {}, [hash](uint32_t member) { return remix(hash ^ member); });
 }
 
+Neighbours::Neighbours(Duration hello_interval) : hello_interval_(hello_interval) {}
+
 void Neighbours::heard(uint32_t balancer, bool ready) {
-  if (ready) {
-    neighbours_[balancer] = {};
-  } else {
-    neighbours_.erase(balancer);
-  }
+  Silence& silence = neighbours_[balancer].since_ready_greeting;
+  if (ready) return silence.end();
+  silence = {};
 }
 
-void Neighbours::tick(Instant now) {
+// RFC 5880, section 6.8.6, for a far end that is never the first to speak.
+void Neighbours::heard(uint32_t balancer, const bfd::Control& answer) {
+  if (!neighbours_.contains(balancer)) return;
+  Neighbour& neighbour = neighbours_[balancer];
+  neighbour.since_answer.end();
+  neighbour.discriminator = answer.sender;
+  if (answer.state <= bfd::State::down) neighbour.state = bfd::State::down;
+  if (answer.state == bfd::State::init) neighbour.state = bfd::State::up;
+}
+
+std::vector<std::pair<uint32_t, bfd::Control>> Neighbours::tick(Instant now) {
+  // A longer gap between ticks means that the router itself was not running, and perhaps the balancers neither.
+  const Duration longest_tick = std::min<Duration>(50ms, hello_interval_ / 2);
   const Duration passed = std::min(now - std::exchange(last_tick_, now), longest_tick);
+  const bool due = now >= next_hellos_;
+  // The standard takes up to a quarter off each interval, so that the third hello is answered in time.
+  if (due) next_hellos_ = now + hello_interval_ * 7 / 8;
+
+  std::vector<std::pair<uint32_t, bfd::Control>> hellos;
   for (auto& [address, neighbour] : neighbours_) {
-    if (!std::exchange(neighbour.just_heard, false)) neighbour.silence += passed;
+    neighbour.since_ready_greeting.add(passed);
+    neighbour.since_answer.add(passed);
+    if (neighbour.since_answer.length > multiplier * hello_interval_) neighbour.state = bfd::State::down;
+    if (!due) continue;
+    const auto interval_us = static_cast<uint32_t>(hello_interval_ / 1us);
+    hellos.push_back({address,
+                      {.state = neighbour.state,
+                       .multiplier = multiplier,
+                       .sender = address,
+                       .receiver = neighbour.discriminator,
+                       .sends_every_us = interval_us,
+                       .accepts_every_us = interval_us}});
   }
-  std::erase_if(neighbours_, [](const auto& entry) { return entry.second.silence > greeting_hold_time; });
+  return hellos;
 }
 
 std::vector<uint32_t> Neighbours::members() const {
   std::vector<uint32_t> addresses;
-  addresses.reserve(neighbours_.size());
-  for (const auto& [address, neighbour] : neighbours_) addresses.push_back(address);
+  for (const auto& [address, neighbour] : neighbours_) {
+    const bool speaks_bfd = neighbour.since_answer.length <= multiplier * hello_interval_ + 1s;
+    const bool greeted = neighbour.since_ready_greeting.length <= greeting_hold_time;
+    if (speaks_bfd ? neighbour.state == bfd::State::up : greeted) addresses.push_back(address);
+  }
   return addresses;
 }
 

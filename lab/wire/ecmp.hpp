@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 #include <vector>
 
+#include "balancer/bfd.hpp"
 #include "fleet/time.hpp"
 #include "lab/check/records.hpp"
 #include "lab/fleet/layout.hpp"
@@ -23,28 +25,46 @@ struct EcmpGroup {
   friend bool operator==(const EcmpGroup&, const EcmpGroup&) = default;
 };
 
-// Which balancers want traffic, judged by their greetings alone.
-// In each round, call heard() for every greeting that is waiting and then tick().
+// Which balancers want traffic. Each that has greeted is sent BFD hellos, and is dropped when it misses three. One that
+// has lately answered none, as the rivals and release 0.3 never do, is judged by its greetings instead.
+// In each round, pass on every greeting and answer that is waiting, and then call tick().
 class Neighbours {
  public:
   static constexpr Duration greeting_hold_time = 300ms;
 
+  explicit Neighbours(Duration hello_interval);
+
   void heard(uint32_t balancer, bool ready);
-  void tick(Instant now);
+  void heard(uint32_t balancer, const bfd::Control& answer);
+
+  // Returns the hellos that are due, by balancer.
+  std::vector<std::pair<uint32_t, bfd::Control>> tick(Instant now);
 
   [[nodiscard]] std::vector<uint32_t> members() const;
 
  private:
-  // A longer gap between ticks means that the router itself was not running, and perhaps the balancers neither.
-  static constexpr Duration longest_tick = 50ms;
+  static constexpr int multiplier = 3;
+  static constexpr Duration for_ever = 24h;
 
-  struct Neighbour {
-    Duration silence{};
-    bool just_heard = true;
+  struct Silence {
+    Duration length = for_ever;
+    bool just_broken = false;
+
+    void end() { *this = {{}, true}; }
+    void add(Duration passed) { length += std::exchange(just_broken, false) ? Duration{} : passed; }
   };
 
+  struct Neighbour {
+    Silence since_ready_greeting;
+    Silence since_answer;
+    bfd::State state = bfd::State::down;
+    uint32_t discriminator = 0;
+  };
+
+  Duration hello_interval_;
   std::map<uint32_t, Neighbour> neighbours_;
   Instant last_tick_{};
+  Instant next_hellos_{};
 };
 
 // Each router keeps a file with its members, so that the lab can wait for a fleet to serve.

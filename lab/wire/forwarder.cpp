@@ -49,8 +49,10 @@ Forwarder::Forwarder(const RoleSetup& role, const Scenario& scenario)
       loss_(scenario.traffic.loss),
       data_socket_(Ipv4{address_}, data_port),
       control_socket_(Ipv4{address_}, control_port),
+      hello_socket_(Ipv4{address_}, bfd::multihop_port),
       uplink_(Ipv4{address_}, data_port),
       now_(steady_now()),
+      neighbours_(std::chrono::milliseconds(scenario.fleet.hello_ms)),
       upward_(longest_delay(scenario), now_),
       downward_(longest_delay(scenario), now_),
       keepalives_(keepalive_step, now_),
@@ -69,7 +71,11 @@ Forwarder::Forwarder(const RoleSetup& role, const Scenario& scenario)
 void Forwarder::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     now_ = steady_now();
-    if (due(next_greetings_, greetings_every, now_)) hear_greetings();
+    if (due(next_greetings_, greetings_every, now_)) {
+      hear_greetings();
+      exchange_hellos();
+      regroup();
+    }
     if (due(next_probes_, probes_every, now_)) send_probes();
     if (due(next_tally_, tally_every, now_)) write_tally();
 
@@ -122,8 +128,24 @@ void Forwarder::hear_greetings() {
       }
     }
   }
-  neighbours_.tick(now_);
-  regroup();
+}
+
+void Forwarder::exchange_hellos() {
+  for (size_t count = batch_size; count == batch_size;) {
+    count = received_.receive(hello_socket_);
+    for (size_t i = 0; i < count; ++i) {
+      bfd::Control answer;
+      if (received_.bytes(i).size() == bfd::control_size && bfd::read(received_.bytes(i).data(), answer)) {
+        neighbours_.heard(received_.source(i).value, answer);
+      }
+    }
+  }
+  for (const auto& [balancer, hello] : neighbours_.tick(now_)) {
+    std::array<uint8_t, bfd::control_size> bytes{};
+    bfd::write(bytes.data(), hello);
+    hellos_out_.add(Ipv4{balancer}, bfd::multihop_port, bytes);
+    hellos_out_.flush();
+  }
 }
 
 void Forwarder::regroup() {

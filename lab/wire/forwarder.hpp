@@ -40,6 +40,7 @@ class Forwarder {
   [[nodiscard]] static std::optional<Parsed> parse_phone_packet(ByteView bytes, Way way);
 
   void hear_greetings();
+  void exchange_hellos();
   void regroup();
   void send_probes();
   void write_tally();
@@ -65,6 +66,8 @@ class Forwarder {
 
   UdpSocket data_socket_;
   UdpSocket control_socket_;
+  UdpSocket hello_socket_;
+  SendBatch hellos_out_{hello_socket_};
   ReceiveBatch received_;
   PacketBuffers tun_buffers_;
   SpreadSender uplink_;

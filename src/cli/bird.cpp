@@ -7,6 +7,9 @@
 
 #include <array>
 #include <boost/algorithm/string.hpp>
+#include <filesystem>
+#include <iomanip>
+#include <sstream>
 #include <vector>
 
 #include "fleet/text.hpp"
@@ -64,8 +67,19 @@ std::vector<std::string> established_sessions(BirdClient& bird) {
   return names;
 }
 
-// A session whose BFD never came up stays established.
-void require_bfd(BirdClient& bird, const std::string& session) {
+// The value of each sample of a balancer's metric that has one label.
+std::vector<std::string> labels_of(const std::string& metrics, std::string_view name) {
+  std::vector<std::string> values;
+  std::istringstream lines(metrics);
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with(fmt::format("hover_balancer_{}{{", name))) continue;
+    std::istringstream(line.substr(line.find('"'))) >> std::quoted(values.emplace_back());
+  }
+  return values;
+}
+
+// A session whose BFD never came up stays established. BFD is the balancer's to answer, unless BIRD listens for it.
+void require_bfd(BirdClient& bird, const std::string& session, const std::vector<std::string>& asking) {
   constexpr std::string_view heading = "Neighbor address: ";
   for (const std::string& line : bird.ask(fmt::format("show protocols all '{}'", session))) {
     const size_t at = line.find(heading);
@@ -74,7 +88,7 @@ void require_bfd(BirdClient& bird, const std::string& session) {
     const auto is_up = [&](const std::string& row) {
       return row.starts_with(router + " ") && boost::contains(row, " Up ");
     };
-    if (std::ranges::none_of(bird.ask("show bfd sessions"), is_up)) {
+    if (std::ranges::count(asking, router) == 0 && std::ranges::none_of(bird.ask("show bfd sessions"), is_up)) {
       throw Error("{} does not answer BFD, so it would notice this host's loss only after seconds. Switch BFD on there",
                   router);
     }
@@ -83,7 +97,13 @@ void require_bfd(BirdClient& bird, const std::string& session) {
 
 }  // namespace
 
-std::string check_announcement(const Service& service) {
+std::string check_announcement(const Service& service, const std::string& metrics) {
+  if (const auto faults = labels_of(metrics, "fault"); !faults.empty())
+    throw Error("the balancer has withdrawn: {}", faults.front());
+  const std::vector<std::string> asking = labels_of(metrics, "bfd_session");
+  if (!asking.empty() && !std::filesystem::exists(socket_path)) {
+    return fmt::format("there is no BIRD, and {} follow the balancer by BFD", fmt::join(asking, ", "));
+  }
   BirdClient bird;
   const std::vector<std::string> sessions = established_sessions(bird);
   if (sessions.empty())
@@ -101,7 +121,7 @@ std::string check_announcement(const Service& service) {
           prefix, session);
     }
   }
-  for (const std::string& session : sessions) require_bfd(bird, session);
+  for (const std::string& session : sessions) require_bfd(bird, session, asking);
   return fmt::format("BIRD announces the service to {}", fmt::join(sessions, ", "));
 }
 

@@ -81,7 +81,8 @@ class Doctor {
     if (plain_ip_as("gate") && config_.service.ipv4) check("ARP", &Doctor::arp);
     if (plain_ip_as("balancer")) {
       check("forwarding", &Doctor::forwarding);
-      findings_.add("announcement", [&] { return check_announcement(config_.service); });
+      findings_.add("announcement",
+                    [&] { return check_announcement(config_.service, scrape(patient_.address).value_or("")); });
     }
     check("other nodes", &Doctor::reach);
     if (keys_ && !scrapes_.empty()) check("other nodes' keys", &Doctor::shared_keys);

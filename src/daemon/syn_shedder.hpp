@@ -19,6 +19,13 @@ class SynShedder {
     behind_ = count == batch_size && socket.queue_share() > tolerable_queue_share;
   }
 
+  // The same for a queue of `capacity` packets that cannot be measured. It is taken to hold what has been read since
+  // it was last empty.
+  void note_batch(size_t capacity, size_t count) {
+    read_since_empty_ = count == batch_size ? read_since_empty_ + count : 0;
+    behind_ = static_cast<double>(read_since_empty_) > tolerable_queue_share * static_cast<double>(capacity);
+  }
+
   // Whether to drop the packet that starts `packet_at` bytes into `datagram`.
   [[nodiscard]] bool sheds(ByteView datagram, size_t packet_at) {
     Packet packet;
@@ -37,6 +44,7 @@ class SynShedder {
 
   FlowKey key_{random_seed(), random_seed()};
   std::vector<uint16_t> seen_;
+  size_t read_since_empty_ = 0;
   bool behind_ = false;
 };
 

@@ -63,14 +63,19 @@ int read_device_attribute(const nlattr* attribute, void* facts) {
 
 std::optional<RouteFacts> route_to(Ipv4 destination, Ipv4 source) { return ask_route(destination, source, 0); }
 
-std::optional<RouteFacts> route_to_ipv6_phones(const Address& source) {
-  constexpr std::array<uint8_t, 16> example{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff};
+std::optional<RouteFacts> route_to_address(const Address& destination, const Address& source) {
+  if (destination.is_ipv4()) return route_to({load32(destination.data())}, {load32(source.data())});
   Netlink netlink(NETLINK_ROUTE);
   nlmsghdr* request =
       netlink.begin(RTM_GETROUTE, NLM_F_ACK, rtmsg{.rtm_family = AF_INET6, .rtm_dst_len = 128, .rtm_src_len = 128});
-  mnl_attr_put(request, RTA_DST, example.size(), example.data());
+  mnl_attr_put(request, RTA_DST, destination.size(), destination.data());
   if (source) mnl_attr_put(request, RTA_SRC, source.size(), source.data());
   return read_route(netlink);
+}
+
+std::optional<RouteFacts> route_to_ipv6_phones(const Address& source) {
+  constexpr std::array<uint8_t, 16> example{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff};
+  return route_to_address(Address::from_ipv6(example.data()), source);
 }
 
 std::optional<std::string> device_with(Ipv4 address) {

@@ -20,6 +20,7 @@ inline constexpr Ipv4 any_phone = {0xcb007101};
 // How the kernel would reach `destination`, from `source` if that is given. Nothing if it has no route.
 [[nodiscard]] std::optional<RouteFacts> route_to(Ipv4 destination, Ipv4 source = {});
 
+[[nodiscard]] std::optional<RouteFacts> route_to_address(const Address& destination, const Address& source = {});
 [[nodiscard]] std::optional<RouteFacts> route_to_ipv6_phones(const Address& source = {});
 
 // The device that has this address.

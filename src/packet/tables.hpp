@@ -128,7 +128,9 @@ struct Tables {
   Shared<BackendId> standby[DoorIndex::count][standby_slots];
   Shared<BackendId> maglev[2][max_slots];
 
-  [[nodiscard]] HOVER_INLINE Route route(BackendId id) const { return Route::unpack(routes[index_of(id)].get()); }
+  [[nodiscard]] HOVER_INLINE Route route(BackendId id) const {
+    return Route::unpack(routes[bounded(index_of(id), max_backends)].get());
+  }
 
   // It does not branch, or the BPF verifier would follow the rest of a SYN's way once for each port.
   [[nodiscard]] HOVER_INLINE DoorIndex door_at(uint16_t port, bool ipv6) const {

@@ -97,7 +97,7 @@ class Site:
         subnet = host.rsplit(".", 1)[0]
         gateway = subnet + ".254"
         self.sh(ROUTER, f"""
-            if ip link add n{subnet} up type bridge mcast_snooping 0; then
+            if ip link add n{subnet} up address 02:00:00:00:00:fe type bridge mcast_snooping 0; then
               ip address add {gateway}/24 dev n{subnet}
               ip address add {ipv6_of(gateway)}/64 dev n{subnet} nodad
             fi

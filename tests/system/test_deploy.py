@@ -132,7 +132,9 @@ def test_a_balancer_is_announced_only_while_it_can_forward(site):
 
 def test_a_router_without_bfd_is_named_and_still_notices_a_lost_host(site):
     site.follow(*NEW_FLEET[:-1])
-    site.sh(ROUTER, "sed -i '/bfd/d' /etc/bird/bird.conf; systemctl restart bird")
+    for host in BALANCERS:
+        site.sh(host, "sed -i s/_tracking// /etc/bird/bird.conf; systemctl restart bird")
+    site.sh(ROUTER, "sed -i 's/gateway rec.*live.;//; /bfd/s/ bfd;/;/g' /etc/bird/bird.conf; systemctl restart bird")
     eventually(lambda: f"{ROUTER} does not answer BFD" in site.sh(BALANCERS[0], "hover doctor", check=False))
     eventually(lambda: site.next_hops() == [3, 3])
     site.sh(ROUTER, f"ip link set {BALANCERS[0]} nomaster")

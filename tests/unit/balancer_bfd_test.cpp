@@ -2,65 +2,69 @@
 
 #include <gtest/gtest.h>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include <array>
 
 namespace hover {
 namespace {
 
+using Packet = std::array<uint8_t, bfd::control_size>;
+
 // The second byte of a control packet: the state, and the poll and final flags.
 constexpr uint8_t admin_down = 0x00, down = 0x40, init = 0x80, up = 0xc0, poll = 0x20, final = 0x10;
-constexpr size_t control_at = 28;
 
-Bytes from_bird(uint8_t state, uint8_t ttl = 255) {
-  Bytes datagram = {0xc1, 0x00, 0x0e, 0xc8, 0, 32, 0, 0, 0x20, state, 5, 24, 0xde, 0xad, 0xbe, 0xef};
-  datagram.resize(32);
-  if (state >= init) store32(&datagram[16], 1);  // By then it knows the balancer's discriminator.
-  return build_ip(parse_address("169.254.60.80").value_or(Address{}),
-                  parse_address("169.254.60.81").value_or(Address{}), protocol::udp, datagram, ttl);
+// It sends every 50 ms, accepts one every 20 ms, and gives up after five.
+Packet from_router(uint8_t state) {
+  Packet hello = {0x20, state, 5, 24, 0xde, 0xad, 0xbe, 0xef, 0, 0, 0, 0, 0, 0, 0xc3, 0x50, 0, 0, 0x4e, 0x20};
+  if (state >= init) store32(&hello[8], bfd::balancers_discriminator);  // By then it knows that.
+  return hello;
 }
 
-uint8_t answer_to(uint8_t state, bool ready) {
-  return answer_bfd(from_bird(state), ready).value_or(Bytes{}).at(control_at + 1);
+Packet answer_to(uint8_t state, bool ready, uint32_t least_patience_us = 0) {
+  Packet packet = from_router(state);
+  EXPECT_TRUE(bfd::answer(packet.data(), ready, least_patience_us));
+  return packet;
 }
+
+uint32_t patience_us(const Packet& answer) { return answer[2] * load32(&answer[12]); }
 
 TEST(Bfd, ReadyBalancerBringsTheSessionUp) {
-  EXPECT_EQ(answer_to(down, true), init);
-  EXPECT_EQ(answer_to(init, true), up);
-  EXPECT_EQ(answer_to(up, true), up);
-  EXPECT_EQ(answer_to(up | poll, true), up | final);
-  EXPECT_EQ(answer_to(admin_down, true), down);
+  EXPECT_EQ(answer_to(down, true)[1], init);
+  EXPECT_EQ(answer_to(init, true)[1], up);
+  EXPECT_EQ(answer_to(up, true)[1], up);
+  EXPECT_EQ(answer_to(up | poll, true)[1], up | final);
+  EXPECT_EQ(answer_to(admin_down, true)[1], down);
 }
 
 TEST(Bfd, BalancerThatIsNotReadyHoldsTheSessionDown) {
-  for (const uint8_t state : {admin_down, down, init, up}) EXPECT_EQ(answer_to(state, false), down);
+  for (const uint8_t state : {admin_down, down, init, up}) EXPECT_EQ(answer_to(state, false)[1], down);
 }
 
-TEST(Bfd, AnswerNamesTheSessionAndLastsThreeHundredMilliseconds) {
-  const Bytes answer = answer_bfd(from_bird(up), true).value_or(Bytes{});
-  ASSERT_EQ(answer.size(), control_at + 24);
-  EXPECT_EQ(answer[8], 255);
-  EXPECT_EQ(to_string(Address::from_ipv4(&answer[16])), "169.254.60.80");
-  EXPECT_EQ(load32(&answer[control_at + 8]), 0xdeadbeef);
-  EXPECT_EQ(answer[control_at + 2] * load32(&answer[control_at + 12]), 300'000);
+TEST(Bfd, AnswerNamesTheSessionAndLastsAsLongAsTheRoutersOwnHellos) {
+  const Packet answer = answer_to(up, true);
+  EXPECT_EQ(load32(&answer[8]), 0xdeadbeef);
+  EXPECT_EQ(load32(&answer[16]), 20'000);
+  EXPECT_EQ(patience_us(answer), 250'000);
+  EXPECT_EQ(patience_us(answer_to(up, true, 1'000'000)), 1'000'000);
 }
 
 TEST(Bfd, WhatTheStandardDiscardsGetsNoAnswer) {
   const std::vector<std::tuple<const char*, size_t, uint8_t>> faults = {
-      {"another version", 0, 0x40}, {"authenticated", 1, up | 4},  {"multipoint", 1, up | 1},
-      {"no multiplier", 2, 0},      {"too short", 3, 23},          {"too long", 3, 25},
-      {"another session", 11, 2},   {"up, with no session", 11, 0}};
+      {"another version", 0, 0x40}, {"authenticated", 1, up | 4}, {"multipoint", 1, up | 1}, {"no multiplier", 2, 0},
+      {"too short", 3, 23},         {"too long", 3, 25},          {"another session", 11, 2}};
   for (const auto& [what, at, value] : faults) {
-    Bytes packet = from_bird(up);
-    packet[control_at + at] = value;
-    EXPECT_FALSE(answer_bfd(packet, true)) << what;
+    Packet packet = from_router(up);
+    packet[at] = value;
+    EXPECT_FALSE(bfd::answer(packet.data(), true)) << what;
   }
+  Packet up_with_no_session = from_router(down);
+  up_with_no_session[1] = up;
+  EXPECT_FALSE(bfd::answer(up_with_no_session.data(), true));
 }
 
-TEST(Bfd, RoutedOrShortPacketsGetNoAnswer) {
-  EXPECT_FALSE(answer_bfd(from_bird(up, 254), true));
-  const Bytes whole = from_bird(up);
-  for (size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(answer_bfd(std::span(whole).first(size), true));
+TEST(Bfd, AnAnswerIsNeverAnswered) {
+  Packet packet = answer_to(down, true);
+  store32(&packet[8], bfd::balancers_discriminator);
+  EXPECT_FALSE(bfd::answer(packet.data(), true));
 }
 
 }  // namespace

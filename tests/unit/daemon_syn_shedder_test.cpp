@@ -45,5 +45,14 @@ TEST_F(SynShedding, UnderOverloadOnlyAFirstSynIsLost) {
   EXPECT_FALSE(shedder.sheds(Bytes(3), 12));
 }
 
+TEST_F(SynShedding, ADevicesQueueThatNeverEmptiesIsAnOverload) {
+  for (int i = 0; i < 16; ++i) shedder.note_batch(4096, batch_size);
+  EXPECT_FALSE(shedder.sheds(segment(tcp::syn, 1), 0));
+  shedder.note_batch(4096, batch_size);
+  EXPECT_TRUE(shedder.sheds(segment(tcp::syn, 2), 0));
+  shedder.note_batch(4096, batch_size - 1);
+  EXPECT_FALSE(shedder.sheds(segment(tcp::syn, 3), 0));
+}
+
 }  // namespace
 }  // namespace hover

@@ -2,8 +2,13 @@
 #include <linux/bpf.h>
 
 #include <random>
+#include <set>
 
+#include "balancer/bfd.hpp"
+#include "daemon/balancer/monotonic.hpp"
+#include "daemon/balancer/pulse.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
+#include "os/socket.hpp"
 #include "packet/checksum.hpp"
 #include "unit/frames.hpp"
 #include "unit/small_fleet.hpp"
@@ -171,6 +176,88 @@ TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
     frame = in_ethernet(packet);
     EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_PASS);
   }
+}
+
+TEST_F(Xdp, ARouterMayFragmentALargePacket) {
+  Segment large = calls[50].from_phone();
+  large.payload.resize(1'300);
+  std::set<uint16_t> identifications;
+  for (int i = 0; i < 10; ++i) {
+    Bytes frame = in_ethernet(build_segment(large));
+    ASSERT_EQ(run(frame), XDP_TX);
+    EXPECT_EQ(load16(&frame[14 + 6]), 0);
+    EXPECT_EQ(checksum(add_words(0, &frame[14], 20)), 0);
+    identifications.insert(load16(&frame[14 + 4]));
+  }
+  EXPECT_GT(identifications.size(), 5);
+}
+
+struct XdpHellos : Xdp {
+  XdpHellos() {
+    pulse.ends_at_ns.set(UINT64_MAX);
+    pulse.ready.set(1);
+    set_option(data_socket.get(), IPPROTO_IP, IP_FREEBIND, 1);
+    set_option(data_socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+    const sockaddr_in local = socket_address(balancer_address(0), data_port);
+    checked(bind(data_socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), "bind");
+  }
+
+  static Bytes hello(const Address& from, const Address& to, uint16_t port, uint8_t hop_limit) {
+    Bytes udp = encode(std::array<uint16_t, 4>{50'000, port, 32, 0});
+    udp.resize(32);
+    bfd::write(&udp[8], {.multiplier = 3, .sender = 7, .sends_every_us = 10'000, .accepts_every_us = 10'000});
+    return in_ethernet(build_ip(from, to, protocol::udp, udp, hop_limit));
+  }
+
+  // The state in the answer, if there is one.
+  std::optional<bfd::State> ask(Ipv4 from = router, uint16_t port = bfd::one_hop_port, uint8_t hop_limit = 255) {
+    Bytes frame = hello(as_address(from), as_address(balancer_address(0)), port, hop_limit);
+    if (run(frame) != XDP_TX) return std::nullopt;
+    bfd::Control answer;
+    EXPECT_TRUE(bfd::read(&frame[42], answer));
+    EXPECT_EQ(checksum(add_words(0, &frame[14], 20)), 0);
+    EXPECT_EQ(load32(&frame[30]), from.value);
+    EXPECT_EQ(load16(&frame[36]), port);
+    return answer.state;
+  }
+
+  Mapping pulse_memory = engine.map_pulse();
+  Pulse& pulse = *reinterpret_cast<Pulse*>(pulse_memory.bytes().data());
+  Fd data_socket{socket(AF_INET, SOCK_DGRAM, 0)};
+};
+
+TEST_F(XdpHellos, AreAnsweredByThePulse) {
+  EXPECT_EQ(ask(), bfd::State::init);
+  pulse.ready.set(0);
+  EXPECT_EQ(ask(), bfd::State::down);
+  pulse.host_answers.set(1);
+  EXPECT_EQ(ask(), std::nullopt);
+  pulse.host_answers.set(0);
+  pulse.ends_at_ns.set(1);
+  EXPECT_EQ(ask(), std::nullopt);
+}
+
+TEST_F(XdpHellos, OnlyNeighboursAndKnownRoutersAreAnswered) {
+  EXPECT_EQ(ask(Ipv4{77}), bfd::State::init);
+  EXPECT_EQ(ask(router, bfd::one_hop_port, 254), std::nullopt);
+  EXPECT_EQ(ask(router, bfd::multihop_port, 60), bfd::State::init);
+  EXPECT_EQ(ask(Ipv4{77}, bfd::multihop_port), std::nullopt);
+}
+
+TEST_F(XdpHellos, AProgramWhoseProcessHasDiedSaysSoOnce) {
+  data_socket = Fd();
+  EXPECT_EQ(ask(), bfd::State::down);
+  EXPECT_EQ(ask(), std::nullopt);
+}
+
+TEST_F(XdpHellos, AnIpv6HelloIsAnsweredOnlyAtAnAddressOfThisHost) {
+  const Address from = *parse_address("fe80::1"), to = *parse_address("fe80::2");
+  Bytes frame = hello(from, to, bfd::one_hop_port, 255);
+  ASSERT_EQ(run(frame), XDP_PASS);
+  pulse.own_ipv6.note(to, monotonic_ns());
+  ASSERT_EQ(run(frame), XDP_TX);
+  EXPECT_EQ(Address::from_ipv6(&frame[38]), from);
+  EXPECT_EQ(checksum(add_words(pseudo_header_sum(to, from, protocol::udp, 32), &frame[54], 32)), 0);
 }
 
 TEST_F(Xdp, AJumboFrameInSeveralBuffersPassesUp) {

@@ -50,7 +50,7 @@ class WireNeighbours : public testing::Test {
     for (const Instant end = now + time; now < end;) neighbours.tick(now += 1ms);
   }
 
-  Neighbours neighbours;
+  Neighbours neighbours{10ms};
   Instant now = Instant{} + 1h;
 };
 
@@ -69,6 +69,45 @@ TEST_F(WireNeighbours, ABalancerThatIsNotReadyLeavesAtOnce) {
 TEST_F(WireNeighbours, TheRoutersOwnStallIsNotABalancersDeath) {
   neighbours.tick(now += 5s);
   pass(100ms);
+  EXPECT_THAT(neighbours.members(), ElementsAre(1));
+}
+
+class WireHellos : public WireNeighbours {
+ protected:
+  void converse(Duration time, bool ready) {
+    for (const Instant end = now + time; now < end;) {
+      for (const auto& [balancer, hello] : neighbours.tick(now += 1ms)) {
+        std::array<uint8_t, bfd::control_size> bytes{};
+        bfd::write(bytes.data(), hello);
+        bfd::Control answer;
+        ASSERT_TRUE(bfd::answer(bytes.data(), ready) && bfd::read(bytes.data(), answer));
+        neighbours.heard(balancer, answer);
+      }
+    }
+  }
+};
+
+TEST_F(WireHellos, AnswersKeepABalancerInWithoutGreetings) {
+  converse(5s, true);
+  EXPECT_THAT(neighbours.members(), ElementsAre(1));
+  converse(10ms, false);
+  EXPECT_THAT(neighbours.members(), IsEmpty());
+  converse(10ms, true);
+  EXPECT_THAT(neighbours.members(), ElementsAre(1));
+}
+
+TEST_F(WireHellos, ThreeMissedHellosOutweighAGreeting) {
+  converse(50ms, true);
+  pass(20ms);
+  EXPECT_THAT(neighbours.members(), ElementsAre(1));
+  pass(12ms);
+  EXPECT_THAT(neighbours.members(), IsEmpty());
+}
+
+TEST_F(WireHellos, ABalancerThatGoesBackToGreetingsIsHeardAgain) {
+  converse(50ms, true);
+  pass(1100ms);
+  neighbours.heard(1, true);
   EXPECT_THAT(neighbours.members(), ElementsAre(1));
 }
 

@@ -29,18 +29,21 @@ Attachment::Attachment(const NodeOptions& options, std::optional<int> program_fd
   if (name.empty() ? names_a_device(options) : name == XdpEngine::program_name) predecessor_ = held;
 }
 
-void Attachment::tend(uint64_t sent) {
+void Attachment::tend(const XdpCounts& counts) {
   const std::string name = balancers_device(options_);
   const auto device = describe_device(name);
   attached_ = false;
+  resetting_ = resetting_ && device && !device->running;
   if (!device || device->index == given_up_on_) return;
   try {
     if (const AttachedXdp held = attached_xdp(device->index); program_fd_ && held.id != own_id_) {
       attach(*device, held);
-      checked_ = {sent, device->dropped_sends};
+      checked_ = counts;
+      checked_drops_ = device->dropped_sends;
+      resetting_ = held.id == 0 && !describe_device(name).value_or(DeviceFacts{}).running;
       spdlog::info("forwarding in XDP on {}", name);
     }
-    if (is_virtual_link(*device)) check_sending(*device, sent);
+    check_work(*device, counts);
     attached_ = program_fd_.has_value();
   } catch (const Error& error) {
     spdlog::warn("forwarding in threads, not in XDP on {}: {}", name, error.what());
@@ -59,14 +62,21 @@ void Attachment::attach(const DeviceFacts& device, AttachedXdp held) const {
   attach_native_xdp(device.index, *program_fd_);
 }
 
-// A virtual link takes any program, but carries its frames only if the far end polls for them.
-void Attachment::check_sending(const DeviceFacts& device, uint64_t sent) {
+void Attachment::check_work(const DeviceFacts& device, const XdpCounts& counts) {
   constexpr uint64_t enough_to_judge = 3;
-  if (sent - checked_.sent < enough_to_judge) return;
-  const Tally before = std::exchange(checked_, {sent, device.dropped_sends});
-  if (device.dropped_sends - before.dropped >= sent - before.sent) {
+  const uint64_t sent = counts.forwarded + counts.hellos - checked_.forwarded - checked_.hellos;
+  const uint64_t headless = counts.headless - checked_.headless;
+  if (sent + headless < enough_to_judge) return;
+  // With a jumbo MTU, mlx5 can put whole frames into the later buffers.
+  if (2 * headless > counts.frames - checked_.frames) {
+    throw Error("the driver keeps packets' headers out of XDP's reach. Lower the device's MTU to 3,000, and restart");
+  }
+  // A virtual link takes any program, but carries its frames only if the far end polls for them.
+  if (is_virtual_link(device) && device.dropped_sends - checked_drops_ >= sent) {
     throw Error("the link loses all that XDP sends. Run `ethtool -K DEVICE gro on` at its far end, and restart");
   }
+  checked_ = counts;
+  checked_drops_ = device.dropped_sends;
 }
 
 void Attachment::remove_ours(const DeviceFacts& device) const {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "daemon/balancer/xdp_layout.hpp"
 #include "daemon/node.hpp"
 #include "os/host_facts.hpp"
 #include "os/xdp.hpp"
@@ -28,22 +29,20 @@ class Attachment {
   // Throws Error if the operator named a device that does not exist.
   Attachment(const NodeOptions& options, std::optional<int> program_fd);
 
-  // Puts the program in its place, unless it is there or has been refused there. `sent` counts the frames that it has
-  // sent so far.
-  void tend(uint64_t sent);
+  // Puts the program in its place, unless it is there or has been refused there. Takes it away if its `counts`
+  // show that it cannot work there.
+  void tend(const XdpCounts& counts);
 
   // Whether the last process's program is still at work.
   [[nodiscard]] bool has_predecessor() const { return predecessor_ != 0; }
   [[nodiscard]] bool attached() const { return attached_; }
 
- private:
-  struct Tally {
-    uint64_t sent = 0;
-    uint64_t dropped = 0;
-  };
+  // Some cards reset as they get their first program. True from then until the link is back.
+  [[nodiscard]] bool resetting() const { return resetting_; }
 
+ private:
   void attach(const DeviceFacts& device, AttachedXdp held) const;
-  void check_sending(const DeviceFacts& device, uint64_t sent);
+  void check_work(const DeviceFacts& device, const XdpCounts& counts);
   void remove_ours(const DeviceFacts& device) const;
 
   const NodeOptions& options_;
@@ -51,7 +50,9 @@ class Attachment {
   uint32_t own_id_;
   uint32_t predecessor_ = 0;
   unsigned given_up_on_ = 0;  // A device's index. One that is made anew has another.
-  Tally checked_;
+  XdpCounts checked_;
+  uint64_t checked_drops_ = 0;
+  bool resetting_ = false;
   bool attached_ = false;
 };
 

@@ -1,5 +1,6 @@
 // The XDP engine: packet/decide.hpp between an Ethernet frame coming in and one going back out.
 // Whatever it does not finish itself it passes up, and the socket engine decides it again.
+#include "daemon/balancer/hello_frames.hpp"
 #include "daemon/balancer/xdp_layout.hpp"
 #include "daemon/bpf_frame.hpp"
 #include "packet/decide.hpp"
@@ -8,6 +9,7 @@
 extern "C" {
 
 [[gnu::section(".maps")]] MappedValue tables_map;
+[[gnu::section(".maps")]] MappedValue pulse_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".rodata")]] extern const volatile hover::XdpConstants constants = {};
 
@@ -15,6 +17,8 @@ extern "C" {
 
 namespace hover {
 namespace {
+
+constexpr uint32_t any_links_mtu = 576;
 
 struct XdpView {
   Tables* fixed;
@@ -32,10 +36,18 @@ struct XdpView {
   [[nodiscard]] HOVER_INLINE TrackingBucket* tracking() const { return reinterpret_cast<TrackingBucket*>(fixed + 1); }
 };
 
+// A link inside the fleet may be narrower than the fleet's MTU says. A router must then be free to fragment, as it is
+// with what the threads send: nobody would act on its error. Fragments are matched by the identification.
+HOVER_INLINE void allow_fragments(uint8_t* ip, uint16_t identification) {
+  const uint32_t word = uint32_t{identification} << 16;
+  store16(ip + 10, with_word_replaced(load16(ip + 10), load32(ip + 4), word));
+  store32(ip + 4, word);
+}
+
 // Sends the phone's packet, which starts `packet_at` bytes into the frame, back to the router that it came from, now
 // addressed to the next hop.
 HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict& verdict, const Arrival& arrival,
-                           int packet_at) {
+                           int packet_at, uint64_t serial) {
   const Frame before(context);
   if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
   const auto our_mac_and_more = load<uint64_t>(before.begin);
@@ -52,6 +64,7 @@ HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict&
 
   uint8_t* outer = frame.begin + ethernet_size;
   write_outer_headers(outer, tables.self, verdict.next_hop, arrival.hash, label_size + arrival.packet.length);
+  if (arrival.packet.length > any_links_mtu - tunnel_overhead) allow_fragments(outer, serial + arrival.hash.low());
   write_label(outer + outer_size, verdict.label, arrival.packet.destination.is_ipv4());
   return XDP_TX;
 }
@@ -60,7 +73,7 @@ HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict&
 struct Job {
   xdp_md* context;
   Tables& tables;
-  PacketCounts& counts;
+  XdpCounts& counts;
   Frame frame{context};
   uint32_t packet_at = ethernet_size;  // Where the phone's packet starts.
 
@@ -124,7 +137,7 @@ HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& l
   // A peer or gate on this link would be sent the frame back, and is no router.
   if (label.leg != Leg::to_gate) return XDP_PASS;
   if (constants.virtual_link != 0 && may_be_unfinished(job, arrival.packet)) return XDP_PASS;
-  const int action = send_back(job.context, tables, verdict, arrival, job.packet_at);
+  const int action = send_back(job.context, tables, verdict, arrival, job.packet_at, job.counts.frames);
   if (action == XDP_TX) ++job.counts.forwarded;
   return action;
 }
@@ -158,8 +171,19 @@ int balance_usual_frame(Job job) {
   return unusual;
 }
 
+template <bool ipv4>
+HOVER_INLINE int take_hello(const Job& job) {
+  auto* pulse = only_value<Pulse>(&pulse_map);
+  if (pulse == nullptr || !answer_hello<ipv4>(job.context, job.tables.self, *pulse)) return XDP_PASS;
+  ++job.counts.hellos;
+  return XDP_TX;
+}
+
 HOVER_INLINE int balance_frame(Job job) {
+  if (job.frame.begin + ethernet_size > job.frame.end) ++job.counts.headless;
   if (!job.holds_ip()) return XDP_PASS;
+  if (is_ipv4_hello(job.frame, job.tables)) return take_hello<true>(job);
+  if (is_ipv6_hello(job.frame)) return take_hello<false>(job);
   Label label;
   if (const Drop fault = job.open_tunnel(label); fault != Drop::none) return job.drop(fault);
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);

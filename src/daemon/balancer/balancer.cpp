@@ -169,8 +169,11 @@ class BalancerDaemon {
     balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
     balancer_.tick(time);
-    forwarding_.tend(balancer_.ready(), time);
-    metrics_.answer([&](Metrics& metrics) { describe(metrics, balancer_.stats()); });
+    forwarding_.tend(balancer_.ready());
+    metrics_.answer([&](Metrics& metrics) {
+      describe(metrics, balancer_.stats());
+      forwarding_.describe(metrics);
+    });
 
     for (const std::string& line : balancer_.take_news()) spdlog::info("{}", line);
     if (std::exchange(was_ready_, balancer_.ready()) != balancer_.ready()) {

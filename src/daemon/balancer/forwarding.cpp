@@ -2,15 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "daemon/balancer/plain_ip.hpp"
+#include <set>
+
+#include "daemon/balancer/monotonic.hpp"
+#include "fleet/text.hpp"
 #include "os/capabilities.hpp"
 
 namespace hover {
 namespace {
-
-// Until this balancer has caught up, the program of the process before it knows better, but not for longer than this.
-constexpr Duration longest_handover = 5s;
-constexpr Duration inspection_interval = 250ms;
 
 std::optional<XdpEngine> load_xdp(const NodeOptions& options, const TableLayout& layout) {
   if (options.interface == no_interface) return std::nullopt;
@@ -24,6 +23,11 @@ std::optional<XdpEngine> load_xdp(const NodeOptions& options, const TableLayout&
   }
 }
 
+template <typename Part>
+Part* pointer_to(std::optional<Part>& part) {
+  return part ? &*part : nullptr;
+}
+
 }  // namespace
 
 Forwarding::Forwarding(const NodeOptions& options, ReferralQueue& referrals)
@@ -32,28 +36,42 @@ Forwarding::Forwarding(const NodeOptions& options, ReferralQueue& referrals)
       layout_(options.fleet),
       xdp_(load_xdp(options, layout_)),
       tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.size())),
-      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt),
-      take_over_by_(now() + longest_handover) {
+      pulse_(xdp_ ? xdp_->map_pulse() : Mapping(sizeof(Pulse))),
+      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt) {
   drop_capability(CAP_SYS_ADMIN);
 }
 
 void Forwarding::start() {
+  const Tables& tables = view().tables();
   if (options_.fleet.routers.empty()) {
-    plain_ = open_service_device(options_.fleet.service, options_.threads);
+    plain_.emplace(tables.service, options_.threads);
     beacon_.emplace();
   }
-  threads_.emplace(options_.address, options_.threads, plain_, view(), referrals_);
-  // A card may reset as it gets its first program, so that must not wait until routers are told to send.
-  if (!attachment_.has_predecessor()) attachment_.tend(0);
+  threads_.emplace(options_.address, options_.threads, pointer_to(plain_), view(), referrals_);
+  hellos_.emplace(pulse(), tables, pointer_to(beacon_));
+  upkeep_.emplace(Upkeep::Parts{attachment_, pointer_to(xdp_), pointer_to(plain_), pointer_to(beacon_)},
+                  tables.service);
+  tend(false);
 }
 
-void Forwarding::tend(bool ready, Instant now) {
-  renew_lease(view().tables());
-  if (attachment_.has_predecessor() ? ready || now >= take_over_by_ : now >= inspect_at_) {
-    attachment_.tend(xdp_ ? xdp_->counts().forwarded : 0);
-    inspect_at_ = now + inspection_interval;
+void Forwarding::tend(bool ready) {
+  Tables& tables = view().tables();
+  renew_lease(tables);
+  const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, ready));
+  if (fault() != before.fault && !fault().empty()) spdlog::warn("out of service: {}", fault());
+  hellos_->set_patient(report_.in_xdp);
+  pulse().ready.set(ready && fault().empty() ? 1 : 0);
+  pulse().ends_at_ns.set(threads_->last_ran_ns() + uint64_t{Pulse::lifetime_us} * 1000);
+}
+
+void Forwarding::describe(Metrics& metrics) const {
+  metrics.gauge("xdp", "Whether it forwards in XDP.", report_.in_xdp);
+  if (!fault().empty()) metrics.gauge("fault", "Why its host cannot forward.", 1, {{"reason", fault()}});
+  std::set<std::string> routers;
+  pulse().routers.for_each(monotonic_ns(), [&](const Address& router) { routers.insert(to_string(router)); });
+  for (const std::string& router : routers) {
+    metrics.gauge("bfd_session", "A router whose BFD session with it is up.", 1, {{"router", router}});
   }
-  if (beacon_) beacon_->answer(ready);
 }
 
 PacketCounts Forwarding::counts() {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "daemon/balancer/attachment.hpp"
-#include "daemon/balancer/beacon.hpp"
+#include "daemon/balancer/hello_thread.hpp"
 #include "daemon/balancer/socket_engine.hpp"
-#include "daemon/balancer/xdp_engine.hpp"
+#include "daemon/balancer/upkeep.hpp"
+#include "daemon/metrics.hpp"
 
 namespace hover {
 
@@ -16,31 +16,36 @@ class Forwarding {
 
   [[nodiscard]] TableView view() const { return layout_.view(tables_.bytes()); }
 
-  // Starts the packet threads. Call it once the tables are configured.
+  // Starts the threads, and attaches the XDP program unless an earlier process's is still at work.
+  // Call it once the tables are configured.
   void start();
 
   // Call it on every tick, which is how it knows that the control thread runs.
-  void tend(bool ready, Instant now);
+  void tend(bool ready);
 
   // Why this host cannot forward, and so must not be sent traffic. Empty if it can.
-  [[nodiscard]] const std::string& fault() const { return fault_; }
+  [[nodiscard]] const std::string& fault() const { return report_.fault; }
 
-  [[nodiscard]] std::string_view engine_name() const { return attachment_.attached() ? "xdp" : "threads"; }
+  [[nodiscard]] std::string_view engine_name() const { return report_.in_xdp ? "xdp" : "threads"; }
   [[nodiscard]] PacketCounts counts();
+  void describe(Metrics& metrics) const;
 
  private:
+  [[nodiscard]] Pulse& pulse() const { return *reinterpret_cast<Pulse*>(pulse_.bytes().data()); }
+
   const NodeOptions& options_;
   ReferralQueue& referrals_;
   TableLayout layout_;
   std::optional<XdpEngine> xdp_;
   Mapping tables_;
+  Mapping pulse_;
   Attachment attachment_;
-  std::vector<TunQueue> plain_;
+  std::optional<ServiceDevice> plain_;
   std::optional<SocketEngine> threads_;
   std::optional<Beacon> beacon_;
-  std::string fault_;
-  Instant take_over_by_;
-  Instant inspect_at_;
+  std::optional<HelloThread> hellos_;
+  std::optional<Upkeep> upkeep_;
+  Upkeep::Report report_;
 };
 
 }  // namespace hover

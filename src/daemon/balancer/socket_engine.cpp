@@ -1,14 +1,15 @@
 #include "daemon/balancer/socket_engine.hpp"
 
+#include "daemon/balancer/monotonic.hpp"
 #include "os/socket.hpp"
 #include "packet/ecn.hpp"
 
 namespace hover {
 
-SocketEngine::SocketEngine(Ipv4 address, unsigned threads, std::span<const TunQueue> plain, const TableView& view,
+SocketEngine::SocketEngine(Ipv4 address, unsigned threads, ServiceDevice* plain, const TableView& view,
                            ReferralQueue& referrals) {
   while (workers_.size() < threads) {
-    workers_.emplace_back(address, plain.empty() ? nullptr : &plain[workers_.size()], view, referrals);
+    workers_.emplace_back(address, plain, workers_.size(), view, referrals);
   }
 }
 
@@ -18,12 +19,21 @@ PacketCounts SocketEngine::counts() {
   return total;
 }
 
-SocketEngine::Worker::Worker(Ipv4 address, const TunQueue* plain, const TableView& view, ReferralQueue& queue)
+uint64_t SocketEngine::last_ran_ns() const {
+  uint64_t earliest = UINT64_MAX;
+  for (const Worker& worker : workers_) earliest = std::min(earliest, worker.last_ran_ns());
+  return earliest;
+}
+
+SocketEngine::Worker::Worker(Ipv4 address, ServiceDevice* device, size_t index, const TableView& view,
+                             ReferralQueue& queue)
     : view_(view),
       queue_(queue),
-      plain_(plain),
+      device_(device),
+      plain_(device != nullptr ? &device->queue(index) : nullptr),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
       out_(address, data_port),
+      last_ran_ns_(monotonic_ns()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {
   set_option(listener_.fd(), IPPROTO_IP, IP_RECVTOS, 1);
 }
@@ -37,6 +47,7 @@ void SocketEngine::Worker::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const size_t datagrams = take_datagrams();
     const size_t packets = plain_ != nullptr ? take_plain_packets() : 0;
+    if (plain_ != nullptr) plain_shedder_.note_batch(ServiceDevice::queue_length, packets);
     end_batch();
     if (std::max(datagrams, packets) < batch_size) {
       wait_readable({listener_.fd(), plain_ != nullptr ? plain_->fd() : -1}, 50ms);
@@ -68,6 +79,11 @@ size_t SocketEngine::Worker::take_plain_packets() {
   for (size_t i = 0; i < batch_size; ++i) {
     const auto packet = plain_->read(plain_packets_[i]);
     if (packet.empty()) return i;
+    if (device_->takes(packet)) continue;
+    if (plain_shedder_.sheds(packet, 0)) {
+      counts_.drops.count(Drop::first_syn);
+      continue;
+    }
     Arrival arrival;
     const Verdict verdict = decide_packet(view_, packet.data(), packet.data() + packet.size(), arrival);
     act(verdict, arrival, packet);
@@ -91,6 +107,7 @@ void SocketEngine::Worker::act(const Verdict& verdict, const Arrival& arrival, s
 void SocketEngine::Worker::end_batch() {
   counts_.drops.count(Drop::send_failed, out_.flush());
   if (!referrals_.empty()) counts_.drops.count(Drop::queue_full, queue_.push(referrals_));
+  last_ran_ns_ = monotonic_ns();
   const std::scoped_lock lock(published_mutex_);
   published_ = counts_;
 }

@@ -3,10 +3,10 @@
 #include <list>
 #include <thread>
 
+#include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/referral_queue.hpp"
 #include "daemon/syn_shedder.hpp"
 #include "os/spread_sender.hpp"
-#include "os/tun.hpp"
 
 namespace hover {
 
@@ -14,18 +14,21 @@ namespace hover {
 // nothing that they write but the referral queue. Making the engine starts them.
 class SocketEngine {
  public:
-  // `plain` has a queue for each thread, or none.
-  SocketEngine(Ipv4 address, unsigned threads, std::span<const TunQueue> plain, const TableView& view,
-               ReferralQueue& referrals);
+  // `plain` has a queue for each thread, or is null.
+  SocketEngine(Ipv4 address, unsigned threads, ServiceDevice* plain, const TableView& view, ReferralQueue& referrals);
 
   [[nodiscard]] PacketCounts counts();
+
+  // When the thread that has stood still for longest last ran, by monotonic_ns().
+  [[nodiscard]] uint64_t last_ran_ns() const;
 
  private:
   class Worker {
    public:
-    Worker(Ipv4 address, const TunQueue* plain, const TableView& view, ReferralQueue& queue);
+    Worker(Ipv4 address, ServiceDevice* device, size_t index, const TableView& view, ReferralQueue& queue);
 
     [[nodiscard]] PacketCounts counts();
+    [[nodiscard]] uint64_t last_ran_ns() const { return last_ran_ns_; }
 
    private:
     void run(const std::stop_token& stop);
@@ -36,16 +39,19 @@ class SocketEngine {
 
     TableView view_;
     ReferralQueue& queue_;
+    ServiceDevice* device_;
     const TunQueue* plain_;
     PacketBuffers plain_packets_;
     UdpSocket listener_;
     ReceiveBatch in_;
     SpreadSender out_;
     SynShedder shedder_;
+    SynShedder plain_shedder_;
     std::vector<Referral> referrals_;
     PacketCounts counts_;
     std::mutex published_mutex_;
     PacketCounts published_;
+    std::atomic<uint64_t> last_ran_ns_;
     std::jthread thread_;
   };
 

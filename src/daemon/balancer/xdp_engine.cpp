@@ -1,6 +1,7 @@
 #include "daemon/balancer/xdp_engine.hpp"
 
-#include "daemon/balancer/xdp_layout.hpp"
+#include "daemon/balancer/monotonic.hpp"
+#include "daemon/balancer/pulse.hpp"
 #include "embedded/balancer_bpf.hpp"
 #include "fleet/error.hpp"
 
@@ -19,6 +20,7 @@ BpfObject load_program(const TableLayout& layout, bool virtual_link) {
   const XdpConstants constants{layout.tracking_buckets, 1U << layout.filter_bits, virtual_link ? 1U : 0U};
   BpfObject object(embedded::balancer_bpf());
   object.set_value_size("tables_map", layout.size());
+  object.set_value_size("pulse_map", sizeof(Pulse));
   object.set_value_size("counts_map", sizeof(XdpCounts));
   object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
   object.load();
@@ -32,16 +34,12 @@ XdpEngine::XdpEngine(const TableLayout& layout, bool virtual_link)
 
 Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), tables_size_}; }
 
+Mapping XdpEngine::map_pulse() const { return {object_.map_fd("pulse_map"), sizeof(Pulse)}; }
+
 int XdpEngine::program_fd() const { return object_.program_fd(program_name); }
 
-PacketCounts XdpEngine::counts() const {
-  const auto total = sum_per_cpu<XdpCounts>(object_.map_fd("counts_map"));
-  return {total.forwarded, total.drops};
-}
+XdpCounts XdpEngine::counts() const { return sum_per_cpu<XdpCounts>(object_.map_fd("counts_map")); }
 
-void renew_lease(Tables& tables) {
-  const std::chrono::nanoseconds end = std::chrono::steady_clock::now().time_since_epoch() + lease;
-  tables.lease_ns.set(end.count());
-}
+void renew_lease(Tables& tables) { tables.lease_ns.set(monotonic_ns() + lease / 1ns); }
 
 }  // namespace hover

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "balancer/steering.hpp"
+#include "daemon/balancer/xdp_layout.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
-#include "packet/drop.hpp"
 
 namespace hover {
 
@@ -15,8 +15,9 @@ class XdpEngine {
   explicit XdpEngine(const TableLayout& layout, bool virtual_link = false);
 
   [[nodiscard]] Mapping map_tables() const;
+  [[nodiscard]] Mapping map_pulse() const;
   [[nodiscard]] int program_fd() const;
-  [[nodiscard]] PacketCounts counts() const;
+  [[nodiscard]] XdpCounts counts() const;
 
  private:
   BpfObject object_;

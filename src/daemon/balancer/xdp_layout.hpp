@@ -16,7 +16,17 @@ struct XdpConstants {
 
 // What the program counts on each CPU.
 struct XdpCounts : PacketCounts {
-  uint64_t frames = 0;  // That came while the lease held.
+  uint64_t frames = 0;    // That came while the lease held.
+  uint64_t headless = 0;  // Frames whose headers were not in their first buffer.
+  uint64_t hellos = 0;    // That were answered.
+
+  XdpCounts& operator+=(const XdpCounts& other) {
+    PacketCounts::operator+=(other);
+    frames += other.frames;
+    headless += other.headless;
+    hellos += other.hellos;
+    return *this;
+  }
 };
 
 }  // namespace hover

@@ -1,0 +1,89 @@
+// How the XDP program answers a router's BFD hello.
+#pragma once
+
+#include "balancer/bfd.hpp"
+#include "daemon/balancer/pulse.hpp"
+#include "daemon/bpf_frame.hpp"
+#include "packet/tables.hpp"
+
+namespace hover {
+
+inline constexpr uint32_t hello_size = 8 + bfd::control_size;
+
+HOVER_INLINE bool is_hello_for(uint16_t port, const uint8_t* udp) {
+  return load16(udp + 2) == port && load16(udp + 4) == hello_size;
+}
+
+// A neighbour is known by its hop limit, and a router that is further away by its address.
+HOVER_INLINE bool is_ipv4_hello(const Frame& frame, const Tables& tables) {
+  const uint8_t* ip = frame.begin + ethernet_size;
+  if (ip + 20 + hello_size > frame.end || load16(frame.begin + 12) != ethertype_ipv4) return false;
+  if (ip[0] != 0x45 || ip[9] != protocol::udp || (load16(ip + 6) & 0x3fff) != 0) return false;
+  if (load32(ip + 16) != tables.self.value) return false;
+  if (is_hello_for(bfd::one_hop_port, ip + 20)) return ip[8] == bfd::neighbours_ttl;
+  return is_hello_for(bfd::multihop_port, ip + 20) && tables.trusted.contains({load32(ip + 12)});
+}
+
+HOVER_INLINE bool is_ipv6_hello(const Frame& frame) {
+  const uint8_t* ip = frame.begin + ethernet_size;
+  if (ip + 40 + hello_size > frame.end || load16(frame.begin + 12) != ethertype_ipv6) return false;
+  return ip[6] == protocol::udp && ip[7] == bfd::neighbours_ttl && is_hello_for(bfd::one_hop_port, ip + 40);
+}
+
+// A process's sockets close as it dies, which tells of that sooner than its pulse would.
+HOVER_INLINE bool process_lives(xdp_md* context, Ipv4 self) {
+  bpf_sock_tuple tuple{};
+  tuple.ipv4.daddr = __builtin_bswap32(self.value);
+  tuple.ipv4.dport = __builtin_bswap16(data_port);
+  void* socket = call<void*>(BPF_FUNC_sk_lookup_udp, context, &tuple, sizeof tuple.ipv4, BPF_F_CURRENT_NETNS, 0ULL);
+  if (socket == nullptr) return false;
+  call<long>(BPF_FUNC_sk_release, socket);
+  return true;
+}
+
+template <uint32_t size>
+HOVER_INLINE void swap_with_next(uint8_t* at) {
+  for (uint32_t i = 0; i < size; i += 2) {
+    const auto first = load<uint16_t>(at + i);
+    store(at + i, load<uint16_t>(at + size + i));
+    store(at + size + i, first);
+  }
+}
+
+// Makes the frame's hello into its answer. Returns false, and leaves the frame as it was, if there is none to send.
+template <bool ipv4>
+HOVER_INLINE bool answer_hello(xdp_md* context, Ipv4 self, Pulse& pulse) {
+  const auto now_ns = call<uint64_t>(BPF_FUNC_ktime_get_ns);
+  if (pulse.host_answers.get() != 0 || now_ns > pulse.ends_at_ns.get()) return false;
+  const bool alive = process_lives(context, self);
+  // The next process's socket must not bring this program back to life.
+  if (!alive) pulse.ends_at_ns.set(0);
+
+  const Frame frame(context);
+  uint8_t* ip = frame.begin + ethernet_size;
+  uint8_t* udp = ip + (ipv4 ? 20 : 40);
+  if (udp + hello_size > frame.end) return false;
+  if constexpr (!ipv4) {
+    if (!pulse.own_ipv6.contains(Address::from_ipv6(ip + 24), now_ns)) return false;
+    pulse.own_ipv6.note(Address::from_ipv6(ip + 24), now_ns);
+  }
+  if (!bfd::answer(udp + 8, alive && pulse.ready.get() != 0)) return false;
+  swap_with_next<6>(frame.begin);
+  store16(udp, bfd::answering_port);
+  store16(udp + 6, 0);
+  if constexpr (ipv4) {
+    swap_with_next<4>(ip + 12);
+    ip[8] = bfd::neighbours_ttl;
+    seal_ipv4_header(ip, 20);
+  } else {
+    swap_with_next<16>(ip + 8);
+    const uint16_t sum = checksum(add_words(protocol::udp + hello_size, ip + 8, 32 + hello_size));
+    store16(udp + 6, sum == 0 ? 0xffff : sum);
+  }
+  if (bfd::state_in(udp + 8) == bfd::State::up) {
+    pulse.routers.note(ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24), now_ns);
+  }
+  return true;
+}
+
+}  // namespace hover

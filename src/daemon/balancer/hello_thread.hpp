@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "daemon/balancer/beacon.hpp"
+#include "daemon/balancer/pulse.hpp"
+#include "os/hello_port.hpp"
+#include "packet/tables.hpp"
+
+namespace hover {
+
+// Answers the hellos that XDP does not: the host's BIRD's, and the routers' where there is no XDP. It has a thread of
+// its own so that no backlog of packets or lookups delays an answer; the pulse says whether the other threads run.
+//
+// A routing daemon that listens for the routers' hellos itself keeps them, since a session cannot have two answerers.
+class HelloThread {
+ public:
+  // `beacon` may be null.
+  HelloThread(Pulse& pulse, const Tables& tables, const Beacon* beacon);
+
+  // XDP forwards while this thread waits for a core, so BIRD must then wait as long as the pulse lasts.
+  void set_patient(bool patient) { patient_ = patient; }
+
+ private:
+  struct Listener : HelloPort {
+    Listener(int family, uint16_t port);
+
+    bool multihop;
+  };
+
+  void run(const std::stop_token& stop);
+  void share_ports();
+  void answer(Listener& listener) const;
+  [[nodiscard]] std::optional<bool> readiness() const;
+
+  Pulse& pulse_;
+  const Tables& tables_;
+  const Beacon* beacon_;
+  std::list<Listener> listeners_;
+  std::string complaint_;
+  std::atomic<bool> patient_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace hover

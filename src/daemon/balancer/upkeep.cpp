@@ -1,0 +1,61 @@
+#include "daemon/balancer/upkeep.hpp"
+
+#include "os/wait.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Duration round_interval = 250ms;
+
+// Until this balancer has caught up, the program of the process before it knows better, but not for longer than this.
+constexpr Duration longest_handover = 5s;
+
+}  // namespace
+
+Upkeep::Upkeep(const Parts& parts, const Service& service)
+    : parts_(parts),
+      take_over_by_(now() + longest_handover),
+      service_(service),
+      report_(make_round(service, false)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+Upkeep::Report Upkeep::exchange(const Service& service, bool ready) {
+  const std::scoped_lock lock(mutex_);
+  service_ = service;
+  if (ready && !std::exchange(has_been_ready_, true)) became_ready_.notify_one();
+  return report_;
+}
+
+void Upkeep::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  for (bool ready = false;;) {
+    became_ready_.wait_for(lock, stop, round_interval, [&] { return has_been_ready_ != ready; });
+    if (stop.stop_requested()) return;
+    ready = has_been_ready_;
+    const Service service = service_;
+    lock.unlock();
+    Report report = make_round(service, ready);
+    lock.lock();
+    report_ = std::move(report);
+  }
+}
+
+Upkeep::Report Upkeep::make_round(const Service& service, bool ready) const {
+  Attachment& attachment = parts_.attachment;
+  try {
+    if (!attachment.has_predecessor() || ready || now() >= take_over_by_) {
+      attachment.tend(parts_.xdp != nullptr ? parts_.xdp->counts() : XdpCounts{});
+    }
+    if (attachment.resetting()) throw Error("the network device has had no link since it got the XDP program");
+    if (parts_.beacon != nullptr) parts_.beacon->mend();
+    if (parts_.service_device != nullptr) {
+      parts_.service_device->mend(service);
+      parts_.service_device->probe(service);
+    }
+    return {attachment.attached()};
+  } catch (const Error& error) {
+    return {attachment.attached(), error.what()};
+  }
+}
+
+}  // namespace hover

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "daemon/balancer/attachment.hpp"
+#include "daemon/balancer/beacon.hpp"
+#include "daemon/balancer/plain_ip.hpp"
+#include "daemon/balancer/xdp_engine.hpp"
+
+namespace hover {
+
+// Looks over what the balancer set up on its host, four times a second, and mends it. It has a thread of its own: the
+// kernel answers such questions under a lock that a change to any device can hold for seconds.
+class Upkeep {
+ public:
+  // Only the attachment is always there.
+  struct Parts {
+    Attachment& attachment;
+    const XdpEngine* xdp;
+    ServiceDevice* service_device;
+    const Beacon* beacon;
+  };
+
+  struct Report {
+    bool in_xdp = false;
+    std::string fault;  // What it could not mend, if anything.
+  };
+
+  // Makes the first round before it returns.
+  Upkeep(const Parts& parts, const Service& service);
+
+  // Tells it the balancer's state, and returns the last round's report.
+  [[nodiscard]] Report exchange(const Service& service, bool ready);
+
+ private:
+  void run(const std::stop_token& stop);
+  [[nodiscard]] Report make_round(const Service& service, bool ready) const;
+
+  Parts parts_;
+  Instant take_over_by_;
+  std::mutex mutex_;
+  std::condition_variable_any became_ready_;
+  Service service_;
+  bool has_been_ready_ = false;
+  Report report_;
+  std::jthread thread_;
+};
+
+}  // namespace hover
