@@ -11,6 +11,7 @@ constexpr Duration longest_census = 200ms;
 BackendNode::BackendNode(World& shared, Ipv4 address) : Process(shared, address) { tick_kernel(); }
 
 void BackendNode::boot() {
+  if (world.plan.sabotage == Sabotage::forgetful_boot) disk_ = {};
   boot_ = world.dice.next();
   clock = Clock(world.time, world.dice);
   host_ = std::make_shared<GatedHost>(world, address(), clock);
@@ -28,9 +29,10 @@ void BackendNode::begin(Disk disk) {
   if (disk != Disk::kept) {
     disk_ = disk == Disk::old ? old_disk_ : Files{};
     world.changes.gate_lost_disk(address());
+    world.calls.lost_records(address());
   }
   const Plan& plan = world.plan;
-  gate_.emplace(plan.fleet, plan.keys, Gate::Identity{address(), boot_, world.dice.next(), world.dice.next()},
+  gate_.emplace(plan.node_file, plan.keys, Gate::Identity{address(), boot_, world.dice.next(), world.dice.next()},
                 Gate::Stored{disk_.standing, disk_.opened}, host_->tables(), *host_, clock.now());
   after(world.dice.spell(5ms), [this] { tick_gate(); });
   after(world.dice.spell(plan.length), [this] { old_disk_ = disk_; });
@@ -38,12 +40,18 @@ void BackendNode::begin(Disk disk) {
 
 bool BackendNode::intercept(Port port, Ipv4 source, Bytes& bytes) {
   if (port != Port::data) return false;
-  if (host_) host_->receive(source, bytes);
+  if (!host_ || data_port_blocked) return true;
+  if (bytes.at(0) == Envelope::current_format) return false;
+  host_->receive(source, bytes);
   return true;
 }
 
-void BackendNode::receive(Port /*port*/, Ipv4 source, Bytes& bytes) {
-  gate_->handle_message(source, bytes, clock.now());
+BackendNode::Queue BackendNode::queue_for(Port port, const Bytes& /*bytes*/) const {
+  return port == Port::data ? Queue::packets : Queue::socket;
+}
+
+void BackendNode::receive(Port port, Ipv4 source, Bytes& bytes) {
+  gate_->handle_message(source, bytes, clock.now(), port == Port::data ? data_port : control_port);
   flush();
 }
 

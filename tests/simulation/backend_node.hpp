@@ -15,8 +15,12 @@ class BackendNode : public Process {
   void boot();
   void power_off();
 
+  // It needs a process that is up.
+  [[nodiscard]] Enrolment standing() const { return gate_->stats(clock.now()).standing; }
   // Null while the host is off.
   [[nodiscard]] ServerKernel* kernel() { return host_ ? &host_->kernel() : nullptr; }
+
+  bool data_port_blocked = false;
 
  private:
   struct Files {
@@ -26,6 +30,7 @@ class BackendNode : public Process {
 
   void begin(Disk disk) override;
   bool intercept(Port port, Ipv4 source, Bytes& bytes) override;
+  [[nodiscard]] Queue queue_for(Port port, const Bytes& bytes) const override;
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
   void tick_gate();
   void take_census();

@@ -27,7 +27,8 @@ void BalancerNode::begin(Disk disk) {
   const TableLayout layout(plan.fleet);
   view_ = layout.view(memory_.emplace(layout.size()).bytes());
   newest_ = {};
-  balancer_.emplace(plan.fleet, plan.keys, Balancer::Identity{address(), world.dice.next()}, view_, on_disk_,
+  load_.emplace(address(), world.tally);
+  balancer_.emplace(plan.node_file, plan.keys, Balancer::Identity{address(), world.dice.next()}, view_, on_disk_,
                     clock.now());
   tick();
 }
@@ -35,6 +36,16 @@ void BalancerNode::begin(Disk disk) {
 void BalancerNode::withdraw() {
   balancer_->withdraw(clock.now());
   flush();
+}
+
+bool BalancerNode::intercept(Port port, Ipv4 source, Bytes& bytes) {
+  if (port != Port::data || !world.plan.xdp || !is_up()) return false;
+  decide(source, bytes);
+  return true;
+}
+
+BalancerNode::Queue BalancerNode::queue_for(Port port, const Bytes& bytes) const {
+  return port == Port::data ? Queue::packets : static_cast<Queue>(lane_of(bytes, address()));
 }
 
 void BalancerNode::receive(Port port, Ipv4 source, Bytes& bytes) {
@@ -64,23 +75,37 @@ void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
     send(Port::data, std::move(outbox.packets));
   }
   if (verdict.errand == Errand::none) return;
-  after(200us, [this, referral = Referral{verdict.errand, arrival, {packet.begin(), packet.end()}}] {
-    balancer_->handle_referral(referral, clock.now());
-    flush();
-  });
+  after(
+      200us, [this, referral = Referral{verdict.errand, arrival, {packet.begin(), packet.end()}}] { refer(referral); },
+      Queue::referrals);
+}
+
+void BalancerNode::refer(const Referral& referral) {
+  const auto lookups = [this] { return balancer_->stats().greeting.load.lookups; };
+  const uint64_t before = lookups();
+  balancer_->handle_referral(referral, clock.now());
+  if (lookups() != before) load_->began_lookup(referral.arrival.packet.source_port);
+  flush();
 }
 
 void BalancerNode::tick() {
   if (flooded) view_.credits().best_effort.set(0);
+  if (empty_out(static_cast<Queue>(Lane::poll_answers))) balancer_->handle_lost_answers();
   balancer_->tick(clock.now());
   flush();
   after(Balancer::tick_interval, [this] { tick(); });
 }
 
 void BalancerNode::flush() {
-  send(Port::control, balancer_->take_datagrams());
-  send(Port::data, balancer_->take_packets());
   const SharedSet set = balancer_->take_new_set();
+  if (set) load_->has_members(std::ranges::count_if(set->set.backends, &Backend::is_member), world.time.now());
+  std::vector<Datagram> datagrams = balancer_->take_datagrams();
+  const int copies = world.plan.sabotage == Sabotage::eager_retries && is_starved() ? 3 : 1;
+  for (int copy = 0; copy < copies; ++copy) {
+    for (const Datagram& datagram : datagrams) load_->sends(datagram, world.time.now());
+  }
+  send(Port::control, std::move(datagrams));
+  send(Port::data, balancer_->take_packets());
   if (!set) return;
   world.time.trace("{} has set {}", address(), set->version.counter);
   if (set->version <= std::exchange(newest_, set->version))

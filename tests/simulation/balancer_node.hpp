@@ -2,6 +2,7 @@
 
 #include "balancer/balancer.hpp"
 #include "os/files.hpp"
+#include "simulation/load_checker.hpp"
 #include "simulation/process.hpp"
 
 namespace hover::sim {
@@ -23,6 +24,9 @@ class BalancerNode : public Process {
  private:
   void begin(Disk disk) override;
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
+  bool intercept(Port port, Ipv4 source, Bytes& bytes) override;
+  [[nodiscard]] Queue queue_for(Port port, const Bytes& bytes) const override;
+  void refer(const Referral& referral);
   void decide(Ipv4 source, const Bytes& datagram);
   void tick();
   void flush();
@@ -32,6 +36,7 @@ class BalancerNode : public Process {
   std::optional<Mapping> memory_;
   TableView view_;
   std::optional<Balancer> balancer_;
+  std::optional<LoadChecker> load_;
   Version newest_;
   SharedSet on_disk_;
   SharedSet on_old_disk_;

@@ -7,18 +7,20 @@ namespace {
 
 constexpr Duration settling_time = 2500ms;  // For a router to notice a death, or a balancer to find a detour.
 
+constexpr Duration recording_time = 2s;  // For a gate to write down a new connection.
+
 // A call may need a second try to get past a lookup, and a third if it must first reset its 5-tuple's last user.
 constexpr int most_calm_tries = 3;
 
 }  // namespace
 
-Tag CallChecker::dialled() {
+Tag CallChecker::dialled(uint16_t phone_port, uint16_t service_port) {
   ++tally_["calls"];
   do {
     ++last_tag_;
     if (last_tag_ == calls_.size()) calls_.push_back({.over = true});
   } while (!calls_[last_tag_].over);
-  calls_[last_tag_] = {};
+  calls_[last_tag_] = {phone_port, service_port};
   return last_tag_;
 }
 
@@ -30,10 +32,13 @@ bool CallChecker::promised(Tag tag) const {
 void CallChecker::connected(Tag tag, uint32_t server_isn) { calls_[tag].server_isn = server_isn; }
 
 void CallChecker::answered(Tag tag, Ipv4 backend, uint32_t server_isn) {
-  if (!given_up_.at(number_of(backend))) calls_[tag].answers.emplace(server_isn, backend);
+  Call& call = calls_[tag];
+  if (tag == 0) return;
+  if (!call.answers.contains(server_isn)) ++call.handshakes;
+  if (!given_up_.at(number_of(backend))) call.answers.emplace(server_isn, backend);
 }
 
-void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn) {
+void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stamped) {
   Call& call = calls_[tag];
   if (call.server_isn != server_isn) throw Violation(1, "{} accepted call {}, which never answered it", backend, tag);
   if (call.established()) throw Violation(1, "{} accepted call {} twice", backend, tag);
@@ -41,26 +46,77 @@ void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn) {
   call.held = !given_up_.at(number_of(backend));
   call.released = call.released || !call.held;
   call.backend = backend;
+  call.accepted_at = time_.now();
+  call.stamped = stamped;
+  call.keeps_id = !leaving_.at(number_of(backend));
+}
+
+void CallChecker::meddled_with(Tag tag, bool foreign) {
+  calls_[tag].stamped = false;
+  calls_[tag].foreign = calls_[tag].foreign || foreign;
+}
+
+bool CallChecker::goes_by_stamp(const Call& call) const {
+  return call.stamped && call.heard_server && plan_.stamps && !plan_.switches_stamps;
+}
+
+// Without a stamp, nothing tells its packets from those of a handshake that a gate holds, or may have lost.
+bool CallChecker::is_owed_reset(Tag tag) const {
+  const Call& call = calls_[tag];
+  if (!call.gone || !call.keeps_id) return false;
+  if (goes_by_stamp(call)) return true;
+  return call.recorded && plan_.gate_rows > 1 && std::ranges::none_of(calls_, [&](const Call& other) {
+           return other.phone_port == call.phone_port && other.handshakes > (other.established() ? 1 : 0);
+         });
 }
 
 void CallChecker::timed_out(Tag tag) {
   Call& call = calls_[tag];
-  const bool judged = promised(tag) || !call.server_isn;
-  call.calm_tries = judged && is_calm_for(call) ? call.calm_tries + 1 : 0;
+  const bool may_connect = !call.server_isn && (call.service_port != second_port || changes_.is_second_port_open());
+  call.calm_tries = (is_awaited(tag) || may_connect) && is_calm_for(call) ? call.calm_tries + 1 : 0;
   if (call.calm_tries <= most_calm_tries) return;
+  if (call.gone) throw Violation(Violation::liveness, "call {} is not told that {} has lost it", tag, call.backend);
   if (call.established()) throw Violation(1, "call {} to {} hangs, with nothing in its way", tag, call.backend);
   throw Violation(Violation::liveness, "call {} cannot connect, with nothing in its way", tag);
 }
 
 bool CallChecker::is_calm_for(const Call& call) const {
-  const auto served = [&](Ipv4 backend) {
-    return survey_.served.at(number_of(backend)).has_lasted(settling_time, time_.now());
-  };
-  return call.established() ? served(call.backend) : std::ranges::all_of(plan_.backends, served);
+  if (call.established() && !call.gone) {
+    return all_have_lasted(survey_.served, {call.backend}) ||
+           (goes_by_stamp(call) && all_have_lasted(survey_.carried, {call.backend}));
+  }
+  const bool needs_newest_set = call.gone || call.service_port == second_port;
+  return all_have_lasted(survey_.served, plan_.backends) &&
+         (!needs_newest_set || all_have_lasted(survey_.in_touch, plan_.fleet.balancers));
+}
+
+bool CallChecker::all_have_lasted(const Streaks& streaks, const std::vector<Ipv4>& nodes) const {
+  return std::ranges::all_of(
+      nodes, [&](Ipv4 node) { return streaks.at(number_of(node)).has_lasted(settling_time, time_.now()); });
+}
+
+void CallChecker::end(Call& call) {
+  call.gone = call.released = true;
+  call.recorded = call.accepted_at <= time_.now() - recording_time &&
+                  survey_.keeps_up.at(number_of(call.backend)).has_lasted(recording_time, time_.now());
+}
+
+void CallChecker::aborted(Tag tag) {
+  if (calls_[tag].held) end(calls_[tag]);
+}
+
+void CallChecker::lost_records(Ipv4 backend) {
+  for (Call& call : calls_) call.recorded = call.recorded && call.backend != backend;
+}
+
+void CallChecker::may_lose_id(Ipv4 backend) {
+  for (Call& call : calls_) call.keeps_id = call.keeps_id && call.backend != backend;
+  leaving_.at(number_of(backend)) = true;
 }
 
 void CallChecker::was_reset(Tag tag) {
   if (calls_[tag].held) throw Violation(1, "call {} was reset while {} held it", tag, calls_[tag].backend);
+  if (calls_[tag].crashed) ++tally_["calls reset after a reboot"];
   failed(tag, "was reset");
 }
 
@@ -118,6 +174,9 @@ void CallChecker::give_up(Ipv4 backend) {
 }
 
 void CallChecker::crashed(Ipv4 backend) {
+  for (Call& call : calls_) {
+    if (call.held && call.backend == backend) end(call);
+  }
   release_all(backend);
   for (Call& call : calls_) call.crashed = call.crashed || call.backend == backend;
 }

@@ -3,8 +3,7 @@
 #include <map>
 
 #include "packet/parse.hpp"
-#include "simulation/survey.hpp"
-#include "simulation/verdict.hpp"
+#include "simulation/change_checker.hpp"
 
 namespace hover::sim {
 
@@ -16,47 +15,62 @@ using Tag = uint16_t;
 // product believes. Any method may throw Violation.
 class CallChecker {
  public:
-  CallChecker(const Timeline& time, const Plan& plan, const Survey& survey, Tally& tally)
-      : time_(time), plan_(plan), survey_(survey), tally_(tally) {}
+  CallChecker(const Timeline& time, const Plan& plan, const Survey& survey, const ChangeChecker& changes, Tally& tally)
+      : time_(time), plan_(plan), survey_(survey), changes_(changes), tally_(tally) {}
 
   // From phones.
-  [[nodiscard]] Tag dialled();
+  [[nodiscard]] Tag dialled(uint16_t phone_port, uint16_t service_port);
   void connected(Tag tag, uint32_t server_isn);
   void progressed(Tag tag) { calls_[tag].calm_tries = 0; }
   void timed_out(Tag tag);
-  void echoes_foreign_timestamps(Tag tag) { calls_[tag].foreign = true; }
+  void heard_server(Tag tag) { calls_[tag].heard_server = true; }
+  void meddled_with(Tag tag, bool foreign);
   void hung_up(Tag tag) { calls_[tag].over = true; }
   void was_reset(Tag tag);
   void gave_up(Tag tag) { failed(tag, "timed out"); }
 
   // From backends.
   void answered(Tag tag, Ipv4 backend, uint32_t server_isn);
-  void accepted(Tag tag, Ipv4 backend, uint32_t server_isn);
+  void accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stamped);
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
   void drew_reset(Tag tag, Ipv4 backend) const;
   void socket_ended(Tag tag) { calls_[tag].held = false; }
   void lost_sockets(Ipv4 backend);
-  void release(Tag tag) { calls_[tag].released = true; }
+  void lost_records(Ipv4 backend);
+  void aborted(Tag tag);
   void release_handshakes(Ipv4 backend);
   void crashed(Ipv4 backend);
 
   // From the operator: a backend's calls, new ones too, are forfeit until it is taken back.
   void give_up(Ipv4 backend);
-  void take_back(Ipv4 backend) { given_up_.at(number_of(backend)) = false; }
+  void may_lose_id(Ipv4 backend);
+  void take_back(Ipv4 backend) { given_up_.at(number_of(backend)) = leaving_.at(number_of(backend)) = false; }
 
   // Whether the call must not fail. That begins when its phone takes a SYN-ACK.
   [[nodiscard]] bool promised(Tag tag) const;
+  // Whether its connection is gone, and the fleet has what it takes to prove that.
+  [[nodiscard]] bool is_owed_reset(Tag tag) const;
+  [[nodiscard]] bool is_awaited(Tag tag) const { return promised(tag) || is_owed_reset(tag); }
 
  private:
   struct Call {
+    uint16_t phone_port = 0;
+    uint16_t service_port = 0;
     std::map<uint32_t, Ipv4> answers;    // The SYN-ACKs that their backends must still honour.
     std::optional<uint32_t> server_isn;  // Of the SYN-ACK that the phone took.
     Ipv4 backend;                        // The one that accepted it.
-    int calm_tries = 0;                  // Retransmissions in a row that nothing stood in the way of.
-    bool released = false;               // A crash, a deadline or the operator has ended the promise.
-    bool held = false;                   // Its socket is open, on a backend that the fleet has not given up.
+    Instant accepted_at;
+    int handshakes = 0;     // SYN-ACKs of different numbers.
+    int calm_tries = 0;     // Retransmissions in a row that nothing stood in the way of.
+    bool released = false;  // A crash, a deadline or the operator has ended the promise.
+    bool held = false;      // Its socket is open, on a backend that the fleet has not given up.
     bool crashed = false;
+    bool gone = false;      // By an abort or a reboot.
+    bool recorded = false;  // Its gate has had time to write it down, and still has that disk.
+    bool keeps_id = true;   // Its backend has not been asked to leave the set.
+    bool stamped = false;   // By its socket, and no middlebox has meddled.
+    bool heard_server = false;
     bool foreign = false;
     bool over = false;
 
@@ -66,14 +80,19 @@ class CallChecker {
   void release_all(Ipv4 backend);
   void failed(Tag tag, std::string_view how);
   [[nodiscard]] const Call* owned_elsewhere(const Packet& packet, Ipv4 backend) const;
+  void end(Call& call);
+  [[nodiscard]] bool goes_by_stamp(const Call& call) const;
   [[nodiscard]] bool is_calm_for(const Call& call) const;
+  [[nodiscard]] bool all_have_lasted(const Streaks& streaks, const std::vector<Ipv4>& nodes) const;
 
   const Timeline& time_;
   const Plan& plan_;
   const Survey& survey_;
+  const ChangeChecker& changes_;
   Tally& tally_;
   std::vector<Call> calls_{1};  // By tag.
   std::array<bool, max_hosts> given_up_{};
+  std::array<bool, max_hosts> leaving_{};
   Tag last_tag_ = 0;
 };
 

@@ -9,12 +9,26 @@ namespace {
 
 constexpr Duration propagation_time = 3s;
 constexpr Duration closing_time = 15s;
+constexpr Duration word_life = 3002ms;  // By a slow clock.
 
 }  // namespace
 
-void ChangeChecker::drain_requested(Ipv4 backend) {
+void ChangeChecker::drain_requested(Ipv4 backend, std::optional<Duration> deadline) {
   auto& drains = drains_.at(number_of(backend));
-  if (drains.empty() || drains.back().return_requested != never) drains.push_back({time_.now()});
+  if (!drains.empty() && drains.back().return_requested == never) return;
+  drains.push_back({.requested = time_.now(),
+                    .shortest = deadline.value_or(std::min(deadline_, next_deadline_)),
+                    .longest = deadline.value_or(std::max(deadline_, next_deadline_)),
+                    .has_own_deadline = deadline.has_value()});
+}
+
+void ChangeChecker::deadline_requested(Duration deadline) {
+  next_deadline_ = deadline;
+  for (auto& drains : drains_) {
+    if (drains.empty() || drains.back().acknowledged != never || drains.back().has_own_deadline) continue;
+    drains.back().shortest = std::min(drains.back().shortest, deadline);
+    drains.back().longest = std::max(drains.back().longest, deadline);
+  }
 }
 
 void ChangeChecker::drain_acknowledged(Ipv4 backend, bool confirmed) {
@@ -39,11 +53,18 @@ void ChangeChecker::gate_lost_disk(Ipv4 backend) {
   for (Drain& drain : drains_.at(number_of(backend))) drain.confirmed = false;
 }
 
-void ChangeChecker::took_syn(Ipv4 backend) const {
+void ChangeChecker::second_port_requested(bool open) { (open ? port_closed_ : port_opened_) = never; }
+
+bool ChangeChecker::is_second_port_open() const { return port_opened_ <= time_.now() - propagation_time; }
+
+void ChangeChecker::took_syn(Ipv4 backend, uint16_t port) const {
   const Drain* drain = drain_in_force(backend);
   if (drain != nullptr && (drain->confirmed || had_time(backend, drain->acknowledged, propagation_time))) {
     throw Violation(2, "{} took a SYN {:.3f} s after its drain was acknowledged", backend,
                     to_seconds(time_.now() - drain->acknowledged));
+  }
+  if (port == second_port && had_time(backend, port_closed_, propagation_time)) {
+    throw Violation(4, "{} took a SYN for a port that the service no longer has", backend);
   }
 }
 
@@ -51,16 +72,21 @@ void ChangeChecker::closed_by_gate(Ipv4 backend) const {
   if (!is_past_deadline(backend)) throw Violation(2, "{} closed a connection with no drain past its deadline", backend);
 }
 
+// The latest moment at which a quorum can have said so must be recent, and no earlier than the deadline.
 bool ChangeChecker::is_past_deadline(Ipv4 backend) const {
   return std::ranges::any_of(drains_.at(number_of(backend)), [&](const Drain& drain) {
-    return time_.now() - drain.requested >= deadline_ &&
-           !had_time(backend, drain.return_acknowledged, propagation_time);
+    return std::min(quorum_met_, drain.return_acknowledged) >=
+           std::max(drain.requested + drain.shortest, time_.now() - word_life);
   });
 }
 
-void ChangeChecker::holds_connections(Ipv4 backend) const {
+bool ChangeChecker::is_overdue(Ipv4 backend) const {
   const Drain* drain = drain_in_force(backend);
-  if (drain != nullptr && had_time(backend, drain->acknowledged, deadline_ + closing_time)) {
+  return drain != nullptr && drain->acknowledged <= time_.now() - drain->longest;
+}
+
+void ChangeChecker::held_connections(Ipv4 backend, Duration duration) {
+  if (is_overdue(backend) && (drains_.at(number_of(backend)).back().overdue_for += duration) > closing_time) {
     throw Violation(2, "{} holds connections long after its deadline", backend);
   }
 }

@@ -10,25 +10,40 @@ namespace hover::sim {
 class ChangeChecker {
  public:
   ChangeChecker(const Timeline& time, const Plan& plan, const Survey& survey)
-      : time_(time), deadline_(plan.drain_deadline), survey_(survey) {}
+      : time_(time), survey_(survey), deadline_(plan.drain_deadline) {}
 
   // From the operator. A removal is a drain too, and an undrain or an add is a return.
-  void drain_requested(Ipv4 backend);
+  void drain_requested(Ipv4 backend, std::optional<Duration> deadline = {});
   void drain_acknowledged(Ipv4 backend, bool confirmed);
+  // By force, or because its removal's deadline has passed.
+  void given_up(Ipv4 backend) { drains_.at(number_of(backend)).back().shortest = {}; }
   void return_requested(Ipv4 backend);
   void return_acknowledged(Ipv4 backend);
+  void deadline_requested(Duration deadline);
+  void deadline_acknowledged() { deadline_ = next_deadline_; }
+  void second_port_requested(bool open);
+  void second_port_acknowledged(bool open) { (open ? port_opened_ : port_closed_) = time_.now(); }
   void acknowledged(const Version& version) { acknowledged_.push_back({time_.now(), version}); }
 
+  // From the store, as it answers a call.
+  void quorum_met() { quorum_met_ = time_.now(); }
+
   // From backends.
-  void took_syn(Ipv4 backend) const;
+  void took_syn(Ipv4 backend, uint16_t port) const;
   void closed_by_gate(Ipv4 backend) const;
-  void holds_connections(Ipv4 backend) const;
+  // For this much longer, with a way to a quorum.
+  void held_connections(Ipv4 backend, Duration duration);
   void gate_lost_disk(Ipv4 backend);
 
   // The counter on what a balancer forwards. It is asked often.
   void forwards_by(Ipv4 balancer, uint32_t counter) const;
 
+  // Whether a quorum can lately have found a drain of this backend standing, and past its deadline.
   [[nodiscard]] bool is_past_deadline(Ipv4 backend) const;
+  // Whether a drain is in force that is certainly past it.
+  [[nodiscard]] bool is_overdue(Ipv4 backend) const;
+  // Whether every node that is in touch must take SYNs for it.
+  [[nodiscard]] bool is_second_port_open() const;
 
  private:
   static constexpr Instant never = Instant::max();
@@ -38,7 +53,11 @@ class ChangeChecker {
     Instant acknowledged = never;
     Instant return_requested = never;
     Instant return_acknowledged = never;
+    Duration shortest{};  // It keeps the fleet's deadline of the moment that it began, which is not always known.
+    Duration longest{};
+    Duration overdue_for{};
     bool confirmed = false;  // By the gate, which still has the disk that it had then.
+    bool has_own_deadline = false;
   };
 
   struct Acknowledgement {
@@ -50,10 +69,14 @@ class ChangeChecker {
   [[nodiscard]] bool had_time(Ipv4 node, Instant since, Duration allowed) const;
 
   const Timeline& time_;
-  Duration deadline_;
   const Survey& survey_;
+  Duration deadline_;
+  Duration next_deadline_ = deadline_;  // It differs until the change is acknowledged.
   std::array<std::vector<Drain>, max_hosts> drains_;
   std::vector<Acknowledgement> acknowledged_;
+  Instant quorum_met_;
+  Instant port_opened_ = never;
+  Instant port_closed_;
 };
 
 }  // namespace hover::sim

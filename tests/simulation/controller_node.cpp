@@ -52,9 +52,16 @@ void ControllerNode::call_store(const StoreCall& call) {
   if (times_out && !call.record.empty()) ++world.tally["writes of unknown outcome"];
 
   const auto reply = std::make_shared<StoreReply>();
-  if (arrives) world.time.after(delay, [this, call, reply] { *reply = store_.records.call(call); });
-  after(times_out ? store_timeout : 2 * delay, [this, reply, times_out] {
-    controller_->handle_store(times_out ? StoreReply{} : *reply, clock.now());
+  if (arrives) {
+    world.time.after(delay, [this, call, reply] {
+      *reply = store_.records.call(call);
+      world.changes.quorum_met();
+    });
+  }
+  const bool lies = world.plan.sabotage == Sabotage::lone_controller && call.record.empty();
+  const StoreReply no_reply = lies ? StoreReply{StoreReply::Status::matched} : StoreReply{};
+  after(times_out ? store_timeout : 2 * delay, [this, reply, times_out, no_reply] {
+    controller_->handle_store(times_out ? no_reply : *reply, clock.now());
     turn();
   });
 }

@@ -23,6 +23,21 @@ std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
     if (!agrees(set->set.find(address), staff.intents()[index])) return Violation(4, "a change to {} is lost", address);
   }
   if (set->set.settings.stamps != staff.stamps()) return Violation(4, "a switch of the stamps is lost");
+  const InForce settings = in_force(set.get(), {});
+  if (settings.drain_deadline != staff.deadline() ||
+      settings.opening.has_port(second_port) != staff.has_second_port()) {
+    return Violation(4, "a change of the settings is lost");
+  }
+
+  uint32_t down = 0;
+  for (const BackendNode& node : fleet.backends) {
+    const Backend* entry = set->set.find(node.address());
+    if (entry == nullptr || !entry->is_member()) continue;
+    down += node.runs() ? 0 : 1;
+    if (node.runs() && node.standing().version.counter < poll_for(*set, *entry).concerns) {
+      return Violation(4, "{} lacks a change that concerns it", node.address());
+    }
+  }
 
   for (const BalancerNode& node : fleet.balancers) {
     const Greeting state = node.balancer().stats().greeting;
@@ -30,6 +45,9 @@ std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
       return Violation(4, "{} has set {} and not {}", node.address(), state.version.counter, set->version.counter);
     }
     if (!state.ready) return Violation(Violation::liveness, "{} is never ready", node.address());
+    if (state.load.silent_backends > down) {
+      return Violation(Violation::liveness, "{} thinks a live backend silent", node.address());
+    }
     if (state.load.detoured_backends != 0) return Violation(Violation::liveness, "{} keeps a detour", node.address());
   }
   return std::nullopt;

@@ -44,6 +44,9 @@ void Faults::inflict(Trouble trouble) {
       return pause(backend);
     case Trouble::deaf_server:
       return deafen(backend);
+    case Trouble::blocked_data_port:
+      world_.time.trace("the data port of {} is blocked", backend.address());
+      return raise(backend.data_port_blocked);
     case Trouble::controller_crash:
       return crash(controller, disk);
     case Trouble::controller_pause:
@@ -63,6 +66,10 @@ void Faults::inflict(Trouble trouble) {
       return spoil(world_.network.weather, 200ms);
     case Trouble::bad_internet:
       return spoil(world_.internet, 2s);
+    case Trouble::starvation:
+      return starve(*dice.one_of<Process*>({&balancer, &backend, &controller}), any_cost());
+    case Trouble::general_starvation:
+      return dice.chance(0.6) ? starve_all(fleet_.balancers) : starve_all(fleet_.backends);
     case Trouble::rehash:
       return fleet_.router.rehash();
     case Trouble::flood:
@@ -92,6 +99,12 @@ void Faults::pause(Process& node) {
   undo_later([&node] { node.resume(); });
 }
 
+void Faults::starve(Process& node, Duration cost) {
+  if (node.is_starved()) return;
+  node.set_cost(cost);
+  undo_later([&node] { node.set_cost(Process::usual_cost); });
+}
+
 void Faults::stop_gracefully(BalancerNode& node) {
   if (!node.runs()) return;
   node.withdraw();
@@ -105,8 +118,8 @@ void Faults::stop_gracefully(BalancerNode& node) {
 
 void Faults::crash_host(BackendNode& node) {
   if (!node.runs()) return;
-  node.power_off();
   world_.calls.crashed(node.address());
+  node.power_off();
   undo_later([&node] { node.boot(); });
 }
 

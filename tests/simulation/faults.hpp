@@ -20,6 +20,11 @@ class Faults {
 
   void crash(Process& node, Disk disk);
   void pause(Process& node);
+  void starve(Process& node, Duration cost);
+  void starve_all(auto& nodes) {
+    const Duration cost = any_cost();
+    for (Process& node : nodes) starve(node, cost);
+  }
   void stop_gracefully(BalancerNode& node);
   void crash_host(BackendNode& node);
   void deafen(BackendNode& node);
@@ -29,6 +34,7 @@ class Faults {
   void raise(bool& flag);
 
   [[nodiscard]] Disk any_disk() { return world_.dice.one_of({Disk::kept, Disk::old, Disk::empty}); }
+  [[nodiscard]] Duration any_cost() { return world_.dice.one_of<Duration>({1ms, 5ms, 20ms, 100ms}); }
   [[nodiscard]] std::vector<Ipv4> all_hosts() const;
 
   World& world_;

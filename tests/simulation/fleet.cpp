@@ -1,6 +1,11 @@
 #include "simulation/fleet.hpp"
 
 namespace hover::sim {
+namespace {
+
+constexpr Duration watch_interval = 100ms;
+
+}  // namespace
 
 Fleet::Fleet(World& world) : router(world), world_(world) {
   router.start(Disk::empty);
@@ -20,9 +25,23 @@ void Fleet::watch() {
       world_.changes.forwards_by(node.address(), LiveTable::unpack(node.tables().live_table.get()).counter);
   }
   for (BackendNode& node : backends) {
-    if (node.runs() && node.kernel()->holds_connections()) world_.changes.holds_connections(node.address());
+    if (node.runs() && world_.changes.is_overdue(node.address()) && node.kernel()->holds_connections() &&
+        has_way_to_quorum(node)) {
+      world_.changes.held_connections(node.address(), watch_interval);
+    }
   }
-  world_.time.after(100ms, [this] { watch(); });
+  world_.time.after(watch_interval, [this] { watch(); });
+}
+
+// Whether packets get from the router to the backend, by each balancer that it sends to, and back.
+bool Fleet::has_fair_way(const BackendNode& backend, auto has_way) const {
+  const Network& network = world_.network;
+  if (!network.weather.fair() || !world_.internet.fair() || members_.empty() || backend.data_port_blocked) return false;
+  return network.passes(backend.address(), router_address) &&
+         std::ranges::all_of(balancers, [&](const BalancerNode& node) {
+           return std::ranges::count(members_, node.address()) == 0 ||
+                  (node.keeps_up() && network.passes(router_address, node.address()) && has_way(node));
+         });
 }
 
 void Fleet::survey() {
@@ -32,36 +51,48 @@ void Fleet::survey() {
   const bool steady = std::exchange(members_, members) == members;
   for (const Process& node : balancers) survey.in_touch.at(number_of(node.address())).observe(is_in_touch(node), now);
   for (BackendNode& node : backends) {
-    survey.in_touch.at(number_of(node.address())).observe(is_in_touch(node), now);
-    survey.served.at(number_of(node.address())).observe(steady && is_served(node, members), now);
+    const uint32_t number = number_of(node.address());
+    const auto by_any_way = [&](const BalancerNode& balancer) { return has_way(balancer, node.address()); };
+    const auto directly = [&](const BalancerNode& balancer) {
+      return is_in_touch(balancer) && world_.network.joins(balancer.address(), node.address());
+    };
+    const bool accepts = node.keeps_up() && node.kernel()->listener == Listener::ready;
+    survey.keeps_up.at(number).observe(node.keeps_up(), now);
+    survey.in_touch.at(number).observe(is_in_touch(node), now);
+    survey.served.at(number).observe(steady && accepts && has_fair_way(node, by_any_way), now);
+    survey.carried.at(number).observe(steady && node.kernel() != nullptr && has_fair_way(node, directly), now);
   }
 }
 
-bool Fleet::is_in_touch(const Process& node) const {
+bool Fleet::is_in_touch(const Process& node) const { return node.keeps_up() && meets_quorum(node); }
+
+bool Fleet::meets_quorum(const Process& node) const {
   const Network& network = world_.network;
-  return node.runs() && !store.flaky && std::ranges::any_of(controllers, [&](const Process& controller) {
-           return controller.runs() && network.joins(controller.address(), store_address) &&
-                  network.joins(controller.address(), node.address());
-         });
+  return !store.flaky && std::ranges::any_of(controllers, [&](const Process& controller) {
+    return controller.keeps_up() && network.joins(controller.address(), store_address) &&
+           network.joins(controller.address(), node.address());
+  });
+}
+
+// Directly, or by any chain of balancers.
+bool Fleet::has_way_to_quorum(const Process& gate) const {
+  if (!gate.keeps_up()) return false;
+  std::vector<const Process*> reached = {&gate};
+  for (size_t next = 0; next < reached.size(); ++next) {
+    if (meets_quorum(*reached[next])) return true;
+    for (const Process& node : balancers) {
+      const bool linked = node.keeps_up() && world_.network.joins(node.address(), reached[next]->address());
+      if (linked && std::ranges::count(reached, &node) == 0) reached.push_back(&node);
+    }
+  }
+  return false;
 }
 
 bool Fleet::has_way(const BalancerNode& balancer, Ipv4 backend) const {
   const Network& network = world_.network;
   return std::ranges::any_of(balancers, [&](const BalancerNode& relay) {
-    return relay.runs() && relay.balancer().ready() && network.joins(balancer.address(), relay.address()) &&
+    return relay.keeps_up() && relay.balancer().ready() && network.joins(balancer.address(), relay.address()) &&
            network.joins(relay.address(), backend);
-  });
-}
-
-bool Fleet::is_served(BackendNode& backend, const std::vector<Ipv4>& members) const {
-  const Network& network = world_.network;
-  if (!network.weather.fair() || !world_.internet.fair() || members.empty()) return false;
-  if (!backend.runs() || backend.kernel()->listener != Listener::ready ||
-      !network.passes(backend.address(), router_address))
-    return false;
-  return std::ranges::all_of(balancers, [&](const BalancerNode& node) {
-    return std::ranges::count(members, node.address()) == 0 ||
-           (node.runs() && network.passes(router_address, node.address()) && has_way(node, backend.address()));
   });
 }
 

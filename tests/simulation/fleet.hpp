@@ -27,7 +27,9 @@ class Fleet {
   void watch();
   [[nodiscard]] bool is_in_touch(const Process& node) const;
   [[nodiscard]] bool has_way(const BalancerNode& balancer, Ipv4 backend) const;
-  [[nodiscard]] bool is_served(BackendNode& backend, const std::vector<Ipv4>& members) const;
+  [[nodiscard]] bool meets_quorum(const Process& node) const;
+  [[nodiscard]] bool has_way_to_quorum(const Process& gate) const;
+  [[nodiscard]] bool has_fair_way(const BackendNode& backend, auto has_way) const;
 
   World& world_;
   std::vector<Ipv4> members_;  // Of the router's group, at the last survey.

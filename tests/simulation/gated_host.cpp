@@ -59,7 +59,7 @@ void GatedHost::act(Ipv4 source, Admission& admission) {
       return kernel_.open(ack, judgement.terms);
     }
     case Act::answer:
-      world_.changes.took_syn(address_);
+      world_.changes.took_syn(address_, packet.destination_port);
       world_.calls.answered(packet.window, address_, judgement.segment.seq);
       return send(std::move(admission.bytes));
     case Act::reset:
@@ -79,7 +79,9 @@ void GatedHost::pass_outbound(Bytes packet, const SocketView& sender) {
 }
 
 void GatedHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {
-  ++world_.tally[(segment.flags & tcp::rst) != 0 ? "resets of orphans" : "SYN-ACKs repeated"];
+  const bool resets = (segment.flags & tcp::rst) != 0;
+  if (resets && world_.plan.sabotage == Sabotage::no_orphans) return;
+  ++world_.tally[resets ? "resets of orphans" : "SYN-ACKs repeated"];
   send(bytes_of(service, flow, segment));
 }
 

@@ -23,6 +23,10 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
   [[nodiscard]] std::vector<Notice> take_notices() override { return std::exchange(notices_, {}); }
   bool destroy_socket(const Address& /*service*/, const Flow& flow) override { return kernel_.destroy_socket(flow); }
   void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override;
+  // A full queue is one that the server has stopped taking from.
+  [[nodiscard]] QueueView queue(const Address& /*service*/, const Flow& /*flow*/) override {
+    return {.listener = kernel_.listener, .oldest = kernel_.listener == Listener::full ? 1U : 0U};
+  }
 
  private:
   [[nodiscard]] bool passes_by_gate(const Incoming& in);

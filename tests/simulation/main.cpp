@@ -25,13 +25,17 @@ struct SabotageCase {
   Sabotage sabotage;
   int promise;
 };
-constexpr std::array<SabotageCase, 6> sabotages = {{
+constexpr std::array<SabotageCase, 10> sabotages = {{
     {"trusting-gate", Sabotage::trusting_gate, 1},
     {"deaf-gate", Sabotage::deaf_gate, 2},
     {"hasty-deadline", Sabotage::hasty_deadline, 2},
+    {"lone-controller", Sabotage::lone_controller, 2},
+    {"forgetful-boot", Sabotage::forgetful_boot, 2},
     {"guessing", Sabotage::guessing, 3},
     {"slow-tables", Sabotage::slow_tables, 4},
     {"flat-weights", Sabotage::flat_weights, 5},
+    {"eager-retries", Sabotage::eager_retries, Violation::budget},
+    {"no-orphans", Sabotage::no_orphans, Violation::liveness},
 }};
 
 thread_local uint64_t current_seed = 0;
@@ -41,8 +45,9 @@ void report_abort(int /*signal*/) { fmt::print(stderr, "seed {} aborted\n", curr
 
 std::string describe(uint64_t seed, const Result& result) {
   const Violation& violation = *result.violation;
-  const std::string rule =
-      violation.promise == Violation::liveness ? "liveness" : fmt::format("promise {}", violation.promise);
+  const std::string rule = violation.promise == Violation::liveness ? "liveness"
+                           : violation.promise == Violation::budget ? "budget"
+                                                                    : fmt::format("promise {}", violation.promise);
   return fmt::format("seed {} at {:.3f} s, {}: {}", seed, to_seconds(result.simulated), rule, violation.what());
 }
 

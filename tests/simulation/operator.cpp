@@ -3,7 +3,11 @@
 namespace hover::sim {
 
 Operator::Operator(World& world, Fleet& fleet)
-    : world_(world), fleet_(fleet), intents_(world.plan.backends.size()), active_(intents_.size() - 1) {
+    : world_(world),
+      fleet_(fleet),
+      intents_(world.plan.backends.size()),
+      active_(intents_.size() - 1),
+      deadline_(world.plan.fleet.drain_deadline) {
   Change change{.op = Op::add};
   for (size_t backend = 0; backend < active_; ++backend) {
     intents_[backend] = {BackendState::active, world.dice.one_of<uint16_t>({1, 3})};
@@ -16,6 +20,7 @@ Operator::Operator(World& world, Fleet& fleet)
 
 void Operator::start() {
   for (size_t backend = 0; backend < intents_.size(); ++backend) rest(backend);
+  if (world_.plan.changes_settings) change_settings();
 }
 
 void Operator::submit(Change change, ControllerNode::Reader then) {
@@ -76,9 +81,12 @@ void Operator::take_out(size_t backend, Op op, bool force, const Action& then) {
                              : force         ? BackendState::abandoned
                                              : BackendState::leaving;
   intents_[backend].state = state;
-  world_.changes.drain_requested(address);
+  Change change{.op = op, .targets = {{address}}, .force = force};
+  if (op == Op::drain && world_.dice.chance(0.1)) change.deadline_s = world_.dice.between(1, 2 * (deadline_ / 1s));
+  world_.changes.drain_requested(address, change.deadline_s ? std::optional(*change.deadline_s * 1s) : std::nullopt);
+  if (op == Op::remove) world_.calls.may_lose_id(address);
   watch_removal(backend);
-  submit({.op = op, .targets = {{address}}, .force = force}, [=, this](const Outcome& outcome) {
+  submit(change, [=, this](const Outcome& outcome) {
     if (!force) world_.changes.drain_acknowledged(address, outcome.unconfirmed.empty());
     then();
   });
@@ -89,8 +97,12 @@ void Operator::watch_removal(size_t backend) {
   const BackendState state = intents_[backend].state;
   if (state != BackendState::leaving && state != BackendState::abandoned) return;
   const Ipv4 address = address_of(backend);
-  if (state == BackendState::abandoned || world_.changes.is_past_deadline(address)) world_.calls.give_up(address);
-  world_.time.after(world_.plan.fleet.drain_deadline / 20, [this, backend] { watch_removal(backend); });
+  if (state == BackendState::abandoned || world_.changes.is_past_deadline(address)) {
+    world_.calls.give_up(address);
+    world_.changes.given_up(address);
+  }
+  world_.time.after(std::min<Duration>(world_.plan.drain_deadline / 100, 1s),
+                    [this, backend] { watch_removal(backend); });
 }
 
 void Operator::bring_back(size_t backend) {
@@ -126,6 +138,31 @@ void Operator::deploy_when_drained(size_t backend) {
   fleet_.survey();
   node.boot();
   bring_back(backend);
+}
+
+void Operator::change_settings() {
+  if (stopped_) return;
+  const auto again = [this] {
+    world_.time.after(world_.dice.between(0s, 2 * world_.plan.change_gap), [this] { change_settings(); });
+  };
+  if (world_.dice.chance(0.5)) {
+    const Duration deadline = world_.plan.drain_deadline * world_.dice.one_of({1, 2, 100});
+    world_.changes.deadline_requested(deadline);
+    return submit({.op = Op::settings, .settings = {.drain_deadline_s = deadline / 1s}}, [=, this](const Outcome&) {
+      world_.changes.deadline_acknowledged();
+      deadline_ = deadline;
+      again();
+    });
+  }
+  const bool open = !has_second_port_;
+  Change change{.op = Op::settings};
+  (open ? change.settings.add_ports : change.settings.remove_ports) = {second_port};
+  world_.changes.second_port_requested(open);
+  submit(change, [=, this](const Outcome&) {
+    world_.changes.second_port_acknowledged(open);
+    has_second_port_ = open;
+    again();
+  });
 }
 
 void Operator::switch_stamps(bool on) {

@@ -25,6 +25,8 @@ class Operator {
 
   [[nodiscard]] bool is_idle() const { return under_way_ == 0; }
   [[nodiscard]] const std::vector<Intent>& intents() const { return intents_; }
+  [[nodiscard]] Duration deadline() const { return deadline_; }
+  [[nodiscard]] bool has_second_port() const { return has_second_port_; }
   [[nodiscard]] bool stamps() const { return stamps_; }
 
  private:
@@ -43,6 +45,7 @@ class Operator {
   void deploy_when_drained(size_t backend);
   void watch_removal(size_t backend);
   void switch_stamps(bool on);
+  void change_settings();
   [[nodiscard]] Ipv4 address_of(size_t backend) const { return world_.plan.backends[backend]; }
 
   World& world_;
@@ -52,6 +55,8 @@ class Operator {
   Version newest_;
   uint64_t requests_ = 0;
   int under_way_ = 0;
+  Duration deadline_;
+  bool has_second_port_ = false;
   bool stamps_ = true;
   bool stopped_ = false;
 };

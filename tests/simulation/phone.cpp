@@ -7,20 +7,20 @@ constexpr int patience = 4;  // Retransmissions, for a call that nothing is prom
 
 }  // namespace
 
-Phone::Phone(World& world, uint16_t first_port, Uplink uplink)
-    : world_(world), first_port_(first_port), uplink_(std::move(uplink)) {
+Phone::Phone(World& world, uint16_t own_port, Uplink uplink)
+    : world_(world), own_port_(own_port), uplink_(std::move(uplink)) {
   const Service& service = world.plan.fleet.service;
   header_.source = *parse_address(world.dice.chance(0.7) ? "198.51.100.7" : "2001:db8:7::7");
   header_.destination = service.address_for({header_.source});
-  header_.source_port = first_port;
-  header_.destination_port = service.ports[0];
+  header_.source_port = own_port;
 }
 
 void Phone::dial() {
   if (leaving_) return;
   Dice& dice = world_.dice;
-  if (dice.chance(0.5)) header_.source_port = first_port_ + dice.below(ports_each);
-  header_.window = tag_ = world_.calls.dialled();
+  if (dice.chance(0.5)) header_.source_port = own_port_ + dice.below(ports_each);
+  header_.destination_port = world_.plan.changes_settings && dice.chance(0.3) ? second_port : first_port;
+  header_.window = tag_ = world_.calls.dialled(header_.source_port, header_.destination_port);
   TcpSocket::Setup setup{header_, static_cast<uint32_t>(dice.next())};
   if (dice.chance(0.8)) setup.timestamp_offset = dice.next();
   socket_.emplace(setup, world_.time.now());
@@ -79,9 +79,9 @@ void Phone::say_goodbye() {
 void Phone::start_meddling() {
   if (!answered_ || !world_.plan.middleboxes) return;
   meddling_ = world_.dice.one_of({Meddling::strip, Meddling::shift_echo});
-  // A small shift often decodes to a live id, as a random one would in a large fleet.
+  // A small shift of a stamp is the likeliest to name a live id.
   echo_shift_ = world_.dice.chance(0.5) ? world_.dice.between(1, 7) : world_.dice.next();
-  if (meddling_ == Meddling::shift_echo) world_.calls.echoes_foreign_timestamps(tag_);
+  world_.calls.meddled_with(tag_, meddling_ == Meddling::shift_echo);
   world_.time.trace("a middlebox meddles with port {} by kind {}, shift {}", header_.source_port,
                     static_cast<int>(meddling_), echo_shift_);
   ++world_.tally["middleboxes that began to meddle"];
@@ -90,7 +90,7 @@ void Phone::start_meddling() {
 void Phone::receive(ByteView packet) {
   Incoming in(packet);
   world_.trace_packet("phone gets", {}, in);
-  if (!socket_ || in.destination_port != header_.source_port) {
+  if (!socket_ || in.destination_port != header_.source_port || in.source_port != header_.destination_port) {
     if (!vanished_ && !in.has(tcp::rst)) uplink_(reset_for(in));
     return;
   }
@@ -107,7 +107,7 @@ void Phone::follow_socket() {
   if (std::exchange(acked_, socket_->acked()) != acked_) world_.calls.progressed(tag_);
   if (const uint32_t bytes = socket_->read()) {
     owed_ -= bytes;
-    answered_ = true;
+    if (!std::exchange(answered_, true)) world_.calls.heard_server(tag_);
   }
   if (socket_->peer_closed()) socket_->close(world_.time.now());
   flush();
@@ -141,7 +141,7 @@ void Phone::retransmit() {
   if (world_.time.now() < timer_at_) return;
   timer_at_ = Instant::max();
   if (socket_->tick(world_.time.now())) {
-    if (socket_->retries() > patience && (socket_->peer_closed() || !world_.calls.promised(tag_))) {
+    if (socket_->retries() > patience && (socket_->peer_closed() || !world_.calls.is_awaited(tag_))) {
       if (!socket_->peer_closed()) world_.calls.gave_up(tag_);
       return hang_up();
     }

@@ -14,7 +14,7 @@ class Phone {
   // Each has ports of its own, so that a port tells whose a packet is.
   static constexpr uint16_t ports_each = 1000;
 
-  Phone(World& world, uint16_t first_port, Uplink uplink);
+  Phone(World& world, uint16_t own_port, Uplink uplink);
   Phone(const Phone&) = delete;
 
   void dial();
@@ -39,7 +39,7 @@ class Phone {
   void hang_up();
 
   World& world_;
-  uint16_t first_port_;
+  uint16_t own_port_;
   Uplink uplink_;
   Segment header_;
   std::optional<TcpSocket> socket_;

@@ -15,36 +15,48 @@ std::vector<Ipv4> hosts(uint32_t first, uint32_t count) {
 
 Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage) {
   const bool brief = settings.length == Duration{};
-  fleet.service = {*parse_address("192.0.2.10"), *parse_address("2001:db8::10"), {5222}};
-  drain_deadline = brief ? dice.between(2s, 8s) : 10min;
+  fleet.service = {*parse_address("192.0.2.10"), *parse_address("2001:db8::10"), {first_port}};
+  drain_deadline = brief ? dice.between(2, 8) * 1s : 10min;
   fleet.drain_deadline = drain_deadline / (sabotage == Sabotage::hasty_deadline ? 2 : 1);
   fleet.routers = {router_address};
   fleet.controllers = hosts(3, dice.between(2, 3));
   fleet.balancers = hosts(10, dice.between(2, 4));
   fleet.tracked_connections = dice.one_of({4, 1000});  // The smaller evicts all the time.
   fleet.fleet_connections = 1000;
+  node_file = fleet;
+  if (dice.chance(0.5)) node_file.drain_deadline = dice.one_of<Duration>({1s, 1h});
+  if (dice.chance(0.3)) node_file.service = {};
   keys = {{dice.next(), dice.next()}, {ControlKey{{9}}}, {verifying_key(signing)}};
   backends = hosts(20, dice.between(3, 6));
 
-  length = brief ? dice.between(6s, 18s) : settings.length;
+  const int stretch = dice.chance(0.03) ? 4 : 1;  // For what only a fault of half a minute shows.
+  length = brief ? stretch * dice.between(6s, 18s) : settings.length;
   fault_gap = brief ? dice.one_of<Duration>({1s, 3s, 8s}) : 4min;
-  longest_fault = brief ? 12s : 3min;
+  longest_fault = brief ? stretch * 12s : 3min;
   change_gap = brief ? dice.one_of<Duration>({2s, 6s, 20s}) : 40min;
   longest_silence = brief ? 20s : 45min;
   const double share_of_troubles = brief ? dice.one_of({0.15, 0.4, 1.0}) : 1.0;
   for (uint8_t kind = 0; kind <= static_cast<uint8_t>(Trouble::flood); ++kind) {
     if (dice.chance(share_of_troubles)) troubles.push_back(static_cast<Trouble>(kind));
   }
+  // These two do harm only in a coincidence, which the quick set has no time to wait for.
+  if (sabotage == Sabotage::lone_controller) troubles = {Trouble::cut_from_control};
+  if (sabotage == Sabotage::forgetful_boot) {
+    troubles = {Trouble::backend_crash, Trouble::balancer_blackout, Trouble::controller_blackout};
+  }
 
   phones = dice.between(16, 40);
   gate_rows = dice.one_of({1, 64});
   notice_room = dice.one_of({2, 4096});
+  socket_room = dice.one_of({32, 256});
+  xdp = dice.chance(0.7);
   firewalls = dice.chance(0.3);
   follows_rfc_1337 = dice.chance(0.3);
   gates_come_late = dice.chance(0.2);
   middleboxes = dice.one_of({false, true});
   stamps = dice.chance(0.6);
   switches_stamps = dice.chance(0.3);
+  changes_settings = dice.chance(0.3);
   loses_store = dice.chance(0.1);
 }
 

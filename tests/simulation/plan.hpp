@@ -8,12 +8,16 @@ namespace hover::sim {
 // A fault put into the shells around the state machines on purpose, to show that the checker can fail.
 enum class Sabotage : uint8_t {
   none,
-  trusting_gate,   // Hands its kernel what it should bounce.
-  deaf_gate,       // Takes every SYN, even while it drains.
-  hasty_deadline,  // The fleet is told half of the drain deadline.
-  guessing,        // A balancer sends by the table what it should look up.
-  slow_tables,     // A table takes four seconds to build.
-  flat_weights,    // Tables ignore weights.
+  trusting_gate,    // Hands its kernel what it should bounce.
+  deaf_gate,        // Takes every SYN, even while it drains.
+  hasty_deadline,   // The fleet is told half of the drain deadline.
+  lone_controller,  // A controller that is cut off from the store is told that nothing has changed.
+  forgetful_boot,   // A backend loses its disk as it reboots.
+  guessing,         // A balancer sends by the table what it should look up.
+  slow_tables,      // A table takes four seconds to build.
+  flat_weights,     // Tables ignore weights.
+  eager_retries,    // A balancer that is starved sends every control message three times.
+  no_orphans,       // A gate's process sends no resets.
 };
 
 // What is asked for on the command line.
@@ -33,6 +37,7 @@ enum class Trouble : uint8_t {
   gate_crash,
   gate_pause,
   deaf_server,
+  blocked_data_port,
   controller_crash,
   controller_pause,
   controller_blackout,
@@ -42,6 +47,8 @@ enum class Trouble : uint8_t {
   cut_from_control,
   bad_fabric,
   bad_internet,
+  starvation,
+  general_starvation,
   rehash,
   flood,
 };
@@ -53,12 +60,16 @@ constexpr uint32_t number_of(Ipv4 address) { return address.value % max_hosts; }
 inline constexpr Ipv4 router_address = host(1);
 inline constexpr Ipv4 store_address = host(2);
 
+inline constexpr uint16_t first_port = 5222;
+inline constexpr uint16_t second_port = 443;  // The operator adds and removes it.
+
 // What one seed makes of the fleet and its day.
 struct Plan {
   Plan(const Settings& settings, Dice& dice);
 
   Sabotage sabotage;
   FleetConfig fleet;
+  FleetConfig node_file;  // The fleet.toml of balancers and gates, whose settings may be missing or wrong.
   SigningKey signing{{7}};
   NodeKeys keys;
   std::vector<Ipv4> backends;  // The last is a spare.
@@ -74,12 +85,15 @@ struct Plan {
   uint32_t phones;
   uint32_t gate_rows;  // With one, the SYN cache overflows at nine handshakes.
   size_t notice_room;  // Further notices are lost until the gate's process reads these.
+  size_t socket_room;  // Datagrams.
+  bool xdp;            // Balancers forward while their process is paused or starved.
   bool firewalls;
   bool follows_rfc_1337;
   bool gates_come_late;  // The servers answer the first SYNs themselves.
   bool middleboxes;
   bool stamps;
   bool switches_stamps;
+  bool changes_settings;
   bool loses_store;  // At the end, the store goes back to an old or empty disk.
 };
 

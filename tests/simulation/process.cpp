@@ -5,10 +5,8 @@ namespace hover::sim {
 Process::Process(World& shared, Ipv4 address) : world(shared), clock(shared.time, shared.dice), address_(address) {
   world.network.attach(address, [this](Port port, Ipv4 source, Bytes bytes) {
     if (intercept(port, source, bytes)) return;
-    if (runs()) return receive(port, source, bytes);
-    if (up_ && unread_.size() < socket_buffer) {
-      unread_.emplace_back([this, port, source, kept = std::move(bytes)]() mutable { receive(port, source, kept); });
-    }
+    const Queue queue = queue_for(port, bytes);
+    offer(queue, [this, port, source, kept = std::move(bytes)]() mutable { receive(port, source, kept); });
   });
 }
 
@@ -21,9 +19,9 @@ void Process::start(Disk disk) {
 void Process::kill() {
   world.time.trace("{} is killed", address_);
   ++life_;
-  up_ = paused_ = false;
-  overdue_.clear();
-  unread_.clear();
+  up_ = paused_ = serving_ = false;
+  lines_ = {};
+  backlog_ = 0;
 }
 
 void Process::pause() {
@@ -31,27 +29,65 @@ void Process::pause() {
   paused_ = up_;
 }
 
-// A process that wakes may look at its timers or at its sockets first.
+// A process that wakes may look at its timers or at any socket first.
 void Process::resume() {
   world.time.trace("{} resumes", address_);
   paused_ = false;
-  std::array backlogs = {std::exchange(overdue_, {}), std::exchange(unread_, {})};
-  if (world.dice.chance(0.5)) std::ranges::reverse(backlogs);
-  for (const auto& backlog : backlogs) {
-    for (const Action& action : backlog) action();
-  }
+  turn_ = world.dice.below(lines_.size());
+  serve_later();
 }
 
-void Process::after(Duration delay, Action action) {
-  world.time.after(delay, [this, life = life_, due = std::move(action)]() mutable {
-    if (life != life_ || !up_) return;
-    if (paused_) return overdue_.push_back(std::move(due));
-    due();
+void Process::set_cost(Duration cost) {
+  world.time.trace("{} starves at {} us a message", address_, cost / 1us);
+  cost_ = cost;
+}
+
+void Process::enqueue(Queue queue, Action work) {
+  Line& line = lines_.at(static_cast<size_t>(queue));
+  if (queue != Queue::timers && line.waiting.size() >= world.plan.socket_room) {
+    line.overflowed = true;
+    ++world.tally["datagrams that found a full socket"];
+    return;
+  }
+  line.waiting.push_back(std::move(work));
+  ++backlog_;
+  serve_later();
+}
+
+void Process::serve_later() {
+  if (paused_ || backlog_ == 0 || std::exchange(serving_, true)) return;
+  world.time.after(free_at_ - world.time.now(), [this, life = life_] {
+    if (life == life_) serve();
   });
 }
 
+void Process::serve() {
+  serving_ = false;
+  if (paused_ || backlog_ == 0) return;
+  while (lines_.at(++turn_ % lines_.size()).waiting.empty()) continue;
+  do_next(lines_.at(turn_ % lines_.size()));
+  serve_later();
+}
+
+void Process::do_next(Line& line) {
+  Action work = std::move(line.waiting.front());
+  line.waiting.pop_front();
+  --backlog_;
+  free_at_ = std::max(free_at_, world.time.now()) + cost_;
+  work();
+}
+
+bool Process::empty_out(Queue queue) {
+  Line& line = lines_.at(static_cast<size_t>(queue));
+  while (!line.waiting.empty()) do_next(line);
+  return std::exchange(line.overflowed, false);
+}
+
 void Process::send(Port port, std::vector<Datagram> datagrams) {
-  for (Datagram& datagram : datagrams) world.network.send(address_, datagram.to, port, std::move(datagram.bytes));
+  for (Datagram& datagram : datagrams) {
+    world.network.send(address_, datagram.to, datagram.port == data_port ? Port::data : port,
+                       std::move(datagram.bytes));
+  }
 }
 
 }  // namespace hover::sim

@@ -68,7 +68,7 @@ void ServerKernel::open(const Incoming& in, const Terms& terms) {
 void ServerKernel::accept(Entry& entry, const Incoming& in) {
   entry.tag = in.window;
   entry.whole = true;
-  world_.calls.accepted(entry.tag, address_, entry.socket.isn());
+  world_.calls.accepted(entry.tag, address_, entry.socket.isn(), entry.stamped);
 }
 
 // Plays the server and sends what the socket has to say. Returns the next socket.
@@ -101,7 +101,7 @@ void ServerKernel::tick() {
       socket.close(now);
     } else {
       ++world_.tally["connections that a server aborted"];
-      world_.calls.release(found->second.tag);
+      world_.calls.aborted(found->second.tag);
       socket.abort(now);
     }
   }
@@ -148,7 +148,7 @@ bool ServerKernel::destroy_socket(const Flow& flow) {
   if (found == sockets_.end()) return false;
   world_.time.trace("{} destroys the socket of port {}", address_, flow.phone_port);
   world_.changes.closed_by_gate(address_);
-  world_.calls.release(found->second.tag);
+  world_.calls.aborted(found->second.tag);
   ++world_.tally["connections closed at a deadline"];
   found->second.socket.abort(clock_.now());
   serve(found);

@@ -16,13 +16,19 @@ class Streak {
   Instant since_ = Instant::max();
 };
 
-// What the faults leave possible, and so what the checkers may demand. The arrays are by host number.
+using Streaks = std::array<Streak, max_hosts>;  // By host number.
+
+// What the faults leave possible, and so what the checkers may demand.
 struct Survey {
-  // A balancer or gate runs, and is linked with a controller that is linked with the store.
-  std::array<Streak, max_hosts> in_touch;
+  // A balancer or gate keeps up, and is linked with a controller that is linked with the store.
+  Streaks in_touch;
   // A backend runs, no packet is being lost at random, no balancer has just come or gone, and each balancer that gets
   // traffic has a way to it, direct or by a peer.
-  std::array<Streak, max_hosts> served;
+  Streaks served;
+  // The same by direct links alone, with its kernel running but perhaps not its gate, and the balancers in touch.
+  Streaks carried;
+  // A gate runs, with time for its work.
+  Streaks keeps_up;
 };
 
 }  // namespace hover::sim

@@ -8,6 +8,7 @@ namespace {
 
 // A crashed backend stops getting SYNs within this, and so does one whose state the balancers have yet to poll.
 constexpr Duration health_time = 2s;
+constexpr Duration recovery_time = 5s;
 
 class Trial {
  public:
@@ -25,9 +26,10 @@ class Trial {
     world_.time.trace("the faults stop");
     faults_.stop();
     staff_.stop();
-    await_rest();
+    await_rest(recovery_time);
     if (world_.plan.loses_store) lose_store(world_.dice.chance(0.5) ? old_store : MemoryStore{});
     hear_every_phone();
+    await_overdue_drains();
     if (world_.dice.chance(0.3)) crash_one_backend();
     world_.time.run_for(health_time);
     await_rest();
@@ -44,8 +46,8 @@ class Trial {
     }
   }
 
-  void await_rest() {
-    await(15s, [&] { return find_unrest(fleet_, staff_); });
+  void await_rest(Duration limit = 15s) {
+    await(limit, [&] { return find_unrest(fleet_, staff_); });
   }
 
   // The controllers must find the set among the balancers, and build on that.
@@ -69,15 +71,26 @@ class Trial {
         if (!phone.is_done() && world_.calls.promised(phone.tag())) {
           return Violation(1, "call {} fails the final check", phone.tag());
         }
+        if (!phone.is_done() && world_.calls.is_owed_reset(phone.tag())) {
+          return Violation(Violation::liveness, "call {} is never told that it is gone", phone.tag());
+        }
       }
       return std::nullopt;
     });
   }
 
+  // The fleet's watch allows them 15 s.
+  void await_overdue_drains() {
+    const auto is_late = [&](BackendNode& node) {
+      return world_.changes.is_overdue(node.address()) && node.kernel()->holds_connections();
+    };
+    while (std::ranges::any_of(fleet_.backends, is_late)) world_.time.run_for(100ms);
+  }
+
   void crash_one_backend() {
     BackendNode& node = world_.dice.pick(fleet_.backends);
-    node.power_off();
     world_.calls.crashed(node.address());
+    node.power_off();
     fleet_.survey();
   }
 

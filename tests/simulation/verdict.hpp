@@ -11,8 +11,9 @@ namespace hover::sim {
 // What a checker throws.
 class Violation : public std::runtime_error {
  public:
-  // The five promises by their numbers, and this for a fleet that does not get its work done.
-  static constexpr int liveness = 0;
+  // The five promises by their numbers, and these.
+  static constexpr int liveness = 0;  // The fleet does not get its work done.
+  static constexpr int budget = 6;    // Trouble makes it work harder.
 
   template <typename... Args>
   Violation(int broken, fmt::format_string<Args...> format, Args&&... args)

@@ -26,8 +26,8 @@ struct World {
   Instant gates_answer_from;
   Survey survey;
   Tally tally;
-  CallChecker calls{time, plan, survey, tally};
   ChangeChecker changes{time, plan, survey};
+  CallChecker calls{time, plan, survey, changes, tally};
 };
 
 }  // namespace hover::sim

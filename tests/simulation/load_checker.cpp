@@ -1,0 +1,55 @@
+#include "simulation/load_checker.hpp"
+
+#include "fleet/text.hpp"
+
+namespace hover::sim {
+namespace {
+
+constexpr Duration window = 5s;
+constexpr Duration quiet_interval = 100ms;  // Between the polls of one gate, in a fleet of up to ten.
+constexpr int most_asks = 3;
+
+}  // namespace
+
+void LoadChecker::has_members(size_t members, Instant now) {
+  if (!members_.empty()) members_.back().until = now;
+  members_.push_back({members, Instant::max()});
+}
+
+void LoadChecker::began_lookup(uint16_t phone_port) {
+  if (phone_port == 0) return asks_.clear();
+  asks_.erase(asks_.lower_bound({phone_port, 0, {}}), asks_.upper_bound({phone_port, UINT64_MAX, {}}));
+}
+
+void LoadChecker::sends(const Datagram& datagram, Instant now) {
+  Envelope envelope;
+  Reader(datagram.bytes).read(envelope);
+  const bool relayed = envelope.from != balancer_;
+  if (relayed) ++tally_["messages relayed"];
+  if (envelope.type == message_type<Poll> || envelope.type == message_type<PollAnswer>) count_poll(now);
+  if (envelope.type == message_type<Lookup> && !relayed) {
+    count_question(envelope.to, std::get<Lookup>(peek(datagram.bytes).value().message));
+  }
+}
+
+void LoadChecker::count_poll(Instant now) {
+  polls_.push_back(now);
+  while (polls_.front() <= now - window) polls_.pop_front();
+  while (!members_.empty() && members_.front().until <= now - window) members_.pop_front();
+  const size_t members = members_.empty() ? 0 : std::ranges::max(members_, {}, &Members::count).count;
+  const size_t quiet = std::max<size_t>(members, 1) * (window / quiet_interval);
+  if (polls_.size() <= 2 * quiet) return;
+  throw Violation(Violation::budget, "{} sent {} polls and relays in 5 s, and sends {} when all is quiet", balancer_,
+                  polls_.size(), quiet);
+}
+
+void LoadChecker::count_question(Ipv4 gate, const Lookup& lookup) {
+  const int asks = ++asks_[{lookup.flow.phone_port, lookup.serial >> 8, gate}];
+  if (asks == most_asks) ++tally_["gates that a lookup asked three times"];
+  if (asks > most_asks) {
+    throw Violation(Violation::budget, "{} asked {} about port {} {} times", balancer_, gate, lookup.flow.phone_port,
+                    asks);
+  }
+}
+
+}  // namespace hover::sim
