@@ -41,7 +41,7 @@ uint64_t control_drops() {
   for (std::string line; std::getline(table, line);) {
     std::istringstream words(line);
     const std::vector<std::string> fields(std::istream_iterator<std::string>(words), {});
-    if (fields[1].ends_with("00017F:17C1")) total += std::stoull(fields.back());
+    if (fields[1].ends_with("00010A:17C1")) total += std::stoull(fields.back());
   }
   return total;
 }
@@ -115,7 +115,7 @@ int run(const std::filesystem::path& root, const std::vector<std::string>& argum
   const ScaleFleet fleet{1, 1'800, 9'000'000, static_cast<uint32_t>(std::stoi(arguments.at(1)))};
   FleetConfig config = ScaleFleet{balancers, fleet.backends, fleet.connections}.config();
   config.routers.push_back(ScaleFleet::address(Role::router, 1));
-  NetNamespace::current().ip("link set lo up");
+  ScaleFleet::take_addresses();
   create_fleet(root, config);
   const KeyFolder keys(root / "fleet.toml");
   Puppets puppets(fleet, Role::balancer, load_node_keys(keys), load_signing_keys(keys).front());

@@ -16,7 +16,7 @@ int run_scale_bench(const ScaleOptions& options) {
   return Sandbox::run(folder, Sandbox::Files::removed, [&](Sandbox& /*sandbox*/) {
     std::ofstream file(options.report.empty() ? "/dev/null" : options.report);
     if (!file) throw Error("--report: cannot write {}", options.report.string());
-    NetNamespace::current().ip("link set lo up");
+    ScaleFleet::take_addresses();
     const std::filesystem::path root = folder.root / "fleet";
     create_fleet(root, options.fleet.config());
     boost::json::object report;

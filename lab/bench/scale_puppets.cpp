@@ -5,6 +5,7 @@
 #include "fleet/ports.hpp"
 #include "fleet/set_exchange.hpp"
 #include "fleet/text.hpp"
+#include "lab/fleet/net_namespace.hpp"
 #include "os/udp.hpp"
 #include "os/wait.hpp"
 
@@ -230,6 +231,8 @@ SharedSet first_set(const ScaleFleet& fleet, const SigningKey& signing) {
 Flow ScaleFleet::flow(uint32_t backend, uint32_t number) {
   return {{phone_prefix, uint64_t{number} << 32 | backend}, 40'000, 5222};
 }
+
+void ScaleFleet::take_addresses() { NetNamespace::current().ip("link set lo up\nroute add local 10.0.0.0/8 dev lo"); }
 
 FleetConfig ScaleFleet::config() const {
   FleetConfig config{.service = {.ipv6 = *parse_address("2001:db8:5::10"), .ports = {flow(0, 0).service_port}},

@@ -16,10 +16,12 @@ struct ScaleFleet {
   uint64_t connections = 0;
   uint32_t claimants_per_bucket = 4;  // Gates that claim all of it, having answered a SYN there lately.
 
-  // Every node has a loopback address. The process under test is the first of its role.
+  // Every node but a real gate has its address on loopback. The process under test is the first of its role.
   [[nodiscard]] static Ipv4 address(Role role, uint32_t index = 0) {
-    return {0x7f010001 + (static_cast<uint32_t>(role) << 16) + index};
+    return {0x0a010001 + (static_cast<uint32_t>(role) << 16) + index};
   }
+  // Makes all those addresses local in the calling thread's network namespace.
+  static void take_addresses();
   // A backend's connections are numbered as they open.
   [[nodiscard]] static Flow flow(uint32_t backend, uint32_t number);
 

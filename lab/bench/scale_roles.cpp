@@ -65,9 +65,25 @@ Subject::Load churn(PuppetStrings& strings, double per_s) {
   };
 }
 
+// A gate's programs need an Ethernet device, so it gets a host of its own at the end of a veth pair.
+NetNamespace make_backend_host() {
+  NetNamespace host = NetNamespace::create();
+  const Ipv4 address = ScaleFleet::address(Role::gate);
+  NetNamespace::current().ip(
+      fmt::format("link add backend type veth peer name eth0 netns {}\nlink set backend up\nroute add unicast {} dev "
+                  "backend table local",
+                  host.path(), address));
+  host.ip(fmt::format("link set lo up\nlink set eth0 up\naddress add {}/8 dev eth0\nroute add default via {}", address,
+                      ScaleFleet::address(Role::router)));
+  return host;
+}
+
 // Real connections through the gate, to a server that only accepts them.
-std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config) {
-  const Fd listener(checked(socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK, 0), "open the server's socket"));
+std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config, const NetNamespace& host) {
+  const Fd listener = [&] {
+    const NetNamespace::Visit visit(host);
+    return Fd(checked(socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK, 0), "open the server's socket"));
+  }();
   const sockaddr_in6 any{.sin6_family = AF_INET6, .sin6_port = htons(config.service.ports[0])};
   checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any), "bind the server's socket");
   checked(listen(listener.get(), SOMAXCONN), "listen");
@@ -158,8 +174,9 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
 
 boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem::path& root) {
   const FleetConfig config = fleet.config();
-  Subject gate(fleet, Role::gate, root);
-  const std::vector<Fd> sockets = connect_phones(gate, config);
+  const NetNamespace host = make_backend_host();
+  Subject gate(fleet, Role::gate, root, host);
+  const std::vector<Fd> sockets = connect_phones(gate, config, host);
   gate.figures["connections"] = sockets.size() - 1;
   gate.await("the balancers to have its claims", [&] {
     const uint64_t before = gate.strings().claims;
@@ -186,6 +203,7 @@ boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem:
   gate.measure("rescue", [&](double) { wire.exchange(address, control_port, question, count_answer); },
                {{"lookups", [&] { return owned; }}});
   gate.note_memory("most_mb");
+  NetNamespace::current().ip("link delete backend");
   return gate.figures;
 }
 

@@ -19,24 +19,27 @@ std::string name_of(Role role) { return std::array{"balancer", "gate", "controll
 Command command_for(Role role, const std::filesystem::path& root) {
   Command command{{program_path("hover"), name_of(role), "--config", root / "fleet.toml", "--address",
                    to_string(ScaleFleet::address(role)), "--state-dir", root / name_of(role)}};
-  if (role == Role::controller) {
-    command.arguments.emplace_back("--bootstrap");
-  } else {
-    command.arguments.insert(command.arguments.end(), {"--threads", "1"});
-  }
+  if (role == Role::controller) command.arguments.emplace_back("--bootstrap");
+  if (role == Role::balancer)
+    command.arguments.insert(command.arguments.end(), {"--threads", "1", "--interface", "none"});
   return command;
+}
+
+Child start_in(const NetNamespace& host, const Command& command, const std::filesystem::path& log) {
+  const NetNamespace::Visit visit(host);
+  return start_logged(command, log);
 }
 
 }  // namespace
 
-Subject::Subject(const ScaleFleet& size, Role role, const std::filesystem::path& root)
+Subject::Subject(const ScaleFleet& size, Role role, const std::filesystem::path& root, const NetNamespace& host)
     : fleet(size),
       config(root / "fleet.toml"),
       keys(load_node_keys(KeyFolder(config))),
       log_(root / (name_of(role) + ".log")),
       puppets_(size, role, keys, load_signing_keys(KeyFolder(config)).front()),
       started_(now()),
-      child_(start_logged(command_for(role, root), log_)) {}
+      child_(start_in(host, command_for(role, root), log_)) {}
 
 Subject::~Subject() {
   child_.signal(SIGTERM);

@@ -6,6 +6,7 @@
 #include "daemon/config.hpp"
 #include "lab/bench/scale_puppets.hpp"
 #include "lab/fleet/child.hpp"
+#include "lab/fleet/net_namespace.hpp"
 
 namespace hover::lab {
 
@@ -16,7 +17,8 @@ class Subject {
   using Load = std::function<void(double elapsed_s)>;
 
   // `root` holds the fleet's files.
-  Subject(const ScaleFleet& size, Role role, const std::filesystem::path& root);
+  Subject(const ScaleFleet& size, Role role, const std::filesystem::path& root,
+          const NetNamespace& host = NetNamespace::current());
   ~Subject();
   Subject(const Subject&) = delete;
 
