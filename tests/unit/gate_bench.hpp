@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "daemon/bpf_frame.hpp"
 #include "support/model_host.hpp"
 #include "unit/call.hpp"
 #include "unit/frames.hpp"
@@ -165,11 +166,11 @@ struct Phone : Call {
     return fate;
   }
 
-  // What the backend has sent it since the last call. Other phones' packets are lost.
+  // What the backend has sent it since the last call. Bounces and other phones' packets are lost.
   std::vector<Packet> hear() {
     std::vector<Packet> packets;
     for (Bytes& bytes : bench.take_sent()) {
-      if (parsed(bytes).outbound_flow() != flow) continue;
+      if (is_tunnelled(bytes.data(), Bench::balancer) || parsed(bytes).outbound_flow() != flow) continue;
       EXPECT_EQ(checksum_error(bytes), 0);
       packets.push_back(parsed(bytes));
       last_heard = std::move(bytes);

@@ -7,10 +7,14 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <latch>
+#include <thread>
+
 #include "daemon/bpf_frame.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "os/routing.hpp"
 #include "os/socket.hpp"
+#include "os/wait.hpp"
 
 namespace hover::testing {
 namespace {
@@ -21,6 +25,12 @@ constexpr std::array<uint8_t, 6> own_mac = {2, 0, 0, 0, 0, 1};
 GatePrograms& loaded_programs() {
   static GatePrograms programs(0, {});
   return programs;
+}
+
+void stay_on(int core) {
+  cpu_set_t one{};
+  CPU_SET(core, &one);
+  checked(sched_setaffinity(0, sizeof one, &one), "stay on one core");
 }
 
 Fd open_tap(const std::string& name) {
@@ -38,11 +48,17 @@ Fd open_tap(const std::string& name) {
   return tap;
 }
 
-Fd connect_to_loopback(int type, uint16_t port, bool from_that_port) {
+// With no port, the socket is connected to itself.
+Fd connect_to_loopback(int type, uint16_t port = 0) {
   Fd fd(checked(::socket(AF_INET, type, 0), "open a socket"));
-  const sockaddr_in name = socket_address({INADDR_LOOPBACK}, port);
-  if (from_that_port) checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
-  checked(connect(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "connect");
+  sockaddr_in name = socket_address({INADDR_LOOPBACK}, port);
+  auto* any_name = reinterpret_cast<sockaddr*>(&name);
+  socklen_t size = sizeof name;
+  if (port == 0) {
+    checked(bind(fd.get(), any_name, size), "bind");
+    checked(getsockname(fd.get(), any_name, &size), "read a socket's port");
+  }
+  checked(connect(fd.get(), any_name, size), "connect");
   return fd;
 }
 
@@ -52,9 +68,7 @@ KernelBench::Isolation::Isolation()
     : outside_(checked(open("/proc/thread-self/ns/net", O_RDONLY), "find this namespace")) {
   checked(unshare(CLONE_NEWNET), "make a network namespace, which takes root");
   sched_getaffinity(0, sizeof cores_, &cores_);
-  cpu_set_t one{};
-  CPU_SET(sched_getcpu(), &one);
-  sched_setaffinity(0, sizeof one, &one);
+  stay_on(sched_getcpu());
 }
 
 KernelBench::Isolation::~Isolation() {
@@ -62,17 +76,23 @@ KernelBench::Isolation::~Isolation() {
   setns(outside_.get(), CLONE_NEWNET);
 }
 
+void KernelBench::Isolation::move_to_core(int index) const {
+  int core = 0;
+  for (int left = index % CPU_COUNT(&cores_); !CPU_ISSET(core, &cores_) || left-- > 0;) ++core;
+  stay_on(core);
+}
+
 KernelBench::KernelBench()
     : programs(loaded_programs()),
       tap_(open_tap(device)),
       options_{.fleet = {.service = test_service}, .address = self, .interface = device} {
   DeviceRouting("lo").bring_up(65'536, 1000);
-  barrier_ = connect_to_loopback(SOCK_DGRAM, 1, true);
   for (const char* scope : {"all", device}) set_sysctl(fmt::format("net/ipv4/conf/{}/rp_filter", scope), 0);
   DeviceRouting routing(device);
   routing.bring_up(1500, 1000);
   routing.add_address(Address::of(self));
-  for (const Address& peer : {Address::of(balancer), Address::of(router), Call(0).flow.phone, Call(1).flow.phone}) {
+  for (const Address& peer : {Address::of(balancer), Address::of(router), Call(0).flow.phone, Call(1).flow.phone,
+                              probe_flow(true, 0).phone, probe_flow(false, 0).phone}) {
     routing.capture_to(peer);
   }
   begin();
@@ -81,12 +101,14 @@ KernelBench::KernelBench()
 
 uint64_t KernelBench::clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }
 
-// Each of a packet's steps queues the next behind what is there already.
-void KernelBench::settle() const {
+// Each of a packet's steps queues the next behind what is there already. The core's queue is the whole host's, so a
+// datagram can be lost.
+void KernelBench::settle() {
+  const Fd barrier = connect_to_loopback(SOCK_DGRAM);
   for (int step = 0; step <= static_cast<int>(Step::opened); ++step) {
     char byte = 0;
-    checked(send(barrier_.get(), &byte, 1, 0), "send on loopback");
-    checked(recv(barrier_.get(), &byte, 1, 0), "receive on loopback");
+    checked(send(barrier.get(), &byte, 1, 0), "send on loopback");
+    if (wait_readable({barrier.get()}, 1s) != 0) checked(recv(barrier.get(), &byte, 1, 0), "receive on loopback");
   }
 }
 
@@ -104,11 +126,34 @@ size_t KernelBench::accept_all() {
   }
 }
 
-size_t KernelBench::inject(const Bytes& packet) {
+void KernelBench::write_frame(const Bytes& packet) const {
   Bytes frame = in_ethernet(packet);
   std::ranges::copy(own_mac, frame.begin());
   checked(::write(tap_.get(), frame.data(), frame.size()), "write to the TAP device");
+}
+
+size_t KernelBench::inject(const Bytes& packet) {
+  write_frame(packet);
   settle();
+  return accept_all();
+}
+
+size_t KernelBench::inject_on_many_cores(const Bytes& packet, const std::function<void()>& meanwhile) {
+  constexpr int others = 3;
+  std::latch ready(others + 1);
+  std::vector<std::jthread> threads;
+  threads.reserve(others);
+  for (int other = 1; other <= others; ++other) {
+    threads.emplace_back([&, core = sched_getcpu() + other] {
+      isolation_.move_to_core(core);
+      ready.arrive_and_wait();
+      for (int copy = 0; copy < 20; ++copy) write_frame(packet);
+      settle();
+    });
+  }
+  ready.arrive_and_wait();
+  meanwhile();
+  threads.clear();
   return accept_all();
 }
 
@@ -153,7 +198,7 @@ void KernelBench::set_listener(Listener listener) {
   checked(bind(listener_.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
   checked(listen(listener_.get(), listener == Listener::full ? 0 : 100), "listen");
   if (listener != Listener::full) return;
-  queued_ = connect_to_loopback(SOCK_STREAM, test_service.ports[0], false);
+  queued_ = connect_to_loopback(SOCK_STREAM, test_service.ports[0]);
   settle();
 }
 

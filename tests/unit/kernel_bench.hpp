@@ -18,7 +18,7 @@ class KernelBench final : public Bench {
 
   [[nodiscard]] GateView view() const override { return programs.view(); }
   uint64_t clock_ms() override;
-  SocketView socket(const Flow& flow) override { return programs.look(test_service.address_for(flow), flow); }
+  SocketView socket(const Flow& flow) override { return programs.look(test_service.address_for(flow), flow).socket; }
   std::vector<Notice> take_notices() override { return programs.take_notices(); }
   Fate take_in(Ipv4 source, Bytes& datagram) override;
   std::vector<Bytes> take_sent() override;
@@ -35,8 +35,12 @@ class KernelBench final : public Bench {
 
   // Hands the device a bare IP packet. Returns how many connections the server got.
   size_t inject(const Bytes& packet);
-  [[nodiscard]] int server_fd(const Flow& flow) const { return accepted_.at(flow).fd.get(); }
+  // The same, with many copies that race each other and `meanwhile`.
+  size_t inject_on_many_cores(const Bytes& packet, const std::function<void()>& meanwhile);
+  static void settle();
+  size_t accept_all();
   [[nodiscard]] int listener_fd() const { return listener_.get(); }
+  [[nodiscard]] int server_fd(const Flow& flow) const { return accepted_.at(flow).fd.get(); }
   [[nodiscard]] Wiring& wiring() { return wiring_; }
 
   GatePrograms& programs;
@@ -48,6 +52,9 @@ class KernelBench final : public Bench {
     Isolation();
     ~Isolation();
 
+    // Moves the calling thread to the `index`th of the cores that the process may use, counting round.
+    void move_to_core(int index) const;
+
    private:
     Fd outside_;
     cpu_set_t cores_{};
@@ -57,12 +64,10 @@ class KernelBench final : public Bench {
     std::string received;
   };
 
-  void settle() const;
-  size_t accept_all();
+  void write_frame(const Bytes& packet) const;
 
   Isolation isolation_;
   Fd tap_;
-  Fd barrier_;
   NodeOptions options_;
   Wiring wiring_{options_, programs};
   Fd listener_;

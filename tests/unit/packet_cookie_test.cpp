@@ -1,0 +1,258 @@
+// A handshake needs no memory: the cookie, the options that it holds, and the bounded records beside it.
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <thread>
+
+#include "unit/gate_bench.hpp"
+
+namespace hover::testing {
+namespace {
+
+uint32_t below(uint32_t limit) { return *rc::gen::resize(100, rc::gen::inRange(0U, limit)); }
+
+// A balancer reads the backend, and a gate's next release opens what this one answered. These come from a separate
+// program.
+TEST(Cookie, IsLaidOutAsReleased) {
+  struct Row {
+    uint64_t hash;
+    uint32_t backend, seal;
+    uint8_t offer;
+    uint32_t phone_isn, cookie;
+  };
+  for (const auto [hash, backend, seal, offer, phone_isn, cookie] : std::vector<Row>{
+           {0x5108e469bf4b2b51, 0, 0, 0x00, 0, 0x6c7ccfbf},
+           {0x5108e469bf4b2b51, 5000, 777, 0xb9, 123456789, 0x91d02b06},
+           {0x63cfdfb1633fbeb9, 16383, 1023, 0xff, 4294967295, 0xb07e579c},
+       }) {
+    EXPECT_EQ((Cookie{backend_id(backend), seal, offer}.write({hash}, phone_isn)), cookie);
+    const Cookie read = Cookie::read(cookie, {hash}, phone_isn);
+    EXPECT_EQ(std::tuple(index_of(read.backend), read.seal, read.offer), std::tuple(backend, seal, offer));
+  }
+}
+
+// A gate that takes cookies that its cache does not know.
+struct Cookies : ::testing::Test {
+  Cookies() {
+    bench.begin();
+    bench.view().be_unsure_until(UINT64_MAX / 2);
+  }
+
+  [[nodiscard]] bool finishes(FlowHash hash, uint32_t seq, uint32_t ack, bool keepalive, uint64_t now_ms) const {
+    return find_finish(bench.view(), hash, {Proof::seq_and_ack, seq, ack}, keepalive, now_ms).valid;
+  }
+
+  // Of `trials` random segments.
+  uint32_t count_opened(uint64_t trials, bool keepalive) {
+    uint32_t count = 0;
+    const uint64_t now_ms = bench.clock_ms();
+    for (uint64_t trial = 0; trial < trials; ++trial) {
+      const uint64_t numbers = remix(2 * trial + 1);
+      count += finishes({remix(2 * trial)}, numbers, numbers >> 32, keepalive, now_ms) ? 1 : 0;
+    }
+    return count;
+  }
+
+  ModelBench bench;
+};
+
+// A gate that is upgraded in place must open what its predecessor answered. This value was recorded from the product.
+TEST_F(Cookies, TheSealIsMadeAsReleased) {
+  EXPECT_EQ(cookie_for(bench.tables(), {0x5108e469bf4b2b51}, {.isn = 123'456'789, .offer = 0xb9}, 1'000'000'000),
+            3'737'582'598);
+}
+
+RC_GTEST_FIXTURE_PROP(Cookies, OneIsGoodFor35MinutesWheneverItIsMade, (uint64_t flow, uint32_t isn, uint8_t offer)) {
+  const FlowHash hash{remix(flow)};
+  const uint64_t period = below(3) * uint64_t{65'535} / 2;  // The last is where its number wraps.
+  const uint64_t made_ms =
+      period * cookie_lifetime_ms + *rc::gen::element(0U, below(cookie_lifetime_ms), cookie_lifetime_ms - 1);
+  const uint32_t cookie = cookie_for(bench.tables(), hash, {.isn = isn, .offer = offer}, made_ms);
+  for (const uint32_t age_ms : {0U, below(cookie_lifetime_ms), cookie_lifetime_ms}) {
+    const Finish finish =
+        find_finish(bench.view(), hash, {Proof::seq_and_ack, isn + 1, cookie + 1}, false, made_ms + age_ms);
+    RC_ASSERT(finish.valid && finish.offer == offer && finish.phone_isn == isn);
+  }
+}
+
+RC_GTEST_FIXTURE_PROP(Cookies, NoOtherBackendAcceptsOneAndABalancerKnowsWhomToAsk, (uint64_t flow, uint32_t isn)) {
+  const FlowHash hash{remix(flow)};
+  const BackendId owner = bench.tables().id = backend_id(below(max_backends));
+  const uint32_t cookie = cookie_for(bench.tables(), hash, {.isn = isn}, bench.clock_ms());
+  std::vector<BackendId> takers;
+  for (uint32_t id = 0; id < max_backends; ++id) {
+    bench.tables().id = backend_id(id);
+    if (finishes(hash, isn + 1, cookie + 1, false, bench.clock_ms())) takers.push_back(backend_id(id));
+  }
+  RC_ASSERT(takers == std::vector{owner});
+
+  for (const uint32_t seq : {isn + 1, isn}) {
+    bool asked = false;
+    for_each_cookie_owner(hash, {.seq = seq, .ack = cookie + 1, .flags = tcp::ack},
+                          [&](BackendId id) { asked = asked || id == owner; });
+    RC_ASSERT(asked);
+  }
+}
+
+// Two periods are tried, each with a seal of ten bits. The tolerances here are four standard deviations.
+TEST_F(Cookies, OneIn512OfAnotherBootsPassesWhileTheCacheIsUnsure) {
+  double passed = 0;
+  for (uint64_t trial = 0; trial < 1 << 19; ++trial) {
+    bench.tables().life = remix(2 * trial);
+    const uint32_t cookie = cookie_for(bench.tables(), {remix(trial)}, {}, bench.clock_ms());
+    bench.tables().life = remix(2 * trial + 1);
+    passed += finishes({remix(trial)}, 1, cookie + 1, false, bench.clock_ms()) ? 1 : 0;
+  }
+  RecordProperty("passed", std::to_string(passed));
+  EXPECT_NEAR(passed, 1024, 4 * 32);
+}
+
+TEST_F(Cookies, OneRandomAckInFourMillionOpensASocketWhileTheCacheIsUnsureAndOtherwiseNone) {
+  EXPECT_THAT(count_opened(1 << 25, true), ::testing::AllOf(::testing::Ge(1), ::testing::Le(8 + 11)));
+  bench.tables().unsure_until_ms.set(0);
+  EXPECT_EQ(count_opened(1 << 25, true), 0);
+}
+
+// It takes a few minutes, and prints the chances to within 3%.
+TEST_F(Cookies, DISABLED_MeasureRandomAcks) {
+  constexpr uint64_t trials = 1ULL << 32;
+  fmt::print("of {}: bare {}, with data {}\n", trials, count_opened(trials, true), count_opened(trials, false));
+  bench.tables().unsure_until_ms.set(0);
+  for (uint64_t fake = 0; fake < 1'000'000; ++fake) {
+    const FlowHash hash{remix(~fake)};
+    std::ignore = bench.view().syns(hash).add(
+        Handshake::named(hash, 0).in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms());
+  }
+  fmt::print("with a full cache that is sure: {}\n", count_opened(trials, true));
+}
+
+RC_GTEST_PROP(Offer, NeverComesBackAsMoreThanWasOfferedOrThanTheKernelRefuses,
+              (bool ipv4, bool sack, bool timestamps, bool ecn)) {
+  const uint16_t least = ipv4 ? 536 : 1220;
+  const Offer asked{static_cast<uint16_t>(below(*rc::gen::element(1600U, 65'536U))),
+                    static_cast<uint8_t>(*rc::gen::element(uint32_t{Offer::no_scale}, below(15), below(15))), sack,
+                    timestamps, ecn};
+  const Offer kept = Offer::unpack(asked.pack(ipv4), ipv4);
+  RC_ASSERT(kept.mss >= least && kept.mss <= std::max(asked.mss, least));
+  RC_ASSERT(kept.scale ==
+            (asked.scale == Offer::no_scale || !sack ? Offer::no_scale : std::min<uint8_t>(asked.scale, 13)));
+  RC_ASSERT(kept.sack == sack && kept.timestamps == timestamps && kept.ecn == ecn);
+}
+
+TEST(Offer, CommonSegmentSizesLoseLittle) {
+  for (const auto& [ipv4, asked, kept] : std::vector<std::tuple<bool, uint16_t, int>>{{true, 8960, 1420},
+                                                                                      {true, 1460, 1420},
+                                                                                      {true, 1420, 1420},
+                                                                                      {true, 1419, 1360},
+                                                                                      {true, 1360, 1360},
+                                                                                      {true, 1240, 1240},
+                                                                                      {true, 1239, 536},
+                                                                                      {true, 0, 536},
+                                                                                      {false, 1440, 1400},
+                                                                                      {false, 1340, 1340},
+                                                                                      {false, 1220, 1220},
+                                                                                      {false, 0, 1220}}) {
+    EXPECT_EQ(Offer::unpack(Offer{.mss = asked}.pack(ipv4), ipv4).mss, kept) << asked;
+  }
+}
+
+RC_GTEST_PROP(BarePacket, IsWholeAndSaysWhatItWasGiven,
+              (const std::array<uint32_t, 4>& words, uint8_t offer, bool ipv4, bool to_phone)) {
+  const Flow flow = Call(2 * below(30'000) + (ipv4 ? 0 : 1)).flow;
+  const auto [seq, ack, timestamp, echo] = words;
+  const Offer options = Offer::unpack(offer, ipv4);
+  const BarePacket bare(
+      test_service.address_for(flow), flow,
+      {seq, ack, timestamp, echo, options, 7, tcp::syn | tcp::ack, static_cast<uint8_t>(below(256)), to_phone});
+  const ByteView bytes(bare.data(), bare.size());
+  const Packet packet = parsed(bytes);
+  RC_ASSERT(checksum_error(bytes) == 0 && (!ipv4 || checksum(add_words(0, bytes.data(), 20)) == 0));
+  RC_ASSERT((to_phone ? packet.outbound_flow() : packet.inbound_flow()) == flow);
+  RC_ASSERT(packet.seq == seq && packet.ack == ack && packet.length == bytes.size() && packet.payload_size() == 0U);
+  RC_ASSERT(!options.timestamps || (packet.timestamp == timestamp && packet.timestamp_echo == echo));
+  const Offer read = offer_in(bytes);
+  RC_ASSERT(read.mss == options.mss && read.scale == options.scale && read.sack == options.sack &&
+            read.timestamps == options.timestamps);
+}
+
+Handshake answered_at(uint64_t number, uint64_t time_ms) {
+  return Handshake::named({remix(number)}, 0).in(Handshake::State::answered, time_ms);
+}
+
+bool holds(const SynRow& row, uint64_t number, uint64_t now_ms) {
+  return row.find(answered_at(number, 0), now_ms).state() != Handshake::State::none;
+}
+
+TEST(SynRow, AFullRowLosesItsOldestAndSaysForHowLong) {
+  constexpr uint64_t start_ms = (1 << 23) - 4;  // The entries' times wrap.
+  SynRow row{};
+  for (uint32_t i = 0; i < SynRow::ways; ++i)
+    EXPECT_EQ(row.add(answered_at(i, start_ms + i), start_ms + i).lost_for_ms, 0);
+  EXPECT_EQ(row.add(answered_at(8, start_ms + 100), start_ms + 100).lost_for_ms, cookie_lifetime_ms - 100);
+  for (uint32_t i = 0; i <= SynRow::ways; ++i) EXPECT_EQ(holds(row, i, start_ms + 100), i != 0);
+
+  row.forget(answered_at(5, 0));
+  EXPECT_EQ(row.add(answered_at(9, start_ms + 100), start_ms + 100).lost_for_ms, 0);
+  EXPECT_EQ(row.add(answered_at(10, start_ms + 1), start_ms + 1 + cookie_lifetime_ms).lost_for_ms, 0)
+      << "one has expired";
+}
+
+TEST(SynRow, AnEntryFromACoreWhoseClockIsAheadCountsAndASweptOneNeverComesBack) {
+  SynRow row{};
+  ASSERT_TRUE(row.add(answered_at(1, 1005), 1005).added);
+  EXPECT_EQ(row.sweep(1000), 1);
+  EXPECT_EQ(row.sweep(1005 + cookie_lifetime_ms - 1), 1);
+  EXPECT_EQ(row.sweep(1005 + cookie_lifetime_ms), 0);
+  EXPECT_FALSE(holds(row, 1, 1005 + (1 << 23)));
+}
+
+TEST(SynRow, CoresThatShareARowLoseNothingInSilence) {
+  SynRow row{};
+  std::atomic<uint32_t> missing = 0;
+  std::vector<std::jthread> cores;
+  for (uint64_t core = 0; core < 4; ++core) {
+    cores.emplace_back([&, core] {
+      for (uint64_t number = core; number < 400'000; number += 4) {
+        if (!row.add(answered_at(number, 1), 1).added) continue;
+        row.sweep(1);
+        missing += holds(row, number, 1) ? 0 : 1;
+        row.forget(answered_at(number, 1));
+      }
+    });
+  }
+  cores.clear();
+  EXPECT_EQ(missing, 0);
+  EXPECT_EQ(row.sweep(1), 0);
+}
+
+TEST(GraveRow, AConnectionHasOneGraveAndTheOldestGoesFirst) {
+  const FlowHash hash{remix(1)};
+  constexpr uint32_t start_ms = -10'000;  // The times wrap.
+  GraveRow row;
+  const auto bury = [&](uint32_t cookie, uint32_t seconds) {
+    row.add({.flow_tag = Grave::tag_for(hash), .cookie = cookie, .made_at_ms = start_ms + 1000 * seconds});
+  };
+  for (uint32_t cookie = 0; cookie < GraveRow::ways; ++cookie) bury(cookie, 4 * cookie);
+  for (int again = 0; again < 10; ++again) bury(0, 20);
+  bury(4, 21);
+  for (uint32_t cookie = 0; cookie <= 4; ++cookie) EXPECT_EQ(row.has_spent(hash, cookie), cookie != 1) << cookie;
+  EXPECT_FALSE(row.has_spent({remix(2)}, 0));
+}
+
+TEST(Position, AnIdleConnectionFitsOneStrangerIn2To30) {
+  const SocketView socket{.state = SocketState::open,
+                          .window = 65'536,
+                          .buffer = 131'072,
+                          .bytes_received = 1 << 20,
+                          .bytes_acked = 1 << 20};
+  double seqs = 0;
+  double acks = 0;
+  for (int32_t offset = -(1 << 20); offset < 1 << 20; ++offset) {
+    seqs += socket.owns({Proof::seq_and_ack, static_cast<uint32_t>(offset), 0}) ? 1 : 0;
+    acks += socket.owns({Proof::seq_and_ack, 0, static_cast<uint32_t>(offset)}) ? 1 : 0;
+  }
+  EXPECT_NEAR(64 - std::log2(seqs * acks), 30.4, 0.1);
+}
+
+}  // namespace
+}  // namespace hover::testing

@@ -1,0 +1,161 @@
+// A stamp names its backend, never goes back, and gives the kernel the echo that its loss recovery needs.
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "packet/echo.hpp"
+#include "packet/handshake.hpp"
+
+namespace hover {
+namespace {
+
+// rapidcheck favours small numbers, and a hash has none.
+FlowHash any_hash() { return {remix(*rc::gen::arbitrary<uint64_t>())}; }
+uint32_t below(uint32_t limit) { return *rc::gen::resize(100, rc::gen::inRange(0U, limit)); }
+
+// Gates and balancers of every release must agree on these. They come from a separate program.
+TEST(Stamp, IsLaidOutAsReleased) {
+  struct Row {
+    uint64_t hash;
+    uint32_t backend, count, timestamp;
+  };
+  for (const auto [hash, backend, count, timestamp] : std::vector<Row>{
+           {0x5108e469bf4b2b51, 0, 0, 0x1db02b51},
+           {0x5108e469bf4b2b51, 5000, 63, 0x053ff8d9},
+           {0x5108e469bf4b2b51, 5000, 64, 0x453038d9},
+           {0x63cfdfb1633fbeb9, 16383, 255, 0xfb8fc146},
+       }) {
+    EXPECT_EQ((Stamp{backend_id(backend), count}.write({hash})), timestamp);
+  }
+}
+
+RC_GTEST_PROP(Stamp, ReadsBackAsItWasWritten, ()) {
+  const FlowHash hash = any_hash();
+  const Stamp stamp{backend_id(below(max_backends)), below(Stamp::counts)};
+  const uint32_t timestamp = stamp.write(hash);
+  RC_PRE(timestamp != 0U);
+  RC_ASSERT(Stamp::is_one(timestamp, hash));
+  RC_ASSERT(Stamp::read(timestamp, hash).backend == stamp.backend);
+  RC_ASSERT(Stamp::read(timestamp, hash).count == stamp.count);
+}
+
+RC_GTEST_PROP(Stamp, AnyAdvanceOfUnder128MovesItForward, ()) {
+  const FlowHash hash = any_hash();
+  const BackendId backend = backend_id(below(max_backends));
+  uint32_t backward = 0;
+  for (uint32_t count = 0; count < Stamp::counts; ++count) {
+    for (uint32_t advance = 1; advance < 128; ++advance) {
+      backward += after(Stamp{backend, count + advance}.write(hash), Stamp{backend, count}.write(hash)) ? 0 : 1;
+    }
+  }
+  RC_ASSERT(backward == 0U);
+}
+
+RC_GTEST_PROP(Stamp, ASynAcksComesBeforeEverySocketsFirstAndProvesNoConnection, (uint64_t life)) {
+  const FlowHash hash = any_hash();
+  const auto tables = std::make_unique<GateTables>();
+  tables->life = life;
+  tables->has_id = true;
+  tables->id = backend_id(below(max_backends));
+  const uint32_t first = Stamp{tables->id, 0}.write(hash);
+  RC_PRE(first != 0U);
+  RC_ASSERT(after(first, handshake_stamp(*tables, hash)));
+  RC_ASSERT(!is_past_handshake(*tables, hash, handshake_stamp(*tables, hash)));
+  RC_ASSERT(is_past_handshake(*tables, hash, first));
+}
+
+// Each run crosses a carry into the check, or the clock's wrap.
+RC_GTEST_PROP(Stamp, AnUnstampedClockNeverPassesForOneAndNeverGoesBack, ()) {
+  const FlowHash hash = any_hash();
+  const uint32_t carry = *rc::gen::element(0U, below(4096) << 20);
+  uint32_t nudged = 0;
+  uint32_t faults = 0;
+  for (uint32_t clock = carry - 3000; clock != carry + 3000; ++clock) {
+    const uint32_t sent = unstamped(clock, hash);
+    nudged += clock - sent;
+    faults += Stamp::is_one(sent, hash) || clock - sent > 1 || after(unstamped(clock - 1, hash), sent) ? 1 : 0;
+  }
+  RC_ASSERT(faults == 0U);
+  RC_ASSERT(nudged >= 3U && nudged <= 7U);
+}
+
+TEST(Stamp, OneRandomEchoIn1024PassesTheCheckAndOneIn16MillionNamesAGivenBackend) {
+  constexpr uint64_t trials = 1 << 24;
+  double passed = 0;
+  double named = 0;
+  for (uint64_t trial = 0; trial < trials; ++trial) {
+    const FlowHash hash{remix(2 * trial)};
+    const auto echo = static_cast<uint32_t>(remix(2 * trial + 1));
+    if (!Stamp::is_one(echo, hash)) continue;
+    ++passed;
+    named += index_of(Stamp::read(echo, hash).backend) < 1800 ? 1 : 0;
+  }
+  RecordProperty("passed", std::to_string(passed));
+  RecordProperty("named_one_of_1800", std::to_string(named));
+  EXPECT_NEAR(passed, 16'384, 4 * 128);  // Four standard deviations.
+  EXPECT_NEAR(named, 1800, 4 * 43);
+}
+
+TEST(Stamp, TheCountStepsForEachTimeoutAndEachGibibyteAndWraps) {
+  EXPECT_EQ(stamp_count({.all_timeouts = 3, .bytes_acked = (2ULL << 30) - 1}), 4);
+  EXPECT_EQ(stamp_count({.all_timeouts = 3, .bytes_acked = 2ULL << 30}), 5);
+  EXPECT_EQ(stamp_count({.all_timeouts = 255, .bytes_acked = 1ULL << 40}), 255);
+  EXPECT_EQ(stamp_count({.all_timeouts = 65'536 + 256}), 0);
+}
+
+// What Linux makes of an echo on an ACK after a retransmission.
+enum class Reading : uint8_t {
+  nothing,
+  original,  // It undoes the loss, and ends its backoff.
+  copy,      // It only ends its backoff.
+};
+
+// A flight left at 0, on a path of 100 ms. Times are in milliseconds.
+TEST(Echo, TellsTheKernelWhichCopyArrived) {
+  struct Row {
+    const char* name;
+    uint32_t first_copy_at, first_timeout_at, timeouts, now;
+    uint32_t echoed;  // How many of those timeouts came before the copy that arrived.
+    Reading reading;
+    uint32_t acked = 1;
+    uint32_t rewritten_by = 0;
+  };
+  using enum Reading;
+  const std::vector<Row> rows = {
+      {"no loss", 0, 0, 0, 100, 0, nothing},
+      {"a needless timeout", 300, 300, 1, 320, 0, original},
+      {"three needless timeouts", 300, 300, 3, 2200, 0, original},
+      {"the only copy", 300, 300, 1, 400, 1, copy},
+      {"the first of two copies", 300, 300, 2, 950, 1, copy},
+      {"the last of three copies", 300, 300, 3, 2200, 3, copy},
+      {"a fast retransmission answered too soon", 130, 0, 0, 140, 0, original},
+      {"a fast retransmission answered in time", 130, 0, 0, 230, 0, nothing},
+      {"a timeout after a fast retransmission, which may be what arrived", 130, 430, 1, 440, 0, nothing},
+      {"a timeout's copy after a fast retransmission", 130, 430, 1, 530, 1, copy},
+      {"an ACK of nothing new", 300, 300, 1, 320, 0, nothing, 0},
+      {"an echo that a middlebox rewrote", 300, 300, 1, 320, 0, nothing, 1, 1},
+  };
+  const FlowHash hash{remix(1)};
+  // Both the count and the clock wrap on the way in the second.
+  for (const auto& [earlier_timeouts, began_us] : {std::pair(0U, 5'000'000U), {255U, -200'000U}}) {
+    for (const Row& row : rows) {
+      const auto at = [began = began_us](uint32_t ms) { return began + 1000 * ms; };
+      const SocketView socket{.all_timeouts = earlier_timeouts + row.timeouts,
+                              .recovery = {.timeouts = row.timeouts,
+                                           .first_copy_at = row.first_copy_at == 0 ? 0 : at(row.first_copy_at),
+                                           .first_timeout_at = at(row.first_timeout_at),
+                                           .flight_began_at = at(0),
+                                           .round_trip = 100'000,
+                                           .least_round_trip = 95'000,
+                                           .clock_offset = -7U}};
+      const uint32_t stamp = Stamp{backend_id(9), earlier_timeouts + row.echoed}.write(hash);
+      const uint32_t echo =
+          echo_for_kernel(socket, {.ack = row.acked, .timestamp_echo = stamp + row.rewritten_by}, hash, at(row.now));
+      const uint32_t sent_at = echo + 7;
+      EXPECT_EQ(echo == 0 ? nothing : after(at(row.first_copy_at), sent_at) ? original : copy, row.reading) << row.name;
+      EXPECT_TRUE(echo == 0 || between(at(0), sent_at, at(row.now - 95))) << row.name << ": an impossible round trip";
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hover
