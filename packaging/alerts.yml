@@ -61,6 +61,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} finds no backend for new connections."}
+      - alert: WindhoverBalancerCannotForward
+        expr: hover_balancer_fault == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has withdrawn, since its host cannot forward."}
       - alert: WindhoverBalancerDetours
         expr: hover_balancer_detoured_backends > 0
         for: 5m

@@ -16,10 +16,13 @@
 #include "daemon/balancer/xdp_engine.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/tokens.hpp"
+#include "fleet/checkup.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
+#include "gate/standing.hpp"
 #include "os/capabilities.hpp"
 #include "os/fd.hpp"
+#include "os/files.hpp"
 #include "os/host_facts.hpp"
 #include "os/links.hpp"
 #include "os/process.hpp"
@@ -39,6 +42,8 @@ void require_private(const fs::path& path) {
     throw Error("any user can read {0}. Run: chmod o= {0}", path.string());
   }
 }
+
+Bytes read_stored(const fs::path& path) { return read_file(path, size_t{2} << 20).value_or(Bytes()); }
 
 std::optional<std::string> scrape(Ipv4 node) {
   try {
@@ -67,6 +72,7 @@ class Doctor {
 
   void examine_node() {
     check("keys", &Doctor::node_keys);
+    if (patient_.role != "controller") check("settings", &Doctor::settings);
     if (patient_.role == "controller") {
       check("controller's keys", &Doctor::controller_keys);
       findings_.add("etcd", etcd);
@@ -141,6 +147,23 @@ class Doctor {
     }
     return fmt::format("control key {}{}", fingerprint(keys_->control.front()),
                        keys_->control.size() > 1 ? ", in a rotation" : "");
+  }
+
+  // fleet.toml's own count only until the node has had a set. From here on `config_` holds those that it acts on.
+  std::string settings() {
+    const fs::path folder = "/var/lib/windhover-" + patient_.role;
+    if (keys_ && patient_.role == "gate") {
+      Channel unused(patient_.address, keys_->control, 0);
+      const Member member(patient_.address, config_, *keys_, unused, read_stored(folder / "standing"), 0, 0, {});
+      std::tie(config_.service, config_.mtu) = std::pair(member.opening(), member.mtu());
+    } else if (keys_) {
+      const InForce held = in_force(load_set(read_stored(folder / "backend-set"), keys_->set).get(), config_);
+      std::tie(config_.service, config_.mtu) = std::pair(held.opening, held.mtu);
+    }
+    std::vector<Address> addresses{config_.service.ipv4, config_.service.ipv6};
+    std::erase(addresses, Address{});
+    if (addresses.empty()) return "it has yet to learn them from the fleet";
+    return fmt::format("the service is at {}", fmt::join(addresses, " and "));
   }
 
   std::string controller_keys() const {
@@ -245,13 +268,17 @@ class Doctor {
     const std::optional<std::string> metrics = scrape(patient_.address);
     if (!metrics)
       throw Error("no gate is running, so no phone can connect. Run: systemctl enable --now windhover-gate");
-    if (!boost::contains(*metrics, "\nhover_gate_listening 1")) {
-      throw Error(
-          "none listens on the service's ports and addresses with plain TCP. Start it; if it listens with Multipath "
-          "TCP, "
-          "set net.mptcp.enabled=0 and restart it");
+    std::vector<std::string> ailments;
+    for (const Door door : doors_of(config_.service)) {
+      for (Ill ill{}; ill <= last_of(ill); ill = Ill(static_cast<uint8_t>(ill) + 1)) {
+        const std::string labels = fmt::format(R"({{port="{}",family="{}",reason="{}"}})", door.port,
+                                               door.ipv6 ? "ipv6" : "ipv4", to_string(ill));
+        if (boost::contains(*metrics, "hover_gate_unserved" + labels))
+          ailments.push_back(to_string(Ailment{door, ill}));
+      }
     }
-    return "the gate sees it listening";
+    if (!ailments.empty()) throw Error("{}", fmt::join(ailments, ". Also, "));
+    return "a phone would be served on every port";
   }
 
   std::string reach() {

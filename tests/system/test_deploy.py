@@ -257,7 +257,14 @@ def test_doctor_names_each_missing_part_of_a_gate_and_a_restart_mends_it(site):
         eventually(lambda: "FAULT" not in site.sh(host, "hover doctor", check=False))
 
     site.sh(host, "systemctl stop mosquitto")
-    assert "FAULT  server: none listens" in site.sh(host, "hover doctor", check=False)
+    eventually(lambda: re.search("FAULT  server: .*no server listens", site.sh(host, "hover doctor", check=False)))
+
+
+def test_doctor_judges_by_the_fleets_settings_and_not_by_the_hosts_file(site):
+    site.follow(*NEW_FLEET)
+    for host in BALANCERS[0], BACKENDS[0]:
+        site.sh(host, f"sed -i 's/{IPV4}/192.0.2.99/' /etc/windhover/fleet.toml")
+        assert f"the service is at {IPV4} and {IPV6}" in site.sh(host, "hover doctor")
 
 
 def test_the_daemons_need_each_capability_that_plain_ip_is_given(site):

@@ -67,11 +67,12 @@ def test_metrics_are_valid_true_and_as_the_docs_and_alerts_say(lab):
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
         served |= set(re.findall(r"^# TYPE (\w+)", text, re.MULTILINE))
     manual = (ROOT / "docs/metrics.md").read_text()
-    assert served == {name.replace("ROLE", role) for name in re.findall(r"`(hover_\w+)", manual)
-                      for role in ("balancer", "gate", "controller")}
+    documented = {name.replace("ROLE", role) for name in re.findall(r"`(hover_\w+)", manual)
+                  for role in ("balancer", "gate", "controller")}
+    assert served == documented - (set(re.findall(r"`(hover_\w+).*\| Only while", manual)) - served)
     assert all(f"`{reason}`" in manual for reason in re.findall(r'reason="(\w+)"', text))
     rules = (ROOT / "packaging/alerts.yml").read_text()
-    assert set(re.findall(r"hover_\w+", rules)) <= served
+    assert set(re.findall(r"hover_\w+", rules)) <= documented
     runbook = (ROOT / "docs/operations.md").read_text()
     assert all(f"`{alert}`" in runbook for alert in re.findall(r"alert: (\w+)", rules))
 
@@ -145,15 +146,16 @@ def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
              " && ip link add side0 type veth peer name side1 && ip link set side0 up && ip link set side1 up"
              f" && ip route add {fleet.address('control:2')} dev side0")
 
-    faults = doctor(fleet, "backend:0", config)
-    assert set(faults) == {"keys", "MTU", "kernel", "reverse-path filter", "other nodes"}
+    faults = eventually(lambda: "server" in (found := doctor(fleet, "backend:0", config)) and found)
+    assert set(faults) == {"keys", "MTU", "kernel", "server", "reverse-path filter", "other nodes"}
+    assert "cannot set up its host" in faults.pop("server")
     assert fleet.address("control:2") in faults.pop("other nodes")
     settings = re.findall(r"; set (net[\w.]+=\d)", faults.pop("kernel"))
     assert len(settings) == 2
     fleet.sh("backend:0", "sysctl " + " ".join(settings))
     for advice in faults.values():
         fleet.sh("backend:0", re.split("[Rr]un: ", advice)[1])
-    assert set(doctor(fleet, "backend:0", config)) == {"other nodes"}
+    eventually(lambda: set(doctor(fleet, "backend:0", config)) == {"other nodes"})
     fleet.sh("backend:0", "ip link delete side0")
     for node, path in (("backend:0", config), ("balancer:0", config), ("control:0", shared)):
         eventually(lambda: doctor(fleet, node, path) == {})
