@@ -6,6 +6,7 @@
 #   make test       unit tests, the simulation and the system tests
 #   make lint       layout, licence marks, formatting, clang-tidy, flake8, mypy and shellcheck
 #   make sanitize   unit tests, the simulation and the fuzzers under ASan and UBSan
+#   make kernels    loads the BPF programs on Debian's own kernels, under emulation
 #   make format     rewrites the C++ as `make lint` wants it
 
 # One compiler a core, as far as there is 1.5 GiB for each.
@@ -18,13 +19,13 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 sources = $(shell find src lab tests tools journal -name '*.$(1)')
 CXX_FILES = $(call sources,[ch]pp)
 
-.PHONY: all demo package test lint sanitize format clean root kernel configure configure-sanitize
+.PHONY: all demo package test lint sanitize kernels format clean root recent-kernel configure configure-sanitize
 .NOTPARALLEL:
 
 all: configure
 	cmake --build build -j $(JOBS) --target hover hover-lab
 
-demo: kernel all
+demo: recent-kernel all
 	$(AS_ROOT) build/bin/hover-lab demo
 
 package: configure
@@ -32,7 +33,7 @@ package: configure
 	cmake --build build -j $(JOBS) --target hover
 	cd build && cpack
 
-test: kernel root configure
+test: recent-kernel root configure
 	@tools/install-packages test package
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --verbose --no-tests=error
@@ -47,9 +48,16 @@ lint: configure-sanitize
 	shellcheck .ci/run packaging/debian/* tools/install-packages $(call sources,sh)
 	$(PYTHON) tools/tidy.py build/sanitize --jobs $(JOBS)
 
-sanitize: kernel root configure-sanitize
+sanitize: recent-kernel root configure-sanitize
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --no-tests=error
+
+# Their verifiers refuse programs that later ones accept. Debian 12 has two kernels, and Debian 13 one.
+kernels: all
+	@tools/install-packages kernels
+	set -e; for kernel in $$(apt-cache search --names-only '^linux-image-(6\.12-)?amd64$$' | cut -d ' ' -f 1); do \
+	  tools/on_debian_kernel.sh "$(CURDIR)/tests/system/load_programs.sh $(CURDIR)/build/bin/hover" $$kernel; \
+	done
 
 format:
 	@tools/install-packages lint
@@ -61,7 +69,7 @@ clean:
 root:
 	@[ $$(id -u) = 0 ] || { echo "error: the tests load BPF programs, which takes root. Run: sudo make $(MAKECMDGOALS)" >&2; exit 1; }
 
-kernel:
+recent-kernel:
 	@printf '%s\n' 6.9 $$(uname -r) | sort --version-sort --check=quiet || { \
 	  echo "error: the gate needs Linux 6.9 or later, and this is $$(uname -r)." \
 	    "On Debian 12, run: sudo apt-get install linux-image-6.12-amd64, and reboot" >&2; exit 1; }

@@ -1,19 +1,20 @@
 #!/bin/sh
 # Runs a command on Debian's own kernel, under emulation, with no network and this machine's files read-only.
-# It needs qemu-system-x86, busybox-static and cpio. For example:
+# `tools/install-packages kernels` installs what it needs. For example:
 #   tools/on_debian_kernel.sh "$PWD/build/bin/unit-tests --gtest_filter='Xdp*:Udp*'"
-# A second argument names the .deb of another kernel.
+# A second argument names another kernel: a .deb, or a metapackage such as linux-image-6.12-amd64.
 set -eu
-job=${1:?usage: on_debian_kernel.sh COMMAND [KERNEL.deb]}
-other=${2:+$(realpath "$2")}
+job=${1:?usage: on_debian_kernel.sh COMMAND [KERNEL]}
+kernel=${2:-linux-image-amd64}
+[ ! -f "$kernel" ] || kernel=$(realpath "$kernel")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
 
-if [ -n "$other" ]; then
-  cp "$other" .
+if [ -f "$kernel" ]; then
+  cp "$kernel" .
 else
-  apt-get download -qq "$(apt-cache depends linux-image-amd64 | sed -n 's/.*Depends: //p')"
+  apt-get download -qq "$(apt-cache depends "$kernel" | sed -n 's/.*Depends: //p')"
 fi
 dpkg-deb -x ./*.deb kernel
 [ -d kernel/lib ] || ln -s usr/lib kernel/lib

@@ -2,10 +2,14 @@
 # Runs the package's units under real systemd, with all their confinement, which systemctl.py does not imitate.
 # It boots systemd and changes the whole machine, so it runs only in a virtual one:
 #   make package && tools/on_debian_kernel.sh "$PWD/tests/system/under_systemd.sh $PWD/build/windhover_*.deb"
-# One controller, one XDP balancer and one gate with its TC filters each get a network namespace. The machine's own is router and phone.
+# One controller, one balancer and one gate each get a network namespace. The machine's own is router and phone.
+#
+# Given release 0.3.0's package as a second argument, it founds the fleet with that and upgrades it. On a kernel that is
+# too old for the new gate, it then checks that the other two run and that the gate does no harm.
 set -eEu
 trap 'echo "failed: $BASH_COMMAND"; journalctl --no-pager -n 60' ERR
-SERVICE=192.0.2.10
+IPV4=192.0.2.10
+IPV6=2001:db8::10
 declare -A SUBNET=([controller]=10.0.0 [balancer]=10.0.1 [gate]=10.1.0)
 
 if ! grep -qs '^host' /sys/bus/virtio/devices/*/mount_tag || ! grep -qs 'upperdir=/memory/upper' /proc/mounts; then
@@ -16,7 +20,7 @@ fi
 boot() {
   mount -t tmpfs -o mode=755 run /run
   chmod 666 /dev/net/tun  # As udev makes it.
-  dpkg --install "$1"
+  dpkg --install "${2:-$1}"
   rm -r /etc/systemd/system/*.wants
   ln -s /dev/null /etc/systemd/system/systemd-tmpfiles-setup.service  # It would empty /tmp, where this file may be.
   mkdir -p /etc/systemd/system/trial.target.wants
@@ -27,28 +31,35 @@ SuccessAction=exit-force
 FailureAction=exit-force
 [Service]
 Type=oneshot
-ExecStart=$0 trial
+ExecStart=$0 trial $*
 StandardOutput=append:/var/log/trial
 END
+  printf '[Manager]\nShowStatus=no\n' > /etc/systemd/system.conf
   ln -s ../trial.service /etc/systemd/system/trial.target.wants/
-  container=other unshare --pid --fork --mount-proc --propagation shared /lib/systemd/systemd --unit=trial.target --show-status=no || true
-  cat /var/log/trial
+  touch /var/log/trial
+  tail --follow /var/log/trial &
+  container=other unshare --pid --fork --mount-proc --propagation shared /lib/systemd/systemd --unit=trial.target || true
+  sleep 2
   grep -q '^all passed' /var/log/trial || exit 1
 }
 
 eventually() {
-  for _ in $(seq 120); do "$@" > /dev/null 2>&1 && return; sleep 1; done
+  local deadline=$((SECONDS + 150))
+  while ((SECONDS < deadline)); do "$@" > /dev/null 2>&1 && return; sleep 1; done
+  echo "still waiting for: $*"
   "$@"
 }
 
 add_host() {
-  local role=$1 subnet=${SUBNET[$1]}
+  local role=$1 subnet=${SUBNET[$1]} prefix=2001:db8:${SUBNET[$1]//./:}:
   ip netns add "$role"
   ip link add "$role" up type veth peer eth0 netns "$role"
   ip address add "$subnet.254/24" dev "$role"
+  ip address add "$prefix:254/64" dev "$role" nodad
   ethtool -K "$role" tx off gro on > /dev/null
   ip netns exec "$role" sh -ec "ip link set lo up; ip link set eth0 up; ethtool -K eth0 tx off > /dev/null
-    ip address add $subnet.1/24 dev eth0; ip route add default via $subnet.254; sysctl -qw net.ipv4.ip_forward=1"
+    ip address add $subnet.1/24 dev eth0; ip route add default via $subnet.254
+    ip address add $prefix:1/64 dev eth0 nodad; ip route add default via $prefix:254"
   echo "HOVER_ADDRESS=$subnet.1" > "/etc/windhover/$role.env"
   add_to_unit "windhover-$role" "NetworkNamespacePath=/run/netns/$role" "EnvironmentFile=/etc/windhover/$role.env"
 }
@@ -59,11 +70,13 @@ add_to_unit() {
 }
 
 start_fleet() {
-  hover init --dir /etc/windhover --ipv4 $SERVICE --ports 1883 --controllers 10.0.0.1 --balancers 10.0.1.1
-  printf '%s_OPTIONS=--interface eth0\n' BALANCER GATE > /etc/windhover/node.env
-  sysctl -qw net.ipv4.ip_forward=1
+  hover init --dir /etc/windhover --ipv4 $IPV4 --ipv6 $IPV6 --ports 1883 --controllers 10.0.0.1 --balancers 10.0.1.1
+  touch /etc/windhover/node.env
   for role in "${!SUBNET[@]}"; do add_host "$role"; done
-  ip route add $SERVICE via 10.0.1.1
+  sysctl -qw net.ipv{4,6}.conf.all.forwarding=1
+  ip netns exec balancer sysctl -qw net.ipv{4,6}.conf.all.forwarding=1
+  ip route add $IPV4 via 10.0.1.1
+  ip route add $IPV6 via 2001:db8:10:0:1::1
   printf 'listener 1883\nallow_anonymous true\n' > /etc/mosquitto/conf.d/service.conf
   add_to_unit mosquitto NetworkNamespacePath=/run/netns/gate 'ExecStop=/bin/sleep 2'
   systemctl daemon-reload
@@ -72,46 +85,113 @@ start_fleet() {
   test ! -e /run/windhover-bootstrap
   eventually hover backend add 10.1.0.1
   eventually sh -c 'ip -n balancer link show eth0 | grep xdp'
-  eventually mosquitto_pub -h $SERVICE -t greeting -m hello
+  eventually serves
 }
 
-# The phone speaks MQTT on descriptor 3.
-exchange() { printf %b "$1" >&3 && [ "$(timeout 60 head -c $((${#2} / 2)) <&3 | od -An -tx1 | tr -d ' ')" = "$2" ]; }
-dial() { exec 3<> /dev/tcp/$SERVICE/1883 && exchange '\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00' 20020000; }
-ping_server() { exchange '\xc0\x00' d000; }
-hears_the_end() { local status=0; timeout 60 cat <&3 || status=$?; [ $status != 124 ]; }
-restarted() { [ "$(systemctl show --value -p NRestarts "$1")" = 1 ] && systemctl is-active "$1"; }
+serves() { for address in $IPV4 $IPV6; do timeout 20 mosquitto_pub -h "$address" -q 1 -t greeting -m hello || return; done; }
 
-trial() {
-  start_fleet
+# Two phones speak MQTT: one by IPv4 on descriptor 4, and one by IPv6 on descriptor 6.
+exchange() {
+  for phone in 4 6; do
+    printf %b "$1" >&$phone
+    [ "$(timeout 60 head -c $((${#2} / 2)) <&$phone | od -An -tx1 | tr -d ' ')" = "$2" ]
+  done
+}
+dial() {
+  exec 4<> /dev/tcp/$IPV4/1883 6<> /dev/tcp/$IPV6/1883
+  exchange '\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00' 20020000
+}
+ping_server() { exchange '\xc0\x00' d000; }
+hear_the_end() { for phone in 4 6; do timeout 60 cat <&$phone || [ $? != 124 ]; done; }
+restarted() { [ "$(systemctl show --value -p NRestarts "$1")" = 1 ] && systemctl is-active "$1"; }
+has_logged() { journalctl -u "$1" | grep -i "$2"; }
+lacks_sys_admin() {
+  local held
+  held=$(awk '/^CapPrm/ { print $2 }' "/proc/$(systemctl show --value -p MainPID "$1")"/task/*/status | sort -u)
+  (((0x$held >> 21 & 1) == 0))
+}
+filters() { for side in ingress egress; do tc -n gate filter show dev eth0 $side; tc -n gate filter show dev hover0 $side; done; }
+
+restart_each() {
+  for unit in "$@"; do
+    systemctl restart "windhover-$unit"
+    eventually serves
+    ping_server
+  done
+}
+
+refuse_the_kernel() {
+  local package=$1 old_gate before
+  cp /usr/bin/hover /tmp/old-hover
+  dpkg --install "$package" 2>&1 | grep 'needs Linux 6.9'
+  cmp /usr/bin/hover /tmp/old-hover
+  echo "the package left a running gate's program alone"
+
+  systemctl stop windhover-gate
+  dpkg --install "$package"
+  ip netns exec gate /tmp/old-hover gate --address 10.1.0.1 --interface eth0 &
+  old_gate=$!
+  restart_each controller balancer
+  eventually hover backend weight 10.1.0.1 2
+  eventually sh -c 'ip netns exec balancer curl -s 10.0.1.1:6083/metrics | grep "^hover_balancer_xdp 1"'
+  for _ in 1 2 3 4 5; do ping_server; sleep 1; done  # The old gate's filters take a connection once it has settled.
+  echo "the new controller and balancer run"
+
+  kill $old_gate
+  wait $old_gate
+  before=$(filters)
+  systemctl start windhover-gate
+  eventually has_logged windhover-gate 'needs Linux 6.9.*linux-image-6.12'
+  [ "$(filters)" = "$before" ]
+  ping_server
+  echo "the new gate refused, and the old one's filters still serve"
+}
+
+exercise() {
   dial
   for unit in windhover-{controller,balancer,gate}; do
     systemctl reload "$unit"
-    eventually sh -c "journalctl -u $unit | grep -i 'reloaded the keys'"
+    eventually has_logged "$unit" 'reloaded the keys'
     systemctl kill --kill-whom=main --signal=KILL "$unit"
     eventually restarted "$unit"
+    eventually serves
     ping_server
-    systemctl restart "$unit"
-    ping_server
-    echo "$unit: the connection outlived a reload, a kill and a restart"
+    restart_each "${unit#*-}"
+    echo "$unit: the connections outlived a reload, a kill and a restart"
   done
+  for role in balancer gate; do eventually lacks_sys_admin "windhover-$role"; done
+  [ "$(ip netns exec gate sysctl -n net.mptcp.enabled)" = 0 ]
+  ip netns exec gate hover doctor --address 10.1.0.1 | grep '^ok *filters'
 
-  eventually hover backend drain 10.1.0.1
-  eventually hover backend undrain 10.1.0.1
-  sed -i 's/^drain_deadline_s.*/drain_deadline_s = 1/' /etc/windhover/fleet.toml
-  systemctl restart windhover-gate
-  eventually hover backend drain 10.1.0.1
-  hears_the_end
-  echo "a drain's deadline closed the connection"
+  eventually hover backend drain 10.1.0.1 --deadline-s 1
+  hear_the_end
+  echo "a drain's deadline closed the connections"
 
   eventually hover backend undrain 10.1.0.1
-  eventually mosquitto_pub -h $SERVICE -t greeting -m hello
+  eventually serves
   dial
   # As at a shutdown, one transaction stops them all. `systemctl stop` would make one for each, and ignore their order.
   systemd-run --property="Conflicts=mosquitto.service windhover-gate.service network.target" true
-  hears_the_end
-  echo "at a shutdown the gate outlasted its server, so the phone was told"
+  hear_the_end
+  echo "at a shutdown the phones were told"
+}
+
+trial() {
+  local package=$1 old_package=${2:-}
+  [ -z "$old_package" ] || printf '%s_OPTIONS=--threads 1 --interface eth0\n' BALANCER GATE > /etc/windhover/node.env
+  start_fleet
+  dial
+  if [ -z "$old_package" ]; then
+    exercise
+  elif dpkg --compare-versions "$(uname -r)" lt 6.9; then
+    refuse_the_kernel "$package"
+  else
+    dpkg --install "$package"
+    restart_each controller balancer gate
+    echo "the connections outlived the upgrade"
+    exercise
+  fi
   echo all passed
 }
 
-if [ "$1" = trial ]; then trial; else boot "$1"; fi
+if [ "$1" = trial ]; then trial "${@:2}"; else boot "$@"; fi

@@ -1,0 +1,30 @@
+#!/bin/bash
+# Usage: load_programs.sh HOVER
+# Starts a balancer and a gate, each in a network namespace of its own, to see that the kernel takes their programs.
+set -eu
+hover=$1
+folder=$(mktemp -d)
+trap 'rm -r "$folder"' EXIT
+
+# Runs the role until it logs that it has started or failed, and then looks for the `wanted` words.
+try() {
+  local role=$1 address=$2 wanted=$3 log=$folder/$1.log node
+  touch "$log"
+  unshare --net sh -ec "ip link add name eth0 up type veth peer name far; ip link set far up; ip link set lo up
+    ip address add $address/8 dev eth0; ip route add default via 10.0.0.254; echo 1 > /proc/sys/net/ipv4/ip_forward
+    exec $hover $role --config $folder/fleet.toml --address $address --state-dir $folder/$role" >> "$log" 2>&1 &
+  node=$!
+  timeout 300 sh -c "until grep -qE 'XDP|gate .* is up|^hover: ' $log; do sleep 1; done" || true
+  kill $node 2> /dev/null || true
+  wait $node || true
+  tail -n 40 "$log"
+  grep -q "$wanted" "$log"
+}
+
+"$hover" init --dir "$folder" --ipv4 192.0.2.10 --ports 1883 --controllers 10.0.0.1 --balancers 10.0.1.1 > /dev/null
+try balancer 10.0.1.1 'forwarding in XDP on eth0'
+if dpkg --compare-versions "$(uname -r)" lt 6.9; then
+  try gate 10.1.0.1 'needs Linux 6.9'
+else
+  try gate 10.1.0.1 'is up'
+fi
