@@ -100,8 +100,12 @@ void measure_waits(const Run& run, Report& report) {
   for (const WaitTally& tally : run.evidence.wait_tallies) {
     report.waits_by_second.resize(std::max<size_t>(report.waits_by_second.size(), tally.second + 1));
     WaitTally& total = report.waits_by_second[tally.second];
-    total = {tally.second, total.messages + tally.messages, total.over_100_ms + tally.over_100_ms,
-             total.over_1_s + tally.over_1_s};
+    total = {tally.second,
+             total.messages + tally.messages,
+             total.over_100_ms + tally.over_100_ms,
+             total.over_1_s + tally.over_1_s,
+             total.fresh + tally.fresh,
+             total.fresh_over_1_s + tally.fresh_over_1_s};
   }
 
   std::vector<std::pair<Micros, uint32_t>> failures;

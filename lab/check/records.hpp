@@ -195,6 +195,9 @@ struct WaitTally {
   uint32_t messages;
   uint32_t over_100_ms;
   uint32_t over_1_s;
+  // Those sent with nothing unanswered before them, which wait out no earlier backoff of TCP's.
+  uint32_t fresh;
+  uint32_t fresh_over_1_s;
 };
 
 // One bin of a phone process's histogram of all added waits.

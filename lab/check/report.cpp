@@ -21,7 +21,9 @@ json::object object_of(const std::vector<WaitTally>& seconds) {
   };
   return {{"messages", column(&WaitTally::messages)},
           {"over_100_ms", column(&WaitTally::over_100_ms)},
-          {"over_1_s", column(&WaitTally::over_1_s)}};
+          {"over_1_s", column(&WaitTally::over_1_s)},
+          {"fresh", column(&WaitTally::fresh)},
+          {"fresh_over_1_s", column(&WaitTally::fresh_over_1_s)}};
 }
 
 json::object rows_of(const Report& report) {

@@ -125,7 +125,7 @@ void Crowd::check_some() {
   RecordWriter<WaitBin> bins(role_.folder.records());
   for (const WaitBin& bin : histogram_.bins()) bins.write(bin);
   RecordWriter<WaitTally> tallies(role_.folder.records());
-  for (const WaitTally& tally : tallies_) tallies.write(tally);
+  for (const WaitTally& counts : tallies_) tallies.write(counts);
   check_done_ = true;
   ++cues_.crowds_checked;
 }
@@ -227,13 +227,19 @@ void Crowd::answered(Phone& phone, Micros due) {
   histogram_.add(added);
   const Micros began_at = cues_.began_at;
   if (outlook_.near_balancer_failure(due - began_at, present - began_at)) waits_.write({due, phone.line.flow, added});
+  if (began_at != 0) tally(due - began_at, added, due <= phone.busy_since);
+}
 
-  if (began_at == 0 || due < began_at || due - began_at >= micros(scenario_.duration_s)) return;
-  const auto second = static_cast<size_t>((due - began_at) / one_second);
+void Crowd::tally(Micros scenario_time, Micros added, bool fresh) {
+  if (scenario_time < 0 || scenario_time >= micros(scenario_.duration_s)) return;
+  const auto second = static_cast<size_t>(scenario_time / one_second);
   while (tallies_.size() <= second) tallies_.push_back({.second = static_cast<uint32_t>(tallies_.size())});
-  ++tallies_[second].messages;
-  if (added > 100 * one_millisecond) ++tallies_[second].over_100_ms;
-  if (added > one_second) ++tallies_[second].over_1_s;
+  WaitTally& counts = tallies_[second];
+  ++counts.messages;
+  if (added > 100 * one_millisecond) ++counts.over_100_ms;
+  if (added > one_second) ++counts.over_1_s;
+  if (fresh) ++counts.fresh;
+  if (fresh && added > one_second) ++counts.fresh_over_1_s;
 }
 
 // One record covers a busy spell: whatever excuses its first long wait excuses the later ones too.

@@ -96,6 +96,7 @@ class Crowd {
   void connected(Phone& phone);
   [[nodiscard]] std::optional<Ending> receive(Phone& phone, uint32_t events);
   void answered(Phone& phone, Micros due);
+  void tally(Micros scenario_time, Micros added, bool fresh);
   void note_if_stalled(Phone& phone, Micros due);
   [[nodiscard]] Phone* pick_talker(Micros due);
   void say(Phone& phone, Micros due);

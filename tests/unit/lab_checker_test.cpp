@@ -477,6 +477,13 @@ TEST_F(Checker, MovedWaitsAreThoseOfConnectionsOnTheBalancerAsItFailed) {
   EXPECT_EQ(report().moved_wait_ms.max, 400);
 }
 
+TEST_F(Checker, WaitsBySecondMergeAllProcessesAndSkipNoSecond) {
+  evidence.wait_tallies = {{2, 10, 5, 2, 8, 1}, {0, 7, 0, 0, 7, 0}, {2, 20, 1, 1, 19, 0}};
+  EXPECT_EQ(boost::json::parse(to_json(report())).at("waits_by_second"),
+            boost::json::parse(R"({"messages": [7, 0, 30], "over_100_ms": [0, 0, 6], "over_1_s": [0, 0, 3],
+                                   "fresh": [7, 0, 27], "fresh_over_1_s": [0, 0, 1]})"));
+}
+
 TEST_F(Checker, WaitQuantilesMergeAllProcesses) {
   evidence.wait_bins = {{1000, 500}, {1000, 480}, {20'000, 15}, {300'000, 4}, {5'000'000, 1}};
   const WaitSummary waits = report().added_wait_ms;
