@@ -55,7 +55,8 @@ void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, boo
     backends.push_back(std::move(backend));
   }
   json::object request{{"op", name_of(change)}, {"backends", std::move(backends)}};
-  if (force) request["force"] = true;
+  // A scenario may drain the last backend that serves, which the control plane would otherwise refuse.
+  if (force || change == ChangeKind::drain) request["force"] = true;
   note(FactKind::requested, 0);
   const json::object answer = insist(std::move(request));
   note(FactKind::acknowledged, answer.at("version").at("counter").to_number<std::uint64_t>());

@@ -24,8 +24,8 @@ std::shared_future<void> Rollout::change(ChangeKind change, const Nodes& backend
     const bool ends_drain = change != ChangeKind::drain && change != ChangeKind::weight;
     if (ends_drain && turn != turns_.end() && !turn->second.restarting) turns_.erase(turn);
   }
-  // The control plane refuses to remove most of its capacity at once, unless that is draining already.
-  if (change == ChangeKind::remove && serving.size() > 1) lab_.api->submit(ChangeKind::drain, subjects(serving));
+  // The control plane refuses to remove most of its capacity at once, or its last backend, unless that is draining.
+  if (change == ChangeKind::remove) lab_.api->submit(ChangeKind::drain, subjects(serving));
   return lab_.api->submit(change, subjects(backends));
 }
 
