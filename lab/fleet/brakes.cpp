@@ -26,7 +26,7 @@ std::optional<Duration> cpu_time_of(pid_t pid) {
 Duration Ration::period(double share) { return std::clamp<Duration>(from_seconds(0.002 / share), 10ms, 100ms); }
 
 Duration Ration::next(double share, Duration used, Duration passed) {
-  constexpr double longest_debt_s = 5;
+  constexpr double longest_debt_s = 1;
   constexpr double periods_to_settle = 4;
   constexpr double shortest_slice_s = 100e-6;
   const double period_s = to_seconds(period(share));
