@@ -126,9 +126,8 @@ std::optional<Bytes> Claims::store() {
   bytes.reserve(sizeof stored_format + entries_.size() * sizeof(uint64_t));
   Writer writer(bytes);
   writer.write(stored_format);
-  for (const auto& [hash, entry] : entries_) {
-    if (entry.state != State::closing) writer.write(hash);
-  }
+  // Those that are closing too: a reboot can come before the phone hears of it, or after its 5-tuple is used again.
+  for (const auto& [hash, entry] : entries_) writer.write(hash);
   return bytes;
 }
 

@@ -1,5 +1,7 @@
 #include "simulation/balancer_node.hpp"
 
+#include <cstring>
+
 namespace hover::sim {
 namespace {
 
@@ -25,7 +27,9 @@ void BalancerNode::begin(Disk disk) {
   const Plan& plan = world.plan;
   if (disk != Disk::kept) on_disk_ = disk == Disk::old ? on_old_disk_ : nullptr;
   const TableLayout layout(plan.fleet);
-  view_ = layout.view(memory_.emplace(layout.size()).bytes());
+  memory_.resize(layout.size() / sizeof(Line) + 1);
+  std::memset(memory_.data(), 0, layout.size());
+  view_ = layout.view({reinterpret_cast<uint8_t*>(memory_.data()), layout.size()});
   newest_ = {};
   load_.emplace(address(), world.tally);
   balancer_.emplace(plan.node_file, plan.keys, Balancer::Identity{address(), world.dice.next()}, view_, on_disk_,
@@ -92,6 +96,7 @@ void BalancerNode::tick() {
   if (flooded) view_.credits().best_effort.set(0);
   if (empty_out(static_cast<Queue>(Lane::poll_answers))) balancer_->handle_lost_answers();
   balancer_->tick(clock.now());
+  for (const std::string& line : balancer_->take_news()) world.time.trace("{} logs: {}", address(), line);
   flush();
   after(Balancer::tick_interval, [this] { tick(); });
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "balancer/balancer.hpp"
-#include "os/files.hpp"
 #include "simulation/load_checker.hpp"
 #include "simulation/process.hpp"
 
@@ -22,6 +21,10 @@ class BalancerNode : public Process {
   [[nodiscard]] const Tables& tables() const { return view_.tables(); }
 
  private:
+  struct alignas(Tables) Line {
+    uint8_t bytes[alignof(Tables)];
+  };
+
   void begin(Disk disk) override;
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
   bool intercept(Port port, Ipv4 source, Bytes& bytes) override;
@@ -33,7 +36,7 @@ class BalancerNode : public Process {
   void build(const SharedSet& set);
   void keep(const SharedSet& set);
 
-  std::optional<Mapping> memory_;
+  std::vector<Line> memory_;  // Not a mapping: its page faults would stall every other thread.
   TableView view_;
   std::optional<Balancer> balancer_;
   std::optional<LoadChecker> load_;

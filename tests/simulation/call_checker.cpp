@@ -41,7 +41,7 @@ void CallChecker::answered(Tag tag, Ipv4 backend, uint32_t server_isn) {
 void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stamped) {
   Call& call = calls_[tag];
   if (call.server_isn != server_isn) throw Violation(1, "{} accepted call {}, which never answered it", backend, tag);
-  if (call.established()) throw Violation(1, "{} accepted call {} twice", backend, tag);
+  if (call.established()) return accept_again(tag);
   ++tally_["calls established"];
   call.held = !given_up_.at(number_of(backend));
   call.released = call.released || !call.held;
@@ -49,6 +49,23 @@ void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stam
   call.accepted_at = time_.now();
   call.stamped = stamped;
   call.keeps_id = !leaving_.at(number_of(backend));
+}
+
+void CallChecker::may_be_buried(Tag tag) {
+  calls_[tag].first_buried = std::min(calls_[tag].first_buried, time_.now());
+  calls_[tag].last_buried = time_.now();
+}
+
+// A late copy of a connection's first segment opens it again if its gate's SYN cache has overflowed, and so have the
+// graves in its row. The least layout has one row of four.
+void CallChecker::accept_again(Tag tag) {
+  Call& call = calls_[tag];
+  const auto later_graves = std::ranges::count_if(calls_, [&](const Call& other) {
+    return &other != &call && other.backend == call.backend && other.last_buried >= call.first_buried;
+  });
+  if (plan_.gate_rows > 1 || later_graves < 4) throw Violation(1, "{} accepted call {} twice", call.backend, tag);
+  ++tally_["ended calls opened again once their grave was lost"];
+  call.gone = false;
 }
 
 void CallChecker::meddled_with(Tag tag, bool foreign) {

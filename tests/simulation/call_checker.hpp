@@ -35,6 +35,7 @@ class CallChecker {
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
   void drew_reset(Tag tag, Ipv4 backend) const;
+  void may_be_buried(Tag tag);
   void socket_ended(Tag tag) { calls_[tag].held = false; }
   void lost_sockets(Ipv4 backend);
   void lost_records(Ipv4 backend);
@@ -61,6 +62,8 @@ class CallChecker {
     std::optional<uint32_t> server_isn;  // Of the SYN-ACK that the phone took.
     Ipv4 backend;                        // The one that accepted it.
     Instant accepted_at;
+    Instant first_buried = Instant::max();
+    Instant last_buried = Instant::min();
     int handshakes = 0;     // SYN-ACKs of different numbers.
     int calm_tries = 0;     // Retransmissions in a row that nothing stood in the way of.
     bool released = false;  // A crash, a deadline or the operator has ended the promise.
@@ -80,6 +83,7 @@ class CallChecker {
   void release_all(Ipv4 backend);
   void failed(Tag tag, std::string_view how);
   [[nodiscard]] const Call* owned_elsewhere(const Packet& packet, Ipv4 backend) const;
+  void accept_again(Tag tag);
   void end(Call& call);
   [[nodiscard]] bool goes_by_stamp(const Call& call) const;
   [[nodiscard]] bool is_calm_for(const Call& call) const;

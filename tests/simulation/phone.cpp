@@ -29,7 +29,7 @@ void Phone::dial() {
   timer_at_ = Instant::max();
   spoke_at_ = world_.time.now();
   owed_ = 0;
-  say(dice.one_of({40, 40, 3000}));
+  say(dice.one_of({0, 40, 40, 40, 3000}));
   after(dice.spell(world_.plan.longest_silence), [this] { act(); });
 }
 

@@ -23,6 +23,7 @@ class Phone {
   // The final check: it says one more thing, and is done when that is answered.
   void say_goodbye();
   [[nodiscard]] bool is_done() const { return !socket_ || (owed_ == 0 && !socket_->is_closing()); }
+  [[nodiscard]] bool is_retrying() const { return socket_ && socket_->due() != Instant::max(); }
   [[nodiscard]] Tag tag() const { return tag_; }
 
  private:

@@ -19,7 +19,8 @@ void Process::start(Disk disk) {
 void Process::kill() {
   world.time.trace("{} is killed", address_);
   ++life_;
-  up_ = paused_ = serving_ = false;
+  up_ = paused_ = false;
+  start_afresh();
   lines_ = {};
   backlog_ = 0;
 }
@@ -40,6 +41,15 @@ void Process::resume() {
 void Process::set_cost(Duration cost) {
   world.time.trace("{} starves at {} us a message", address_, cost / 1us);
   cost_ = cost;
+  start_afresh();
+  serve_later();
+}
+
+// What it had yet to pay for at the old cost is forgiven.
+void Process::start_afresh() {
+  free_at_ = world.time.now();
+  serving_ = false;
+  ++pace_;
 }
 
 void Process::enqueue(Queue queue, Action work) {
@@ -56,8 +66,8 @@ void Process::enqueue(Queue queue, Action work) {
 
 void Process::serve_later() {
   if (paused_ || backlog_ == 0 || std::exchange(serving_, true)) return;
-  world.time.after(free_at_ - world.time.now(), [this, life = life_] {
-    if (life == life_) serve();
+  world.time.after(free_at_ - world.time.now(), [this, pace = pace_] {
+    if (pace == pace_) serve();
   });
 }
 

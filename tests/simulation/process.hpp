@@ -72,6 +72,7 @@ class Process {
     work();
   }
   void enqueue(Queue queue, Action work);
+  void start_afresh();
   void serve_later();
   void serve();
   void do_next(Line& line);
@@ -83,6 +84,7 @@ class Process {
   Duration cost_ = usual_cost;
   Instant free_at_;
   uint64_t life_ = 0;
+  uint64_t pace_ = 0;  // Tells a call of serve() that is due from one that is void.
   bool up_ = false;
   bool paused_ = false;
   bool serving_ = false;  // A call of serve() is due.

@@ -71,7 +71,7 @@ class Trial {
         if (!phone.is_done() && world_.calls.promised(phone.tag())) {
           return Violation(1, "call {} fails the final check", phone.tag());
         }
-        if (!phone.is_done() && world_.calls.is_owed_reset(phone.tag())) {
+        if (phone.is_retrying() && world_.calls.is_owed_reset(phone.tag())) {
           return Violation(Violation::liveness, "call {} is never told that it is gone", phone.tag());
         }
       }
