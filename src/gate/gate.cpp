@@ -104,6 +104,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t 
 void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port, Instant now) {
   if (!census_ended_) return;
   ++stats_.polls;
+  follow_standing(now);  // So that the programs do what the answer says.
   take_notices(now);
   PollAnswer answer{poll.serial, member_.version(), status(now)};
   if (poll.wants_claims) {
