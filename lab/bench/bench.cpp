@@ -12,9 +12,11 @@
 #include "embedded/gate_kestrel_toml.hpp"
 #include "embedded/graceful_patch_toml.hpp"
 #include "embedded/reflector_bpf.hpp"
+#include "lab/bench/backend_bench.hpp"
 #include "lab/bench/fleet_runs.hpp"
 #include "lab/bench/socket_bench.hpp"
 #include "lab/bench/veth_loop.hpp"
+#include "lab/fleet/child.hpp"
 
 namespace hover::lab {
 namespace {
@@ -76,7 +78,8 @@ class Bench {
 
   static std::vector<Group> groups() {
     return {{"xdp", &Bench::time_xdp_rows},     {"veth", &Bench::time_veth},      {"sockets", &Bench::time_sockets},
-            {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits}, {"gate", &Bench::measure_gate}};
+            {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits}, {"gate", &Bench::measure_gate},
+            {"backend", &Bench::time_backends}};
   }
 
   // The report is written after each group, so that an interrupt or an error loses only the one in hand.
@@ -93,6 +96,7 @@ class Bench {
   void save_report() {
     if (options_.report.empty()) return;
     report_["ns_per_packet"] = ns_per_packet_;
+    report_["backend_ns"] = backend_ns_;
     report_["rows"] = rows_;
     report_["failed_runs"] = fleets_.failures();
     if (!(std::ofstream(options_.report) << report_ << '\n' << std::flush)) {
@@ -212,6 +216,20 @@ class Bench {
     }
   }
 
+  void time_backends() {
+    for (const auto& [row, work] :
+         {std::pair{"fake_syn", BackendWork::fake_syn}, {"connection", BackendWork::connection}}) {
+      const auto with = [&](const std::filesystem::path& hover) {
+        return [&, hover, work = work] { return time_backend(work, hover, cpus_.front(), time_per_round); };
+      };
+      std::vector<Entrant> entrants = {{"windhover", with(program_path("hover"))}, {"kernel", with({})}};
+      if (!options_.beside_gate.empty()) entrants.push_back({"beside", with(options_.beside_gate)});
+      const auto medians = race(row, "ns of one core", entrants);
+      backend_ns_[row] = medians[0];
+      backend_ns_[fmt::format("kernel_{}", row)] = medians[1];
+    }
+  }
+
   // Runs a scenario on each engine in turn.
   void race_engines(const std::string& row, const char* unit, std::string_view toml, Figure figure) {
     const auto on = [&](const std::string& engine) {
@@ -249,6 +267,7 @@ class Bench {
   Fd beside_in_floods_;
   BpfObject harness_{embedded::reflector_bpf()};
   boost::json::object ns_per_packet_;
+  boost::json::object backend_ns_;
   boost::json::object rows_;
   boost::json::object report_;
 };

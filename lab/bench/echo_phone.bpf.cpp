@@ -1,0 +1,108 @@
+// Plays the phones at the egress of a backend's device. It checks each frame that leaves, and turns it into what the
+// phone would send next, so the backend's core does almost nothing but the backend's work.
+#include "lab/bench/echo_phone.hpp"
+#include "daemon/gate/bpf_buffer.hpp"
+
+using namespace hover;
+using namespace hover::lab;
+
+extern "C" {
+[[gnu::section(".maps")]] MappedValue script_map;
+}
+
+namespace {
+
+struct Phone {
+  uint32_t address;
+  uint16_t port;
+
+  [[nodiscard]] HOVER_INLINE uint32_t isn() const { return address * 0x9e3779b1 + port; }
+};
+
+// A reply to the phone, or its next segment.
+struct Segment {
+  Phone phone;
+  uint32_t seq;
+  uint32_t ack;
+  uint32_t timestamp;  // In the phone's, the echo.
+};
+
+HOVER_INLINE bool become(__sk_buff* buffer, const PhoneFrame& frame, const Segment& segment) {
+  const uint64_t size = bounded(frame.size - 1, sizeof frame.bytes) + 1;
+  if (call<long>(BPF_FUNC_skb_change_tail, buffer, size, 0ULL) != 0 || !overwrite(buffer, 0, frame.bytes, size))
+    return false;
+  const Frame written(buffer);
+  uint8_t* ip = written.begin + bounded(frame.packet_at, 64);
+  uint8_t* echo = written.begin + bounded(frame.echo_at, 128);
+  if (ip + 40 > written.end || echo + 4 > written.end) return false;
+  store32(ip + 12, segment.phone.address);
+  store16(ip + 10, with_word_replaced(load16(ip + 10), 0, segment.phone.address));
+  store16(ip + 20, segment.phone.port);
+  store32(ip + 24, segment.seq);
+  store32(ip + 28, segment.ack);
+  store32(echo, segment.timestamp);
+  const uint64_t sum =
+      uint64_t{segment.phone.address} + segment.phone.port + segment.seq + segment.ack + segment.timestamp;
+  store16(ip + 36, with_word_replaced(load16(ip + 36), 0, fold((sum >> 16) + (sum & 0xffff))));
+  return true;
+}
+
+// The kernel's own frames leave their checksum to the card, and would arrive as if that had been checked. So may these.
+HOVER_INLINE int send(__sk_buff* buffer, const PhoneFrame& frame, const Segment& segment) {
+  return become(buffer, frame, segment) ? call<int>(BPF_FUNC_redirect, buffer->ifindex, uint64_t{BPF_F_INGRESS})
+                                        : TC_ACT_SHOT;
+}
+
+HOVER_INLINE void send_first(__sk_buff* buffer, const PhoneFrame& frame, const Segment& segment) {
+  if (become(buffer, frame, segment))
+    call<long>(BPF_FUNC_clone_redirect, buffer, buffer->ifindex, uint64_t{BPF_F_INGRESS});
+}
+
+HOVER_INLINE int start_phone(__sk_buff* buffer, PhoneScript& script) {
+  if (script.running == 0) return TC_ACT_SHOT;
+  const uint64_t bits = remix(++script.started);
+  const Phone phone{PhoneScript::first_address | static_cast<uint32_t>(bits >> 42),
+                    static_cast<uint16_t>(bits | 0x8000)};
+  return send(buffer, script.frame[PhoneScript::syn], {phone, phone.isn(), 0, 0});
+}
+
+}  // namespace
+
+extern "C" [[gnu::section("tc")]] int play_phones(__sk_buff* buffer) {
+  constexpr uint32_t message = PhoneScript::message_size;
+  auto* script = only_value<PhoneScript>(&script_map);
+  if (script == nullptr) return TC_ACT_SHOT;
+  if (buffer->protocol == __builtin_bswap16(PhoneScript::starter_ethertype)) {
+    call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
+    return start_phone(buffer, *script);
+  }
+  const Frame frame(buffer);
+  const uint8_t* ip = frame.begin + ethernet_size;
+  if (ip + 52 > frame.end || ip[0] != 0x45 || ip[9] != protocol::tcp) return TC_ACT_SHOT;
+  const uint8_t flags = ip[33];
+  const uint32_t payload = load16(ip + 2) - 20 - (ip[32] >> 4) * 4;
+  Segment reply{{load32(ip + 16), load16(ip + 22)}, load32(ip + 24), load32(ip + 28), load32(ip + 44)};
+  const Phone phone = reply.phone;
+  const uint32_t first = phone.isn() + 1;
+
+  if ((flags & tcp::syn) != 0 && reply.ack == first && ip + 56 <= frame.end) {
+    if (script->only_syns != 0) {
+      // A gate answers in the SYN's own buffer, which would otherwise creep forward by a tunnel's headers each time.
+      call<long>(BPF_FUNC_skb_change_head, buffer, script->frame[0].packet_at - ethernet_size, 0ULL);
+      return ++script->finished, start_phone(buffer, *script);
+    }
+    const Segment next{phone, first, reply.seq + 1, load32(ip + 48)};
+    send_first(buffer, script->frame[PhoneScript::ack], next);
+    return send(buffer, script->frame[PhoneScript::message], next);
+  }
+  if (payload == message && reply.ack == first + message) {
+    return send(buffer, script->frame[PhoneScript::fin], {phone, reply.ack, reply.seq + message, reply.timestamp});
+  }
+  if ((flags & tcp::fin) != 0 && reply.ack == first + message + 1) {
+    ++script->finished;
+    send_first(buffer, script->frame[PhoneScript::ack], {phone, reply.ack, reply.seq + 1, reply.timestamp});
+    return start_phone(buffer, *script);
+  }
+  if (flags != tcp::ack || payload != 0) ++script->wrong;
+  return TC_ACT_SHOT;
+}

@@ -1,0 +1,31 @@
+// What the phones' program and the backend's benchmark share.
+#pragma once
+
+#include "packet/bytes.hpp"
+
+namespace hover::lab {
+
+// An Ethernet frame from a phone, whose address, port, numbers and echo are zero. Its checksums are right for that.
+struct PhoneFrame {
+  alignas(8) uint8_t bytes[224];
+  uint32_t size;
+  uint32_t packet_at;
+  uint32_t echo_at;
+};
+
+struct PhoneScript {
+  static constexpr uint32_t message_size = 100;
+  static constexpr uint32_t first_address = 0x6440'0000;  // 100.64.0.0/10.
+  static constexpr uint16_t starter_ethertype = 0x88b5;   // A frame of this type starts one more phone.
+
+  enum Frame : uint32_t { syn, ack, message, fin, frames };
+
+  PhoneFrame frame[frames];
+  uint32_t running;
+  uint32_t only_syns;
+  uint64_t started;
+  uint64_t finished;
+  uint64_t wrong;
+};
+
+}  // namespace hover::lab
