@@ -68,7 +68,7 @@ json::object EtcdClient::post(const std::string& method, const json::object& bod
   json::error_code error;
   json::value answer = json::parse(response.body, error);
   if (!answer.is_object()) throw HttpFailure("etcd {}: status {}, and no JSON", method, response.status);
-  if (response.status != 200) throw HttpFailure("etcd {}: {}", method, json::serialize(answer.as_object()["error"]));
+  if (response.status != 200) throw HttpFailure("etcd {}: {}", method, json::serialize(answer.as_object()["message"]));
   return std::move(answer.as_object());
 }
 

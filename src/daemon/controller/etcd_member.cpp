@@ -4,6 +4,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <cstdio>
+#include <regex>
+
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/wait.hpp"
@@ -15,6 +18,16 @@ constexpr Duration step_interval = 200ms;
 constexpr Duration doubt_after = 3s;  // Without a quorum for this long, ask whether the disk is still of any use.
 constexpr Duration learner_patience = 30s;
 constexpr int max_failures = 3;
+
+// etcd 3.6 renamed the flag and takes either name, but not both. 3.7 takes only the new one.
+std::string skip_address_check() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen("etcd --version", "re"), pclose);  // NOLINT(cert-env33-c)
+  std::array<char, 512> text{};
+  if (!output || fread(text.data(), 1, text.size() - 1, output.get()) == 0)
+    throw Error("`etcd --version` said nothing");
+  const bool old = std::regex_search(text.data(), std::regex(R"(etcd Version: 3\.[45]\.)"));
+  return fmt::format("--{}peer-skip-client-san-verification", old ? "experimental-" : "");
+}
 
 std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const std::filesystem::path& data) {
   const std::string client_url = etcd_url(options.address, etcd_client_port);
@@ -28,7 +41,7 @@ std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const st
       // Room for a whole record; and few Raft entries kept in memory.
       "--max-request-bytes=10485760", "--snapshot-count=4096",
       // Only controllers have a certificate, and a host may dial from another of its addresses.
-      "--experimental-peer-skip-client-san-verification", "--logger=zap", "--log-level=error", "--log-outputs=stderr"};
+      skip_address_check(), "--logger=zap", "--log-level=error", "--log-outputs=stderr"};
   for (const std::string prefix : {"--", "--peer-"}) {
     flags.insert(
         flags.end(),
