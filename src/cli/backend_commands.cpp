@@ -1,6 +1,6 @@
 #include "cli/api_command.hpp"
 #include "cli/backend_list.hpp"
-#include "cli/drain_wait.hpp"
+#include "cli/backend_wait.hpp"
 #include "cli/views.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
@@ -16,6 +16,7 @@ struct ChangeFlags {
   std::string file;
   unsigned weight = 0;
   unsigned deadline_s = 0;
+  unsigned timeout_s = 60;
   bool force = false;
   bool dry_run = false;
   bool wait = false;
@@ -30,7 +31,12 @@ json::object make_change(ApiClient& api, const std::string& op, const ChangeFlag
   if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
   if (flags.force) request["force"] = true;
   json::object outcome = api.change(std::move(request));
-  if (flags.wait && !flags.dry_run) wait_until_empty(api, addresses);
+  if (!flags.wait || flags.dry_run) return outcome;
+  if (op == "add" || op == "undrain") {
+    wait_until_serving(api, addresses, flags.timeout_s * 1s);
+  } else {
+    wait_until_empty(api, addresses);
+  }
   return outcome;
 }
 
@@ -61,6 +67,15 @@ void add_deadline(const ChangeCommand& command) {
       ->transform(whole_number(1, max_drain_deadline_s));
 }
 
+void add_wait_for_service(const ChangeCommand& command) {
+  CLI::Option* wait =
+      command.app.add_flag("--wait", command.flags.wait, "Return once they serve, or fail with the reason");
+  command.app.add_option("--timeout-s", command.flags.timeout_s, "How long to wait")
+      ->transform(whole_number(1, max_drain_deadline_s))
+      ->needs(wait)
+      ->capture_default_str();
+}
+
 void add_backend_group(CLI::App& app) {
   CLI::App& backend = *app.add_subcommand("backend", "Add, drain, weigh, remove or list backends");
   backend.group("Operate the fleet")->require_subcommand(1);
@@ -68,12 +83,14 @@ void add_backend_group(CLI::App& app) {
   const auto add = add_backend_change(backend, "add", "Make backends active members");
   add.app.add_option("--weight", add.flags.weight, "By default a member keeps its own, and a newcomer gets 1")
       ->transform(whole_number(1, max_weight));
+  add_wait_for_service(add);
 
   const auto drain = add_backend_change(backend, "drain", "Send backends no new connections");
   drain.app.add_flag("--wait", drain.flags.wait, "Show what is left until there is nothing");
+  drain.app.add_flag("--force", drain.flags.force, "Even if no other backend serves one of their ports");
   add_deadline(drain);
 
-  add_backend_change(backend, "undrain", "Cancel a drain or a removal");
+  add_wait_for_service(add_backend_change(backend, "undrain", "Cancel a drain or a removal"));
 
   const auto weight = add_backend_change(backend, "weight", "Set a backend's share of new connections");
   weight.app.get_option("ADDRESS")->expected(1)->allow_extra_args(false);
@@ -97,7 +114,8 @@ void add_backend_commands(CLI::App& app) {
 
   const auto apply = add_change(app, "apply", "Make the backend set match a file, as one change");
   apply.app.add_option("FILE", apply.flags.file, "A TOML list of every backend")->required();
-  apply.app.add_flag("--force", apply.flags.force, "Even if it takes over half of the capacity out of service");
+  apply.app.add_flag("--force", apply.flags.force,
+                     "Even if it takes over half of the capacity, or a port, out of service");
 
   add_settings_command(app);
 

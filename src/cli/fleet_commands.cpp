@@ -21,7 +21,10 @@ void add_explain(CLI::App& app) {
   CLI::App& command =
       add_api_command(app, "explain", "Find a connection, and show what each balancer would do with its packets",
                       explain_view, [query](ApiClient& api) { return api.get("/v1/explain", *query); });
-  command.add_option("CLIENT", (*query)["client"], "The phone: 203.0.113.9:51724 or [2001:db8::9]:51724")->required();
+  command
+      .add_option("CLIENT", (*query)["client"],
+                  "The phone's address, or with its port: 203.0.113.9:51724 or [2001:db8::9]:51724")
+      ->required();
   command
       .add_option_function<std::string>(
           "--port", [query](const std::string& port) { (*query)["port"] = port; }, "Only this port of the service")

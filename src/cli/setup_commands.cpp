@@ -72,7 +72,7 @@ void add_init(CLI::App& app) {
   number("--mtu", flags->config.mtu, "Of the fleet's own network");
   number("--tracked-connections", flags->config.tracked_connections, "The size of each balancer's tracking table");
   number("--fleet-connections", flags->config.fleet_connections, "How many connections the whole fleet may hold");
-  number("--backend-connections", flags->config.backend_connections, "How many one backend may hold at full speed");
+  number("--backend-connections", flags->config.backend_connections, "How many one backend may hold");
   init.callback([flags] {
     create_fleet(flags->directory, config_from(*flags));
     std::cout << fmt::format(

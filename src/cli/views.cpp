@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cli/text_table.hpp"
+#include "control/phone_search.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -34,6 +35,12 @@ std::string settings_change(const json::value& effect) {
   return text != nullptr ? cell(*text) : "";
 }
 
+// Null if it is missing, as it is from a controller that has yet to be upgraded.
+json::value field(const json::value& object, std::string_view key) {
+  const json::value* value = object.as_object().if_contains(key);
+  return value != nullptr ? *value : json::value();
+}
+
 struct Column {
   std::string title;
   std::string_view key;
@@ -45,7 +52,7 @@ std::string table_of(const json::array& items, const std::vector<Column>& column
   for (const json::value& item : items) {
     TextRow& row = rows.emplace_back();
     for (const Column& column : columns) {
-      const json::value& value = item.at(column.key);
+      const json::value value = field(item, column.key);
       row.push_back(column.key == "version" ? version_text(value) : cell(value));
     }
   }
@@ -59,10 +66,51 @@ std::string staleness(const json::object& answer) {
 std::string unhealthy_backends(const json::array& backends) {
   std::map<std::string, std::vector<std::string>> by_health;
   for (const json::value& backend : backends) {
-    if (backend.at("health") != "up") by_health[cell(backend.at("health"))].push_back(cell(backend.at("address")));
+    if (backend.at("health") == "up") continue;
+    const json::value why = field(backend, "why");
+    by_health[cell(backend.at("health")) + (why.is_null() ? "" : " (" + cell(why) + ")")].push_back(
+        cell(backend.at("address")));
   }
   std::string text;
   for (const auto& [health, names] : by_health) text += fmt::format("  {}: {}\n", health, some_of(names));
+  return text;
+}
+
+std::string ports_text(const json::value& ports) {
+  std::string text;
+  for (const json::value& port : ports.is_array() ? ports.get_array() : json::array()) {
+    text += fmt::format("Port {}, {}: served by {}.\n", cell(port.at("port")),
+                        port.at("family") == "ipv6" ? "IPv6" : "IPv4",
+                        port.at("serving") == 0 ? "NO BACKEND" : cell(port.at("serving")));
+  }
+  return text;
+}
+
+std::string releases_text(const json::array& backends) {
+  std::map<std::string, size_t> counts;
+  for (const json::value& backend : backends) {
+    const json::value release = field(backend, "release");
+    ++counts[release.is_null() ? "unknown" : cell(release)];
+  }
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [release, count] : counts) parts.push_back(fmt::format("{} on {}", release, count));
+  return parts.empty() ? "" : fmt::format("Gates' releases: {}.\n", fmt::join(parts, ", "));
+}
+
+std::string balancer_faults(const json::array& balancers) {
+  std::string text;
+  for (const json::value& balancer : balancers) {
+    const std::string name = cell(balancer.at("address"));
+    if (const json::value fault = field(balancer, "fault"); !fault.is_null()) {
+      text += fmt::format("{} cannot forward: {}\n", name, cell(fault));
+    }
+    if (const json::value blocked = field(balancer, "blocked_backends");
+        blocked.is_array() && !blocked.get_array().empty()) {
+      text += fmt::format("{} cannot reach the data port of {}\n", name,
+                          some_of(json::value_to<std::vector<std::string>>(blocked)));
+    }
+  }
   return text;
 }
 
@@ -113,10 +161,14 @@ std::string status_view(const json::object& status) {
   text += fmt::format("Backends: {} active, {} draining, {} leaving, {} unhealthy. Connections: {}.\n",
                       cell(totals.at("active")), cell(totals.at("draining")), cell(totals.at("leaving")),
                       cell(totals.at("unhealthy")), cell(totals.at("connections")));
-  text += unhealthy_backends(status.at("backends").as_array()) + "\n";
-  text +=
-      table_of(status.at("controllers").as_array(),
-               {{"CONTROLLER", "address"}, {"UP", "up"}, {"LEADER", "leader"}, {"VERSION", "version"}, {"LAG", "lag"}});
+  text += unhealthy_backends(status.at("backends").as_array()) + ports_text(field(status, "ports"));
+  text += releases_text(status.at("backends").as_array()) + "\n";
+  text += table_of(status.at("controllers").as_array(), {{"CONTROLLER", "address"},
+                                                         {"UP", "up"},
+                                                         {"LEADER", "leader"},
+                                                         {"VERSION", "version"},
+                                                         {"LAG", "lag"},
+                                                         {"RELEASE", "release"}});
   return text + "\n" +
          table_of(status.at("balancers").as_array(), {{"BALANCER", "address"},
                                                       {"UP", "up"},
@@ -127,7 +179,10 @@ std::string status_view(const json::object& status) {
                                                       {"PACKETS/S", "packets_per_s"},
                                                       {"DROPS/S", "drops_per_s"},
                                                       {"LOOKUPS/S", "lookups_per_s"},
-                                                      {"SILENT GATES", "silent_backends"}});
+                                                      {"SILENT GATES", "silent_backends"},
+                                                      {"RELEASE", "release"},
+                                                      {"ENGINE", "engine"}}) +
+         balancer_faults(status.at("balancers").as_array());
 }
 
 std::string backends_view(const json::object& listing) {
@@ -138,7 +193,9 @@ std::string backends_view(const json::object& listing) {
                                                   {"WEIGHT", "weight"},
                                                   {"HEALTH", "health"},
                                                   {"CONNECTIONS", "connections"},
-                                                  {"DEADLINE IN S", "drain_left_s"}});
+                                                  {"DEADLINE IN S", "drain_left_s"},
+                                                  {"RELEASE", "release"},
+                                                  {"NOT SERVED", "why"}});
 }
 
 std::string settings_view(const json::object& answer) {
@@ -195,8 +252,12 @@ std::string log_view(const json::object& log) {
 }
 
 std::string explain_view(const json::object& explanation) {
+  const json::array& flows = explanation.at("flows").as_array();
+  if (flows.empty()) return "No backend holds a connection of this phone.\n";
   std::string text;
-  for (const json::value& flow : explanation.at("flows").as_array()) text += flow_view(flow);
+  for (const json::value& flow : flows) text += flow_view(flow);
+  if (flows.size() == PhoneSearch::max_flows)
+    return text + "The search stops at so many; give the phone's port to find another.\n";
   return text.substr(0, text.size() - 1);
 }
 

@@ -39,6 +39,7 @@ struct Target {
   uint64_t drain = 0;                 // For `finish`: the drain that has ended. Any other is left alone.
 };
 
+struct HealthSurvey;
 struct Record;
 
 // One atomic change. It names an address once at most.
@@ -50,7 +51,8 @@ struct Change {
   std::optional<uint32_t> deadline_s;  // For `drain` and `remove`, in place of the fleet's.
   bool force = false;
   bool dry_run = false;
-  std::shared_ptr<const Record> backup;  // For `restore`.
+  std::shared_ptr<const Record> backup;        // For `restore`.
+  std::shared_ptr<const HealthSurvey> survey;  // The controller adds it to a change that can take backends out.
 
   std::string request_id;  // The same for each retry of one request. May be empty.
   std::string who;

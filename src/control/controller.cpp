@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "fleet/release.hpp"
+#include "fleet/text.hpp"
+
 namespace hover {
 namespace {
 
 constexpr Duration greet_interval = 250ms;
+constexpr Duration report_interval = 500ms;
 constexpr Duration settling_time = 1500ms;  // Every running balancer has greeted by then.
 constexpr Duration confirm_patience = 1500ms;
 constexpr Duration silent_gate_patience = 400ms;
@@ -15,6 +19,12 @@ Bytes fingerprint(const NodeKeys& keys, const SigningKey& signing) {
   std::vector<VerifyingKey> all = keys.set;
   all.push_back(verifying_key(signing));
   return encode(all);
+}
+
+std::vector<Ipv4> addresses_of(const std::vector<std::pair<Ipv4, Version>>& nodes) {
+  std::vector<Ipv4> addresses(nodes.size());
+  std::ranges::transform(nodes, addresses.begin(), &std::pair<Ipv4, Version>::first);
+  return addresses;
 }
 
 bool same_table(const Greeting& left, const Greeting& right) {
@@ -33,10 +43,11 @@ Controller::Controller(const Options& options, Instant now)
       channel_(options.address, options.keys.control, options.seed),
       exchange_(channel_, options.keys.set),
       committer_(options.bootstrap, settings_in(config_), options.seed),
-      gates_(channel_),
+      gates_(channel_, news_),
       balancers_(options.fleet.balancers),
       controllers_(options.fleet.controllers),
       explainer_(channel_),
+      phone_search_(channel_),
       notary_(channel_) {}
 
 void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Instant now) {
@@ -48,15 +59,33 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
 }
 
 void Controller::submit(Ticket ticket, Change change, Instant now) {
+  if (change.op == Op::drain || change.op == Op::remove || change.op == Op::apply) {
+    change.survey = std::make_shared<HealthSurvey>(gates_.survey(now));
+  }
   committer_.submit(ticket, std::move(change), now);
 }
 
 void Controller::read(Ticket ticket, Instant now) { committer_.submit(ticket, std::nullopt, now); }
 
 void Controller::explain(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
-  std::vector<Ipv4> balancers;
-  for (const auto& [address, version] : balancers_.up(now)) balancers.push_back(address);
-  explainer_.start(ticket, flows, balancers, now);
+  explainer_.start(ticket, flows, addresses_of(balancers_.up(now)), now);
+}
+
+void Controller::explain_phone(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
+  phone_search_.start(ticket, flows, addresses_of(balancers_.up(now)), now);
+}
+
+void Controller::answer_inquiries(Instant now) {
+  if (const auto found = phone_search_.tick(now)) {
+    if (found->flows) {
+      explain(found->ticket, *found->flows, now);
+    } else {
+      const Effect failure{Ruling::unavailable,
+                           "no balancer searched its claims in time; try again, or give the phone's port"};
+      answers_.push_back({found->ticket, Outcome{failure}});
+    }
+  }
+  for (auto& [ticket, reports] : explainer_.take_finished(now)) answers_.push_back({ticket, std::move(reports)});
 }
 
 void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
@@ -70,12 +99,19 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                      if (exchange_.take(*received, part, now)) publish(now);
                    },
                    [&](const PollAnswer& answer) { gates_.handle(from, answer, now); },
+                   [&](const Checkup& checkup) { gates_.handle(from, checkup); },
+                   [&](const NodeReport& report) { handle_report(from, report); },
+                   [&](const PhoneFound& found) { phone_search_.handle(found); },
                    [&](const AskDrain& ask) { notary_.ask(*received, ask); },
                    [&](const SeekQuorum& probe) {
                      if (has_quorum(now)) channel_.reply(*received, QuorumPath{probe.sent_at});
                    },
                    [&](const Explanation& explanation) { explainer_.handle(from, explanation); },
-                   [&](const LookupAnswer& answer) { explainer_.handle(from, answer); }, [](const auto&) {}},
+                   [&](const LookupAnswer& answer) {
+                     explainer_.handle(from, answer);
+                     phone_search_.handle(answer);
+                   },
+                   [](const auto&) {}},
              received->message);
 }
 
@@ -89,12 +125,23 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
   exchange_.heard(message, theirs.version, now);
 }
 
+void Controller::handle_report(Ipv4 from, const NodeReport& report) {
+  controllers_.handle(from, report);
+  if (!balancers_.handle(from, report)) return;
+  news_.add(fmt::format("balancer {} {}{}", from,
+                        report.fault.empty() ? "can forward again" : "cannot forward: ", report.fault));
+}
+
 void Controller::tick(Instant now) {
   exchange_.tick(now);
   if (now >= greet_at_) {
     greet_controllers(now);
-    greet_silent_balancers(now);
     balancers_.tick(now);
+  }
+  if (now >= report_at_) {
+    report_at_ = now + report_interval;
+    introduce(now);
+    gates_.set_blocked(balancers_.blocked_gates(now));
   }
   if (has_quorum(now)) {
     for (Change& change : gates_.take_changes()) submit(no_answer, std::move(change), now);
@@ -104,7 +151,7 @@ void Controller::tick(Instant now) {
   gates_.tick(now);
   notary_.tick(signing_);
   begin_notary_read(now);
-  for (auto& [ticket, reports] : explainer_.take_finished(now)) answers_.push_back({ticket, std::move(reports)});
+  answer_inquiries(now);
 }
 
 std::optional<StoreCall> Controller::poll_store(Instant now, uint64_t unix_seconds) {
@@ -124,7 +171,7 @@ void Controller::handle_store(const StoreReply& reply, Instant now) {
 
 void Controller::publish(Instant now) {
   settings_ = in_force(set().get(), config_);
-  gates_.set_backends(set(), settings_.drain_deadline, now);
+  gates_.set_backends(set(), settings_, now);
   balancers_.published(set()->version, now);
   controllers_.published(set()->version, now);
 }
@@ -146,11 +193,14 @@ void Controller::greet_controllers(Instant now) {
   }
 }
 
-// A balancer greets only the controllers that it knows of, and this one may be at a new address.
-void Controller::greet_silent_balancers(Instant now) {
-  for (const NodeView& balancer : balancers_.view(now)) {
-    if (!balancer.up) channel_.send(balancer.address, greeting(now));
+void Controller::introduce(Instant now) {
+  const NodeReport report{release()};
+  controllers_.handle(address_, report);
+  for (const Ipv4 controller : config_.controllers) {
+    if (controller != address_) channel_.send(controller, report);
   }
+  // A balancer greets only the controllers that it knows of, and this one may be at a new address.
+  for (const Ipv4 balancer : balancers_.down(now)) channel_.send(balancer, greeting(now));
 }
 
 // A store that has lost data vouches for nothing, and only the balancers can show that it has.
@@ -238,6 +288,13 @@ FleetWitness Controller::witness(Instant now) const {
 
 FleetView Controller::view(Instant now) const {
   FleetView view{set(), gates_.view(now), balancers_.view(now), controllers_.view(now), true};
+  for (const Door door : doors_of(settings_.opening)) {
+    const auto serves = [&](const BackendView& one) {
+      const bool listens = one.health == GateHealth::up || one.health == GateHealth::ailing;
+      return one.backend.state == BackendState::active && listens && !ails(one.ailments, door);
+    };
+    view.doors.push_back({door, static_cast<size_t>(std::ranges::count_if(view.backends, serves))});
+  }
   const Greeting* first = nullptr;
   for (const NodeView& balancer : view.balancers) {
     if (!balancer.up || !balancer.greeting) continue;

@@ -7,6 +7,7 @@
 #include "control/gate_watch.hpp"
 #include "control/node_watch.hpp"
 #include "control/notary.hpp"
+#include "control/phone_search.hpp"
 #include "fleet/in_force.hpp"
 #include "fleet/set_exchange.hpp"
 
@@ -45,6 +46,8 @@ class Controller {
   void read(Ticket ticket, Instant now);
   // Answered with a report for each flow.
   void explain(Ticket ticket, const std::vector<Flow>& flows, Instant now);
+  // The same for every connection of a phone, whatever its port. If that cannot be known, the answer is an Outcome.
+  void explain_phone(Ticket ticket, const std::vector<Flow>& flows, Instant now);
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
@@ -55,6 +58,9 @@ class Controller {
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
+
+  // Changes of health, for the log. Take them about once a second.
+  [[nodiscard]] std::vector<std::string> take_news() { return news_.take(); }
 
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
   [[nodiscard]] const InForce& settings() const { return settings_; }
@@ -73,10 +79,12 @@ class Controller {
   };
 
   void handle_greeting(const Received& message, const Greeting& theirs, Instant now);
+  void handle_report(Ipv4 from, const NodeReport& report);
+  void answer_inquiries(Instant now);
   void publish(Instant now);
   void announce(Instant now);
   void greet_controllers(Instant now);
-  void greet_silent_balancers(Instant now);
+  void introduce(Instant now);
   void begin_notary_read(Instant now);
   void end_notary_read(const Outcome& outcome);
   void collect_finished(Instant now);
@@ -94,14 +102,17 @@ class Controller {
   Bytes set_keys_;
   Instant settled_at_;
   Instant greet_at_;
+  Instant report_at_;
 
   Channel channel_;
   SetExchange exchange_;
   Committer committer_;
+  News news_;
   GateWatch gates_;
   NodeWatch balancers_;
   NodeWatch controllers_;
   Explainer explainer_;
+  PhoneSearch phone_search_;
   Notary notary_;
   Version notary_needs_;  // The fleet's newest when the notary's read began.
   std::vector<Confirming> confirming_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration ask_interval = 100ms;
 constexpr Duration patience = 500ms;
+constexpr size_t questions_per_interval = 4096;
 
 bool complete(const FlowReport& report) {
   const auto answered = [](const auto& entry) { return entry.second.has_value(); };
@@ -47,9 +48,14 @@ std::vector<std::pair<Ticket, std::vector<FlowReport>>> Explainer::take_finished
     finished.emplace_back(inquiry.ticket, std::move(inquiry.reports));
     return true;
   });
+  if (now >= refill_at_) {
+    refill_at_ = now + ask_interval;
+    asked_ = 0;
+  }
   for (Inquiry& inquiry : inquiries_) {
-    if (now < inquiry.ask_at) continue;
+    if (now < inquiry.ask_at || asked_ >= questions_per_interval) continue;
     inquiry.ask_at = now + ask_interval;
+    asked_ += inquiry.reports.size() * (inquiry.reports.front().balancers.size() + 1);
     ask(inquiry);
   }
   return finished;

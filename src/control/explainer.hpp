@@ -42,6 +42,8 @@ class Explainer {
   Channel& channel_;
   uint64_t next_serial_ = 1;
   std::vector<Inquiry> inquiries_;
+  size_t asked_ = 0;  // Since the last refill.
+  Instant refill_at_;
 };
 
 }  // namespace hover

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fleet/drain.hpp"
+#include "fleet/text.hpp"
 
 namespace hover {
 namespace {
@@ -31,14 +32,34 @@ Duration GateWatch::Gate::drain_age(Instant now) const {
 }
 
 // Silence is counted in polls and not in time, so a pause of this process makes no gate look dead.
-GateHealth GateWatch::Gate::health() const {
-  if (missed > silent_after_turns) return GateHealth::silent;
-  if (!status) return GateHealth::unknown;
-  return status->listening ? GateHealth::up : GateHealth::not_listening;
+bool GateWatch::Gate::silent() const { return missed > silent_after_turns; }
+
+HealthSurvey::Entry GateWatch::examine(const Gate& gate, Instant now) const {
+  if (gate.silent()) return {GateHealth::silent};
+  if (!gate.status) return {GateHealth::unknown};
+  HealthSurvey::Entry found{gate.doors.has_fault(now) ? GateHealth::ailing : GateHealth::up, gate.doors.ailments()};
+  if (blocked_.contains(gate.backend.address)) {
+    found.health = GateHealth::ailing;
+    for (const Door door : doors_) {
+      if (!ails(found.ailments, door)) found.ailments.push_back({door, Ill::data_path});
+    }
+  }
+  if (!gate.status->listening) found.health = GateHealth::not_listening;
+  return found;
 }
 
-void GateWatch::set_backends(SharedSet set, Duration fleet_deadline, Instant now) {
-  fleet_deadline_ = fleet_deadline;
+void GateWatch::tell_news(Gate& gate, Instant now) {
+  const HealthSurvey::Entry found = examine(gate, now);
+  const HealthSurvey::Entry before = std::exchange(gate.logged, found);
+  if (found.health == before.health && found.ailments == before.ailments) return;
+  if (before.health == GateHealth::unknown && found.health == GateHealth::up) return;
+  news_.add(fmt::format("backend {} is {}{}{}", gate.backend.address, to_string(found.health),
+                        found.ailments.empty() ? "" : ": ", describe(found.ailments)));
+}
+
+void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now) {
+  fleet_deadline_ = settings.drain_deadline;
+  doors_ = doors_of(settings.opening);
   set_ = std::move(set);
   const std::vector<Backend>& backends = set_->set.backends;
   if (backends.size() < gates_.size()) {
@@ -57,9 +78,15 @@ void GateWatch::set_backends(SharedSet set, Duration fleet_deadline, Instant now
       gate = {.polled = gate.polled, .answered = gate.polled};
     }
     if (gate.backend.drain != backend.drain) gate.drain_seen = now;
+    if (gate.backend.drain != 0 && backend.state == BackendState::active) gate.doors.rejoin(now);
     gate.backend = backend;
     judge(gate, now);
   }
+}
+
+void GateWatch::handle(Ipv4 from, const Checkup& checkup) {
+  Gate* gate = find(from);
+  if (gate != nullptr && checkup.serial <= gate->polled) gate->doors.hear(checkup);
 }
 
 void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
@@ -73,6 +100,10 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   gate->status_at = now;
   gate->answered = answer.serial;
   gate->missed = 0;
+  // A gate that lacks the latest settings finds nothing wrong with a new door.
+  const bool informed = answer.status.applied >= set_->set.settings.changed_at;
+  gate->doors.hear_answer(answer.serial, informed ? std::span(doors_) : std::span<Door>(), now);
+  if (gate->backend.is_member()) tell_news(*gate, now);
   judge(*gate, now);
 }
 
@@ -88,6 +119,7 @@ void GateWatch::tick(Instant now) {
     turn_at_ += turn;
     ++gate.missed;
     poll(gate, now);
+    if (gate.silent()) tell_news(gate, now);
     judge(gate, now);
   }
 }
@@ -105,7 +137,7 @@ std::optional<Instant> GateWatch::answered_at(Ipv4 address) const {
   const auto found = index_.find(address);
   if (found == index_.end()) return std::nullopt;
   const Gate& gate = gates_[found->second];
-  return gate.status && gate.health() != GateHealth::silent ? std::optional(gate.status_at) : std::nullopt;
+  return gate.status && !gate.silent() ? std::optional(gate.status_at) : std::nullopt;
 }
 
 void GateWatch::hurry(Ipv4 address) {
@@ -137,7 +169,7 @@ void GateWatch::poll(Gate& gate, Instant now) {
 void GateWatch::judge(const Gate& gate, Instant now) {
   if (gate.backend.state != BackendState::leaving) return;
   const Duration deadline = deadline_of(gate.backend.drain, fleet_deadline_);
-  const bool given_up = gate.health() == GateHealth::silent && gate.drain_age(now) > deadline + closing_time;
+  const bool given_up = gate.silent() && gate.drain_age(now) > deadline + closing_time;
   if (!gate.drained() && !given_up) return;
   const BackendState end = gate.drained() && !gate.crashed ? BackendState::removed : BackendState::abandoned;
   finished_[gate.backend.address] = {.address = gate.backend.address, .state = end, .drain = gate.backend.drain};
@@ -158,11 +190,25 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
   views.reserve(members_);
   for (const Gate& gate : gates_) {
     if (!gate.backend.is_member()) continue;
-    BackendView& view = views.emplace_back(gate.backend, gate.health(), gate.status, std::nullopt, gate.drained());
+    auto [health, ailments] = examine(gate, now);
+    BackendView& view = views.emplace_back(gate.backend, health, gate.status, std::nullopt, gate.drained());
+    view.release = gate.doors.release();
+    view.ailments = std::move(ailments);
+    view.serving = gate.backend.state == BackendState::active && health == GateHealth::up && gate.status &&
+                   gate.status->accepting && gate.status->applied >= gate.backend.changed_at;
     view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
     if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
   }
   return views;
+}
+
+HealthSurvey GateWatch::survey(Instant now) const {
+  HealthSurvey survey{doors_};
+  survey.backends.reserve(members_);
+  for (const Gate& gate : gates_) {
+    if (gate.backend.is_member()) survey.backends[gate.backend.address] = examine(gate, now);
+  }
+  return survey;
 }
 
 GateWatch::Gate* GateWatch::find(Ipv4 address) {

@@ -7,8 +7,11 @@
 #include <deque>
 
 #include "control/change.hpp"
-#include "control/view.hpp"
+#include "control/door_watch.hpp"
+#include "control/last_server.hpp"
+#include "control/news.hpp"
 #include "fleet/channel.hpp"
+#include "fleet/in_force.hpp"
 
 namespace hover {
 
@@ -16,10 +19,13 @@ namespace hover {
 // Balancers steer round dead gates by themselves, so nothing that is judged here affects a live connection.
 class GateWatch {
  public:
-  explicit GateWatch(Channel& channel) : channel_(channel) {}
+  GateWatch(Channel& channel, News& news) : channel_(channel), news_(news) {}
 
-  void set_backends(SharedSet set, Duration fleet_deadline, Instant now);
+  void set_backends(SharedSet set, const InForce& settings, Instant now);
+  // The gates whose data port no balancer reaches.
+  void set_blocked(absl::flat_hash_set<Ipv4> gates) { blocked_ = std::move(gates); }
 
+  void handle(Ipv4 from, const Checkup& checkup);
   void handle(Ipv4 from, const PollAnswer& answer, Instant now);
   void tick(Instant now);
 
@@ -38,6 +44,7 @@ class GateWatch {
 
   // The members, in the order of their ids.
   [[nodiscard]] std::vector<BackendView> view(Instant now) const;
+  [[nodiscard]] HealthSurvey survey(Instant now) const;
 
  private:
   struct Gate {
@@ -49,20 +56,27 @@ class GateWatch {
     uint32_t answered = 0;  // and of the one that `status` answers.
     uint32_t missed = 0;    // Turns since then.
     bool crashed = false;
+    DoorWatch doors;
+    HealthSurvey::Entry logged;
 
     [[nodiscard]] bool drain_confirmed() const;
     [[nodiscard]] bool drained() const;
     [[nodiscard]] Duration drain_age(Instant now) const;
-    [[nodiscard]] GateHealth health() const;
+    [[nodiscard]] bool silent() const;
   };
 
   [[nodiscard]] Gate* find(Ipv4 address);
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
+  void tell_news(Gate& gate, Instant now);
+  [[nodiscard]] HealthSurvey::Entry examine(const Gate& gate, Instant now) const;
 
   Channel& channel_;
+  News& news_;
   Duration fleet_deadline_{};
+  std::vector<Door> doors_;
+  absl::flat_hash_set<Ipv4> blocked_;
   SharedSet set_;
   uint16_t members_ = 0;
   std::vector<Gate> gates_;  // By id.

@@ -1,5 +1,7 @@
 #include "control/node_watch.hpp"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 namespace hover {
@@ -38,6 +40,11 @@ void NodeWatch::handle(Ipv4 from, const Greeting& greeting, Instant now) {
   node.sampled_at = now;
 }
 
+bool NodeWatch::handle(Ipv4 from, const NodeReport& report) {
+  const auto node = nodes_.find(from);
+  return node != nodes_.end() && std::exchange(node->second.view.report, report).fault != report.fault;
+}
+
 void NodeWatch::published(const Version& version, Instant now) {
   history_.emplace_back(version, now);
   if (history_.size() > max_history) history_.pop_front();
@@ -55,6 +62,29 @@ std::vector<std::pair<Ipv4, Version>> NodeWatch::up(Instant now) const {
     if (node.view.greeting && node.up(now)) nodes.emplace_back(address, node.view.greeting->version);
   }
   return nodes;
+}
+
+std::vector<Ipv4> NodeWatch::down(Instant now) const {
+  std::vector<Ipv4> nodes;
+  for (const auto& [address, node] : nodes_) {
+    if (!node.up(now)) nodes.push_back(address);
+  }
+  return nodes;
+}
+
+absl::flat_hash_set<Ipv4> NodeWatch::blocked_gates(Instant now) const {
+  size_t ready = 0;
+  absl::flat_hash_map<Ipv4, size_t> complaints;
+  for (const auto& [address, node] : nodes_) {
+    if (!node.view.greeting || !node.view.greeting->ready || !node.up(now)) continue;
+    ++ready;
+    for (const Ipv4 gate : node.view.report.data_path) ++complaints[gate];
+  }
+  absl::flat_hash_set<Ipv4> gates;
+  for (const auto& [gate, count] : complaints) {
+    if (count >= ready) gates.insert(gate);
+  }
+  return gates;
 }
 
 bool NodeWatch::all_heard() const {

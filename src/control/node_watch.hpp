@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -16,12 +17,18 @@ class NodeWatch {
   explicit NodeWatch(const std::vector<Ipv4>& configured);
 
   void handle(Ipv4 from, const Greeting& greeting, Instant now);
+  // Returns whether the node is listed here and its fault has changed.
+  bool handle(Ipv4 from, const NodeReport& report);
   // This controller has just learnt of `version`. A node's lag is timed from that.
   void published(const Version& version, Instant now);
   void tick(Instant now);
 
   // Each node that is up, with the version that it holds.
   [[nodiscard]] std::vector<std::pair<Ipv4, Version>> up(Instant now) const;
+  // Those that are not up.
+  [[nodiscard]] std::vector<Ipv4> down(Instant now) const;
+  // The gates that every node that is ready reaches only on their control port.
+  [[nodiscard]] absl::flat_hash_set<Ipv4> blocked_gates(Instant now) const;
   [[nodiscard]] bool all_heard() const;
   // Whether every listed node, up or not, has said that it holds `version` or a later one.
   [[nodiscard]] bool all_hold(const Version& version) const;

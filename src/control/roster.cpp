@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/last_server.hpp"
 #include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
@@ -42,6 +43,7 @@ class Edit {
     if (change_.op == Op::add || change_.op == Op::apply || change_.op == Op::settings) check_service_address();
     const bool sweeping = change_.op == Op::apply || (change_.op == Op::remove && change_.targets.size() > 1);
     if (sweeping && !change_.force) check_capacity();
+    if (change_.survey && !change_.force) check_last_server(before_.set, after_.set, *change_.survey);
     return std::move(after_);
   }
 

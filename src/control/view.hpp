@@ -8,7 +8,7 @@
 
 namespace hover {
 
-enum class GateHealth : uint8_t { unknown, up, not_listening, silent };
+enum class GateHealth : uint8_t { unknown, up, not_listening, silent, ailing };
 
 struct BackendView {
   Backend backend;
@@ -17,6 +17,11 @@ struct BackendView {
   std::optional<Duration> drain_left;  // If the gate has confirmed the drain.
   bool drained = false;                // It has, and holds nothing.
   Duration deadline{};                 // Of its drain, from the start.
+  std::string release;                 // Empty until the gate has said.
+  std::vector<Ailment> ailments;
+  bool serving = false;  // It is active and up, and its gate has said since it became so that it takes connections.
+
+  [[nodiscard]] bool is_unhealthy() const { return health != GateHealth::up && health != GateHealth::unknown; }
 };
 
 // A balancer or another controller.
@@ -24,6 +29,7 @@ struct NodeView {
   Ipv4 address;
   bool up = false;
   std::optional<Greeting> greeting;  // Its last. What follows means nothing without one.
+  NodeReport report;
   Duration silent_for{};
   uint64_t lag = 0;     // Versions that it is behind.
   Duration lag_time{};  // How long it has lacked the oldest of them.
@@ -32,12 +38,18 @@ struct NodeView {
   double lookups_per_s = 0;
 };
 
+struct DoorView {
+  Door door;
+  size_t serving = 0;  // Active backends that are known to.
+};
+
 struct FleetView {
   SharedSet set;  // Null if there is none yet.
   std::vector<BackendView> backends;
   std::vector<NodeView> balancers;
   std::vector<NodeView> controllers;
   bool tables_agree = false;
+  std::vector<DoorView> doors;
 };
 
 }  // namespace hover

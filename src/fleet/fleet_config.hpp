@@ -33,7 +33,7 @@ struct FleetConfig {
   // These size a balancer's tables. Going past them costs lookups and flood resistance, never a connection.
   uint64_t tracked_connections = 500'000;
   uint64_t fleet_connections = 10'000'000;
-  // This sizes a gate's shortcut. The packets of any further connections go the long way.
+  // This sizes a gate's tables.
   uint32_t backend_connections = 1'000'000;
 };
 

@@ -81,15 +81,18 @@ void Operator::take_out(size_t backend, Op op, bool force, const Action& then) {
                              : force         ? BackendState::abandoned
                                              : BackendState::leaving;
   intents_[backend].state = state;
-  Change change{.op = op, .targets = {{address}}, .force = force};
+  Change change{.op = op, .targets = {{address}}, .force = force || op == Op::drain};
   if (op == Op::drain && world_.dice.chance(0.1)) change.deadline_s = world_.dice.between(1, 2 * (deadline_ / 1s));
   world_.changes.drain_requested(address, change.deadline_s ? std::optional(*change.deadline_s * 1s) : std::nullopt);
   if (op == Op::remove) world_.calls.may_lose_id(address);
   watch_removal(backend);
-  submit(change, [=, this](const Outcome& outcome) {
+  const auto done = [=, this](const Outcome& outcome) {
     if (!force) world_.changes.drain_acknowledged(address, outcome.unconfirmed.empty());
     then();
-  });
+  };
+  if (change.force) return submit(change, done);
+  // The others may all be down, and a port's last server is removed only after a forced drain.
+  submit({.op = Op::drain, .targets = {{address}}, .force = true}, [=, this](const Outcome&) { submit(change, done); });
 }
 
 // A backend that is removed by force, or that is cut off until after its deadline, leaves its connections behind.

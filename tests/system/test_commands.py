@@ -33,7 +33,8 @@ def test_every_change_is_safe_to_repeat_and_is_logged(fleet):
     steps = [
         (["backend", "add", first, second, "--weight", "010"], {first: ("active", 10), second: ("active", 10)}),
         (["backend", "weight", first, "3"], {first: ("active", 3), second: ("active", 10)}),
-        (["backend", "drain", f"{first}, {second}"], {first: ("draining", 3), second: ("draining", 10)}),
+        (["backend", "drain", f"{first}, {second}", "--force"],
+         {first: ("draining", 3), second: ("draining", 10)}),
         (["backend", "undrain", second], {first: ("draining", 3), second: ("active", 10)}),
         (["backend", "remove", first], {first: ("leaving", 3), second: ("active", 10)}),
         (["backend", "remove", first, "--force"], {second: ("active", 10)}),
@@ -58,7 +59,7 @@ def test_a_refused_command_says_why_and_changes_nothing(fleet):
         (["backend", "drian", backend(0)], {}, 2, "drian"),
         (["apply", write_list(fleet, range(2))], {}, 1, "force"),
         (["restore", fleet.folder / "fleet.toml"], {}, 1, "JSON"),
-        (["explain", "203.0.113.9"], {}, 1, "client"),
+        (["explain", "203.0.113.9:"], {}, 1, "client"),
         (["backend", "drain", backend(0)], {"HOVER_TOKEN": fleet.secret("viewer")}, 1, "write"),
         (["status"], {"HOVER_TOKEN": "guess"}, 1, "token"),
         (["status"], {"HOVER_API": f"http://{fleet.addresses[0]}"}, 1, "https://"),

@@ -1,11 +1,17 @@
 """The API as docs/api.md describes it, on real controllers."""
 
+import contextlib
 import json
+import re
+import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import control_plane
@@ -33,13 +39,23 @@ def test_bad_requests_name_the_field_and_change_nothing(plane):
         ("/v1/changes", {"op": "weight", "backends": [A]}, 400, "weight"),
         ("/v1/changes", {"op": "remove", "backends": [A], "force": "no"}, 400, "force"),
         ("/v1/changes", {"op": "stamps"}, 400, "enabled"),
+        ("/v1/changes", {"op": "add", "backends": ["127.0.0.1"]}, 400, "loopback"),
+        ("/v1/changes", {"op": "add", "backends": ["192.0.2.1"]}, 409, "the service's address"),
+        ("/v1/changes", {"op": "drain", "backends": [A], "deadline_s": 0}, 400, "deadline_s"),
+        ("/v1/changes", {"op": "drain", "backends": [A]}, 409, "port 5222"),
+        ("/v1/changes", {"op": "settings", "add_ports": [65536]}, 400, "add_ports"),
+        ("/v1/changes", {"op": "settings", "add_ports": [1], "remove_ports": [1]}, 400, "remove_ports"),
+        ("/v1/changes", {"op": "settings", "ipv4": "2001:db8::1"}, 400, "ipv4"),
+        ("/v1/changes", {"op": "settings", "mtu": 1399}, 400, "mtu"),
+        ("/v1/changes", {"op": "settings", "ipv4": "192.0.2.2"}, 409, "force"),
+        ("/v1/changes", {"op": "settings", "remove_ports": [5222]}, 409, "ports"),
         ("/v1/changes", {"op": "drain", "backends": [A, B]}, 404, B),
         ("/v1/changes", {"op": "apply", "backends": [B]}, 409, "force"),
         ("/v1/changes", None, 405, "POST"),
         ("/v1/restore", {"format": 2}, 400, "format"),
         ("/v1/log?limit=-1", None, 400, "limit"),
         ("/v1/status?backend=false", None, 400, "backends"),
-        ("/v1/explain?client=2001:db8::9:80", None, 400, "client"),
+        ("/v1/explain?client=2001:db8::9:51724", None, 400, "client"),
         ("/v1/explain?client=203.0.113.9:80&port=1", None, 400, "port"),
         ("/v2/status", None, 404, "path"),
     ]:
@@ -155,3 +171,54 @@ def test_address_outside_the_fleet_is_refused(tmp_path):
     done = subprocess.run([HOVER, "controller", "--config", tmp_path / "fleet.toml", "--address", A, "--state-dir",
                            plane.disk(0)], capture_output=True, text=True, timeout=20)
     assert done.returncode == 1 and "network.controllers" in done.stderr and not plane.disk(0).exists()
+
+
+def test_idle_strangers_do_not_block_a_controller(plane):
+    with contextlib.ExitStack() as sockets:
+        for _ in range(520):
+            sockets.enter_context(socket.create_connection((plane.addresses[0], 6082)))
+        assert plane.ask(0, "/v1/status", timeout=20)[0] == 200
+
+
+def test_a_hundred_large_bodies_are_not_held_at_once(plane):
+    body = b'{"op": "stamps", "enabled": true}'.ljust(8_000_000)
+    with ThreadPoolExecutor(100) as pool:
+        statuses = list(pool.map(lambda _: plane.ask(0, "/v1/changes", body, timeout=40)[0], range(100)))
+    assert 200 in statuses and set(statuses) <= {200, 503}
+    peak_kb = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{plane.processes[0].pid}/status").read_text())[1]
+    assert int(peak_kb) < 200_000
+
+
+def test_a_file_that_only_finds_the_fleet_is_enough(tmp_path):
+    with ControlPlane(tmp_path) as fresh:
+        config = tmp_path / "fleet.toml"
+        config.write_text("[network]" + config.read_text().split("[network]")[1])
+        fresh.bootstrap()
+        fresh.start_balancers()
+        assert fresh.read("/v1/settings")["settings"] is None
+        fresh.hover("settings", "--ipv6", "2001:db8::1", "--add-ports", "443,8883", "--drain-deadline-s", "30")
+        assert fresh.read("/v1/settings", [1])["settings"] == {
+            "ipv4": None, "ipv6": "2001:db8::1", "ports": [443, 8883], "removed_ports": [], "drain_deadline_s": 30,
+            "mtu": 1500}
+        assert fresh.read("/v1/log?limit=1")["log"][0]["op"] == "settings"
+        eventually(lambda: fresh.read("/v1/status")["balancers"][0]["ready"])
+
+
+# As far as its flags go, this is etcd 3.7.
+NEWER_ETCD = """#!/bin/bash
+[ "$1" = --version ] && echo "etcd Version: 3.7.1" && exit
+[[ "$*" = *--experimental-* ]] && exit 2
+flags=("${{@/#--peer-skip-/--experimental-peer-skip-}}")
+[ "$({etcd} --version | grep -c 'etcd Version: 3.[45]')" = 0 ] && flags=("$@")
+exec {etcd} "${{flags[@]}}"
+"""
+
+
+def test_newer_etcd_is_given_no_flag_that_it_has_removed(tmp_path, monkeypatch):
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin/etcd").write_text(NEWER_ETCD.format(etcd=shutil.which("etcd")))
+    (tmp_path / "bin/etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}/bin", prepend=":")
+    with ControlPlane(tmp_path / "fleet") as fresh:
+        fresh.bootstrap()
+        assert fresh.change("add", [A])["count"] == 1

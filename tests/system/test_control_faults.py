@@ -5,6 +5,7 @@ import time
 
 import pytest
 import control_plane
+from conftest import eventually
 from control_plane import backend, wait_for_more, writing
 
 plane = control_plane.founded
@@ -111,6 +112,7 @@ def test_one_disk_is_enough(plane):
 
 
 def test_controller_is_replaced_by_one_at_a_new_address(plane):
+    plane.start_balancers()
     plane.change("add", [backend(0)])
     plane.kill(2)
     plane.change_disk(2, "empty")
@@ -122,6 +124,7 @@ def test_controller_is_replaced_by_one_at_a_new_address(plane):
     plane.start(0, 1, 2)
     assert_all_hold(plane, [backend(0)])
     assert len(plane.etcd(2, "cluster/member/list")["members"]) == 3
+    eventually(lambda: plane.read("/v1/status", [2])["balancers"][0]["up"])
 
 
 def test_old_history_is_dropped(plane):

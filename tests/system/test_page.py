@@ -49,7 +49,8 @@ window.fetch = async () => {
     address: `<i>${i}</i>`, state: i === 0 && turn === 1 ? "draining" : "active", health: "up", weight: 1 + i % 2,
     opened: turn * (i === 100 ? 4000 : 5000) * (1 + i % 2),
   }));
-  return Response.json({ backends, balancers: [], controllers: [], totals: {}, version: { epoch: 1, counter: turn } });
+  const version = { epoch: 1, counter: turn };
+  return Response.json({ backends, balancers: [], controllers: [], ports: [], totals: {}, version });
 };
 """
 

@@ -22,6 +22,7 @@ class ControlRig {
     Channel channel;
     GateStatus status{.accepting = true, .listening = true, .life = 1};
     bool stubborn = false;
+    std::optional<Checkup> checkup;  // Sent before each answer.
   };
 
   using StoreLink = std::function<StoreReply(size_t controller, const StoreCall&)>;
@@ -32,6 +33,7 @@ class ControlRig {
   }
 
   FleetConfig fleet{.drain_deadline = drain_deadline, .controllers = {{1}, {2}, {3}}, .balancers = {balancer_address}};
+  NodeReport report;  // The balancer's.
   MemoryStore store;
   StoreLink link;  // Stands between the controllers and the store, if set.
   // Sees each datagram first, and returns true to keep it. So a test can add nodes of its own.
@@ -90,7 +92,9 @@ class ControlRig {
       const Ipv4 address{static_cast<uint32_t>(index + 1)};
       for (const Datagram& datagram : one.take_datagrams()) deliver(address, datagram);
       for (const auto& answer : one.take_answers()) outcomes_.emplace(answer.ticket, std::get<Outcome>(answer.result));
-      if (now.time_since_epoch() % 100ms == 0ms) channel_.send(address, Greeting{.version = exchange_.version()});
+      if (now.time_since_epoch() % 100ms != 0ms) continue;
+      channel_.send(address, Greeting{.ready = true, .version = exchange_.version()});
+      channel_.send(address, report);
     }
     exchange_.tick(now);
     if (each_step) each_step();
@@ -128,6 +132,10 @@ class ControlRig {
       puppet.status.applied = poll->concerns;
       puppet.status.drain = poll->drain;
       puppet.status.accepting = poll->drain.drain == 0;
+    }
+    if (puppet.checkup) {
+      puppet.checkup->serial = poll->serial;
+      puppet.channel.reply(received, *puppet.checkup);
     }
     puppet.channel.reply(received, PollAnswer{.serial = poll->serial, .status = puppet.status});
   }

@@ -98,14 +98,14 @@ TEST_F(Settings, TheyComeBackFromTheBalancersWhenTheStoreIsLost) {
 }
 
 TEST_F(Settings, DrainKeepsTheDeadlineThatItBeganWith) {
-  commit({.op = Op::drain, .targets = {{first}}});
+  commit({.op = Op::drain, .targets = {{first}}, .force = true});
   edit({.drain_deadline_s = 1});
   commit({.op = Op::remove, .targets = {{first}}});
   EXPECT_EQ(deadline(), drain_deadline);
 }
 
 TEST_F(Settings, OnlyAnotherDeadlineStartsADrainAgain) {
-  commit({.op = Op::drain, .targets = {{first}}, .deadline_s = max_drain_deadline_s});
+  commit({.op = Op::drain, .targets = {{first}}, .deadline_s = max_drain_deadline_s, .force = true});
   const uint64_t drain = entry(first).drain;
   commit({.op = Op::drain, .targets = {{first}}, .deadline_s = max_drain_deadline_s});
   commit({.op = Op::drain, .targets = {{first}}});

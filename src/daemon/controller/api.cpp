@@ -188,8 +188,10 @@ void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
 
 void Api::explain(HttpRequest& request, const Respond& respond) {
   const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], loop_.service());
-  loop_.ask([flows](Controller& controller, Ticket ticket, Instant time) { controller.explain(ticket, flows, time); },
+  const auto inquire = flows.front().phone_port == 0 ? &Controller::explain_phone : &Controller::explain;
+  loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
             [this, respond](const Controller& controller, Controller::Answer found, Instant) {
+              if (const auto* failed = std::get_if<Outcome>(&found.result)) return respond(refusal(failed->effect));
               render(respond, [reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
                                set = controller.set()] { return answer(explain_json(reports, set)); });
             });

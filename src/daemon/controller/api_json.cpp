@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 #include <cmath>
 
+#include "control/door_watch.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -68,15 +69,27 @@ json::value settings_json(const std::optional<ServiceSettings>& settings) {
           {"mtu", settings->mtu}};
 }
 
+json::value text_json(const std::string& text) { return known_if(!text.empty(), text); }
+
+json::object door_json(Door door) { return {{"port", door.port}, {"family", door.ipv6 ? "ipv6" : "ipv4"}}; }
+
 json::object backend_json(const BackendView& view) {
-  constexpr std::array healths = {"unknown", "up", "not-listening", "silent"};
+  const auto ailment_json = [](const Ailment& ailment) {
+    json::object object = door_json(ailment.door);
+    object["reason"] = to_string(ailment.ill);
+    return object;
+  };
   const GateStatus status = view.status.value_or(GateStatus{});
   const auto seconds_left = std::chrono::ceil<std::chrono::seconds>(view.drain_left.value_or(Duration{})).count();
   return {{"address", to_string(view.backend.address)},
           {"id", index_of(view.backend.id)},
           {"state", to_string(view.backend.state)},
           {"weight", view.backend.weight},
-          {"health", healths.at(static_cast<size_t>(view.health))},
+          {"health", to_string(view.health)},
+          {"serving", view.serving},
+          {"not_served", list_of(view.ailments, ailment_json)},
+          {"why", text_json(describe(view.ailments))},
+          {"release", text_json(view.release)},
           {"connections", known_if(view.status.has_value(), status.connections)},
           {"handshakes", known_if(view.status.has_value(), status.handshakes)},
           {"opened", known_if(view.status.has_value(), status.opened)},
@@ -89,6 +102,7 @@ json::object node_json(const NodeView& node) {
   const Greeting greeting = node.greeting.value_or(Greeting{});
   return {{"address", address_json(node.address)},
           {"up", node.up},
+          {"release", text_json(node.report.release)},
           {"ready", node.up && greeting.ready},
           {"version", version_json(greeting.version)},
           {"lag", known_if(node.greeting.has_value(), node.lag)},
@@ -99,6 +113,9 @@ json::object node_json(const NodeView& node) {
 json::object balancer_json(const NodeView& node) {
   const Greeting greeting = node.greeting.value_or(Greeting{});
   json::object object = node_json(node);
+  object["engine"] = text_json(node.report.engine);
+  object["fault"] = text_json(node.up ? node.report.fault : "");
+  object["blocked_backends"] = list_of(node.up ? node.report.data_path : std::vector<Ipv4>(), address_json);
   object["table"] = known_if(node.greeting.has_value(), short_hex(greeting.table_digest));
   object["packets_per_s"] = known_if(node.up, std::llround(node.forwarded_per_s));
   object["drops_per_s"] = known_if(node.up, std::llround(node.dropped_per_s));
@@ -115,7 +132,7 @@ json::object totals_json(const std::vector<BackendView>& backends) {
   uint64_t connections = 0;
   for (const BackendView& view : backends) {
     ++states.at(static_cast<size_t>(view.backend.state));
-    if (view.health == GateHealth::silent || view.health == GateHealth::not_listening) ++unhealthy;
+    if (view.is_unhealthy()) ++unhealthy;
     if (view.status && view.health != GateHealth::silent) connections += view.status->connections;
   }
   return {{"active", states[0]},
@@ -205,6 +222,11 @@ json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv
     return described;
   });
   object["balancers"] = list_of(view.balancers, balancer_json);
+  object["ports"] = list_of(view.doors, [](const DoorView& one) {
+    json::object described = door_json(one.door);
+    described["serving"] = one.serving;
+    return described;
+  });
   object["totals"] = totals_json(view.backends);
   return object;
 }

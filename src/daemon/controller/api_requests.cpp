@@ -274,15 +274,17 @@ std::vector<Ipv4> parse_addresses(const std::string& list) {
 }
 
 std::vector<Flow> parse_flows(const std::string& client, const std::string& port, const Service& service) {
-  const size_t colon = client.rfind(':');
+  const bool bare = parse_address(client) || client.ends_with(']');
+  const size_t colon = bare ? client.size() : client.rfind(':');
   std::string_view host = std::string_view(client).substr(0, colon);
   const bool bracketed = host.starts_with('[') && host.ends_with(']');
   if (bracketed) host = host.substr(1, host.size() - 2);
   const std::optional<Address> phone = parse_address(host);
-  if (colon == std::string::npos || !phone || (!bracketed && host.find(':') != std::string_view::npos)) {
-    throw Error("client: must be like 203.0.113.9:51724 or [2001:db8::9]:51724");
+  if (colon == std::string::npos || !phone || (!bare && !bracketed && host.find(':') != std::string_view::npos)) {
+    throw Error("client: must be an address, or like 203.0.113.9:51724 or [2001:db8::9]:51724");
   }
-  const auto phone_port = static_cast<uint16_t>(parse_number("client's port", client.substr(colon + 1), UINT16_MAX));
+  const auto phone_port =
+      static_cast<uint16_t>(bare ? 0 : parse_number("client's port", client.substr(colon + 1), UINT16_MAX));
   const uint32_t wanted = port.empty() ? 0 : parse_number("port", port, UINT16_MAX);
 
   std::vector<Flow> flows;

@@ -18,6 +18,7 @@ namespace hover {
 [[nodiscard]] std::vector<Ipv4> parse_addresses(const std::string& list);
 
 // The flows from "ADDRESS:PORT" or "[ADDRESS]:PORT" to one of the service's ports, or to each if `port` is empty.
+// From a bare address, the phone's port in them is 0.
 [[nodiscard]] std::vector<Flow> parse_flows(const std::string& client, const std::string& port, const Service& service);
 
 [[nodiscard]] uint32_t parse_number(std::string_view field, std::string_view text, uint32_t most);

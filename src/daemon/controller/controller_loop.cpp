@@ -76,6 +76,10 @@ void ControllerLoop::turn() {
   for (size_t i = 0; i < count; ++i) controller_.handle_message(incoming_.source(i), incoming_.bytes(i), time);
   controller_.tick(time);
   notice_settings();
+  if (time >= news_at_) {
+    news_at_ = time + 1s;
+    for (const std::string& line : controller_.take_news()) spdlog::info("{}", line);
+  }
 
   // The balancers' copy leaves before the acknowledgement does.
   outgoing_.send(controller_.take_datagrams());

@@ -48,6 +48,7 @@ class ControllerLoop {
   ReceiveBatch incoming_;
   SendBatch outgoing_{socket_};
   MetricsServer metrics_;
+  Instant news_at_;
   Ticket last_ticket_ = 0;
   absl::flat_hash_map<Ticket, Reader> readers_;
 

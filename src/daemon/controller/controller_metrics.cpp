@@ -1,5 +1,7 @@
 #include "daemon/role_metrics.hpp"
 
+#include <map>
+
 #include "control/controller.hpp"
 #include "fleet/text.hpp"
 
@@ -13,13 +15,43 @@ void describe_backends(Metrics& metrics, const std::vector<BackendView>& backend
                   count([&](const BackendView& view) { return view.backend.state == state; }),
                   {{"state", to_string(state)}});
   }
-  for (const auto& [health, name] :
-       {std::pair{GateHealth::silent, "silent"}, {GateHealth::not_listening, "not_listening"}}) {
-    metrics.gauge("unhealthy_backends", "Active backends that take no new connections, as this controller sees them.",
+  for (const auto& [health, name] : {std::pair{GateHealth::silent, "silent"},
+                                     {GateHealth::not_listening, "not_listening"},
+                                     {GateHealth::ailing, "ailing"}}) {
+    metrics.gauge("unhealthy_backends", "Active backends that turn new connections away, as this controller sees them.",
                   count([wanted = health](const BackendView& view) {
                     return view.backend.state == BackendState::active && view.health == wanted;
                   }),
                   {{"health", name}});
+  }
+  for (uint8_t index = 0; index <= static_cast<uint8_t>(last_of(Ill{})); ++index) {
+    const Ill ill{index};
+    metrics.gauge("ailing_backends", "Active backends that are unhealthy, by reason.",
+                  count([&](const BackendView& view) {
+                    return view.backend.state == BackendState::active && view.is_unhealthy() &&
+                           std::ranges::count(view.ailments, ill, &Ailment::ill) > 0;
+                  }),
+                  {{"reason", to_string(ill)}});
+  }
+}
+
+void describe_doors(Metrics& metrics, const std::vector<DoorView>& doors) {
+  for (const auto& [door, serving] : doors) {
+    metrics.gauge("serving_backends", "Active backends that serve a port in a family.", serving,
+                  {{"port", std::to_string(door.port)}, {"family", door.ipv6 ? "ipv6" : "ipv4"}});
+  }
+}
+
+void describe_releases(Metrics& metrics, const FleetView& view) {
+  std::map<std::array<std::string, 3>, size_t> counts;
+  for (const BackendView& gate : view.backends)
+    counts[{"gate", gate.release}] += gate.health != GateHealth::silent ? 1 : 0;
+  for (const auto& [role, nodes] : {std::pair{"balancer", &view.balancers}, {"controller", &view.controllers}}) {
+    for (const NodeView& node : *nodes) counts[{role, node.report.release, node.report.engine}] += node.up ? 1 : 0;
+  }
+  for (const auto& [labels, count] : counts) {
+    metrics.gauge("nodes", "Nodes that answer, by release and engine.", count,
+                  {{"role", labels[0]}, {"release", labels[1]}, {"engine", labels[2]}});
   }
 }
 
@@ -27,6 +59,10 @@ void describe_balancers(Metrics& metrics, const std::vector<NodeView>& balancers
   for (const NodeView& node : balancers) {
     metrics.gauge("balancer_ready", "Whether a balancer greets this controller and wants traffic.",
                   node.up && node.greeting && node.greeting->ready, {{"balancer", to_string(node.address)}});
+  }
+  for (const NodeView& node : balancers) {
+    metrics.gauge("balancer_fault", "Whether a balancer says that it cannot forward.",
+                  node.up && !node.report.fault.empty(), {{"balancer", to_string(node.address)}});
   }
   for (const NodeView& node : balancers) {
     if (!node.up) continue;
@@ -42,7 +78,9 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
   metrics.version(view.set ? view.set->version : Version{});
   metrics.gauge("quorum", "Whether it has just confirmed its backend set with etcd.", controller.has_quorum(now));
   describe_backends(metrics, view.backends);
+  describe_doors(metrics, view.doors);
   describe_balancers(metrics, view.balancers);
+  describe_releases(metrics, view);
   metrics.drops(controller.drops());
 }
 

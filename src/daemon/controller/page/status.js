@@ -79,6 +79,8 @@ function problems() {
   return [
     status.stale && "No quorum",
     status.totals.active === 0 && "No active backend",
+    ...(status.totals.active > 0 ? status.ports : []).map(
+      (port) => port.serving === 0 && `No backend serves port ${port.port} (${port.family})`),
     counted(sum(status.controllers, (controller) => !controller.up), "controller", "down"),
     counted(sum(status.balancers, isTroubled), "balancer", "down, unready or behind"),
     counted(history.at(-1).unhealthy, "backend", "unhealthy"),
@@ -91,6 +93,7 @@ function showFigures() {
     "Connections": status.totals.connections,
     "Packets a second": history.at(-1).packets,
     "Active backends": `${text(status.totals.active)} of ${text(status.backends.length)}`,
+    "Serving": status.ports.map((port) => `${port.port}/${port.family}: ${text(port.serving)}`).join(", "),
     "Ready balancers": `${ready} of ${status.balancers.length}`,
     "Backend set": status.version,
     "Tables agree": status.tables_agree,
@@ -128,12 +131,13 @@ function showBackends() {
   const wanted = byId("filter").value.trim().toLowerCase();
   const order = ["unhealthy", "leaving", "draining", "drained", "rejoined", "active"];
   const found = status.backends
-    .filter((backend) => `${backend.address} ${backend.state} ${backend.health} ${kindOf(backend)}`.includes(wanted))
+    .filter((backend) => `${backend.address} ${backend.state} ${backend.health} ${kindOf(backend)}`.includes(wanted) ||
+      `${backend.release ?? ""} ${backend.why ?? ""}`.toLowerCase().includes(wanted))
     .sort((a, b) => order.indexOf(kindOf(a)) - order.indexOf(kindOf(b)));
   byId("matches").textContent = `${text(Math.min(found.length, MOST_ROWS))} of ${text(found.length)}, troubled first`;
   showTable("backends", found.slice(0, MOST_ROWS), {
     address: "Address", state: "State", weight: "Weight", health: "Health", connections: "Connections",
-    drain_left_s: "Deadline in s",
+    drain_left_s: "Deadline in s", release: "Release", why: "Not served",
   }, isUnhealthy);
 }
 
@@ -157,10 +161,11 @@ function show() {
   plotHistory(byId("drops"), history, ["drops"]);
   showGrid();
   showTable("controllers", status.controllers,
-    { address: "Address", up: "Up", leader: "Leader", version: "Version", lag: "Lag" }, (node) => !node.up);
+    { address: "Address", up: "Up", leader: "Leader", version: "Version", lag: "Lag", release: "Release" },
+    (node) => !node.up);
   showTable("balancers", [...status.balancers].sort((a, b) => isTroubled(b) - isTroubled(a)), {
     address: "Address", up: "Up", ready: "Ready", version: "Version", lag_ms: "Lag ms", packets_per_s: "Packets/s",
-    drops_per_s: "Drops/s", lookups_per_s: "Lookups/s",
+    drops_per_s: "Drops/s", lookups_per_s: "Lookups/s", release: "Release", engine: "Engine", fault: "Fault",
   }, isTroubled);
   showBackends();
 }

@@ -1,10 +1,11 @@
-#include "cli/drain_wait.hpp"
+#include "cli/backend_wait.hpp"
 
 #include <fmt/ranges.h>
 
 #include <iostream>
 #include <thread>
 
+#include "cli/text_table.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
@@ -55,19 +56,59 @@ Remainder remainder_of(const boost::json::object& listing, const std::set<std::s
 }
 
 // Nothing while the control plane has no quorum: an old listing may not show the drain at all.
-std::optional<Remainder> ask(ApiClient& api, const std::set<std::string>& backends) {
+std::optional<boost::json::object> list(ApiClient& api, const std::set<std::string>& backends) {
   std::map<std::string, std::string> query;
   if (backends.size() <= most_in_query) query["address"] = fmt::to_string(fmt::join(backends, ","));
   try {
-    const boost::json::object listing = api.get("/v1/backends", query);
+    boost::json::object listing = api.get("/v1/backends", query);
     if (listing.at("stale") == true) return std::nullopt;
-    return remainder_of(listing, backends);
+    return listing;
   } catch (const HttpFailure&) {
     return std::nullopt;
   }
 }
 
+std::optional<Remainder> ask(ApiClient& api, const std::set<std::string>& backends) {
+  const auto listing = list(api, backends);
+  if (!listing) return std::nullopt;
+  return remainder_of(*listing, backends);
+}
+
+// The backends that do not serve, each with the reason.
+std::vector<std::string> not_serving(const boost::json::object& listing, std::set<std::string> wanted) {
+  std::vector<std::string> reasons;
+  for (const boost::json::value& entry : listing.at("backends").as_array()) {
+    const boost::json::object& backend = entry.as_object();
+    const std::string address(backend.at("address").as_string());
+    if (wanted.erase(address) == 0) continue;
+    if (backend.at("state") != "active") throw Error("{} has been taken out again; see `hover log`", address);
+    if (!backend.contains("serving")) throw Error("--wait: upgrade every controller first. The change stands");
+    if (backend.at("serving") == true) continue;
+    std::string_view why = "its gate has yet to take connections";
+    if (backend.at("health") == "silent") why = "its gate does not answer";
+    if (backend.at("health") == "not-listening") why = "no server listens";
+    if (backend.at("health") != "up" && backend.at("why").is_string()) why = backend.at("why").get_string();
+    reasons.push_back(fmt::format("{} ({})", address, why));
+  }
+  if (!wanted.empty()) throw Error("{} has been removed again; see `hover log`", *wanted.begin());
+  return reasons;
+}
+
 }  // namespace
+
+void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, Duration timeout) {
+  const Instant deadline = now() + timeout;
+  for (Instant next_report = now() + report_interval;; std::this_thread::sleep_for(poll_interval)) {
+    const auto listing = list(api, backends);
+    const auto left = listing ? not_serving(*listing, backends) : std::vector<std::string>{"the control plane"};
+    if (left.empty()) return;
+    if (now() > deadline)
+      throw Error("still waiting after {} s for {}. The change stands", timeout / 1s, some_of(left));
+    if (now() < next_report) continue;
+    std::cerr << printable("Waiting for " + some_of(left)) << '\n';
+    next_report = now() + report_interval;
+  }
+}
 
 void wait_until_empty(ApiClient& api, const std::set<std::string>& backends) {
   Instant heard = now();

@@ -11,4 +11,7 @@ namespace hover {
 // Throws if one is made active again, or if for a long time nothing is heard of any that remain.
 void wait_until_empty(ApiClient& api, const std::set<std::string>& backends);
 
+// Returns once each backend serves. Throws, with the reason, if one does not after `timeout`.
+void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, Duration timeout);
+
 }  // namespace hover

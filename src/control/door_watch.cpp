@@ -1,0 +1,68 @@
+#include "control/door_watch.hpp"
+
+#include <fmt/ranges.h>
+
+#include <map>
+
+namespace hover {
+namespace {
+
+constexpr uint32_t well_after_answers = 3;  // One lost checkup cures nothing.
+// After this, the port is taken to have been moved to other backends on purpose.
+constexpr Duration expected_for = 1h;
+
+}  // namespace
+
+void DoorWatch::hear(const Checkup& checkup) {
+  if (checkup.serial > checkup_.serial) checkup_ = checkup;
+}
+
+void DoorWatch::hear_answer(uint32_t serial, std::span<const Door> doors, Instant now) {
+  if (serial != checkup_.serial) {
+    if (++answers_without_ >= well_after_answers) checkup_.ailments.clear();
+    return;
+  }
+  answers_without_ = 0;
+  for (const Door door : doors) {
+    if (ails(checkup_.ailments, door)) continue;
+    std::erase_if(served_, [&](const Served& served) { return served.door == door; });
+    served_.push_back({door, now});
+  }
+}
+
+void DoorWatch::rejoin(Instant now) {
+  const auto last = std::ranges::max_element(served_, {}, &Served::at);
+  if (last == served_.end()) return;
+  const Instant stopped = last->at;
+  std::erase_if(served_, [&](const Served& served) { return stopped - served.at > expected_for; });
+  for (Served& served : served_) served.at += now - stopped;
+}
+
+bool DoorWatch::has_fault(Instant now) const {
+  return std::ranges::any_of(checkup_.ailments, [&](const Ailment& ailment) {
+    const auto served = std::ranges::find(served_, ailment.door, &Served::door);
+    return ailment.ill != Ill::no_listener || (served != served_.end() && now - served->at < expected_for);
+  });
+}
+
+bool ails(std::span<const Ailment> ailments, Door door) {
+  return std::ranges::count(ailments, door, &Ailment::door) > 0;
+}
+
+const char* to_string(GateHealth health) {
+  constexpr std::array names = {"unknown", "up", "not-listening", "silent", "ailing"};
+  return names.at(static_cast<size_t>(health));
+}
+
+std::string describe(std::span<const Ailment> ailments) {
+  std::map<Ill, std::vector<std::string>> doors;
+  for (const Ailment& ailment : ailments) doors[ailment.ill].push_back(to_string(ailment.door));
+  std::vector<std::string> parts;
+  parts.reserve(doors.size());
+  for (const auto& [ill, names] : doors) parts.push_back(fmt::format("{}: {}", fmt::join(names, ", "), explain(ill)));
+  return fmt::to_string(fmt::join(parts, ". "));
+}
+
+std::string to_string(Door door) { return fmt::format("IPv{} port {}", door.ipv6 ? 6 : 4, door.port); }
+
+}  // namespace hover

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+
+#include "control/view.hpp"
+
+namespace hover {
+
+// What one gate's checkups say of its doors.
+//
+// Backends need not all serve the same ports, so a door with no listener is a fault only if it has lately been served.
+class DoorWatch {
+ public:
+  void hear(const Checkup& checkup);
+  // The answer to a poll. `doors` are those that the gate is known to have checked.
+  void hear_answer(uint32_t serial, std::span<const Door> doors, Instant now);
+  // Time spent out of service does not count, so that a deploy must bring back every door.
+  void rejoin(Instant now);
+
+  [[nodiscard]] const std::string& release() const { return checkup_.release; }
+  [[nodiscard]] const std::vector<Ailment>& ailments() const { return checkup_.ailments; }
+  [[nodiscard]] bool has_fault(Instant now) const;
+
+ private:
+  struct Served {
+    Door door;
+    Instant at;
+  };
+
+  Checkup checkup_;
+  uint32_t answers_without_ = 0;
+  std::vector<Served> served_;
+};
+
+[[nodiscard]] bool ails(std::span<const Ailment> ailments, Door door);
+[[nodiscard]] const char* to_string(GateHealth health);
+// Such as "IPv4 port 443, IPv6 port 443: no server listens".
+[[nodiscard]] std::string describe(std::span<const Ailment> ailments);
+[[nodiscard]] std::string to_string(Door door);
+
+}  // namespace hover

@@ -1,0 +1,44 @@
+#include "control/last_server.hpp"
+
+#include "control/door_watch.hpp"
+#include "fleet/error.hpp"
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+// A silent gate is no stand-in for one that serves. It is for another silent one: the controller may be the one cut
+// off.
+enum class Serves : uint8_t { no, perhaps, yes };
+
+Serves serves(const HealthSurvey& survey, Ipv4 address, Door door, Serves if_unknown) {
+  const auto found = survey.backends.find(address);
+  if (found == survey.backends.end() || found->second.health == GateHealth::unknown) return if_unknown;
+  const auto& [health, ailments] = found->second;
+  if (health == GateHealth::silent) return Serves::perhaps;
+  return health == GateHealth::not_listening || ails(ailments, door) ? Serves::no : Serves::yes;
+}
+
+}  // namespace
+
+void check_last_server(const BackendSet& before, const BackendSet& after, const HealthSurvey& survey) {
+  for (const Door door : survey.doors) {
+    Serves staying = Serves::no;
+    for (const Backend& backend : after.backends) {
+      if (backend.state != BackendState::active) continue;
+      staying = std::max(staying, serves(survey, backend.address, door, Serves::yes));
+      if (staying == Serves::yes) break;
+    }
+    for (const Backend& backend : before.backends) {
+      if (staying == Serves::yes) break;
+      if (backend.state != BackendState::active || serves(survey, backend.address, door, Serves::perhaps) <= staying)
+        continue;
+      throw Error(
+          "backends: this leaves no backend that serves {}, as {} does; add or undrain another first, or drain "
+          "with force",
+          to_string(door), backend.address);
+    }
+  }
+}
+
+}  // namespace hover

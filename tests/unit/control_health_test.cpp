@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include "fleet/text.hpp"
+#include "unit/control_rig.hpp"
+
+namespace hover {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Ipv4 web{101};
+constexpr Ipv4 both{102};
+constexpr Door https{443};
+constexpr Door mqtt{1883};
+
+// Two backends that serve HTTPS, one of which serves MQTT too.
+class Doors : public testing::Test, public ControlRig {
+ protected:
+  Doors() {
+    gate(web).checkup = {.release = "9.9", .ailments = {{mqtt, Ill::no_listener}}};
+    gate(both).checkup = {.release = "9.9"};
+    commit({.op = Op::settings, .settings = {.ipv4 = parse_address("192.0.2.10"), .add_ports = {443, 1883}}});
+    commit({.op = Op::add, .targets = {{web}, {both}}});
+    run(1s);
+  }
+
+  void ail(Ipv4 address, std::vector<Ailment> ailments) {
+    gate(address).checkup = {.ailments = std::move(ailments)};
+    run(1s);
+  }
+  BackendView seen(Ipv4 address) { return controller().view(now).backends.at(address.value - web.value); }
+  size_t serving(Door door) { return controller().view(now).doors.at(door == https ? 0 : 1).serving; }
+  Effect change(Op op, Ipv4 address, bool force = false) {
+    return commit({.op = op, .targets = {{address}}, .force = force}).effect;
+  }
+};
+
+TEST_F(Doors, PortThatABackendNeverServedIsNoFault) {
+  EXPECT_EQ(seen(web).health, GateHealth::up);
+  EXPECT_TRUE(seen(web).serving);
+  EXPECT_EQ(seen(web).release, "9.9");
+  EXPECT_EQ(std::pair(serving(https), serving(mqtt)), std::pair(2UL, 1UL));
+  EXPECT_THAT(controller().take_news(), testing::IsEmpty());
+}
+
+TEST_F(Doors, DeadServerBesideALiveOneIsShownAndLoggedOnceEachWay) {
+  ail(both, {{mqtt, Ill::no_listener}});
+  EXPECT_EQ(seen(both).health, GateHealth::ailing);
+  EXPECT_EQ(serving(mqtt), 0);
+  gate(both).checkup.reset();
+  run(1s);
+  EXPECT_THAT(controller().take_news(),
+              ElementsAre("backend 0.0.0.102 is ailing: IPv4 port 1883: no server listens", "backend 0.0.0.102 is up"));
+}
+
+TEST_F(Doors, PortThatWasMovedAwayStopsBeingAFault) {
+  DoorWatch watch;
+  watch.hear({1});
+  watch.hear_answer(1, std::array{https, mqtt}, now);
+  watch.hear({2, "", {{mqtt, Ill::no_listener}}});
+  watch.hear_answer(2, std::array{https, mqtt}, now + 2h);
+  EXPECT_FALSE(watch.has_fault(now + 2h));
+}
+
+TEST_F(Doors, BackendServesAgainOnlyWithEveryPortThatItHadBeforeItsDrain) {
+  change(Op::drain, both, true);
+  ail(both, {{https, Ill::no_listener}, {mqtt, Ill::no_listener}});
+  now += 2h;
+  ail(both, {{mqtt, Ill::no_listener}});
+  change(Op::undrain, both);
+  run(1s);
+  EXPECT_FALSE(seen(both).serving);
+  ail(both, {});
+  EXPECT_TRUE(seen(both).serving);
+}
+
+TEST_F(Doors, PortsLastServerIsDrainedOnlyByForce) {
+  for (const Op op : {Op::drain, Op::remove}) EXPECT_THAT(change(op, both).reason, HasSubstr("IPv4 port 1883"));
+  EXPECT_THAT(change(Op::apply, web).reason, HasSubstr("IPv4 port 1883"));
+  EXPECT_EQ(change(Op::drain, both, true).ruling, Ruling::done);
+  EXPECT_EQ(change(Op::remove, both).ruling, Ruling::done) << "it is out already";
+}
+
+TEST_F(Doors, TwoDrainsAtOnceCannotEachCountOnTheOther) {
+  ail(web, {});
+  const Ticket one = submit({.op = Op::drain, .targets = {{web}}}, 0);
+  const Ticket other = submit({.op = Op::drain, .targets = {{both}}}, 1);
+  EXPECT_THAT((std::array{wait(one).effect.ruling, wait(other).effect.ruling}),
+              testing::UnorderedElementsAre(Ruling::done, Ruling::conflict));
+}
+
+TEST_F(Doors, UnknownBackendCountsAsServingButAFrozenOrSilentOneDoesNot) {
+  ail(both, {{https, Ill::not_accepting}, {mqtt, Ill::not_accepting}});
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict);
+  cut = {both};
+  run(2s);
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict);
+  change(Op::add, {103});
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::done);
+}
+
+TEST_F(Doors, ControllerThatHearsNoGateStillKeepsOne) {
+  cut = {web, both};
+  run(2s);
+  EXPECT_EQ(change(Op::drain, both).ruling, Ruling::done);
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict);
+}
+
+TEST_F(Doors, BalancersOwnFindingsAreShown) {
+  report = {"9.9", "xdp", "", {both}};
+  run(1s);
+  EXPECT_THAT(seen(both).ailments, ElementsAre(Ailment{https, Ill::data_path}, Ailment{mqtt, Ill::data_path}));
+  report.fault = "eth0 is down";
+  run(1s);
+  EXPECT_EQ(controller().view(now).balancers.at(0).report.engine, "xdp");
+  EXPECT_THAT(controller().take_news(), testing::Contains("balancer 0.0.0.20 cannot forward: eth0 is down"));
+}
+
+TEST(News, FloodOfChangesIsCounted) {
+  News news;
+  for (int line = 0; line < 1000; ++line) news.add("x");
+  const std::vector<std::string> lines = news.take();
+  EXPECT_EQ(lines.size(), News::max_lines + 1);
+  EXPECT_THAT(lines.back(), HasSubstr("900 more"));
+}
+
+}  // namespace
+}  // namespace hover
