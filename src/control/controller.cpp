@@ -60,7 +60,7 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
 
 void Controller::submit(Ticket ticket, Change change, Instant now) {
   if (change.op == Op::drain || change.op == Op::remove || change.op == Op::apply) {
-    change.survey = std::make_shared<HealthSurvey>(gates_.survey(now));
+    change.survey = std::make_shared<HealthSurvey>(gates_.survey());
   }
   committer_.submit(ticket, std::move(change), now);
 }

@@ -30,18 +30,13 @@ void DoorWatch::hear_answer(uint32_t serial, std::span<const Door> doors, Instan
   }
 }
 
-void DoorWatch::rejoin(Instant now) {
-  const auto last = std::ranges::max_element(served_, {}, &Served::at);
-  if (last == served_.end()) return;
-  const Instant stopped = last->at;
-  std::erase_if(served_, [&](const Served& served) { return stopped - served.at > expected_for; });
-  for (Served& served : served_) served.at += now - stopped;
+void DoorWatch::forget_moved_doors(Instant in_service_since, Instant now) {
+  std::erase_if(served_, [&](const Served& served) { return now - std::max(served.at, in_service_since) > expected_for; });
 }
 
-bool DoorWatch::has_fault(Instant now) const {
+bool DoorWatch::has_fault() const {
   return std::ranges::any_of(checkup_.ailments, [&](const Ailment& ailment) {
-    const auto served = std::ranges::find(served_, ailment.door, &Served::door);
-    return ailment.ill != Ill::no_listener || (served != served_.end() && now - served->at < expected_for);
+    return ailment.ill != Ill::no_listener || std::ranges::count(served_, ailment.door, &Served::door) > 0;
   });
 }
 

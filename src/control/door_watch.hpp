@@ -15,11 +15,11 @@ class DoorWatch {
   // The answer to a poll. `doors` are those that the gate is known to have checked.
   void hear_answer(uint32_t serial, std::span<const Door> doors, Instant now);
   // Time spent out of service does not count, so that a deploy must bring back every door.
-  void rejoin(Instant now);
+  void forget_moved_doors(Instant in_service_since, Instant now);
 
   [[nodiscard]] const std::string& release() const { return checkup_.release; }
   [[nodiscard]] const std::vector<Ailment>& ailments() const { return checkup_.ailments; }
-  [[nodiscard]] bool has_fault(Instant now) const;
+  [[nodiscard]] bool has_fault() const;
 
  private:
   struct Served {

@@ -34,10 +34,10 @@ Duration GateWatch::Gate::drain_age(Instant now) const {
 // Silence is counted in polls and not in time, so a pause of this process makes no gate look dead.
 bool GateWatch::Gate::silent() const { return missed > silent_after_turns; }
 
-HealthSurvey::Entry GateWatch::examine(const Gate& gate, Instant now) const {
+HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   if (gate.silent()) return {GateHealth::silent};
   if (!gate.status) return {GateHealth::unknown};
-  HealthSurvey::Entry found{gate.doors.has_fault(now) ? GateHealth::ailing : GateHealth::up, gate.doors.ailments()};
+  HealthSurvey::Entry found{gate.doors.has_fault() ? GateHealth::ailing : GateHealth::up, gate.doors.ailments()};
   if (blocked_.contains(gate.backend.address)) {
     found.health = GateHealth::ailing;
     for (const Door door : doors_) {
@@ -48,8 +48,8 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate, Instant now) const {
   return found;
 }
 
-void GateWatch::tell_news(Gate& gate, Instant now) {
-  const HealthSurvey::Entry found = examine(gate, now);
+void GateWatch::tell_news(Gate& gate) {
+  const HealthSurvey::Entry found = examine(gate);
   const HealthSurvey::Entry before = std::exchange(gate.logged, found);
   if (found.health == before.health && found.ailments == before.ailments) return;
   if (before.health == GateHealth::unknown && found.health == GateHealth::up) return;
@@ -78,7 +78,6 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
       gate = {.polled = gate.polled, .answered = gate.polled};
     }
     if (gate.backend.drain != backend.drain) gate.drain_seen = now;
-    if (gate.backend.drain != 0 && backend.state == BackendState::active) gate.doors.rejoin(now);
     gate.backend = backend;
     judge(gate, now);
   }
@@ -103,7 +102,8 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   // A gate that lacks the latest settings finds nothing wrong with a new door.
   const bool informed = answer.status.applied >= set_->set.settings.changed_at;
   gate->doors.hear_answer(answer.serial, informed ? std::span(doors_) : std::span<Door>(), now);
-  if (gate->backend.is_member()) tell_news(*gate, now);
+  if (gate->backend.drain == 0) gate->doors.forget_moved_doors(gate->drain_seen, now);
+  if (gate->backend.is_member()) tell_news(*gate);
   judge(*gate, now);
 }
 
@@ -119,7 +119,7 @@ void GateWatch::tick(Instant now) {
     turn_at_ += turn;
     ++gate.missed;
     poll(gate, now);
-    if (gate.silent()) tell_news(gate, now);
+    if (gate.silent()) tell_news(gate);
     judge(gate, now);
   }
 }
@@ -190,7 +190,7 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
   views.reserve(members_);
   for (const Gate& gate : gates_) {
     if (!gate.backend.is_member()) continue;
-    auto [health, ailments] = examine(gate, now);
+    auto [health, ailments] = examine(gate);
     BackendView& view = views.emplace_back(gate.backend, health, gate.status, std::nullopt, gate.drained());
     view.release = gate.doors.release();
     view.ailments = std::move(ailments);
@@ -202,11 +202,11 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
   return views;
 }
 
-HealthSurvey GateWatch::survey(Instant now) const {
+HealthSurvey GateWatch::survey() const {
   HealthSurvey survey{doors_};
   survey.backends.reserve(members_);
   for (const Gate& gate : gates_) {
-    if (gate.backend.is_member()) survey.backends[gate.backend.address] = examine(gate, now);
+    if (gate.backend.is_member()) survey.backends[gate.backend.address] = examine(gate);
   }
   return survey;
 }

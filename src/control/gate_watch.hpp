@@ -44,12 +44,12 @@ class GateWatch {
 
   // The members, in the order of their ids.
   [[nodiscard]] std::vector<BackendView> view(Instant now) const;
-  [[nodiscard]] HealthSurvey survey(Instant now) const;
+  [[nodiscard]] HealthSurvey survey() const;
 
  private:
   struct Gate {
     Backend backend;
-    Instant drain_seen;  // When this controller learnt of `backend.drain`, or knows that it was asked for.
+    Instant drain_seen;  // When this controller learnt of `backend.drain`, even 0, or knows that it was asked for.
     std::optional<GateStatus> status;
     Instant status_at;
     uint32_t polled = 0;    // The serial of the last poll,
@@ -69,8 +69,8 @@ class GateWatch {
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
-  void tell_news(Gate& gate, Instant now);
-  [[nodiscard]] HealthSurvey::Entry examine(const Gate& gate, Instant now) const;
+  void tell_news(Gate& gate);
+  [[nodiscard]] HealthSurvey::Entry examine(const Gate& gate) const;
 
   Channel& channel_;
   News& news_;

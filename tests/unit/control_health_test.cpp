@@ -55,12 +55,10 @@ TEST_F(Doors, DeadServerBesideALiveOneIsShownAndLoggedOnceEachWay) {
 }
 
 TEST_F(Doors, PortThatWasMovedAwayStopsBeingAFault) {
-  DoorWatch watch;
-  watch.hear({1});
-  watch.hear_answer(1, std::array{https, mqtt}, now);
-  watch.hear({2, "", {{mqtt, Ill::no_listener}}});
-  watch.hear_answer(2, std::array{https, mqtt}, now + 2h);
-  EXPECT_FALSE(watch.has_fault(now + 2h));
+  ail(both, {{mqtt, Ill::no_listener}});
+  now += 1h;
+  run(1s);
+  EXPECT_EQ(seen(both).health, GateHealth::up);
 }
 
 TEST_F(Doors, BackendServesAgainOnlyWithEveryPortThatItHadBeforeItsDrain) {
