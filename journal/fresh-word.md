@@ -26,7 +26,7 @@ has come, and signs the question if the drain and the deadline agree. The gate m
 - A gate with nothing to close does not ask, since backends stay drained for days.
 
 All waiting questions share one read, at most ten a second. In `control_word_test.cpp` 1,800 gates pass their deadline together, and all have
-the word within the test's 2 s, for READS reads on three controllers, their routine ones included.
+the word within the test's 2 s, for 27 reads on three controllers, their routine ones included.
 
 ## Finding a way
 

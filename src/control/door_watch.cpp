@@ -31,7 +31,8 @@ void DoorWatch::hear_answer(uint32_t serial, std::span<const Door> doors, Instan
 }
 
 void DoorWatch::forget_moved_doors(Instant in_service_since, Instant now) {
-  std::erase_if(served_, [&](const Served& served) { return now - std::max(served.at, in_service_since) > expected_for; });
+  std::erase_if(served_,
+                [&](const Served& served) { return now - std::max(served.at, in_service_since) > expected_for; });
 }
 
 bool DoorWatch::has_fault() const {

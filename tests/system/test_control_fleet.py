@@ -77,6 +77,13 @@ def attempt(fleet, *arguments):
     return fleet.exec("operator", "hover", *arguments, check=False)
 
 
+def stop_balancer_0(fleet):
+    """Its disk is left with the present set, and no later one."""
+    time.sleep(1.5)
+    fleet.do("stop", "balancer:0")
+    eventually(lambda: not fleet.hover("status")["balancers"][0]["up"])
+
+
 def serving(fleet):
     return {(port["port"], port["family"]): port["serving"] for port in fleet.hover("status")["ports"]}
 
@@ -124,8 +131,7 @@ def test_a_balancers_old_set_cannot_end_connections(lab, tmp_path):
     phones, answers = connected(fleet)
     address = fleet.address("backend:0")
     fleet.hover("backend", "drain", address, "--deadline-s", "6")
-    time.sleep(1)
-    fleet.do("stop", "balancer:0")
+    stop_balancer_0(fleet)
     fleet.hover("backend", "undrain", address)
     for event in "kill control:0-2", "kill balancer:1", "kill gate:0 for_s=1 disk=empty", "start balancer:0":
         fleet.do(*event.split())
@@ -135,7 +141,7 @@ def test_a_balancers_old_set_cannot_end_connections(lab, tmp_path):
 
 def test_a_drain_outlasts_a_reboot(lab, tmp_path):
     fleet = two_by_two(lab, tmp_path)
-    fleet.do("stop", "balancer:0")
+    stop_balancer_0(fleet)
     fleet.hover("backend", "drain", fleet.address("backend:0"), "--wait")
     for event in "kill control:0-2", "kill balancer:1", "kill backend:0", "start backend:0", "start balancer:0":
         fleet.do(*event.split())
