@@ -57,7 +57,7 @@ def requests(plane: ControlPlane, everyone: list[str]) -> None:
                                                "/v1/backup", "/v1/explain?client=203.0.113.9:1")},
             "add one": ("/v1/changes", {"op": "add", "backends": [backend(20_000 + turn)]}),
             "drain one": ("/v1/changes", {"op": "drain", "backends": everyone[:1]}),
-            "drain all": ("/v1/changes", {"op": "drain", "backends": everyone}),
+            "drain all": ("/v1/changes", {"op": "drain", "backends": everyone, "force": True}),
             "undrain all": ("/v1/changes", {"op": "undrain", "backends": everyone}),
             "apply, dry run": ("/v1/changes", {"op": "apply", "backends": everyone, "weight": 4, "dry_run": True}),
             "apply": ("/v1/changes", {"op": "apply", "backends": everyone, "weight": 2 + turn % 2}),

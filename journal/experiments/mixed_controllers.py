@@ -5,10 +5,10 @@
 
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import control_plane
-from conftest import eventually
 from control_plane import ControlPlane, backend
 
 OLD, NEW = Path(sys.argv[1]), control_plane.HOVER
@@ -25,7 +25,8 @@ def restart(plane: ControlPlane, program: Path, *nodes: int) -> None:
 def check(plane: ControlPlane, stage: str) -> None:
     for node in range(3):
         version = plane.change("add", [backend(len(plane.members()))], nodes=[node])["version"]
-        eventually(lambda: plane.read("/v1/status", [node])["balancers"][0]["version"] == version)
+        time.sleep(1)
+        assert plane.read("/v1/status", [node])["balancers"][0]["version"] == version
     settings = [plane.read("/v1/status", [node]).get("settings") for node in range(3)]
     print(f"{stage}: the old balancer holds {version}; ports {[each and each['ports'] for each in settings]}")
 

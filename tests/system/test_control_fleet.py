@@ -104,6 +104,19 @@ def test_a_port_comes_and_goes_without_a_restart_and_keeps_its_connections(lab, 
     assert phones.dial(1, 8883) == answers
 
 
+def test_nodes_whose_files_name_no_service_take_it_and_a_new_mtu_from_the_set(lab, tmp_path):
+    fleet = two_by_two(lab, tmp_path)
+    phones, answers = connected(fleet)
+    fleet.hover("settings", "--mtu", "1440")
+    config = next(fleet.dir.rglob("fleet.toml"))
+    config.write_text("[network]" + config.read_text().split("[network]")[1])
+    for node in "balancer:0-1", "gate:0-1":
+        fleet.do("kill", node, "for_s=0.2", "disk=empty")
+    eventually(lambda: set(phones.dial(20)[40:]) == set(answers))
+    assert phones.ask()[:40] == answers
+    assert " mtu 1400 " in fleet.sh("backend:0", "ip link show hover0")
+
+
 def test_a_drains_own_deadline_is_met_through_two_balancers_in_a_row(lab, tmp_path):
     fleet = two_by_two(lab, tmp_path)
     phones, answers = connected(fleet)
