@@ -49,6 +49,9 @@ class Balancer {
   void handle_table(const BuiltTable& table);
   void tick(Instant now);
 
+  // Otherwise Lane::poll_answers can wait for the next tick.
+  [[nodiscard]] bool awaits_claims() const { return poller_.is_paging(); }
+
   // The queue of Lane::poll_answers has overflowed.
   void handle_lost_answers() { poller_.excuse_misses(); }
 

@@ -10,6 +10,8 @@ namespace {
 // Of each kind of upkeep. All the buckets take five seconds.
 constexpr uint32_t buckets_per_tick = 512;
 
+constexpr size_t usual_bucket_claimants = 4;
+
 // Doubling would leave a third of a balancer's memory unused.
 size_t room_for(size_t cells) { return cells + cells / 8 + 4; }
 
@@ -50,7 +52,8 @@ void ClaimIndex::apply(BackendId gate, const ClaimPage& page) {
 
 void ClaimIndex::expect(uint64_t connections) {
   const uint64_t most = uint64_t{8} << view_.tables().filter_bits;  // More than the fleet was sized for.
-  expected_cells_ = std::min(connections, most) / Claim::buckets;
+  const size_t mean = std::min(connections, most) / Claim::buckets;
+  expected_cells_ = mean == 0 ? 0 : mean + usual_bucket_claimants;
 }
 
 void ClaimIndex::forget(BackendId gate) {

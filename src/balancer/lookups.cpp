@@ -15,7 +15,7 @@ constexpr uint8_t most_rounds = 60;
 constexpr uint8_t half_open_rounds = 3;
 constexpr uint8_t rounds_until_long_shot = 4;
 constexpr std::array<uint8_t, Inquiry::max_asks> rounds_until_ask = {0, 1, 12};  // From a candidate's first.
-constexpr size_t max_rounds_per_tick = 4'096;
+constexpr size_t max_rounds_per_tick = 2'048;
 
 // How soon a copy of the same packet may reopen a question that every gate has answered with no.
 constexpr Duration reopen_after = 150ms;

@@ -89,7 +89,7 @@ void Poller::follow(SharedSet set, Instant now) {
       health_.forget(backend_id(index));
       hurried_ -= gate.hurried ? 1 : 0;
       connections_ -= gate.connections;
-      gate = {.address = address, .serial = gate.serial, .answered = gate.serial};
+      gate = {.address = address, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
     }
     if (entry.drain != gate.drain) {
       gate.drain = entry.drain;
@@ -194,6 +194,7 @@ void Poller::take(Ipv4 from, const Checkup& checkup) {
   Watched& gate = gates_[index_of(*id)];
   if (!after(checkup.serial, gate.answered) || after(checkup.serial, gate.serial)) return;
   gate.checked = checkup.serial;
+  gate.answers_since_checkup = 0;  // Its own answer may be lost.
   gate.ailments = checkup.ailments;
   gate.hears_data_port = true;
 }
@@ -208,14 +209,19 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   if (is_news) gate.note_checkup_or_none(answer.serial, sent && sent->is_probe);
   const bool by_phones_way = !(sent && sent->is_probe && gate.hears_data_port);
   if (by_phones_way) note_way(gate, message.via);
+  const GateStatus& status = answer.status;
+  // A probe's answer may have overtaken this one.
+  if (by_phones_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
+    gate.reached = answer.serial;
+    note_reached(*id, status, now);
+    if (!message.via) gate.note_round_trip(sent ? now - sent->at : longest_interval);
+    if (!is_news) note_contact(*id, health_.of(*id));
+  }
   if (!is_news) return;
-  if (!message.via) gate.note_round_trip(sent ? now - sent->at : longest_interval);
   gate.answered = answer.serial;
   hurried_ -= std::exchange(gate.hurried, false) ? 1 : 0;
-
-  const GateStatus& status = answer.status;
-  gate.probe_answered = !by_phones_way;
-  if (by_phones_way) note_reached(*id, status, now);
+  // If the poll before it was answered too, the gate is only slow.
+  if (!by_phones_way) gate.probe_answered = gate.reached + 1 != answer.serial;
   note_contact(*id, {{}, true, status.accepting, status.listening, gate.ailments});
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   connections_ -= std::exchange(gate.connections, status.connections);
@@ -227,7 +233,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
 
 void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   Watched& gate = gates_[index_of(id)];
-  gate.unreached = false;
+  gate.unreached = gate.probe_answered = false;
   gate.misses = 0;
   const Backend& entry = set_->set.backends[index_of(id)];
   const bool about_to_accept = entry.state == BackendState::active && status.applied < entry.changed_at;
@@ -260,8 +266,9 @@ void Poller::note_claims(BackendId id, const PollAnswer& answer) {
   if (const auto sent = gate.find_sent(answer.serial)) gate.complete_at = sent->at;
 }
 
+// A gate that wakes says hello to each poll of its backlog, and one more poll answers them all.
 void Poller::hurry(Ipv4 address, Instant now) {
-  if (const auto id = member_at(address)) enqueue(*id);
+  if (const auto id = member_at(address); id && !gates_[index_of(*id)].hurried) enqueue(*id);
   poll_queued(now);
 }
 
@@ -291,7 +298,7 @@ void Poller::excuse_misses() {
 void Poller::start_over(Instant now) {
   excuse_misses();
   for (Watched& gate : gates_) {
-    gate.answered = gate.serial;
+    gate.answered = gate.reached = gate.serial;
     gate.has_all_claims = false;
     gate.turn_at = now;
   }

@@ -48,6 +48,9 @@ class Poller {
   [[nodiscard]] Instant claims_complete_at() const { return claims_complete_at_; }
   [[nodiscard]] bool any_silent() const { return any_silent_; }
 
+  // Whether the next poll of some gate waits for an answer.
+  [[nodiscard]] bool is_paging() const { return hurried_ != 0; }
+
   // Sends to a member's gate by the way that works. Returns false if the id is not a member's. A repeat goes to
   // the data port where it can, in case the other is blocked.
   bool send(BackendId backend, const Message& message, bool is_repeat = false);
@@ -62,17 +65,21 @@ class Poller {
     bool is_probe = false;  // To the control port of a gate that should answer on its data port.
   };
 
-  struct Watched {
-    Ipv4 address;  // None unless the id is a member's.
-    Ipv4 via;
+  struct alignas(64) Watched {
+    // What each tick reads, in one cache line.
+    Ipv4 address;            // None unless the id is a member's.
+    bool unreached = false;  // It has missed too many polls.
     Instant turn_at;
     Instant retry_at = Instant::max();     // A poll before its turn, if the spare budget allows.
-    Instant asked_at;                      // Of the first poll that has no answer.
-    std::array<Sent, 8> sent{};            // The latest polls, by serial.
     Instant complete_at = Instant::min();  // When the last poll was sent whose answer left no claim untold.
-    Duration patience{};                   // For an answer, before a retry.
+
+    Ipv4 via;
+    Instant asked_at;            // Of the first poll that has no answer.
+    std::array<Sent, 8> sent{};  // The latest polls, by serial.
+    Duration patience{};         // For an answer, before a retry.
     uint32_t serial = 0;
     uint32_t answered = 0;  // The newest serial that was answered.
+    uint32_t reached = 0;   // The same, but for probes.
     uint32_t misses = 0;    // Polls since the last answer that was not a probe's, the one in flight included.
     uint32_t direct_misses = 0;
     uint32_t connections = 0;
@@ -84,7 +91,6 @@ class Poller {
     uint32_t answers_since_checkup = 0;
     bool hears_data_port = false;
     bool probe_answered = false;  // Since those misses began.
-    bool unreached = false;       // It has missed too many.
     bool has_all_claims = false;
     bool queued = false;
     bool hurried = false;

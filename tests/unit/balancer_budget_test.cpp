@@ -89,6 +89,17 @@ TEST_F(BudgetTest, AnswersThatABalancerDropsItselfMakeNoGateSilent) {
   EXPECT_EQ(load().silent_backends, 0);
 }
 
+TEST_F(BudgetTest, ABacklogOfHellosDrawsOnePoll) {
+  gates[0].channel = Channel(gate_at(0), {ControlKey{{5}}}, 99);
+  network = [](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(0) ? 10ms : 0ms; };
+  for (uint32_t phone = 0; phone < 5'000; ++phone) {
+    if (tables_choice(segment(phone)) == 0) offer(segment(phone));
+  }
+  gates[0].polls = 0;
+  run_for(20ms);
+  EXPECT_LE(gates[0].polls, 1 + nodes.size());
+}
+
 TEST_F(BudgetTest, ALookupAsksAGateThreeTimesAtMostAndTakesALateAnswer) {
   own(7, segment(0));
   run_for(500ms);

@@ -95,6 +95,26 @@ TEST_F(HealthTest, ABlockedDataPortIsLeftOutInTwoSecondsAndStaysOutWhileItsClaim
   EXPECT_TRUE(spread(chat).contains(5));
 }
 
+TEST_F(HealthTest, AilmentsLapseThoughTheAnswerAfterTheLastCheckupWasLost) {
+  gates[5].ailments = {{chat, Ill::not_ready}};
+  bool checkup_has_passed = false;
+  network = [&](Ipv4 from, Ipv4 to) -> std::optional<Duration> {
+    if (from != gate_at(5) || to != balancer_at(0) || gates[5].ailments.empty()) return 0ms;
+    if (!std::exchange(checkup_has_passed, true)) return 0ms;
+    gates[5].ailments.clear();
+    return std::nullopt;
+  };
+  run_for(3s);
+  EXPECT_THAT(news(), ::testing::Not(::testing::Contains(HasSubstr("does not answer"))));
+  EXPECT_TRUE(spread(chat).contains(5));
+}
+
+TEST_F(HealthTest, ADataPortThatIsOnlySlowerThanTheControlPortIsNotTakenForBlocked) {
+  gates[5].data_port_delay = 450ms;
+  run_for(10s);
+  EXPECT_THAT(news(), ElementsAre());
+}
+
 TEST_F(HealthTest, AGateWithABlockedDataPortThatThenCrashesIsSilent) {
   gates[5].blocked_port = data_port;
   run_for(3s);

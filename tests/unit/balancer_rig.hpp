@@ -30,6 +30,7 @@ class BalancerRig {
     bool bounces = false;
     bool is_old = false;  // It sends no checkups, and takes no messages on its data port.
     uint16_t blocked_port = 0;
+    Duration data_port_delay{};
     std::vector<Ailment> ailments;
     size_t polls = 0;
     std::vector<Lookup> asked;
@@ -152,8 +153,10 @@ class BalancerRig {
 
   void post(Ipv4 from, std::vector<Datagram> datagrams) {
     for (Datagram& datagram : datagrams) {
-      if (const auto takes = network(from, datagram.to))
-        flights_.emplace(now + *takes, std::pair(from, std::move(datagram)));
+      std::optional<Duration> takes = network(from, datagram.to);
+      if (!takes) continue;
+      if (datagram.port == data_port) *takes += gates.at(datagram.to.value - gate_at(0).value).data_port_delay;
+      flights_.emplace(now + *takes, std::pair(from, std::move(datagram)));
     }
   }
 

@@ -117,9 +117,10 @@ class BalancerDaemon {
 
   void run() {
     for (Instant tick_at = now(); !stopped_;) {
+      // Waking for each answer to a poll would cost as much as reading it.
+      const int answers = balancer_.awaits_claims() ? lanes_[1].fd() : -1;
       const unsigned readable = wait_readable(
-          {lanes_[0].fd(), lanes_[1].fd(), lanes_[2].fd(), lanes_[3].fd(), referrals_.fd(), signals_.fd()},
-          tick_at - now());
+          {lanes_[0].fd(), answers, lanes_[2].fd(), lanes_[3].fd(), referrals_.fd(), signals_.fd()}, tick_at - now());
       for (size_t lane = 0; lane < lane_count; ++lane) {
         if ((readable >> lane & 1) != 0) take_messages(lanes_[lane], batches_per_turn.at(lane));
       }
@@ -143,9 +144,18 @@ class BalancerDaemon {
   // A tick judges the gates by their answers. Nothing is sent meanwhile, so the lane does come to an end.
   void hear_out_gates() {
     const UdpSocket& lane = lanes_[static_cast<size_t>(Lane::poll_answers)];
-    for (int batch = 0; batch < batches_in_a_full_lane && receive_messages(lane, in_, balancer_);) ++batch;
+    for (int batch = 0; batch < batches_in_a_full_lane && receive_messages(lane, in_, balancer_); ++batch)
+      show_progress();
     if (const uint32_t drops = lane.drops(); std::exchange(lost_answers_, drops) != drops) {
       balancer_.handle_lost_answers();
+    }
+  }
+
+  // On a starved host one turn can take longer than the routers' patience.
+  void show_progress() {
+    if (const Instant time = now(); time >= progress_due_) {
+      progress_due_ = time + 5 * Balancer::tick_interval;
+      forwarding_.tend(balancer_.ready());
     }
   }
 
@@ -185,6 +195,7 @@ class BalancerDaemon {
   }
 
   void send() {
+    show_progress();
     messages_out_.send(balancer_.take_datagrams(), !balancer_.ready());
     const std::vector<Datagram> packets = balancer_.take_packets();
     for (const Datagram& packet : packets) packets_out_.add(packet.to, data_port, packet.bytes);
@@ -212,6 +223,7 @@ class BalancerDaemon {
   LatestWorker keeper_{[this](const SignedSet& set) { write_stored_set(set_path_, set); }};
   std::optional<Departure> departure_;
   uint64_t send_failures_ = 0;
+  Instant progress_due_;
   uint32_t lost_answers_ = 0;
   bool was_ready_ = false;
   bool stopped_ = false;
