@@ -114,6 +114,12 @@ const std::vector<Case> cases = {
     expect_conversation(caller, bench);
   }
 }},
+{"APhoneIsResetIfTheHostTurnsOffWhatItsAnswerAgreedTo", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  bench.set_options({.timestamps = !phone.timestamps, .window_scaling = phone.timestamps});
+  EXPECT_EQ(phone.say("hello"), reset);
+  EXPECT_EQ(phone.hear().at(0).seq, phone.server_seq);
+}},
 {"TheAnswerHasTheSynsTrafficClassOnlyIfTheHostReflectsIt", [](Phone& phone, Bench& bench) {
   const int shift = phone.is_ipv4() ? 0 : 4;
   Bytes syn = build_segment(phone.syn());

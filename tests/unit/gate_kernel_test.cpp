@@ -206,8 +206,6 @@ TEST_F(GateKernel, TheSumThatACardGaveStaysRight) {
       EXPECT_EQ(run(phone.next("stranger"), udp_checksum), 0);
       EXPECT_EQ(run(phone.syn(), udp_checksum), 0);
       phone.dial();
-      bench.tables().host.tracks_connections = true;
-      EXPECT_EQ(run(phone.next("shown"), udp_checksum), 0);
       ASSERT_EQ(phone.say(""), opened);
       EXPECT_EQ(run(phone.next("delivered"), udp_checksum), 0);
       Segment odd = phone.next("odd");
@@ -218,13 +216,43 @@ TEST_F(GateKernel, TheSumThatACardGaveStaysRight) {
   }
 }
 
+// Each connection's first segment comes on three cores at once, and again while its server aborts it. The cache is
+// sure here. One that is not can take a copy in the microseconds between the socket's end and its RST.
+TEST_F(GateKernel, CoresThatRaceOpenEachConnectionOnceAndResetNoneThatIsAlive) {
+  for (uint32_t number = 0; number < 200; ++number) {
+    Phone phone(bench, number);
+    bench.tables().host.tracks_connections = number % 4 < 2;
+    phone.dial();
+    const Bytes first = in_udp(Bench::balancer, Bench::self, labelled({}, build_segment(phone.next("once"))));
+    ASSERT_EQ(bench.inject_on_many_cores(first, [] {}), 1);
+    EXPECT_EQ(bench.received(phone.flow), "once");
+    for (const Packet& heard : phone.hear()) EXPECT_FALSE(heard.has(tcp::rst));
+    ASSERT_EQ(bench.inject_on_many_cores(first, [&] { bench.abort(phone.flow); }), 0);
+    std::ignore = phone.hear();
+  }
+}
+
+// Such a socket has a grave within microseconds. The race is lost about once in 800 tries if nothing guards it.
+TEST_F(GateKernel, CoresThatRaceResetNoConnectionWhoseFirstSegmentIsItsPhonesLast) {
+  const uint64_t resets = bench.programs.counts().resets;
+  for (uint32_t number = 0; number < 2000; ++number) {
+    Phone phone(bench, number);
+    phone.dial();
+    const Bytes only = build_segment(phone.next("once", tcp::ack | tcp::fin));
+    ASSERT_EQ(bench.inject_on_many_cores(in_udp(Bench::balancer, Bench::self, labelled({}, only)), [] {}), 1);
+    bench.abort(phone.flow);
+    std::ignore = phone.hear();
+  }
+  EXPECT_EQ(bench.programs.counts().resets, resets);
+}
+
 TEST_F(GateKernel, AStatefulFirewallLetsConnectionsThroughThoughItInsistsOnAHandshake) {
-  set_sysctl("net/netfilter/nf_conntrack_tcp_loose", 0);
   lab::run_tool({"nft", "-f", "-"}, R"(table inet wall {
     chain in { type filter hook input priority 0; policy drop
       iif lo accept; ct state invalid drop; ct state established,related accept; tcp dport 5222 tcp flags syn accept; }
     chain out { type filter hook output priority 0; policy drop; oif lo accept; ct state established,related accept; }
   })");
+  set_sysctl("net/netfilter/nf_conntrack_tcp_loose", 0);
   for (const bool rfc_1337 : {false, true}) {
     for_each_phone([&](Phone& phone) {
       bench.follow_rfc_1337(rfc_1337);

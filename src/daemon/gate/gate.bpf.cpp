@@ -264,12 +264,24 @@ HOVER_STEP(tell_process) {
   return notify(work.judgement.notice, work.in.packet.inbound_flow(), work.in.syn), 0;
 }
 
+// Another core may have opened the socket since this one looked, and made the grave that was read since: a socket that
+// is half closed has one already.
+HOVER_STEP(has_opened_since) {
+  const Packet& packet = work.in.packet;
+  bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
+  if (socket == nullptr) return 0;
+  const bool is_listener = socket->state == BPF_TCP_LISTEN;
+  call<long>(BPF_FUNC_sk_release, socket);
+  return work.socket.state == SocketState::none && !is_listener ? 1 : 0;
+}
+
 HOVER_INLINE int judge_and_act(__sk_buff* buffer, bpf_sock* socket, Work& work) {
   ByStep parts{buffer, work};
   judge_with(work.socket, work.in.packet, parts);
   const Action action = work.judgement.action;
   if (action == Action::drop) return drop(work.judgement.reason);
   if (action == Action::bounce) return bounce(buffer, work);
+  if (action == Action::reset && has_opened_since(buffer, work) != 0) return drop(Drop::out_of_order);
   if (prepare(buffer, work) != TC_ACT_OK) return drop(Drop::send_failed);
   if (work.judgement.notice != Notice::Kind::none) tell_process(buffer, work);
   if (action == Action::answer || action == Action::reset) return reply(buffer, work);
