@@ -194,6 +194,14 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   return decide_mid_stream(view, arrival, label);
 }
 
+// Decides `arrival.packet`, and fills in the rest of `arrival`.
+template <typename View>
+[[nodiscard]] HOVER_INLINE Verdict decide_parsed(const View& view, Arrival& arrival, const Label& label) {
+  arrival.hash = hash_flow(view.tables().key, arrival.packet.inbound_flow());
+  arrival.bounced = label.leg == Leg::bounce;
+  return decide_arrival(view, arrival, label);
+}
+
 // Decides the bare IP packet in [begin, end), and fills in `arrival`.
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
@@ -201,9 +209,7 @@ template <typename View>
                                                  Seek seek = Seek::except_in_syns) {
   const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet, seek);
   if (fault != Drop::none) return Verdict::drop(fault);
-  arrival.hash = hash_flow(view.tables().key, arrival.packet.inbound_flow());
-  arrival.bounced = label.leg == Leg::bounce;
-  return decide_arrival(view, arrival, label);
+  return decide_parsed(view, arrival, label);
 }
 
 // Checks a datagram that `source` sent to the data port: a router's bare packet, or a peer's or gate's labelled one.

@@ -123,9 +123,8 @@ HOVER_INLINE bool may_be_unfinished(const Job& job, const Packet& packet) {
   return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
 }
 
-HOVER_INLINE int balance_packet(const Job& job, Arrival& arrival, const Label& label, Seek seek) {
-  Tables& tables = job.tables;
-  const Verdict verdict = decide_packet(XdpView{&tables}, job.packet(), job.frame.end, arrival, label, seek);
+HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
+  const Tables& tables = job.tables;
   if (verdict.reason != Drop::none) [[unlikely]] {
     const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
@@ -155,6 +154,12 @@ HOVER_INLINE bool is_usual_ipv6(const uint8_t* ip, const uint8_t* end) {
   return is_usual_tcp(ip + 40, end) && ip[0] >> 4 == 6 && ip[6] == protocol::tcp;
 }
 
+HOVER_INLINE int balance_usual_packet(const Job& job) {
+  Arrival arrival;
+  const XdpView view{&job.tables};
+  return act(job, arrival, {}, decide_packet(view, job.packet(), job.frame.end, arrival, {}, Seek::usual_place));
+}
+
 constexpr int unusual = -1;
 
 // The same as balance_frame(), but compiled knowing the layout, which removes most of the parser. That takes the
@@ -163,11 +168,10 @@ int balance_usual_frame(Job job) {
   Label label;
   if (!job.holds_ip() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
   if (may_change_inner(job.outer_ecn())) return unusual;
-  Arrival arrival;
   if (is_usual_ipv4(job.packet(), job.frame.end)) [[likely]]
-    return balance_packet(job, arrival, {}, Seek::usual_place);
+    return balance_usual_packet(job);
   if (is_usual_ipv6(job.packet(), job.frame.end)) [[likely]]
-    return balance_packet(job, arrival, {}, Seek::usual_place);
+    return balance_usual_packet(job);
   return unusual;
 }
 
@@ -179,19 +183,47 @@ HOVER_INLINE int take_hello(const Job& job) {
   return XDP_TX;
 }
 
+struct Case {
+  Arrival arrival;
+  Label label;
+  Verdict verdict;
+};
+
+}  // namespace
+}  // namespace hover
+
+// A global function takes only C types.
+struct CaseWords {
+  uint64_t words[sizeof(hover::Case) / sizeof(uint64_t)];
+};
+
+// The verifier checks a global function once. Inlined, it would be checked again for each way through the parser,
+// which is more than Linux 6.12 allows.
+extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  Case& one = *reinterpret_cast<Case*>(words->words);
+  const auto [next_hop, label, errand, reason] = decide_parsed(XdpView{tables}, one.arrival, one.label);
+  // By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
+  one.verdict = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
+  return 0;
+}
+
+namespace hover {
+namespace {
+
 HOVER_INLINE int balance_frame(Job job) {
   if (job.frame.begin + ethernet_size > job.frame.end) ++job.counts.headless;
   if (!job.holds_ip()) return XDP_PASS;
   if (is_ipv4_hello(job.frame, job.tables)) return take_hello<true>(job);
   if (is_ipv6_hello(job.frame)) return take_hello<false>(job);
-  Label label;
-  if (const Drop fault = job.open_tunnel(label); fault != Drop::none) return job.drop(fault);
+  Case one;
+  if (const Drop fault = job.open_tunnel(one.label); fault != Drop::none) return job.drop(fault);
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
-  // Keeps both in memory. Split into registers, their fields would all be spilled again at each of the parser's exits,
-  // and the verifier would have more states to tell apart.
-  Arrival arrival;
-  asm volatile("" : : "r"(&arrival), "r"(&label) : "memory");
-  return balance_packet(job, arrival, label, Seek::except_in_syns);
+  one.verdict.reason = parse_inbound(job.tables.service, job.packet(), job.frame.end, one.arrival.packet);
+  if (one.verdict.reason == Drop::none) hover_decide(reinterpret_cast<CaseWords*>(&one));
+  return act(job, one.arrival, one.label, one.verdict);
 }
 
 }  // namespace
