@@ -1,5 +1,4 @@
 #include "balancer/balancer.hpp"
-#include "daemon/gate/gate_layout.hpp"
 #include "daemon/role_metrics.hpp"
 #include "gate/gate.hpp"
 

@@ -98,6 +98,25 @@ struct GateView {
   }
 };
 
+// What the programs count on each CPU.
+struct GateCounts {
+  uint64_t delivered = 0;
+  uint64_t returned = 0;
+  uint64_t bounced = 0;
+  uint64_t answered = 0;
+  uint64_t resets = 0;
+  DropCounts drops;
+
+  void operator+=(const GateCounts& other) {
+    delivered += other.delivered;
+    returned += other.returned;
+    bounced += other.bounced;
+    answered += other.answered;
+    resets += other.resets;
+    drops += other.drops;
+  }
+};
+
 // A SYN, as far as its answer depends on it.
 struct Syn {
   uint32_t isn = 0;

@@ -19,25 +19,6 @@ struct GateLocal {
   Shared<ProbeAnswer> probe_answers[max_probes];
 };
 
-// What the programs count on each CPU.
-struct GateCounts {
-  uint64_t delivered = 0;
-  uint64_t returned = 0;
-  uint64_t bounced = 0;
-  uint64_t answered = 0;
-  uint64_t resets = 0;
-  DropCounts drops;
-
-  void operator+=(const GateCounts& other) {
-    delivered += other.delivered;
-    returned += other.returned;
-    bounced += other.bounced;
-    answered += other.answered;
-    resets += other.resets;
-    drops += other.drops;
-  }
-};
-
 // The frame that the process runs through hover_gate_look, to see a socket as the programs do.
 struct SocketQuestion {
   uint8_t link_header[16] = {};
