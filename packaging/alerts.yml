@@ -56,6 +56,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} active backends, over a tenth, take no new connections."}
+      - alert: WindhoverPortUnserved
+        expr: max by (port, family) (hover_controller_serving_backends) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No backend serves port {{ $labels.port }} over {{ $labels.family }}."}
       - alert: WindhoverNoBackend
         expr: rate(hover_balancer_drops_total{reason="no_backend"}[2m]) > 0
         for: 2m

@@ -20,8 +20,10 @@ tests:
       - {series: 'hover_controller_backends{instance="c1",state="active"}', values: 100x30}
       - {series: 'hover_controller_unhealthy_backends{instance="c1",health="silent"}', values: 2x30}
       - {series: 'hover_controller_balancer_lag_seconds{instance="c1",balancer="b1"}', values: 0.1x30}
+      - {series: 'hover_controller_serving_backends{instance="c1",port="443",family="ipv6"}', values: 98x30}
       # This controller is cut off, and believes the worst.
       - {series: 'hover_controller_quorum{instance="c2"}', values: 0x30}
+      - {series: 'hover_controller_serving_backends{instance="c2",port="443",family="ipv6"}', values: 0x30}
       - {series: 'hover_controller_unhealthy_backends{instance="c2",health="silent"}', values: 100x30}
       - {series: 'hover_gate_weight{instance="g1"}', values: 1x30}
       - {series: 'hover_gate_weight{instance="g2"}', values: 2x30}
@@ -57,6 +59,7 @@ tests:
       - {series: 'hover_controller_quorum{instance="c1"}', values: 1x30}
       - {series: 'hover_controller_backends{instance="c1",state="active"}', values: 100x30}
       - {series: 'hover_controller_unhealthy_backends{instance="c1",health="silent"}', values: 11x30}
+      - {series: 'hover_controller_serving_backends{instance="c1",port="443",family="ipv6"}', values: 0x30}
       - {series: 'hover_controller_balancer_lag_seconds{instance="c1",balancer="b1"}', values: 3.5x30}
       - {series: 'hover_gate_drops_total{instance="g1",reason="not_opened"}', values: 0+1x30}
       - {series: 'hover_gate_listening{instance="g1"}', values: 1x30}
@@ -86,6 +89,7 @@ tests:
           - {labels: '{alertname="WindhoverDrainOverdue",instance="g4"}', value: 1}
           - {labels: '{alertname="WindhoverNodeDown",instance="g9"}', value: 1}
           - {labels: '{alertname="WindhoverBackendsUnhealthy"}', value: 1}
+          - {labels: '{alertname="WindhoverPortUnserved"}', value: 1}
           - {labels: '{alertname="WindhoverNoBackend",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerCannotForward",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerDetours",instance="b1"}', value: 1}

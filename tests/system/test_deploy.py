@@ -27,6 +27,8 @@ def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, opti
     phones = Phones(site)
     phones.ask("churn 30")
     site.follow("Deploy the backends")
+    assert site.type("echo $host").split() == BACKENDS[-1:]
+    assert {backend["state"] for backend in site.hover("backend list")["backends"]} == {"active"}
     assert phones.ask("check")["opened"] >= 30
 
     phones.ask("talk 60")
