@@ -1,4 +1,5 @@
 // Promise 2, with a deadline of 5 s.
+#include "unit/frames.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {
@@ -6,7 +7,7 @@ namespace {
 
 struct Drain : ::testing::Test, SmallFleet {
   Drain() : SmallFleet(2, 2) {
-    connect_many(200);
+    calls = connect_many(200);
     held = sockets();
     set_state(0, BackendState::draining);
     run_for(10ms);
@@ -14,6 +15,7 @@ struct Drain : ::testing::Test, SmallFleet {
 
   [[nodiscard]] size_t sockets() const { return backends[0].host.sockets.size(); }
 
+  std::vector<Call> calls;
   size_t held = 0;
 };
 
@@ -48,6 +50,43 @@ TEST_F(Drain, AGateThatLostItsStateKeepsTheDeadline) {
   start_gate(0);
   run_for(900ms);
   EXPECT_NEAR(status(0).drain.milliseconds, 4'890, 20);
+}
+
+TEST_F(Drain, AGateThatLostItsStateIsNeverTakenForEmpty) {
+  start_gate(0);
+  for (int ticks = 0; ticks < 100; ++ticks) {
+    run_for(10ms);
+    ASSERT_NE(status(0).connections, 0);
+  }
+}
+
+TEST_F(Drain, ADrainOutlastsARebootWithNobodyToAsk) {
+  for (size_t i = 0; i < balancers.size(); ++i) cut(balancer_address(i), backend_address(0));
+  cut(controller, backend_address(0));
+  reboot(0);
+  run_for(2s);
+  EXPECT_NE(status(0).drain.drain, 0);
+  EXPECT_EQ(backends[0].host.tables().answers_until_ms.get(), 0);
+}
+
+TEST_F(Drain, AGateThatMayHaveMissedADrainAnswersNoSynAndKeepsItsConnections) {
+  set_state(0, BackendState::active);
+  run_for(2s);
+  ModelHost& host = backends[0].host;
+  const auto offer = [&](const Segment& segment) {
+    Bytes datagram = labelled({}, build_segment(segment));
+    return host.take_in(balancer_address(0), datagram).action;
+  };
+  const Call call = *std::ranges::find(calls, 0U, &Call::backend);
+  now += 1900ms;  // Its process does not run.
+  EXPECT_EQ(offer(Call(1000).from_phone(tcp::syn)), Action::answer);
+  now += 200ms;
+  EXPECT_EQ(offer(Call(1001).from_phone(tcp::syn)), Action::bounce);
+  EXPECT_EQ(offer(call.from_phone()), Action::deliver);
+  run_for(100ms);
+  EXPECT_EQ(offer(Call(1002).from_phone(tcp::syn)), Action::bounce) << "it has yet to be polled by all";
+  run_for(1s);
+  EXPECT_EQ(offer(Call(1003).from_phone(tcp::syn)), Action::answer);
 }
 
 TEST_F(Drain, AGateThatIsCutOffDoesNotCloseForADrainThatWasCalledOff) {

@@ -93,6 +93,30 @@ TEST_F(GateKernel, TheHandshakeTimesTheFirstRoundTripUnlessItsAnswerWasRepeated)
   });
 }
 
+// The gate's window scale makes a kibibyte the least window that is not zero.
+TEST_F(GateKernel, AServerWithTheLeastBufferStillOpensItsWindow) {
+  for_each_phone([&](Phone& phone) {
+    set_option(bench.listener_fd(), SOL_SOCKET, SO_RCVBUF, 1);
+    phone.connect();
+    for (size_t turn = 1; turn <= 20; ++turn) {
+      EXPECT_EQ(phone.say(std::string(500, 'x')), delivered);
+      ASSERT_EQ(bench.received(phone.flow).size(), 500 * turn);
+    }
+    bench.write(phone.flow, "more");
+    EXPECT_NE(phone.listen().window, 0);
+  });
+}
+
+TEST_F(GateKernel, TheNextProcessTakesOverTheTablesOfTheLastWhateverSizeItWouldChoose) {
+  Phone phone(bench, 0);
+  phone.dial();
+  const GatePrograms next(1'000'000, attached_gate_programs());
+  EXPECT_EQ(next.view().layout.rows, bench.view().layout.rows);
+  EXPECT_TRUE(
+      find_finish(next.view(), phone.hash(), Numbers::of(parsed(build_segment(phone.next()))), false, bench.clock_ms())
+          .valid);
+}
+
 TEST_F(GateKernel, TheAckOfACopyEndsTheBackoffAndUndoesNothing) {
   for_each_family([&](Phone& phone) {
     connect_with_reno(phone);

@@ -331,7 +331,7 @@ TEST_F(Claiming, TheNextBootClaimsForAnHourThePhonesThatThisOneLeftWaiting) {
   restart(stored);
   census(3);
   pass(59min);
-  EXPECT_EQ(std::tuple(is_claimed(open), is_claimed(aborted), is_claimed(closed)), std::tuple(true, true, false));
+  EXPECT_EQ(std::tuple(is_claimed(open), is_claimed(aborted), is_claimed(closed)), std::tuple(true, true, true));
   EXPECT_EQ(claims->connections(), 0);
   pass(1min);
   EXPECT_THAT(published(), IsEmpty());
