@@ -131,7 +131,8 @@ def test_a_server_can_say_that_it_is_not_ready(lab, tmp_path, url):
     assert fleet.dial(40) == {"backend:1": 40}
     assert fleet.dial(0) == held
 
-    fleet.lab.popen("backend:0", "sh", "-c", f"cd {tmp_path}; exec {sys.executable} -m http.server -b 127.0.0.1 8080 2>log")
+    serve_folder = f"cd {tmp_path}; exec {sys.executable} -m http.server -b 127.0.0.1 8080 2>log"
+    fleet.lab.popen("backend:0", "sh", "-c", serve_folder)
     if url.startswith("http"):
         time.sleep(2)
         assert fleet.unserved() == both("not_ready")  # It answers 404.
