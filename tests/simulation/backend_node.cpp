@@ -11,7 +11,7 @@ constexpr Duration longest_census = 200ms;
 BackendNode::BackendNode(World& shared, Ipv4 address) : Process(shared, address) { tick_kernel(); }
 
 void BackendNode::boot() {
-  if (world.plan.sabotage == Sabotage::forgetful_boot) disk_ = {};
+  if (world.plan.sabotage == Sabotage::forgetful_boot) forget({});
   boot_ = world.dice.next();
   clock = Clock(world.time, world.dice);
   host_ = std::make_shared<GatedHost>(world, address(), clock);
@@ -25,9 +25,14 @@ void BackendNode::power_off() {
   world.calls.lost_sockets(address());
 }
 
+void BackendNode::forget(Files left) {
+  disk_ = std::move(left);
+  newest_ = {};
+}
+
 void BackendNode::begin(Disk disk) {
   if (disk != Disk::kept) {
-    disk_ = disk == Disk::old ? old_disk_ : Files{};
+    forget(disk == Disk::old ? old_disk_ : Files{});
     world.changes.gate_lost_disk(address());
     world.calls.lost_records(address());
   }
@@ -82,7 +87,11 @@ void BackendNode::tick_kernel() {
 }
 
 void BackendNode::flush() {
-  if (auto standing = gate_->take_standing()) disk_.standing = std::move(*standing);
+  if (auto stored = gate_->take_standing()) {
+    disk_.standing = std::move(*stored);
+    const Version version = standing().version;
+    if (version < std::exchange(newest_, version)) throw Violation(4, "{} went back to an older set", address());
+  }
   send(Port::control, gate_->take_datagrams());
 }
 

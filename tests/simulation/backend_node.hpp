@@ -28,6 +28,7 @@ class BackendNode : public Process {
     Bytes opened;
   };
 
+  void forget(Files left);
   void begin(Disk disk) override;
   bool intercept(Port port, Ipv4 source, Bytes& bytes) override;
   [[nodiscard]] Queue queue_for(Port port, const Bytes& bytes) const override;
@@ -39,6 +40,7 @@ class BackendNode : public Process {
 
   std::shared_ptr<GatedHost> host_;
   uint64_t boot_ = 0;
+  Version newest_;  // That it has acted on, since it last lost its disk.
   Files disk_;
   Files old_disk_;
   std::optional<Gate> gate_;

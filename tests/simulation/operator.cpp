@@ -28,7 +28,7 @@ void Operator::submit(Change change, ControllerNode::Reader then) {
   change.request_id = std::to_string(++requests_);
   world_.time.trace("the operator asks {} {}", to_string(change.op),
                     change.targets.empty() ? Ipv4{} : change.targets[0].address);
-  try_again(std::make_shared<Request>(std::move(change), std::move(then)));
+  try_again(std::make_shared<Request>(std::move(change), std::move(then), newest_));
 }
 
 void Operator::try_again(const std::shared_ptr<Request>& request) {
@@ -41,6 +41,7 @@ void Operator::try_again(const std::shared_ptr<Request>& request) {
     }
     world_.time.trace("request {} is acknowledged as set {}, {} unconfirmed", request->change.request_id,
                       outcome.version.counter, outcome.unconfirmed.size());
+    if (outcome.version < request->newest) throw Violation(4, "a change was acknowledged with an older set");
     --under_way_;
     ++world_.tally["changes acknowledged"];
     world_.changes.acknowledged(outcome.version);

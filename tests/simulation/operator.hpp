@@ -33,6 +33,7 @@ class Operator {
   struct Request {
     Change change;
     ControllerNode::Reader then;
+    Version newest;  // Of the changes that were acknowledged before it.
     bool answered = false;
   };
 
