@@ -1,6 +1,6 @@
 """How long a failed balancer stays announced, and how long its phones wait, on the hosts of docs/deploy.md.
 
-Run as root after `make`. Two other ways to announce run beside the shipped one, each with an address of its own:
+Run as root after `make`, at v0.3.0. Two other ways to announce run beside that release's, each with its own address:
 a route over the balancer's link without BFD, and an address with a one-second lifetime that a loop renews.
 """
 
@@ -65,6 +65,13 @@ def trial(site: Any, phones: Any, host: str, fault: str, repair: str) -> dict[st
             "resent": report["resent_ipv4"] + report["resent_ipv6"]}
 
 
+def print_ranges(name: str, trials: list[dict[str, float]]) -> None:
+    for column in trials[0]:
+        values = [result[column] for result in trials]
+        print(f"{name:10} {column:17} {min(values):6.0f} {statistics.median(values):6.0f} {max(values):6.0f}",
+              flush=True)
+
+
 def main(site: Any) -> None:
     site.build()
     site.follow(*hosts.NEW_FLEET)
@@ -73,11 +80,7 @@ def main(site: Any) -> None:
     for crowd in "talk 100", "idle 100":
         phones.ask(crowd)
     for name, fault in FAULTS.items():
-        trials = [trial(site, phones, *fault) for _ in range(ROUNDS)]
-        for column in trials[0]:
-            values = [result[column] for result in trials]
-            print(f"{name:10} {column:17} {min(values):6.0f} {statistics.median(values):6.0f} {max(values):6.0f}",
-                  flush=True)
+        print_ranges(name, [trial(site, phones, *fault) for _ in range(ROUNDS)])
 
 
 if __name__ == "__main__":

@@ -55,7 +55,6 @@ HelloPort::Hello HelloPort::receive() {
   for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
     if (note->cmsg_type == (family_ == AF_INET ? IP_PKTINFO : IPV6_PKTINFO)) {
       asked_at_ = note;
-      if (family_ == AF_INET6) hello.ipv6_destination = Address::from_ipv6(CMSG_DATA(note));
     } else {
       std::memcpy(&hello.hop_limit, CMSG_DATA(note), sizeof hello.hop_limit);
     }
@@ -77,7 +76,8 @@ bool others_listen_on(std::initializer_list<uint16_t> ports, std::span<const int
       std::istringstream words(row);
       std::array<std::string, 10> columns;
       for (std::string& column : columns) words >> column;
-      const std::string &local = columns[1], &inode = columns[9];
+      const std::string& local = columns[1];
+      const std::string& inode = columns[9];
       const auto is_this = [&](int fd) { return std::to_string(inode_of(fd)) == inode; };
       const auto is_at = [&](uint16_t port) { return local.ends_with(fmt::format(":{:04X}", port)); };
       if (std::ranges::any_of(ports, is_at) && !local.starts_with(at_ignored) && std::ranges::none_of(own, is_this))

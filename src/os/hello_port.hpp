@@ -17,7 +17,6 @@ class HelloPort {
   struct Hello {
     std::span<uint8_t> bytes;  // Valid until the next receive(). Empty if nothing was waiting.
     Address source;
-    Address ipv6_destination;
     int hop_limit = 0;
   };
 

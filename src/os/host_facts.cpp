@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <cstring>
 #include <fstream>
 
 #include "os/fd.hpp"
@@ -47,6 +48,9 @@ std::optional<RouteFacts> ask_route(Ipv4 destination, Ipv4 source, unsigned flag
 
 int read_device_attribute(const nlattr* attribute, void* facts) {
   DeviceFacts& device = *static_cast<DeviceFacts*>(facts);
+  if (mnl_attr_get_type(attribute) == IFLA_ADDRESS && mnl_attr_get_payload_len(attribute) == 6) {
+    std::memcpy(&device.mac, mnl_attr_get_payload(attribute), 6);
+  }
   if (mnl_attr_get_type(attribute) == IFLA_STATS64) {
     const auto* stats = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute));
     device.dropped_sends = load<uint64_t>(stats + offsetof(rtnl_link_stats64, tx_dropped));

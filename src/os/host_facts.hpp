@@ -31,6 +31,7 @@ struct DeviceFacts {
   unsigned index = 0;
   std::string kind;      // Such as "veth" or "vlan". Empty for a card.
   bool running = false;  // It is up, and has a carrier.
+  uint64_t mac = 0;      // As its six bytes lie in memory.
   uint64_t dropped_sends = 0;
 };
 

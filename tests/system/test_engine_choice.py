@@ -1,6 +1,9 @@
-"""Which engine a balancer runs, on a host that has only it and one device."""
+"""A balancer's engines, on a host that has only it and one device."""
 
+import re
+import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -87,3 +90,25 @@ def test_a_named_device_must_exist(host):
     host.start("--interface", "eth9")
     assert host.balancer.wait(20) != 0
     assert "no network device eth9" in host.log.read_text()
+
+
+# They are routed into the balancer's device, and the host has no other route.
+SEND_SYNS = """
+import socket, struct
+out = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+for seq in range(3000):
+    out.sendto(struct.pack("!HHIIBBHI", 4000, 1883, seq, 0, 0x50, 2, 9999, 0), ("192.0.2.10", 0))
+"""
+
+
+def test_threads_that_are_behind_shed_syns_that_come_as_plain_ip(host):
+    def shed():
+        metrics = host.sh(f"curl -s http://{ADDRESS}:6083/metrics || true")
+        return re.search(r'drops_total{reason="first_syn"} (\d+)', metrics)
+
+    host.start("--interface", "none")
+    assert eventually(shed)[1] == "0"
+    host.balancer.send_signal(signal.SIGSTOP)
+    host.sh(f"{sys.executable} <<'END'{SEND_SYNS}END")
+    host.balancer.send_signal(signal.SIGCONT)
+    eventually(lambda: int(shed()[1]) > 1000)

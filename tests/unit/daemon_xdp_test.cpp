@@ -5,7 +5,6 @@
 #include <set>
 
 #include "balancer/bfd.hpp"
-#include "daemon/balancer/monotonic.hpp"
 #include "daemon/balancer/pulse.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
 #include "os/socket.hpp"
@@ -244,17 +243,24 @@ TEST_F(XdpHellos, OnlyNeighboursAndKnownRoutersAreAnswered) {
   EXPECT_EQ(ask(Ipv4{77}, bfd::multihop_port), std::nullopt);
 }
 
+TEST_F(XdpHellos, WhatASwitchFloodsForAnotherHostIsLeftAlone) {
+  pulse.own_mac.set(0x0700'0000'0002);
+  EXPECT_EQ(ask(), std::nullopt);
+  Bytes frame = in_ethernet(build_segment(calls[0].from_phone(tcp::syn)));
+  EXPECT_EQ(run(frame), XDP_PASS);
+  std::ranges::copy(Bytes{2, 0, 0, 0, 0, 7}, frame.begin());
+  EXPECT_EQ(run(frame), XDP_TX);
+}
+
 TEST_F(XdpHellos, AProgramWhoseProcessHasDiedSaysSoOnce) {
   data_socket = Fd();
   EXPECT_EQ(ask(), bfd::State::down);
   EXPECT_EQ(ask(), std::nullopt);
 }
 
-TEST_F(XdpHellos, AnIpv6HelloIsAnsweredOnlyAtAnAddressOfThisHost) {
+TEST_F(XdpHellos, AnIpv6AnswerHasItsChecksum) {
   const Address from = *parse_address("fe80::1"), to = *parse_address("fe80::2");
   Bytes frame = hello(from, to, bfd::one_hop_port, 255);
-  ASSERT_EQ(run(frame), XDP_PASS);
-  pulse.own_ipv6.note(to, monotonic_ns());
   ASSERT_EQ(run(frame), XDP_TX);
   EXPECT_EQ(Address::from_ipv6(&frame[38]), from);
   EXPECT_EQ(checksum(add_words(pseudo_header_sum(to, from, protocol::udp, 32), &frame[54], 32)), 0);

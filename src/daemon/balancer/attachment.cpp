@@ -19,8 +19,8 @@ std::string balancers_device(const NodeOptions& options) {
   return names_a_device(options) ? options.interface : device_with(options.address).value_or("");
 }
 
-Attachment::Attachment(const NodeOptions& options, std::optional<int> program_fd)
-    : options_(options), program_fd_(program_fd), own_id_(program_fd ? program_id(*program_fd) : 0) {
+Attachment::Attachment(const NodeOptions& options, std::optional<int> program_fd, Pulse& pulse)
+    : options_(options), program_fd_(program_fd), pulse_(pulse), own_id_(program_fd ? program_id(*program_fd) : 0) {
   const std::string device = balancers_device(options);
   const uint32_t held = device.empty() ? 0 : attached_xdp(device_index(device)).id;
   if (held == 0) return;
@@ -35,6 +35,7 @@ void Attachment::tend(const XdpCounts& counts) {
   attached_ = false;
   resetting_ = resetting_ && device && !device->running;
   if (!device || device->index == given_up_on_) return;
+  pulse_.own_mac.set(device->mac);
   try {
     if (const AttachedXdp held = attached_xdp(device->index); program_fd_ && held.id != own_id_) {
       attach(*device, held);
@@ -69,7 +70,7 @@ void Attachment::check_work(const DeviceFacts& device, const XdpCounts& counts) 
   if (sent + headless < enough_to_judge) return;
   // With a jumbo MTU, mlx5 can put whole frames into the later buffers.
   if (2 * headless > counts.frames - checked_.frames) {
-    throw Error("the driver keeps packets' headers out of XDP's reach. Lower the device's MTU to 3,000, and restart");
+    throw Error("the driver keeps packets' headers out of XDP's reach. Lower the device's MTU to 3000, and restart");
   }
   // A virtual link takes any program, but carries its frames only if the far end polls for them.
   if (is_virtual_link(device) && device.dropped_sends - checked_drops_ >= sent) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "daemon/balancer/pulse.hpp"
 #include "daemon/balancer/xdp_layout.hpp"
 #include "daemon/node.hpp"
 #include "os/host_facts.hpp"
@@ -27,7 +28,7 @@ class Attachment {
  public:
   // With no program, all that it does is to remove the last process's. Needs CAP_SYS_ADMIN to recognise that one.
   // Throws Error if the operator named a device that does not exist.
-  Attachment(const NodeOptions& options, std::optional<int> program_fd);
+  Attachment(const NodeOptions& options, std::optional<int> program_fd, Pulse& pulse);
 
   // Puts the program in its place, unless it is there or has been refused there. Takes it away if its `counts`
   // show that it cannot work there.
@@ -47,6 +48,7 @@ class Attachment {
 
   const NodeOptions& options_;
   std::optional<int> program_fd_;
+  Pulse& pulse_;
   uint32_t own_id_;
   uint32_t predecessor_ = 0;
   unsigned given_up_on_ = 0;  // A device's index. One that is made anew has another.

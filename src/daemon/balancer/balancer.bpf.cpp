@@ -73,14 +73,19 @@ HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict&
 struct Job {
   xdp_md* context;
   Tables& tables;
+  Pulse& pulse;
   XdpCounts& counts;
   Frame frame{context};
   uint32_t packet_at = ethernet_size;  // Where the phone's packet starts.
 
   [[nodiscard]] HOVER_INLINE const uint8_t* packet() const { return frame.begin + packet_at; }
 
-  [[nodiscard]] HOVER_INLINE bool holds_ip() const {
+  // A switch floods what is for a host that it has lost track of. Sent back, such a frame would bear that host's
+  // address.
+  [[nodiscard]] HOVER_INLINE bool holds_ip_for_us() const {
     if (frame.begin + ethernet_size + outer_size > frame.end) return false;
+    const uint64_t own_mac = pulse.own_mac.get();
+    if ((load<uint64_t>(frame.begin) ^ own_mac) << 16 != 0 && own_mac != 0) return false;
     return ethertype() == ethertype_ipv4 || ethertype() == ethertype_ipv6;
   }
 
@@ -166,7 +171,7 @@ constexpr int unusual = -1;
 // optimiser two passes, and a function gets them only if it is not HOVER_INLINE: one alone, and one in its caller.
 int balance_usual_frame(Job job) {
   Label label;
-  if (!job.holds_ip() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
+  if (!job.holds_ip_for_us() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
   if (may_change_inner(job.outer_ecn())) return unusual;
   if (is_usual_ipv4(job.packet(), job.frame.end)) [[likely]]
     return balance_usual_packet(job);
@@ -177,8 +182,7 @@ int balance_usual_frame(Job job) {
 
 template <bool ipv4>
 HOVER_INLINE int take_hello(const Job& job) {
-  auto* pulse = only_value<Pulse>(&pulse_map);
-  if (pulse == nullptr || !answer_hello<ipv4>(job.context, job.tables.self, *pulse)) return XDP_PASS;
+  if (!answer_hello<ipv4>(job.context, job.tables.self, job.pulse)) return XDP_PASS;
   ++job.counts.hellos;
   return XDP_TX;
 }
@@ -215,7 +219,7 @@ namespace {
 
 HOVER_INLINE int balance_frame(Job job) {
   if (job.frame.begin + ethernet_size > job.frame.end) ++job.counts.headless;
-  if (!job.holds_ip()) return XDP_PASS;
+  if (!job.holds_ip_for_us()) return XDP_PASS;
   if (is_ipv4_hello(job.frame, job.tables)) return take_hello<true>(job);
   if (is_ipv6_hello(job.frame)) return take_hello<false>(job);
   Case one;
@@ -232,15 +236,16 @@ HOVER_INLINE int balance_frame(Job job) {
 extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
+  auto* pulse = only_value<Pulse>(&pulse_map);
   auto* counts = only_value<XdpCounts>(&counts_map);
-  if (tables == nullptr || counts == nullptr) return XDP_ABORTED;
+  if (tables == nullptr || pulse == nullptr || counts == nullptr) return XDP_ABORTED;
   // The clock is too dear to read for every frame. Once the lease has ended the count stands still, and so does this.
   if (counts->frames % 256 == 0 && call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) [[unlikely]] {
     return XDP_PASS;
   }
   ++counts->frames;
-  if (const int action = balance_usual_frame({context, *tables, *counts}); action != unusual) return action;
+  if (const int action = balance_usual_frame({context, *tables, *pulse, *counts}); action != unusual) return action;
   // Reads the frame afresh. Otherwise the verifier goes through the whole parser again for each way of being unusual.
   asm volatile("" : : : "memory");
-  return balance_frame({context, *tables, *counts});
+  return balance_frame({context, *tables, *pulse, *counts});
 }

@@ -37,7 +37,7 @@ Forwarding::Forwarding(const NodeOptions& options, ReferralQueue& referrals)
       xdp_(load_xdp(options, layout_)),
       tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.size())),
       pulse_(xdp_ ? xdp_->map_pulse() : Mapping(sizeof(Pulse))),
-      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt) {
+      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt, pulse()) {
   drop_capability(CAP_SYS_ADMIN);
 }
 

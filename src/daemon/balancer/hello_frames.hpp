@@ -62,12 +62,7 @@ HOVER_INLINE bool answer_hello(xdp_md* context, Ipv4 self, Pulse& pulse) {
   const Frame frame(context);
   uint8_t* ip = frame.begin + ethernet_size;
   uint8_t* udp = ip + (ipv4 ? 20 : 40);
-  if (udp + hello_size > frame.end) return false;
-  if constexpr (!ipv4) {
-    if (!pulse.own_ipv6.contains(Address::from_ipv6(ip + 24), now_ns)) return false;
-    pulse.own_ipv6.note(Address::from_ipv6(ip + 24), now_ns);
-  }
-  if (!bfd::answer(udp + 8, alive && pulse.ready.get() != 0)) return false;
+  if (udp + hello_size > frame.end || !bfd::answer(udp + 8, alive && pulse.ready.get() != 0)) return false;
   swap_with_next<6>(frame.begin);
   store16(udp, bfd::answering_port);
   store16(udp + 6, 0);

@@ -63,7 +63,6 @@ void HelloThread::answer(Listener& listener) const {
     if (!from_a_router || !ready || hello.bytes.size() != bfd::control_size) continue;
     if (!bfd::answer(hello.bytes.data(), *ready)) continue;
     listener.answer();
-    if (hello.ipv6_destination) pulse_.own_ipv6.note(hello.ipv6_destination, monotonic_ns());
     if (bfd::state_in(hello.bytes.data()) == bfd::State::up) pulse_.routers.note(hello.source, monotonic_ns());
   }
 }

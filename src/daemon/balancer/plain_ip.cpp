@@ -85,7 +85,8 @@ void ServiceDevice::probe(const Service& service) {
 
 bool ServiceDevice::takes(ByteView packet) {
   const bool ipv4 = packet[0] >> 4 == 4;
-  const size_t header_size = ipv4 ? 20 : 40, address_size = ipv4 ? 4 : 16;
+  const size_t header_size = ipv4 ? 20 : 40;
+  const size_t address_size = ipv4 ? 4 : 16;
   if (packet.size() <= header_size) return false;
   const uint8_t transport = packet[ipv4 ? 9 : 6];
   // The kernel redirects a packet that leaves by the device that it came from.

@@ -17,13 +17,6 @@ class RecentAddresses {
     }
   }
 
-  [[nodiscard]] HOVER_INLINE bool contains(const Address& address, uint64_t now_ns) const {
-    for (const Slot& slot : slots_) {
-      if (slot.address() == address && now_ns < slot.ends_at_ns.get()) return true;
-    }
-    return false;
-  }
-
   // An address may come twice.
   template <typename Visit>
   void for_each(uint64_t now_ns, Visit visit) const {
@@ -44,7 +37,7 @@ class RecentAddresses {
   Slot slots_[16];
 };
 
-// What the control thread leaves for those that answer routers' hellos: the XDP program, and a thread.
+// What the process leaves for the XDP program beside the tables, and for the thread that answers routers' hellos.
 struct Pulse {
   // Forwarding includes lookups, so hellos go unanswered once the process has stood still for this long.
   static constexpr uint32_t lifetime_us = 1'000'000;
@@ -52,10 +45,8 @@ struct Pulse {
   Shared<uint64_t> ends_at_ns;  // By CLOCK_MONOTONIC.
   Shared<uint32_t> ready;
   Shared<uint32_t> host_answers;  // Another program on this host holds the sessions with the routers.
-
-  // Written by the answerers.
-  RecentAddresses routers;   // Whose sessions are up. Nothing is decided by it.
-  RecentAddresses own_ipv6;  // At which the kernel has delivered hellos. A switch may flood another host's to XDP.
+  Shared<uint64_t> own_mac;       // The device's, in its low six bytes. Zero stands for any.
+  RecentAddresses routers;        // Whose sessions are up. The answerers write it, and nothing is decided by it.
 };
 
 }  // namespace hover
