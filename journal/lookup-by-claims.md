@@ -82,11 +82,14 @@ how many others are asked with it, at the same 9 M connections:
 
 | A claim names | Claimants asked, mean | Most | Lookups with a single claimant |
 | --- | --- | --- | --- |
-| the bucket only | 35 | 69 | |
-| the bucket and the fingerprint | 1.004 | 3 | 99.6% |
+| the bucket only | 2.2 to 5.7 | 20 | |
+| the bucket and the fingerprint | 1.0001 to 1.0025 | 3 | 99.75% or more |
 
-The result is the same at every minute and for both tables, because claims do not depend on the table. The fingerprint
-also filters floods: a fake packet matches a claim 0.4% of the time at 9 M connections, and 4.5% at 100 M (calculated).
+These are for the Maglev table, and the mean is highest in the middle of the deploy. **We first reported 35 gates for the bucket alone, and
+that was wrong.** The experiment took the table's slot from the low half of the hash, where the product takes it from the high half, as it
+does the bucket. So a bucket's 34 connections really share a slot or two, and have only those slots' recent owners. The choice was closer
+than we thought, and the fingerprint's stronger reason is that it filters floods: a fake packet matches a claim 0.4% of the time at 9 M
+connections, and 4.5% at 100 M (calculated).
 
 The costs are four bytes on the wire for each connection and balancer, memory that grows with the whole fleet's
 connections, and one round trip inside the data centre for each miss. A claim also reaches a balancer a poll late, which

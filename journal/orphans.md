@@ -1,35 +1,45 @@
-# Telling a phone that its connection has gone
+# Whom a lookup asks, and when nobody is the answer
 
 ## The problem
 
-0.3.0 never reset a phone without a record of its connection. After a backend rebooted, its phones hung for 16 minutes, where plain Linux tells them at their next packet. And a phone that missed an abort's RST was told only for a minute.
+Two things changed under the lookup. A gate answers every SYN with a cookie that names it, and claims the whole bucket for up to 70
+minutes, so a bucket always has several claimants. And a phone whose backend has rebooted must be reset, which takes a proof that no
+other backend has its connection.
 
-A wrong reset is a broken connection, so each way of resetting needs a proof.
+## Handshakes
 
-## The proofs
+0.3.0 remembered where a million SYNs had gone, in 4 MB, so as to tell a handshake's ACK from a flood's. That cost each SYN a cache miss,
+and helped only at the balancer that had seen it. The ACK itself now says whom to ask.
 
-| The connection ended | Proof | Who acts |
-| --- | --- | --- |
-| In this boot, lately | Both of its numbers fit a grave: one stranger in 2^30 | The gate's program, at once |
-| Otherwise | Evidence that this backend opened it, and that no member has it | The gate's process, on a balancer's word |
-
-Evidence is a stamp, the balancer's tracking entry, or the connection's hash in the gate's file `opened`. None is enough alone: a middlebox's timestamp names some member once in 9,300, and a NAT reuses 5-tuples.
-
-So the balancer must also know that nobody else has the connection. Claims lag by a poll, so it waits until every member has answered a poll that was sent after the packet came, and a controller has vouched for its set. One silent member
-blocks all such resets until it answers or is removed. That is dear in a fleet of 1,800, and it is what "silence proves nothing" means.
-
-## Options for phones without timestamps
-
-| Option | Why not alone |
+| Ask the gate that the cookie names | Verdict |
 | --- | --- |
-| Put a check in the sequence number | The phone's ACK moves with every byte, and the cookie has no bits to spare |
-| The tracking entry | It is on one balancer, and any change of ECMP loses it |
-| Keep a rebooted gate's old claims on the balancers | A balancer that starts later lacks them, and 31 bits match one fake in 240 at 9 M connections |
-| **The gate writes its hashes to disk, and claims them for an hour after a reboot** | It misses the last seconds before a crash, which the tracking entry covers |
+| always | No. At 1,800 members one blind ACK in nine names some member, which would leave it only the 10-bit seal to guess |
+| if it is the table's choice | Not enough: the table may have changed since the SYN |
+| if it is the table's choice, or claims the bucket | Chosen. With five such gates, a blind ACK names one once in 3,300 (calculated) |
 
-The permission is a control message with the packet's headers, and not the packet with a special label. It is authenticated, and if the evidence is wrong no crashed backend's payload has reached another host.
+The packet path makes the same test, with an entry in the claims' filter for each bucket and claimant. Only a phone's first segment
+matches its cookie, so an earlier segment begins the lookup anew, and a later one never replaces the question.
 
-## A trap
+A 0.3.0 gate's cookies name nobody. Its handshakes are found by the table's choice, by its claim a poll later, or by a long shot at the
+bucket's claimants after 140 ms. Until the claim has come they share the best-effort budget with any ACK flood.
 
-A phone's second segment, when its first was lost, fits no socket and no cookie. Every gate says no, and yet a handshake is under way. If an earlier user of that 5-tuple left evidence on another backend, the new phone would be reset. So a gate
-answers `unsure` while its SYN cache holds the flow or may have lost it, and that blocks all evidence but a stamp. The cost is that phones without timestamps are not told for 35 minutes after a SYN flood.
+## The proof
+
+A balancer reports an orphan only when all of these hold. Each has a test in `tests/unit/balancer_inquiry_test.cpp`.
+
+| Condition | What it rules out |
+| --- | --- |
+| Every claimant, the bucket's too, has said no to the question as it now stands | an owner whose answer was lost |
+| Every member has given all its claims, to a poll sent after the lookup began | an owner whose claim is on its way |
+| A controller has vouched for the set since then | an owner that this balancer has not heard of |
+| A stamp, a tracking entry or an exact claim points to the gate that is told | a flood drawing resets |
+| No gate is unsure, or the evidence is a stamp | a handshake's second segment on a reused 5-tuple |
+
+One silent member therefore stops all such resets until it answers or is removed. Its phones and everyone else's then wait, as they did in
+0.3.0. The proofs have 20,000 questions a second, and 5,000 orphans at one balancer, with five claimants each, are reported within 3 s.
+
+## Chance stamps
+
+A foreign timestamp passes for a given member's stamp once in 2^24 values, and for some member's once in 9,300 at 1,800 (calculated).
+If that gate is up it bounces the packet, and a bounce always gets its lookup. If it is silent the balancer looks for another claimant,
+which costs no message when there is none. In both cases the tracking entry then outranks the stamp.
