@@ -168,17 +168,22 @@ def test_replies_follow_a_default_route_that_moves_to_another_link(site, talkers
 
 
 def old_way_to(site, backends):
-    """Gives the servers the service's addresses, and returns the router's commands for plain ECMP to them."""
+    """Prepares plain ECMP to the servers. Returns a function that makes the router prefer it ("add") or not ("del").
+
+    A rule switches it, since Linux adds and deletes an IPv6 route's next hops one at a time, and rehashes in between.
+    """
     for backend in backends:
         site.sh(backend, f"ip address add {IPV4} dev lo; ip address add {IPV6} dev lo")
-    return (f"ip route add {IPV4} metric 1 " + " ".join(f"nexthop via {host}" for host in backends) +
-            f"\nip route add {IPV6} metric 1 " + " ".join(f"nexthop via {ipv6_of(host)}" for host in backends))
+    site.sh(ROUTER, "sysctl net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1")
+    for address, hops in (IPV4, backends), (IPV6, map(ipv6_of, backends)):
+        site.sh(ROUTER, f"ip route add {address} table 100 " + " ".join(f"nexthop via {hop}" for hop in hops))
+    return lambda verb: site.sh(ROUTER, f"ip -4 rule {verb} table 100; ip -6 rule {verb} table 100")
 
 
 def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     site.follow("Start the servers")
     old_way = old_way_to(site, BACKENDS)
-    site.sh(ROUTER, "sysctl net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1\n" + old_way)
+    old_way("add")
     phones = Phones(site)
     for crowd in "talk 30", "idle 30":
         phones.ask(crowd)
@@ -200,7 +205,7 @@ def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     site.follow("Start the balancers", "Configure the router")
     eventually(lambda: site.next_hops() == [3, 3])
     phones.ask("report")
-    site.sh(ROUTER, f"ip route del {IPV4} metric 1; ip route del {IPV6} metric 1")
+    old_way("del")
     print("moved", phones.ask("check"))
     site.type(stamps_on)
     assert all(metric(site, balancer, "hover_balancer_forwarded_packets_total") > 20 for balancer in BALANCERS)
@@ -209,7 +214,7 @@ def test_a_running_service_is_migrated_and_back_without_a_reset(site):
     phones.ask("churn 0")  # The old way cannot place connections that Windhover opened.
     stamps_off, _, remove_gates = manual()["Take a gate away"]  # No connection that is left was stamped.
     site.type(stamps_off)
-    site.sh(ROUTER, old_way)
+    old_way("add")
     site.type(remove_gates)
     phones.ask("talk 10")
     print("gates gone", phones.ask("check"))
@@ -225,7 +230,7 @@ def test_connections_opened_with_stamps_off_outlive_their_gate(site):
     phones = Phones(site)
     for crowd in "talk 10", "idle 10", "check":
         phones.ask(crowd)
-    site.sh(ROUTER, old_way_to(site, BACKENDS[:1]))
+    old_way_to(site, BACKENDS[:1])("add")
     site.type(remove_gates)
     phones.ask("check")
 
