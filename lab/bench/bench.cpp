@@ -69,7 +69,8 @@ class Bench {
   explicit Bench(const BenchOptions& options)
       : options_(options),
         beside_(open_pinned(options.beside)),
-        beside_in_floods_(open_pinned(options.beside_in_floods.empty() ? options.beside : options.beside_in_floods)) {
+        beside_in_floods_(open_pinned(options.beside_in_floods.empty() ? options.beside : options.beside_in_floods)),
+        beside_stateless_(open_pinned(options.beside_stateless)) {
     harness_.set_value_size("loop_map", sizeof(Loop));
     harness_.load();
   }
@@ -77,9 +78,9 @@ class Bench {
   using Group = std::pair<const char*, void (Bench::*)()>;
 
   static std::vector<Group> groups() {
-    return {{"xdp", &Bench::time_xdp_rows},     {"veth", &Bench::time_veth},      {"sockets", &Bench::time_sockets},
-            {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits}, {"gate", &Bench::measure_gate},
-            {"backend", &Bench::time_backends}};
+    return {{"mix", &Bench::time_mixes},       {"xdp", &Bench::time_xdp_rows},     {"veth", &Bench::time_veth},
+            {"sockets", &Bench::time_sockets}, {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits},
+            {"gate", &Bench::measure_gate},    {"backend", &Bench::time_backends}};
   }
 
   // The report is written after each group, so that an interrupt or an error loses only the one in hand.
@@ -145,6 +146,11 @@ class Bench {
     return on_first_cpu([&] { return Contender(Contender::Kind::other, program.get(), workload); });
   }
 
+  void time_mixes() {
+    time_xdp("kestrel_mix", {Work::mix, one_balancers_flows, uneven});
+    time_xdp("kestrel_mix_foreign", {Work::mix_foreign, one_balancers_flows, uneven});
+  }
+
   void time_xdp_rows() {
     time_xdp("stamped", {Work::stamped, one_balancers_flows, 0});
     time_xdp("tracked", {Work::tracked, one_balancers_flows, 0});
@@ -168,10 +174,14 @@ class Bench {
     };
     std::vector<Entrant> entrants = {{"windhover", timer(ours)}, {"noop", timer(noop)}};
     if (other) entrants.push_back({"beside", timer(*other)});
+    Contender stateless(Contender::Kind::stateless, beside_stateless_.get(), workload);
+    if (beside_stateless_ && workload.is_mix()) entrants.push_back({"beside_stateless", timer(stateless)});
     const auto medians = race(row, "ns a packet", entrants);
     ns_per_packet_[row] = medians[0];
     ns_per_packet_.emplace("noop", medians[1]);
-    if (workload.work() == Work::ack_flood) report_["ack_flood_share_not_dropped"] = ours.fakes_let_through();
+    if (workload.work() != Work::ack_flood) return;
+    report_["ack_flood_share_forwarded"] = ours.share_of(XDP_TX);
+    report_["ack_flood_share_not_dropped"] = 1 - ours.share_of(XDP_DROP);
   }
 
   void time_veth() {
@@ -265,6 +275,7 @@ class Bench {
   std::vector<unsigned> cpus_ = usable_cpus();
   Fd beside_;
   Fd beside_in_floods_;
+  Fd beside_stateless_;
   BpfObject harness_{embedded::reflector_bpf()};
   boost::json::object ns_per_packet_;
   boost::json::object backend_ns_;

@@ -13,14 +13,13 @@ namespace hover::lab {
 Contender::Contender(Kind kind, int program_fd, Workload& workload)
     : kind_(kind), program_fd_(program_fd), workload_(workload) {
   if (kind != Kind::other) return;
-  Bytes syn = workload.frame(tcp::syn);
-  for (const Draw& flow : workload.flows()) chosen_.push_back(run(syn, flow).destination);
+  Frames syns(tcp::syn);
+  for (const Draw& flow : workload.flows()) chosen_.push_back(run(syns.of(flow)).destination);
 }
 
 Draw Contender::next(uint32_t part, uint32_t parts) {
   if (workload_.flows().empty()) return workload_.fake();
-  const uint32_t index = workload_.pick(part, parts);
-  Draw draw = workload_.flows()[index];
+  auto [draw, index] = workload_.pick(part, parts);
   if (kind_ == Kind::other) draw.backend = chosen_[index];
   return draw;
 }
@@ -29,17 +28,17 @@ double Contender::time_packets(uint32_t packets) {
   // Drawn beforehand, so that the benchmark's own cache misses do not push the program's tables out.
   std::vector<Draw> draws(packets);
   std::ranges::generate(draws, [&] { return next(); });
-  Bytes frame = workload_.frame(workload_.work() == Work::syn_flood ? tcp::syn : tcp::ack);
-  const bool answer_is_known = kind_ == Kind::windhover || kind_ == Kind::bare || !chosen_.empty();
+  Frames frames(workload_.work() == Work::syn_flood ? tcp::syn : tcp::ack, kind_ == Kind::stateless);
+  const bool answer_is_known = kind_ == Kind::other ? !chosen_.empty() : kind_ != Kind::noop;
 
   double total = 0;
   for (const Draw& draw : draws) {
-    const Outcome outcome = run(frame, draw);
+    const Outcome outcome = run(frames.of(draw));
     total += outcome.nanoseconds;
     ++timed_;
-    if (workload_.work() == Work::ack_flood) {
-      let_through_ += outcome.action == XDP_DROP ? 0 : 1;
-    } else if (outcome.action != XDP_TX || (answer_is_known && outcome.destination != draw.backend)) {
+    ++by_action_.at(outcome.action);
+    if (workload_.work() == Work::ack_flood) continue;
+    if (outcome.action != XDP_TX || (answer_is_known && outcome.destination != draw.backend)) {
       throw Error("a packet for {} got XDP action {} and the address {}", draw.backend, outcome.action,
                   outcome.destination);
     }
@@ -47,13 +46,12 @@ double Contender::time_packets(uint32_t packets) {
   return total / packets;
 }
 
-Contender::Outcome Contender::run(Bytes& frame, const Draw& draw) const {
-  draw.write(&frame[ethernet_size]);
+Contender::Outcome Contender::run(const Bytes& frame) const {
   std::array<uint8_t, 256> out{};
   bpf_test_run_opts options{.sz = sizeof options,
                             .data_in = frame.data(),
                             .data_out = out.data(),
-                            .data_size_in = frame_size,
+                            .data_size_in = static_cast<uint32_t>(frame.size()),
                             .data_size_out = out.size()};
   checked(bpf_prog_test_run_opts(program_fd_, &options), "run an XDP program");
   return {options.retval, options.duration, {load32(&out[ethernet_size + 16])}};

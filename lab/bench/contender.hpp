@@ -13,6 +13,7 @@ class Contender {
   enum class Kind : uint8_t {
     windhover,  // Must send each packet to the backend that holds its connection.
     other,      // Another balancer, which must send it where it sent the connection's SYN.
+    stateless,  // Another, which is told the backend by a TCP option.
     bare,       // Reads the right answer from the payload.
     noop,
     nftables,  // No program, but the kernel's own hashing and DNAT. Only over veth.
@@ -30,9 +31,9 @@ class Contender {
   [[nodiscard]] Kind kind() const { return kind_; }
   [[nodiscard]] int program_fd() const { return program_fd_; }
 
-  // The share of the fakes of an ACK flood that were not dropped.
-  [[nodiscard]] double fakes_let_through() const {
-    return static_cast<double>(let_through_) / static_cast<double>(timed_);
+  // The share of the timed packets that got this XDP action.
+  [[nodiscard]] double share_of(uint32_t action) const {
+    return static_cast<double>(by_action_.at(action)) / static_cast<double>(timed_);
   }
 
  private:
@@ -42,14 +43,14 @@ class Contender {
     Ipv4 destination;
   };
 
-  Outcome run(Bytes& frame, const Draw& draw) const;
+  [[nodiscard]] Outcome run(const Bytes& frame) const;
 
   Kind kind_;
   int program_fd_;
   Workload& workload_;
   std::vector<Ipv4> chosen_;  // By flow, for Kind::other.
   uint64_t timed_ = 0;
-  uint64_t let_through_ = 0;
+  std::array<uint64_t, XDP_REDIRECT + 1> by_action_{};
 };
 
 // The shipped program with a workload's tables, tended as the daemon tends them.

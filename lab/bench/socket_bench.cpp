@@ -73,7 +73,7 @@ double forward_by_sockets(Forwarder forwarder, Workload& workload, const TableVi
   const NetNamespace::Visit visit(network);
   network.ip("link set lo up\n");
   std::vector<Draw> draws(Loop::size);
-  std::ranges::generate(draws, [&] { return workload.flows()[workload.pick()]; });
+  std::ranges::generate(draws, [&] { return workload.pick().draw; });
 
   Sink sink;
   ReferralQueue referrals;
@@ -85,7 +85,7 @@ double forward_by_sockets(Forwarder forwarder, Workload& workload, const TableVi
     others.emplace_back([&](const std::stop_token& stop) { sink.run(stop, view.tables()); });
   }
   std::this_thread::sleep_for(50ms);  // Until the forwarders are bound, the sink would get what is meant for them.
-  for (unsigned i = 0; i < 2 * threads; ++i) others.emplace_back(offer, std::cref(draws), workload.frame(tcp::ack));
+  for (unsigned i = 0; i < 2 * threads; ++i) others.emplace_back(offer, std::cref(draws), Frames(tcp::ack).usual());
 
   const double rate = rate_of([&] { return sink.received.load(); }, time);
   if (sink.misplaced != 0) throw Error("{} packets went astray through sockets", sink.misplaced.load());

@@ -121,7 +121,7 @@ double forward_over_veth(Contender& contender, const Workload& workload, std::sp
   std::list<Circuit> circuits;
   for (const unsigned cpu : cpus) {
     Circuit& circuit = circuits.emplace_back(network, contender, crossings, circuits.size(), cpus.size());
-    std::async(std::launch::async, &Circuit::start, &circuit, workload.frame(tcp::ack), cpu).get();
+    std::async(std::launch::async, &Circuit::start, &circuit, Frames(tcp::ack).usual(), cpu).get();
   }
 
   const auto forwarded = [&] {

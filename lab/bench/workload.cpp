@@ -1,26 +1,54 @@
 #include "lab/bench/workload.hpp"
 
 #include <cmath>
+#include <set>
 
 #include "balancer/claim_index.hpp"
 #include "balancer/tracking.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
 #include "packet/decide.hpp"
 
 namespace hover::lab {
 namespace {
 
 constexpr uint32_t fleet_connections = 9'000'000;
-constexpr Ipv4 first_backend{0x7f02'0001};
-constexpr uint16_t service_port = 443;
+constexpr uint32_t claimants_per_bucket = 4;
 
-BackendId id_of(Ipv4 backend) { return backend_id(backend.value - first_backend.value); }
+// Picks flows, from the busiest down, so that they are a given share both of the flows and of their packets.
+// Chance would not do: the busiest flow alone has a twelfth of the packets.
+class Quota {
+ public:
+  explicit Quota(double share) : share_(share) {}
+
+  bool takes(double weight) {
+    owed_ += share_ * weight;
+    if (owed_ < weight) return false;
+    owed_ -= weight;
+    return true;
+  }
+
+ private:
+  double share_;
+  double owed_ = 0;
+};
+
+// A gate claims the buckets in which it has answered SYNs: those that this table gives it, and some by earlier tables.
+void claim_buckets(const BuiltTable& table, std::mt19937_64& random, std::vector<ClaimPage>& pages) {
+  for (uint32_t bucket = 0; bucket < Claim::buckets; ++bucket) {
+    const Claim claim{bucket << Claim::rest_bits};
+    std::set<uint32_t> gates;
+    const uint32_t last = scale(claim.bits | Claim::rest_mask, table.slots.size());
+    for (uint32_t slot = scale(claim.bits, table.slots.size()); slot <= last; ++slot) {
+      gates.insert(index_of(table.slots[slot]));
+    }
+    while (gates.size() < claimants_per_bucket) gates.insert(random() % pages.size());
+    for (const uint32_t gate : gates) pages[gate].held.push_back(claim);
+  }
+}
 
 }  // namespace
 
 Workload::Workload(Work work, uint32_t flows, double zipf) : work_(work), zipf_(zipf) {
-  config_.service = {.ipv4 = *parse_address(to_string(service_address)), .ports = {service_port}};
+  config_.service = bench_service();
   config_.routers = {router};
   if (work == Work::tracked)
     config_.tracked_connections = std::max<uint64_t>(config_.tracked_connections, flows * 2ULL);
@@ -32,10 +60,30 @@ Workload::Workload(Work work, uint32_t flows, double zipf) : work_(work), zipf_(
   while (flows_.size() < flows) {
     Draw flow = random_phone();
     flow.backend = set_.set.backends[random_() % backends].address;
-    flow.echo = work == Work::stamped
-                    ? Stamp{id_of(flow.backend), static_cast<uint32_t>(random_() | 1)}.write(hash_of(flow))
-                    : 0;
     flows_.push_back(flow);
+  }
+  if (work == Work::tracked) return;
+  if (is_mix()) mix_flows();
+  Quota foreign(work == Work::mix_foreign ? 0.01 : 0);
+  for (size_t rank = 0; rank < flows_.size(); ++rank) {
+    Draw& flow = flows_[rank];
+    const auto bits = static_cast<uint32_t>(random_());
+    // One foreign value in 9,300 names a member by chance. That gate would bounce it, and here there is none to.
+    flow.echo = foreign.takes(weight_of(rank)) ? unstamped(bits, hash_of(flow))
+                                               : Stamp{id_of(flow.backend), bits}.write(hash_of(flow));
+  }
+}
+
+double Workload::weight_of(size_t rank) const { return std::pow(rank + 1, 1 - zipf_) - std::pow(rank, 1 - zipf_); }
+
+void Workload::mix_flows() {
+  Quota without_timestamps(0.08);
+  std::array ipv6{Quota(0.5), Quota(0.5)};  // Among the flows with timestamps, and among those without.
+  for (uint32_t rank = 0; rank < flows_.size(); ++rank) {
+    const bool without = without_timestamps.takes(weight_of(rank));
+    flows_[rank].shape.bits =
+        (without ? Shape::no_timestamp : 0) | (ipv6.at(without ? 1 : 0).takes(weight_of(rank)) ? Shape::ipv6 : 0);
+    if (chance(0.4)) keeping_alive_.push_back(rank);
   }
 }
 
@@ -57,44 +105,50 @@ void Workload::fill(const TableView& view) {
     pages[index_of(id_of(flow.backend))].held.push_back(Claim::exact(hash_of(flow).high()));
   for (size_t i = flows_.size(); i < fleet_connections; ++i)
     pages[i % backends].held.push_back(Claim::exact(random_()));
+  claim_buckets(table_, random_, pages);
   for (uint32_t i = 0; i < backends; ++i) claims.apply(backend_id(i), pages[i]);
+
+  const auto look_up = [&](const Draw& flow) { track(view, claims, hash_of(flow), flow.seq, id_of(flow.backend)); };
+  for (const uint32_t flow : keeping_alive_) look_up(flows_[flow]);
+  for (const Draw& flow : flows_) {
+    if (flow.shape.has(Shape::no_timestamp) || !Stamp::is_one(flow.echo, hash_of(flow))) look_up(flow);
+  }
   if (work_ != Work::tracked) return;
 
   // A flow that a full bucket has pushed out would measure the lookup, so it is left out.
-  for (const Draw& flow : flows_) track(view, claims, hash_of(flow), flow.seq, id_of(flow.backend));
   std::erase_if(flows_, [&](const Draw& flow) {
     const Tracked entry = find_tracked(view, hash_of(flow), flow.seq);
     return !entry || entry.backend() != id_of(flow.backend);
   });
 }
 
-// Inverts the continuous form of Zipf's law.
-uint32_t Workload::pick(uint32_t part, uint32_t parts) {
+Workload::Pick Workload::pick(uint32_t part, uint32_t parts) {
+  // A phone sends a keepalive every ten seconds however busy it is, so these are spread evenly, and miss the cache.
+  if (is_mix() && chance(0.06)) {
+    const uint32_t flow = keeping_alive_[random_() % keeping_alive_.size()];
+    Pick keepalive{flows_[flow], flow};
+    keepalive.draw.shape.bits |= Shape::no_timestamp | Shape::no_payload;
+    --keepalive.draw.seq;
+    return keepalive;
+  }
+  // Inverts the continuous form of Zipf's law.
   const size_t share = flows_.size() / parts;
   const double rank = std::pow(std::uniform_real_distribution()(random_), 1 / (1 - zipf_));
-  return part * share + static_cast<size_t>(rank * static_cast<double>(share));
+  const uint32_t flow = part * share + static_cast<size_t>(rank * static_cast<double>(share));
+  Pick pick{flows_[flow], flow};
+  if (is_mix() && chance(0.02 / 0.94)) pick.draw.shape.bits |= Shape::sack;
+  return pick;
 }
 
 Draw Workload::fake() {
   Draw draw = random_phone();
   if (work_ == Work::ack_flood) {
-    draw.echo = random_() % 2 == 0 ? random_() : 0;
+    draw.shape.bits = Shape::no_payload | (chance(0.5) ? Shape::no_timestamp : 0);
+    draw.echo = random_();
   } else {
     draw.backend = set_.set.backends[index_of(table_.slots[scale(hash_of(draw).high(), table_.slots.size())])].address;
   }
   return draw;
-}
-
-Bytes Workload::frame(uint8_t tcp_flags) const {
-  const Bytes ip = build_segment({.source = config_.service.ipv4,
-                                  .destination = config_.service.ipv4,
-                                  .destination_port = service_port,
-                                  .flags = tcp_flags,
-                                  .timestamp = Segment::Timestamp{},
-                                  .payload = Bytes(frame_size - ethernet_size - Draw::backend_at)});
-  Bytes bytes = {2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 0x08, 0x00};
-  std::ranges::copy(ip, std::back_inserter(bytes));
-  return bytes;
 }
 
 // From 100.64.0.0/10, as behind a carrier's NAT.
@@ -105,9 +159,6 @@ Draw Workload::random_phone() {
           .port = static_cast<uint16_t>(bits >> 32)};
 }
 
-FlowHash Workload::hash_of(const Draw& draw) const {
-  const uint32_t on_the_wire = __builtin_bswap32(draw.phone);
-  return hash_flow(key_, {Address::from_ipv4(reinterpret_cast<const uint8_t*>(&on_the_wire)), draw.port, service_port});
-}
+FlowHash Workload::hash_of(const Draw& draw) const { return hash_flow(key_, flow_of(draw)); }
 
 }  // namespace hover::lab

@@ -3,12 +3,19 @@
 #include <random>
 
 #include "balancer/steering.hpp"
-#include "lab/bench/draw.hpp"
+#include "lab/bench/frames.hpp"
 #include "packet/parse.hpp"
 
 namespace hover::lab {
 
-enum class Work : uint8_t { stamped, tracked, syn_flood, ack_flood };
+enum class Work : uint8_t {
+  stamped,
+  tracked,
+  mix,  // Half IPv6, and 8% of the flows without timestamps. Of the packets 6% are bare keepalives, and 2% have SACKs.
+  mix_foreign,  // The same, and 1% of the flows echo timestamps that are not stamps.
+  syn_flood,
+  ack_flood,
+};
 
 // One benchmark's traffic, for a balancer of Kestrel's fleet: 1,800 backends that claim 9 million connections.
 class Workload {
@@ -21,20 +28,27 @@ class Workload {
   Workload(Work work, uint32_t flows, double zipf);
 
   [[nodiscard]] Work work() const { return work_; }
+  [[nodiscard]] bool is_mix() const { return work_ == Work::mix || work_ == Work::mix_foreign; }
   [[nodiscard]] const FleetConfig& config() const { return config_; }
   [[nodiscard]] const std::vector<Draw>& flows() const { return flows_; }
 
   // Leaves `view` as a running balancer that carries these flows would have it.
   void fill(const TableView& view);
 
-  // Indexes into flows(), from the `part`-th of `parts` equal shares of them, as a network card's queue would get.
-  [[nodiscard]] uint32_t pick(uint32_t part = 0, uint32_t parts = 1);
+  // A packet, and its flow's place in flows().
+  struct Pick {
+    Draw draw;
+    uint32_t flow;
+  };
+
+  // From the `part`-th of `parts` equal shares of the flows, as a network card's queue would get.
+  [[nodiscard]] Pick pick(uint32_t part = 0, uint32_t parts = 1);
   [[nodiscard]] Draw fake();
 
-  // An Ethernet frame to write a Draw into.
-  [[nodiscard]] Bytes frame(uint8_t tcp_flags) const;
-
  private:
+  [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
+  [[nodiscard]] double weight_of(size_t rank) const;  // In proportion to that flow's packets.
+  void mix_flows();
   [[nodiscard]] Draw random_phone();
   [[nodiscard]] FlowHash hash_of(const Draw& draw) const;
 
@@ -45,6 +59,7 @@ class Workload {
   SignedSet set_;
   BuiltTable table_;
   std::vector<Draw> flows_;
+  std::vector<uint32_t> keeping_alive_;  // The flows that send bare keepalives.
   std::mt19937_64 random_{1};
 };
 
