@@ -62,6 +62,7 @@ class alignas(64) SynRow {
   }
 
   [[nodiscard]] HOVER_INLINE bool has_flow(FlowHash hash, uint64_t now_ms) const {
+    // NOLINTNEXTLINE(readability-use-anyofallof): BPF has no standard library
     for (const auto& cell : cells_) {
       if (const Handshake held{cell.get()}; held.shares_flow({hash.bits}) && held.is_pending(now_ms)) return true;
     }

@@ -61,7 +61,7 @@ class ModelHost final : public Host {
 
   SocketView socket(const Address& /*service*/, const Flow& flow) override {
     const auto found = sockets.find(flow);
-    SocketView view = found != sockets.end() ? SocketView(found->second) : SocketView{};
+    SocketView view = found != sockets.end() ? static_cast<const SocketView&>(found->second) : SocketView{};
     if (view.state != SocketState::open) view.listener = listener;
     return view;
   }

@@ -8,13 +8,14 @@ namespace {
 using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
-using ::testing::Not;
 using Kind = Notice::Kind;
 
 constexpr int32_t far = 100'000'000;
 constexpr Fate waits = dropped(Drop::out_of_order);
 
-MATCHER(IsReset, "") { return arg.has(tcp::rst); }
+bool has_reset(const std::vector<Packet>& packets) {
+  return std::ranges::any_of(packets, [](const Packet& packet) { return packet.has(tcp::rst); });
+}
 
 std::vector<Kind> notices(Bench& bench) {
   std::vector<Kind> kinds;
@@ -59,7 +60,7 @@ void expect_reuse_of_time_wait(Phone& phone, Bench& bench, uint32_t later_by) {
   EXPECT_EQ(bench.socket(phone.flow).state, SocketState::time_wait) << "a SYN alone may be a fake";
   EXPECT_EQ(next.say("first"), opened);
   EXPECT_EQ(bench.received(next.flow), "first");
-  for (const Packet& heard : next.hear()) EXPECT_FALSE(heard.has(tcp::rst));
+  EXPECT_FALSE(has_reset(next.hear()));
   expect_conversation(next, bench);
 }
 
@@ -323,7 +324,7 @@ const std::vector<Case> cases = {
            {0, 0, tcp::syn | tcp::ack, bounced}}) {
     EXPECT_EQ(phone.send(phone.shifted(seq_by, ack_by, flags)), fate) << seq_by << ", " << ack_by;
   }
-  EXPECT_THAT(phone.hear(), Not(Contains(IsReset())));
+  EXPECT_FALSE(has_reset(phone.hear()));
   expect_conversation(phone, bench);
 }},
 {"AConnectionCarriesOnRoundTheEndOfTheSequenceSpace", [](Phone& phone, Bench& bench) {
@@ -370,7 +371,7 @@ const std::vector<Case> cases = {
   EXPECT_EQ(next.send(refusal), delivered);
   next.connect();
   EXPECT_EQ(phone.say("late"), bounced);
-  EXPECT_THAT(phone.hear(), Not(Contains(IsReset())));
+  EXPECT_FALSE(has_reset(phone.hear()));
   expect_conversation(next, bench);
 }},
 {"ACookieEndsATimeWait", [](Phone& phone, Bench& bench) { expect_reuse_of_time_wait(phone, bench, far); }},
@@ -404,7 +405,7 @@ const std::vector<Case> cases = {
   phone.connect();
   expect_conversation(phone, bench);
   bench.abort(phone.flow);
-  EXPECT_THAT(phone.hear(), Contains(IsReset()));
+  EXPECT_TRUE(has_reset(phone.hear()));
   EXPECT_THAT(notices(bench), Contains(Kind::aborted));
   EXPECT_EQ(phone.say("anyone?"), reset);
   const Packet heard = phone.hear().at(0);

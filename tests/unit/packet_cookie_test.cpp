@@ -210,6 +210,7 @@ TEST(SynRow, CoresThatShareARowLoseNothingInSilence) {
   SynRow row{};
   std::atomic<uint32_t> missing = 0;
   std::vector<std::jthread> cores;
+  cores.reserve(4);
   for (uint64_t core = 0; core < 4; ++core) {
     cores.emplace_back([&, core] {
       for (uint64_t number = core; number < 400'000; number += 4) {
