@@ -46,6 +46,8 @@ could each take the same free cell and neither would know that the other's was l
 - **The lifetime** is 35 minutes, not 15. Phones stay silent for 30, and one whose ACK and whose reminders were all lost is connected all that time.
 - **Two phones on one 5-tuple.** If the first phone's ACK arrives between the second's SYN and its ACK, the first socket shuts the second phone out for good, and neither side's challenge ACKs end
   it. Letting the later SYN win fails the other way round, for a delayed copy of an old SYN. So an overtaken handshake must be heard twice, half a second apart.
+  That was not enough: the simulation delayed the first phone's segments by seconds in 5 of 60,000 seeds. So the latest handshake may also replace a socket that has had nothing acknowledged. Its ACK is proof, since
+  it was first answered after the other's SYN, and only the 5-tuple's holder can hear a SYN-ACK. A repeated SYN therefore changes no order. If the cache has lost the later handshake too, that phone still hangs.
 
 ## Repeats
 

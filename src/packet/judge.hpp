@@ -103,8 +103,8 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   const Handshake named = Handshake::named(in.hash, in.syn.isn);
   const Handshake cached = gate.syns(in.hash).find(named, now_ms);
   const bool is_new = cached.state() == Handshake::State::none;
-  gate.syns(in.hash).overtake(named);
-  if (cached.state() != Handshake::State::opening) {
+  if (is_new) gate.syns(in.hash).overtake(named);
+  if (is_new || cached.is_latest()) {
     const Handshake next = named.in(is_new ? Handshake::State::answered : Handshake::State::repeated, now_ms);
     if (!detail::remember(gate, in.hash, cached, next, now_ms)) return judgement.drop(Drop::out_of_order);
   }
@@ -125,8 +125,8 @@ HOVER_INLINE bool is_in_doubt(const GateView& gate, FlowHash hash, Handshake cac
   return true;
 }
 
-// A RST ends a TIME_WAIT, unless the host follows RFC 1337. Then a later SYN does, and a RST ends the half-open socket
-// that this leaves. The phone ignores that socket's SYN-ACK.
+// A RST ends a socket, or a TIME_WAIT unless the host follows RFC 1337. Then a later SYN does, and a RST ends the
+// half-open socket that this leaves. The phone ignores that socket's SYN-ACK.
 HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Judgement& judgement) {
   if (step >= Step::reset_again) return judgement.drop(Drop::out_of_order);
   if (step == Step::reset_remnant && remnant.state == SocketState::time_wait) {
@@ -162,6 +162,7 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   const GateTables& tables = *gate.tables;
   const Packet& packet = in.packet;
   const uint64_t now_ms = now_us / 1000;
+  if (socket.state == SocketState::open) return detail::end_remnant(socket, in.step, judgement);
   if (socket.listener != Listener::ready) return judgement.drop(Drop::not_opened);
   // Linux would refuse at every attempt an option that the host has turned off since the SYN.
   if (const Offer agreed = Offer::unpack(finish.offer, packet.source.is_ipv4());
@@ -200,10 +201,15 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
 
 // For a mid-stream packet that no open socket is there for. A cookie goes first, since a new connection's numbers may
 // fit a remnant's by chance.
-HOVER_INLINE Finish finish_in(const GateView& gate, const Inbound& in, uint64_t now_ms) {
+//
+// A late segment of the 5-tuple's last phone can open a socket that nobody will answer. The latest handshake may take
+// its place: that was first answered after the other's SYN, so its ACK proves that the 5-tuple has changed hands.
+HOVER_INLINE Finish finish_in(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms) {
   const Packet& packet = in.packet;
   if (packet.has(tcp::syn | tcp::rst) || is_past_handshake(*gate.tables, in.hash, packet.timestamp_echo)) return {};
-  return find_finish(gate, in.hash, Numbers::of(packet), may_be_keepalive(packet), now_ms);
+  Finish finish = find_finish(gate, in.hash, Numbers::of(packet), may_be_keepalive(packet), now_ms);
+  finish.valid = finish.valid && (socket.state != SocketState::open || finish.cached.is_latest());
+  return finish;
 }
 
 HOVER_INLINE void refuse(const GateView& gate, const SocketView& socket, const Inbound& in, Judgement& judgement) {
@@ -226,7 +232,7 @@ struct Directly {
   Finish finish;
 
   HOVER_INLINE void answer_syn() { hover::answer_syn(gate, socket, in, now_us / 1000, judgement); }
-  HOVER_INLINE bool finishes() { return (finish = finish_in(gate, in, now_us / 1000)).valid; }
+  HOVER_INLINE bool finishes() { return (finish = finish_in(gate, socket, in, now_us / 1000)).valid; }
   HOVER_INLINE void open_socket() { hover::open_socket(gate, socket, in, finish, now_us, judgement); }
   HOVER_INLINE void deliver() { hover::deliver(gate, socket, in, now_us, judgement); }
   HOVER_INLINE void refuse() { hover::refuse(gate, socket, in, judgement); }
@@ -236,8 +242,10 @@ struct Directly {
 template <typename Parts>
 HOVER_INLINE void judge_with(const SocketView& socket, const Packet& packet, Parts& parts) {
   if (packet.opens()) return parts.answer_syn();
-  if (socket.state != SocketState::open && parts.finishes()) return parts.open_socket();
-  if (!packet.has(tcp::syn) && socket.owns(Numbers::of(packet))) return parts.deliver();
+  const bool fits = !packet.has(tcp::syn) && socket.owns(Numbers::of(packet));
+  const bool may_open = socket.state != SocketState::open || (!fits && socket.bytes_acked == 0);
+  if (may_open && parts.finishes()) return parts.open_socket();
+  if (fits) return parts.deliver();
   parts.refuse();
 }
 

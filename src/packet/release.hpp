@@ -32,7 +32,10 @@ struct Release {
 [[nodiscard]] HOVER_INLINE Release release(const GateView& gate, const SocketView& socket, const Packet& packet,
                                            FlowHash hash, uint64_t now_ms) {
   // The phone came round the gate, and its echo will too. The kernel checks that, so it must stay as it is.
-  if (packet.has(tcp::syn)) return {.notice = Notice::Kind::opened, .timestamp = packet.timestamp};
+  if (packet.has(tcp::syn)) {
+    gate.tables->answered.add(hash);  // The notice may be lost, and another backend must not take it for an orphan.
+    return {.notice = Notice::Kind::opened, .timestamp = packet.timestamp};
+  }
 
   Release release;
   bool stamped = socket.stamped;

@@ -32,6 +32,8 @@ struct Handshake {
   }
 
   [[nodiscard]] HOVER_INLINE State state() const { return static_cast<State>(word >> 23 & 7); }
+  // Whether it waits for its ACK, and no other SYN for its 5-tuple was first answered after it.
+  [[nodiscard]] HOVER_INLINE bool is_latest() const { return state() == State::answered || state() == State::repeated; }
   [[nodiscard]] HOVER_INLINE bool is(Handshake other) const { return (word ^ other.word) >> 26 == 0; }
   [[nodiscard]] HOVER_INLINE bool shares_flow(Handshake other) const { return (word ^ other.word) >> 45 == 0; }
 

@@ -399,6 +399,25 @@ const std::vector<Case> cases = {
   ASSERT_TRUE(row.change(doubted, doubted.in(doubted.state(), bench.clock_ms() - 500)));
   EXPECT_EQ(phone.say(""), opened);
 }},
+{"ASocketFromTheLastPhonesLateSegmentYieldsToTheNextPhone", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  bench.lose_handshakes();
+  Phone next = phone.successor();
+  next.dial();
+  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_EQ(next.say(""), opened);
+  expect_conversation(next, bench);
+}},
+{"ALateCopyOfTheLastPhonesSynGivesItNoRightToTheSocket", [](Phone& phone, Bench& bench) {
+  Phone copy = phone;
+  phone.dial();
+  Phone next = phone.successor();
+  next.dial();
+  copy.dial();
+  EXPECT_EQ(next.say(""), opened);
+  EXPECT_EQ(phone.say(""), bounced);
+  expect_conversation(next, bench);
+}},
 
 // ---- Ends ----
 {"APhoneThatMissedAnAbortIsResetAtItsNextPacket", [](Phone& phone, Bench& bench) {

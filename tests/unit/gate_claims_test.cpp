@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fleet/build_packet.hpp"
 #include "fleet/text.hpp"
 #include "gate/claims.hpp"
 #include "support/gate_programs.hpp"
@@ -32,6 +33,17 @@ TEST_F(GateClaims, AConnectionThatReusesAClosingOnesTupleIsStoredForTheNextBoot)
   take(Notice::Kind::closing);
   take(Notice::Kind::opened);
   EXPECT_TRUE(next_boot_claims_it());
+}
+
+TEST_F(GateClaims, AHandshakeThatCameRoundTheGateIsClaimedThoughItsNoticeIsLost) {
+  Bytes syn_ack = build_segment({.source = *parse_address("192.0.2.10"),
+                                 .destination = flow.phone,
+                                 .source_port = flow.service_port,
+                                 .destination_port = flow.phone_port,
+                                 .flags = tcp::syn | tcp::ack});
+  std::ignore = let_out(memory.view(), {}, syn_ack, 0);
+  const Claim bucket = Claim::exact(hash_flow(tables.key, flow).high()).whole_bucket();
+  EXPECT_EQ(claims.page_after({}).held, std::vector{bucket});
 }
 
 }  // namespace

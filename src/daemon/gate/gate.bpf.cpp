@@ -133,7 +133,7 @@ HOVER_STEP(parse_syn) {
 // ---- Judging ----
 
 HOVER_STEP(judge_syn) { return answer_syn(gate, work.socket, work.in, work.now_us / 1000, work.judgement), 0; }
-HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
+HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.socket, work.in, work.now_us / 1000), 0; }
 HOVER_STEP(judge_opening) {
   return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.judgement), 0;
 }
