@@ -8,9 +8,10 @@
 namespace hover {
 namespace {
 
+// Each size leaves out the padding at the end, which libbpf wants zero and a compiler need not make so.
 bpf_tc_hook hook_at(const FilterPlace& place) {
   quieten_libbpf();
-  return {.sz = sizeof(bpf_tc_hook),
+  return {.sz = offsetof(bpf_tc_hook, parent) + sizeof(bpf_tc_hook::parent),
           .ifindex = static_cast<int>(place.device_index),
           .attach_point = place.side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS};
 }
