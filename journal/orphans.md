@@ -23,6 +23,16 @@ matches its cookie, so an earlier segment begins the lookup anew, and a later on
 A 0.3.0 gate's cookies name nobody. Its handshakes are found by the table's choice, by its claim a poll later, or by a long shot at the
 bucket's claimants after 140 ms. Until the claim has come they share the best-effort budget with any ACK flood.
 
+### A cookie is weak evidence
+
+We first let a gate that recognised its cookie win after three rounds, whoever had yet to answer, as 0.3.0 did with its exact records of
+handshakes. At Kestrel's size that broke promises 1 and 3. After a flood a bucket had 13 claimants, and 1.6 in a million mid-stream packets passed
+for one's cookie. Two live connections whose owner was slow reached a second server, and six packets of a crashed backend's strayed.
+
+A cookie now wins only when every gate with a claim, a tracking entry or a stamp has said no, and never against another gate's stamp. The
+cost falls on a new phone without timestamps whose hash a silent gate claims: it cannot finish its handshake on that 5-tuple. With 60 of 1,800
+backends dead that is one such phone in 7,000 (calculated), and any that reuses a dead connection's 5-tuple.
+
 ## The proof
 
 A balancer reports an orphan only when all of these hold. Each has a test in `tests/unit/balancer_inquiry_test.cpp`.

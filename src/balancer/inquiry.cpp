@@ -47,9 +47,23 @@ void Inquiry::reopen(uint64_t serial) {
 }
 
 void Inquiry::note(BackendId gate, const LookupAnswer& answer) {
-  unsure_ = unsure_ || (answer.unsure && answer.ownership == Ownership::none);
+  const bool half_open = answer.ownership == Ownership::half_open;
+  unsure_ = unsure_ || half_open || answer.unsure;
   auto* found = std::ranges::find(candidates_, gate, &Candidate::gate);
-  if (found != candidates_.end() && answer.serial == question_.serial) found->answered = true;
+  if (found == candidates_.end()) return;
+  found->half_open = found->half_open || half_open;
+  if (answer.serial == question_.serial) found->answered = true;
+}
+
+// About one packet in a million passes for the ACK of some candidate's cookie, so that proves less than a claim or a
+// stamp does, and the silence of their gate proves nothing. A real ACK echoes its own gate's stamp, unless that gate is
+// 0.3.0's, which claims its handshakes.
+std::optional<BackendId> Inquiry::half_open_owner() const {
+  if (any([](const Candidate& one) { return one.has_evidence() && !one.answered && !one.half_open; })) return {};
+  const bool stamped = any(&Candidate::stamped);
+  const auto* owner = std::ranges::find_if(
+      candidates_, [&](const Candidate& one) { return one.half_open && (!stamped || one.stamped || one.claims); });
+  return owner == candidates_.end() ? std::nullopt : std::optional(owner->gate);
 }
 
 // A handshake's later segment can match an old connection's claim or entry, but only its own gate's stamp.

@@ -18,6 +18,7 @@ class Inquiry {
     uint8_t first_asked_in = 0;  // The lookup's round.
     bool asked = false;          // The question as it now stands.
     bool answered = false;
+    bool half_open = false;
     // The evidence that it opened the connection.
     bool claims = false;
     bool stamped = false;
@@ -38,6 +39,9 @@ class Inquiry {
 
   // A no counts only for the question as it now stands.
   void note(BackendId gate, const LookupAnswer& answer);
+
+  // The gate whose handshake the question ends, if no gate with better evidence may still own the connection.
+  [[nodiscard]] std::optional<BackendId> half_open_owner() const;
 
   // Tells each gate that there is evidence for that nobody owns the connection.
   void report_orphan(Poller& poller) const;

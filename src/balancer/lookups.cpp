@@ -181,9 +181,9 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer) {
 
   // A SYN and its retransmission can reach two backends, so a half-open owner waits for the others' answers.
   Pending& pending = found->second;
-  if (answer.ownership == Ownership::half_open) pending.half_open_owner = gate;
   pending.inquiry.note(gate, answer);
-  if (pending.half_open_owner && pending.inquiry.all_answered()) finish(found, pending.half_open_owner);
+  if (!pending.inquiry.all_answered()) return;
+  if (const auto owner = pending.inquiry.half_open_owner()) finish(found, owner);
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {
@@ -201,7 +201,7 @@ void Lookups::tick(Duration elapsed, Instant now) {
     if (play_round(found->second)) {
       timers_.push_back({now + round_time, timer.key, timer.number});
     } else {
-      finish(found, found->second.half_open_owner);
+      finish(found, found->second.inquiry.half_open_owner());
     }
   }
 }
@@ -209,12 +209,13 @@ void Lookups::tick(Duration elapsed, Instant now) {
 // Returns whether the lookup goes on.
 bool Lookups::play_round(Pending& pending) {
   Inquiry& inquiry = pending.inquiry;
-  if (++pending.rounds >= half_open_rounds && pending.half_open_owner) return false;
-  if (!inquiry.is_wide() && !pending.half_open_owner) widen(pending);
+  ++pending.rounds;
+  if (!inquiry.is_wide() && !inquiry.half_open_owner()) widen(pending);
   inquiry.gather(view_, claims_);
+  if (pending.rounds >= half_open_rounds && inquiry.half_open_owner()) return false;
   ask(pending);
 
-  const bool seeks_proof = inquiry.may_be_orphan() && !poller_.any_silent();
+  const bool seeks_proof = inquiry.may_be_orphan() && !inquiry.half_open_owner() && !poller_.any_silent();
   const bool knows_every_claimant = poller_.claims_complete_at() > pending.began && vouched_at_ > pending.began;
   if (seeks_proof && knows_every_claimant && inquiry.is_wide() && inquiry.all_answered() && proofs_.spend()) {
     inquiry.report_orphan(poller_);

@@ -32,7 +32,6 @@ class Lookups {
   struct Pending {
     Inquiry inquiry;
     std::vector<Bytes> held;
-    std::optional<BackendId> half_open_owner;
     BackendId likeliest{};  // Whose share of the room it takes.
     uint64_t number = 0;
     Instant began;

@@ -90,6 +90,57 @@ TEST_F(InquiryTest, AnOlderGateMayChangeItsClaimsLastBit) {
   EXPECT_EQ(gates[first].packets.size(), 1);
 }
 
+// In these a live or crashed connection's packet passes for the ACK of a cookie by chance.
+TEST_F(InquiryTest, ACookieWaitsForASlowClaimant) {
+  const Segment chance = answer_cookie(tables_choice(packet));
+  own(first, chance);
+  run_for(500ms);
+  network = [&](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(first) ? 400ms : 0ms; };
+  send(chance);
+  run_for(3s);
+  EXPECT_EQ(gates[first].packets.size(), 1);
+  EXPECT_EQ(total(&ScriptedGate::packets), 1);
+}
+
+TEST_F(InquiryTest, ACookieNeverBeatsASilentClaimant) {
+  const Segment chance = answer_cookie(tables_choice(packet));
+  own(first, chance);
+  run_for(500ms);
+  gates[first].up = false;
+  for (int copy = 0; copy < 3; ++copy) {
+    send(chance);
+    run_for(3s);
+  }
+  EXPECT_EQ(total(&ScriptedGate::packets), 0);
+}
+
+TEST_F(InquiryTest, ACookieNeverBeatsAnotherGatesStampThoughThatGateSaysNo) {
+  Segment chance = answer_cookie(tables_choice(packet));
+  chance.timestamp = {1, Stamp{backend_id(first), 1}.write(hash_of(chance))};
+  gates[first].bounces = true;
+  send(chance);
+  run_for(3s);
+  EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 0);
+  EXPECT_EQ(gates[first].orphans.size(), 1);
+}
+
+TEST_F(InquiryTest, AnOlderGatesClaimedHandshakeBeatsAChanceStamp) {
+  gates[second].claims.hold(claim_of(packet));
+  run_for(500ms);
+  Segment ack = answer_cookie(second);
+  ack.timestamp = {1, Stamp{backend_id(first), 1}.write(hash_of(ack))};
+  gates[first].bounces = true;
+  send(ack);
+  EXPECT_EQ(gates[second].packets.size(), 1);
+}
+
+TEST_F(InquiryTest, ACookieWinsOnceAnEarlierConnectionsClaimantHasSaidNo) {
+  gates[first].claims.hold(claim_of(packet));
+  run_for(500ms);
+  send(answer_cookie(tables_choice(packet)));
+  EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 1);
+}
+
 TEST_F(InquiryTest, ABareResetReachesTheTablesChoice) {
   own(first, packet);
   run_for(500ms);
