@@ -4,6 +4,8 @@
 #include <bpf/libbpf.h>
 #include <linux/if_link.h>
 
+#include <cstring>
+
 #include "os/fd.hpp"
 
 namespace hover {
@@ -19,7 +21,9 @@ bpf_prog_info describe_program(int program_fd) {
 }  // namespace
 
 AttachedXdp attached_xdp(unsigned device_index) {
-  bpf_xdp_query_opts held{.sz = sizeof held};
+  bpf_xdp_query_opts held;
+  std::memset(&held, 0, sizeof held);  // libbpf reads the padding too.
+  held.sz = sizeof held;
   checked(bpf_xdp_query(static_cast<int>(device_index), 0, &held), "ask for a device's XDP program");
   return held.skb_prog_id != 0 ? AttachedXdp{held.skb_prog_id, true} : AttachedXdp{held.drv_prog_id};
 }

@@ -252,6 +252,55 @@ TEST_F(XdpHellos, WhatASwitchFloodsForAnotherHostIsLeftAlone) {
   EXPECT_EQ(run(frame), XDP_TX);
 }
 
+struct XdpLostHellos : XdpHellos {
+  // Brings a session up, at an interval so short that the next hello is always overdue. Returns the answer.
+  Bytes bring_up(const Address& from, const Address& to, uint16_t port) {
+    Bytes frame = hello(from, to, port, 255);
+    const bfd::Control up{bfd::State::up, false, false, 3, 7, bfd::balancers_discriminator, 1, 1};
+    bfd::write(&frame[frame.size() - bfd::control_size], up);
+    EXPECT_EQ(run(frame), XDP_TX);
+    return frame;
+  }
+
+  // How many of a flood's frames come back as `answer`. Each core counts frames for itself.
+  size_t repeats(const Bytes& answer, const Bytes& flood) {
+    size_t count = 0;
+    for (int i = 0; i < 4'096; ++i) {
+      Bytes frame = flood;
+      count += run(frame) == XDP_TX && frame == answer ? 1 : 0;
+    }
+    return count;
+  }
+
+  Bytes syn = build_segment(calls[0].from_phone(tcp::syn));
+};
+
+TEST_F(XdpLostHellos, ANeighboursOtherFramesStandInWhileTheBalancerIsReady) {
+  const Bytes ipv4 = bring_up(as_address(Ipv4{77}), as_address(balancer_address(0)), bfd::one_hop_port);
+  EXPECT_GT(repeats(ipv4, in_ethernet(syn)), 0);
+  Bytes strangers = in_ethernet(syn);
+  strangers[11] ^= 1;
+  EXPECT_EQ(repeats(ipv4, strangers), 0);
+  pulse.ready.set(0);
+  EXPECT_EQ(repeats(ipv4, in_ethernet(syn)), 0);
+  pulse.ready.set(1);
+  data_socket = Fd();
+  EXPECT_EQ(repeats(ipv4, in_ethernet(syn)), 0);
+}
+
+TEST_F(XdpLostHellos, AnIpv6AnswerIsRepeatedWhole) {
+  const Bytes ipv6 = bring_up(*parse_address("fe80::1"), *parse_address("fe80::2"), bfd::one_hop_port);
+  EXPECT_GT(repeats(ipv6, in_ethernet(syn)), 0);
+  pulse.ends_at_ns.set(1);
+  EXPECT_EQ(repeats(ipv6, in_ethernet(syn)), 0);
+}
+
+TEST_F(XdpLostHellos, OnlyATunnellingRoutersOwnFramesStandIn) {
+  const Bytes answer = bring_up(as_address(router), as_address(balancer_address(0)), bfd::multihop_port);
+  EXPECT_GT(repeats(answer, in_ethernet(in_udp(router, balancer_address(0), syn))), 0);
+  EXPECT_EQ(repeats(answer, in_ethernet(in_udp(balancer_address(1), balancer_address(0), syn))), 0);
+}
+
 TEST_F(XdpHellos, AProgramWhoseProcessHasDiedSaysSoOnce) {
   data_socket = Fd();
   EXPECT_EQ(ask(), bfd::State::down);

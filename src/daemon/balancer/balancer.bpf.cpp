@@ -233,6 +233,14 @@ HOVER_INLINE int balance_frame(Job job) {
 }  // namespace
 }  // namespace hover
 
+// Global, so that the verifier checks it apart from the packets' path.
+extern "C" [[gnu::noinline]] int hover_repeat(xdp_md* context) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  auto* pulse = only_value<Pulse>(&pulse_map);
+  return tables != nullptr && pulse != nullptr && repeat_answer(context, tables->self, *pulse) ? 1 : 0;
+}
+
 extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
@@ -240,8 +248,12 @@ extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   auto* counts = only_value<XdpCounts>(&counts_map);
   if (tables == nullptr || pulse == nullptr || counts == nullptr) return XDP_ABORTED;
   // The clock is too dear to read for every frame. Once the lease has ended the count stands still, and so does this.
-  if (counts->frames % 256 == 0 && call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) [[unlikely]] {
-    return XDP_PASS;
+  if (counts->frames % 256 == 0) [[unlikely]] {
+    if (call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) return XDP_PASS;
+    if (hover_repeat(context) != 0) {
+      ++counts->frames;
+      return XDP_TX;
+    }
   }
   ++counts->frames;
   if (const int action = balance_usual_frame({context, *tables, *pulse, *counts}); action != unusual) return action;

@@ -68,7 +68,9 @@ void Forwarding::describe(Metrics& metrics) const {
   metrics.gauge("xdp", "Whether it forwards in XDP.", report_.in_xdp);
   if (!fault().empty()) metrics.gauge("fault", "Why its host cannot forward.", 1, {{"reason", fault()}});
   std::set<std::string> routers;
-  pulse().routers.for_each(monotonic_ns(), [&](const Address& router) { routers.insert(to_string(router)); });
+  for (const Session& session : pulse().sessions) {
+    if (session.asked_within(3s / 1ns, monotonic_ns())) routers.insert(to_string(session.router()));
+  }
   for (const std::string& router : routers) {
     metrics.gauge("bfd_session", "A router whose BFD session with it is up.", 1, {{"router", router}});
   }

@@ -50,6 +50,34 @@ HOVER_INLINE void swap_with_next(uint8_t* at) {
   }
 }
 
+// A neighbour's frames are known by its MAC address, and a tunnelling router's by its IPv4 address.
+HOVER_INLINE uint64_t sender_of(const uint8_t* frame, bool multihop) {
+  return multihop ? uint64_t{1} << 63 | load<uint32_t>(frame + ethernet_size + 12) : load<uint64_t>(frame + 4) >> 16;
+}
+
+template <bool ipv4>
+inline constexpr uint32_t answer_size = ethernet_size + (ipv4 ? 20 : 40) + hello_size;
+
+// Calls `visit(word, offset)` for words that cover an answer. The last overlaps the one before it.
+template <bool ipv4>
+HOVER_INLINE void for_each_word(Session& session, auto visit) {
+#pragma unroll
+  for (uint32_t at = 0; at < answer_size<ipv4>; at += 8) {
+    visit(session.answer[at / 8], at + 8 < answer_size<ipv4> ? at : answer_size<ipv4> - 8);
+  }
+}
+
+template <bool ipv4>
+HOVER_INLINE void keep_answer(Session& session, const uint8_t* frame, uint64_t sender, uint64_t now_ns) {
+  bfd::Control answer;
+  if (!bfd::read(frame + answer_size<ipv4> - bfd::control_size, answer) || answer.final) return;
+  for_each_word<ipv4>(session, [&](auto& word, uint32_t at) { word.set(load<uint64_t>(frame + at)); });
+  const uint64_t interval_ns = answer.sends_every_us * uint64_t{1000};
+  session.interval_ns.set(interval_ns);
+  session.overdue_at_ns.set(now_ns + interval_ns + interval_ns / 4);
+  session.sender.set(sender);
+}
+
 // Makes the frame's hello into its answer. Returns false, and leaves the frame as it was, if there is none to send.
 template <bool ipv4>
 HOVER_INLINE bool answer_hello(xdp_md* context, Ipv4 self, Pulse& pulse) {
@@ -63,6 +91,7 @@ HOVER_INLINE bool answer_hello(xdp_md* context, Ipv4 self, Pulse& pulse) {
   uint8_t* ip = frame.begin + ethernet_size;
   uint8_t* udp = ip + (ipv4 ? 20 : 40);
   if (udp + hello_size > frame.end || !bfd::answer(udp + 8, alive && pulse.ready.get() != 0)) return false;
+  const uint64_t sender = sender_of(frame.begin, load16(udp + 2) == bfd::multihop_port);
   swap_with_next<6>(frame.begin);
   store16(udp, bfd::answering_port);
   store16(udp + 6, 0);
@@ -75,10 +104,47 @@ HOVER_INLINE bool answer_hello(xdp_md* context, Ipv4 self, Pulse& pulse) {
     const uint16_t sum = checksum(add_words(protocol::udp + hello_size, ip + 8, 32 + hello_size));
     store16(udp + 6, sum == 0 ? 0xffff : sum);
   }
-  if (bfd::state_in(udp + 8) == bfd::State::up) {
-    pulse.routers.note(ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24), now_ns);
-  }
+  if (bfd::state_in(udp + 8) != bfd::State::up) return true;
+  Session* session = pulse.note(ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24), now_ns);
+  if (session != nullptr) keep_answer<ipv4>(*session, frame.begin, sender, now_ns);
   return true;
+}
+
+template <bool ipv4>
+HOVER_INLINE bool restore_answer(xdp_md* context, Session& session) {
+  const auto size = call<long>(BPF_FUNC_xdp_get_buff_len, context);
+  if (call<long>(BPF_FUNC_xdp_adjust_tail, context, answer_size<ipv4> - size) != 0) return false;
+  const Frame frame(context);
+  if (frame.begin + answer_size<ipv4> > frame.end) return false;
+  for_each_word<ipv4>(session, [&](auto& word, uint32_t at) { store(frame.begin + at, word.get()); });
+  return true;
+}
+
+HOVER_INLINE Session* find_overdue(Pulse& pulse, const uint8_t* frame, uint64_t now_ns) {
+  const uint64_t neighbour = sender_of(frame, false);
+  const uint64_t far_router = sender_of(frame, true);
+#pragma unroll  // Or else Linux 6.1's verifier does not see the loop end.
+  for (Session& session : pulse.sessions) {
+    const uint64_t sender = session.sender.get();
+    if ((sender != neighbour && sender != far_router) || now_ns < session.overdue_at_ns.get()) continue;
+    if (session.asked_within(Pulse::session_lifetime_ns, now_ns)) return &session;
+  }
+  return nullptr;
+}
+
+// A card that is offered more than its core can take loses hellos with the rest, and the router would then pass the
+// load on to the next balancer. Any frame from the router shows as much as a hello does. So if its hello is overdue,
+// this gives the frame up, and makes it into a copy of the last answer. Returns whether it has.
+HOVER_INLINE bool repeat_answer(xdp_md* context, Ipv4 self, Pulse& pulse) {
+  const auto now_ns = call<uint64_t>(BPF_FUNC_ktime_get_ns);
+  if (pulse.host_answers.get() != 0 || pulse.ready.get() == 0 || now_ns > pulse.ends_at_ns.get()) return false;
+  const Frame frame(context);
+  if (frame.begin + ethernet_size + 20 > frame.end) return false;
+  Session* session = find_overdue(pulse, frame.begin, now_ns);
+  if (session == nullptr || !process_lives(context, self)) return false;
+  session->overdue_at_ns.set(now_ns + session->interval_ns.get() / 4 * 3);
+  return session->router().is_ipv4() ? restore_answer<true>(context, *session)
+                                     : restore_answer<false>(context, *session);
 }
 
 }  // namespace hover

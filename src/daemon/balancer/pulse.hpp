@@ -1,40 +1,27 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
 #pragma once
 
 #include "packet/shared.hpp"
 
 namespace hover {
 
-// Up to 16 addresses that were noted in the last 3 s.
-class RecentAddresses {
- public:
-  HOVER_INLINE void note(const Address& address, uint64_t now_ns) {
-    for (Slot& slot : slots_) {
-      if (slot.address() != address && now_ns < slot.ends_at_ns.get()) continue;
-      slot.head.set(address.head);
-      slot.tail.set(address.tail);
-      slot.ends_at_ns.set(now_ns + lifetime_ns);
-      return;
-    }
+// A router whose BFD session is up.
+struct Session {
+  static constexpr uint32_t longest_answer = 14 + 40 + 8 + 24;
+
+  Shared<uint64_t> router_head, router_tail;
+  Shared<uint64_t> asked_at_ns;
+
+  // Only XDP fills in the rest, so that it can send its last answer again.
+  Shared<uint64_t> sender;  // What marks the router's frames: see sender_of().
+  Shared<uint64_t> interval_ns;
+  Shared<uint64_t> overdue_at_ns;
+  Shared<uint64_t> answer[(longest_answer + 7) / 8];
+
+  [[nodiscard]] HOVER_INLINE Address router() const { return {router_head.get(), router_tail.get()}; }
+  [[nodiscard]] HOVER_INLINE bool asked_within(uint64_t span_ns, uint64_t now_ns) const {
+    return asked_at_ns.get() != 0 && now_ns < asked_at_ns.get() + span_ns;
   }
-
-  // An address may come twice.
-  template <typename Visit>
-  void for_each(uint64_t now_ns, Visit visit) const {
-    for (const Slot& slot : slots_) {
-      if (now_ns < slot.ends_at_ns.get()) visit(slot.address());
-    }
-  }
-
- private:
-  static constexpr uint64_t lifetime_ns = 3'000'000'000;
-
-  struct Slot {
-    Shared<uint64_t> head, tail, ends_at_ns;
-
-    [[nodiscard]] HOVER_INLINE Address address() const { return {head.get(), tail.get()}; }
-  };
-
-  Slot slots_[16];
 };
 
 // What the process leaves for the XDP program beside the tables, and for the thread that answers routers' hellos.
@@ -42,11 +29,29 @@ struct Pulse {
   // Forwarding includes lookups, so hellos go unanswered once the process has stood still for this long.
   static constexpr uint32_t lifetime_us = 1'000'000;
 
+  // A flood can keep a router's hellos out for many intervals in a row.
+  static constexpr uint64_t session_lifetime_ns = 60'000'000'000;
+
   Shared<uint64_t> ends_at_ns;  // By CLOCK_MONOTONIC.
   Shared<uint32_t> ready;
   Shared<uint32_t> host_answers;  // Another program on this host holds the sessions with the routers.
   Shared<uint64_t> own_mac;       // The device's, in its low six bytes. Zero stands for any.
-  RecentAddresses routers;        // Whose sessions are up. The answerers write it, and nothing is decided by it.
+  Session sessions[16];           // Written by the answerers. Further routers are answered, but not remembered.
+
+  // Notes that `router` has asked, and returns its session, if there is room. It may come to have two.
+  HOVER_INLINE Session* note(const Address& router, uint64_t now_ns) {
+    for (Session& session : sessions) {
+      if (session.router() != router) {
+        if (session.asked_within(session_lifetime_ns, now_ns)) continue;
+        session.sender.set(0);
+        session.router_head.set(router.head);
+        session.router_tail.set(router.tail);
+      }
+      session.asked_at_ns.set(now_ns);
+      return &session;
+    }
+    return nullptr;
+  }
 };
 
 }  // namespace hover
