@@ -38,6 +38,13 @@ A valid echo is 24 more bits of proof, and could be required of a cookie that th
 And it would refuse, in every flood, the real phones whose middlebox rewrites echoes. A phantom socket costs a server little, and a broken connection is what we count first. So
 an echo refuses a cookie when it is this backend's stamp from past a handshake or from another boot, and is otherwise not needed.
 
+**That was wrong at scale.** The table above counts an attacker's chance, and not the fleet's own. After a flood on 44 machines every gate was unsure, 13 gates claimed each bucket, and balancers made 8.9 M lookups. So 1.6 in a million
+lookups drew a chance "mine", and where the true owner's answer was lost it won: two live connections were accepted by a second server, and one crashed backend's packets strayed. No small run can show that. Now:
+
+- a cookie that the cache knows is certain, and is answered as an established connection is;
+- one that it does not know wins a lookup only after every gate that claims the connection, or is named by its stamp or tracking entry, has said no;
+- it is refused if the echo is any other stamp, or if it carries a timestamp that its SYN never offered.
+
 ## The cache
 
 While it has lost nothing, a cookie that it does not know is refused: outside a flood a blind ACK has no chance at all. It is one word for each handshake, changed by compare-and-swap. With two words, two cores
@@ -54,5 +61,5 @@ could each take the same free cell and neither would know that the other's was l
 
 ## Repeats
 
-Linux repeats a SYN-ACK five times, and not at all in a flood. A mode switch is what this design set out to avoid, so repeats are earned instead: 20 a second, and one for each handshake that finishes.
+Linux repeats a SYN-ACK five times, and not at all in a flood. A mode switch is what this design set out to avoid, so repeats are earned instead: 20 a second, and one for each three handshakes that finish. At one for each, a small flood beside 250 real connections a second drew 1.75 packets a fake; at one for eight, a storm that lost a quarter of its ACKs left phones unasked.
 Real loss is in proportion to real connections, and a flood earns nothing.

@@ -18,7 +18,7 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
   const FlowHash hash = hash_flow(gate.tables->key, lookup.flow);
   const Numbers numbers{lookup.proof, lookup.seq, lookup.ack};
   // In this order, since a handshake leaves the cache only once it has a socket, and a socket leaves a grave.
-  const bool finishes = find_finish(gate, hash, numbers, true, clock_ms).valid;
+  const Finish finish = find_finish(gate, hash, numbers, true, clock_ms);
   const bool under_way = may_be_under_way(gate, hash, clock_ms);
   const SocketView socket = host.socket(service, lookup.flow);
 
@@ -26,7 +26,8 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
     return {lookup.serial, socket.state == SocketState::handshake ? Ownership::half_open : Ownership::established,
             socket.stamped};
   }
-  if (finishes) return {lookup.serial, Ownership::half_open};
+  // A balancer takes `half_open` only once every gate with better evidence has said no.
+  if (finish.valid) return {lookup.serial, finish.is_certain() ? Ownership::established : Ownership::half_open};
   if (gate.graves(hash).has_owner(hash, numbers)) return {lookup.serial, Ownership::established};
   // A bare RST may also be for another backend that answered the same SYN, so it is acted on here and not sent for.
   if (lookup.proof == Proof::seq) gate.syns(hash).forget(Handshake::named(hash, lookup.seq - 1));

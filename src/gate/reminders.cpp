@@ -11,6 +11,7 @@ namespace {
 constexpr Duration first_wait = 1s;
 constexpr Duration time_to_open = 50ms;
 constexpr double unearned_per_second = 20;
+constexpr double earned_by_handshake = 1.0 / 3;  // Enough for a radio that loses one ACK in four.
 
 // The programs report this many SYNs a second, and two more for each that led to a connection.
 constexpr double unearned_notices_per_second = 2'000;
@@ -28,7 +29,7 @@ void Reminders::take(const Notice& notice, Instant now) {
 void Reminders::tick(Duration elapsed, Instant now) {
   const double seconds = elapsed / 1.0s;
   const double opened = std::exchange(opened_since_tick_, 0);
-  budget_ = std::min(budget_ + unearned_per_second * seconds, most_saved) + opened;
+  budget_ = std::min(budget_ + unearned_per_second * seconds, most_saved) + opened * earned_by_handshake;
   Credit& notices = gate_.tables->syn_notices;
   notices.set(static_cast<uint32_t>(
       std::min(notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));

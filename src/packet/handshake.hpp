@@ -81,6 +81,9 @@ struct Finish {
   uint8_t offer = 0;
   uint32_t phone_isn = 0;
   Handshake cached;
+
+  // Otherwise it rests on the cookie alone, which one ACK in millions passes by chance.
+  [[nodiscard]] HOVER_INLINE bool is_certain() const { return cached.state() != Handshake::State::none; }
 };
 
 // Only the phone's first segment can finish one, or a keepalive before it: a socket made from a later one would skip
@@ -102,8 +105,16 @@ HOVER_INLINE Finish find_finish(const GateView& gate, FlowHash hash, const Numbe
   }
   if (!finish.valid || gate.graves(hash).has_spent(hash, number)) return {};
   finish.cached = gate.syns(hash).find(Handshake::named(hash, finish.phone_isn), now_ms);
-  finish.valid = finish.cached.state() != Handshake::State::none || gate.is_unsure(now_ms);
+  finish.valid = finish.is_certain() || gate.is_unsure(now_ms);
   return finish;
+}
+
+// Whether a segment's timestamp shows that it is another connection's. An echo that is no stamp shows nothing, since a
+// middlebox may have rewritten it.
+HOVER_INLINE bool belies_cookie(const GateTables& tables, FlowHash hash, const Packet& packet, uint8_t offer) {
+  if (packet.timestamp_at == 0) return false;
+  return !Offer::unpack(offer, true).timestamps ||
+         (Stamp::is_one(packet.timestamp_echo, hash) && packet.timestamp_echo != handshake_stamp(tables, hash));
 }
 
 // Whether a segment that finishes no handshake could be a later one of a handshake that is under way.

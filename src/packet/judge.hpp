@@ -208,7 +208,8 @@ HOVER_INLINE Finish finish_in(const GateView& gate, const SocketView& socket, co
   const Packet& packet = in.packet;
   if (packet.has(tcp::syn | tcp::rst) || is_past_handshake(*gate.tables, in.hash, packet.timestamp_echo)) return {};
   Finish finish = find_finish(gate, in.hash, Numbers::of(packet), may_be_keepalive(packet), now_ms);
-  finish.valid = finish.valid && (socket.state != SocketState::open || finish.cached.is_latest());
+  finish.valid = finish.valid && (socket.state != SocketState::open || finish.cached.is_latest()) &&
+                 (finish.is_certain() || !belies_cookie(*gate.tables, in.hash, packet, finish.offer));
   return finish;
 }
 

@@ -272,6 +272,18 @@ const std::vector<Case> cases = {
   phone.echo = Stamp{Bench::id, 0}.write(phone.hash());
   EXPECT_EQ(phone.say(""), phone.timestamps ? bounced : opened);
 }},
+{"AnotherBackendsPacketOpensNothingThoughItsNumbersPassForACookie", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  bench.lose_handshakes();
+  Segment foreign = phone.next("1");
+  foreign.timestamp = {1, Stamp{backend_id(index_of(Bench::id) + 1), 0}.write(phone.hash())};
+  EXPECT_EQ(phone.send(foreign), bounced);
+  if (!phone.timestamps) {
+    foreign.timestamp = {1, 1};
+    EXPECT_EQ(phone.send(foreign), bounced);
+  }
+  EXPECT_EQ(phone.say("1"), opened);
+}},
 {"AnEchoThatAMiddleboxRewroteStillOpens", [](Phone& phone, Bench& bench) {
   phone.dial();
   phone.echo += 12'345;

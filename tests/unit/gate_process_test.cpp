@@ -51,8 +51,8 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
   const std::vector<Row> rows = {
       {"a stranger", [](Phone&, Bench&) {}, none, false, true, false},
       {"a stranger after a flood", [](Phone&, Bench& host) { host.lose_handshakes(); }, none, true, false, false},
-      {"a handshake", [](Phone& phone, Bench&) { phone.dial(); }, half_open, false, false, false},
-      {"its keepalive", [](Phone& phone, Bench&) { phone.dial(), --phone.phone_seq; }, half_open, false, false, false},
+      {"a handshake", [](Phone& phone, Bench&) { phone.dial(); }, established, false, false, false},
+      {"its keepalive", [](Phone& phone, Bench&) { phone.dial(), --phone.phone_seq; }, established, false, false, false},
       {"its second segment", [](Phone& phone, Bench&) { phone.dial(), phone.phone_seq += 9; }, none, true, false, false},
       {"a handshake that the cache lost",
        [](Phone& phone, Bench& host) { phone.dial(), host.lose_handshakes(); }, half_open, false, false, false},
