@@ -23,8 +23,8 @@ namespace {
 constexpr Duration round_per_machine = 250us;
 constexpr Duration longest_round = 16ms;
 constexpr int most_packets_per_round = 4096;
-constexpr int receiver_count = 3;  // Writing a packet to the TUN also delivers it, which is most of the work.
-constexpr int link_niceness = -5;  // It stands for the network, which does not slow down when the hosts are busy.
+constexpr int receiver_count = 6;   // Writing a packet to the TUN also delivers it, which is most of the work.
+constexpr int link_niceness = -10;  // It stands for the network, which does not slow down when the hosts are busy.
 // Like a switch, an overloaded link drops packets soon. Deeper queues would make every packet seconds late.
 constexpr int buffer_bytes = 2 << 20;
 constexpr int queue_packets = 10'000;

@@ -48,6 +48,7 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
 }
 
 void Crowd::run() {
+  const Micros turn = std::max(one_millisecond, 2 * micros(scenario_.traffic.gathering_time()));
   for (phase_ = cues_.phase; phase_ != RunPhase::over; phase_ = cues_.phase) {
     dial_newcomers();
     if (phase_ == RunPhase::running) {
@@ -56,7 +57,7 @@ void Crowd::run() {
     }
     if (phase_ == RunPhase::final_check && !check_done_) check_some();
     sweep();
-    for (const epoll_event& event : epoll_.wait(one_millisecond - (now() % one_millisecond))) {
+    for (const epoll_event& event : epoll_.wait(turn - (now() % turn))) {
       handle(phones_[event.data.u64], event.events);
     }
   }

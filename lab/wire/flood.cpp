@@ -1,5 +1,6 @@
 #include "lab/wire/flood.hpp"
 
+#include <cmath>
 #include <thread>
 
 #include "lab/check/record_file.hpp"
@@ -30,30 +31,50 @@ Bytes build_flood_packet(FloodKind kind, Random& random) {
   return build_segment(segment);
 }
 
+std::vector<uint32_t> flood_targets(const Plan& plan, const std::vector<uint32_t>& balancers) {
+  std::vector<uint32_t> targets;
+  for (const uint32_t balancer : balancers) {
+    const int machine = plan.machine_of(host_at(balancer).value());
+    if (machine < plan.balancer_machines) {
+      targets.push_back(balancer);
+    } else if (machine == plan.machine) {
+      targets.insert(targets.end(), plan.machines - plan.balancer_machines, balancer);
+    }
+  }
+  return targets;
+}
+
 void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, const std::stop_token& stop) {
   constexpr int64_t burst_size = 256;
   constexpr Duration grace_time = 100ms;
+  constexpr Duration rest = 2ms;
   SpreadSender uplink(Ipv4{address_of({NodeKind::router, role.index})}, data_port);
   RecordWriter<RouterTally> tallies(role.folder.records());
   std::vector<Bytes> packets;
 
   const LabTime began = role.clock.now();
   const Instant start = steady_now();
+  double done = 0;
+  double owed = 0;
   int64_t sent = 0;
-  for (Duration passed{}; sent < flood.flows && passed < flood.span + grace_time && !stop.stop_requested();
+  for (Duration passed{}; (done < 1 || owed >= 0.5) && passed < flood.span + grace_time && !stop.stop_requested();
        passed = steady_now() - start) {
-    const double done = passed < flood.span ? std::chrono::duration<double>(passed) / flood.span : 1;
-    const int64_t behind = static_cast<int64_t>(done * static_cast<double>(flood.flows)) - sent;
     const auto group = ecmp.load();
-    packets.resize(std::min(behind, burst_size));
+    const std::vector<uint32_t> targets = flood_targets(role.plan, group->members);
+    const double part =
+        group->members.empty() ? 1 : static_cast<double>(targets.size()) / static_cast<double>(group->members.size());
+    const double done_before =
+        std::exchange(done, passed < flood.span ? to_seconds(passed) / to_seconds(flood.span) : 1);
+    owed += (done - done_before) * part * static_cast<double>(flood.flows);
+    packets.resize(std::clamp<int64_t>(std::llround(owed), 0, burst_size));
     for (Bytes& packet : packets) {
       packet = build_flood_packet(flood.kind, flood.random);
-      const FlowId flow = flood.random.next();
-      if (const uint32_t balancer = group->pick(flow); balancer != 0) uplink.add(Ipv4{balancer}, remix(flow), packet);
+      if (!targets.empty()) uplink.add(Ipv4{targets[flood.random.below(targets.size())]}, flood.random.next(), packet);
     }
     uplink.flush();
     sent += std::ssize(packets);
-    if (behind <= burst_size) std::this_thread::sleep_for(500us);
+    owed -= static_cast<double>(packets.size());
+    if (owed < 1) std::this_thread::sleep_for(rest);
   }
   tallies.write({.at = micros(began), .flood_flows = static_cast<uint32_t>(sent)});
 }

@@ -1,4 +1,5 @@
 #include "lab/fleet/layout.hpp"
+#include "lab/wire/flood.hpp"
 
 #include <gtest/gtest.h>
 
@@ -65,6 +66,17 @@ TEST(LabNarration, NamesTheNodesThatWereDrawn) {
   Event event{.action = Action::kill, .for_s = 8, .disk = DiskState::empty};
   for (const int index : {3, 7, 8, 9}) event.targets.push_back({NodeKind::backend, index});
   EXPECT_EQ(describe(event), "kill backend:3,7-9 for 8 s, with an empty disk");
+}
+
+TEST(LabFlood, EveryBalancerGetsTheSameShareWhicheverMachinesSendIt) {
+  std::vector<uint32_t> balancers;
+  for (const Node node : nodes_of(NodeKind::balancer, 7)) balancers.push_back(address_of(node));
+  std::map<uint32_t, int> shares;
+  for (int machine = 2; machine < 5; ++machine) {
+    const Plan plan{.machines = 5, .machine = machine, .balancer_machines = 2};
+    for (const uint32_t balancer : flood_targets(plan, balancers)) ++shares[balancer];
+  }
+  for (const uint32_t balancer : balancers) EXPECT_EQ(shares[balancer], 3);
 }
 
 }  // namespace
