@@ -47,7 +47,9 @@ bool Reminders::visit(const Due& due) {
   const FlowHash hash = hash_flow(tables.key, due.flow);
   const Handshake cached = gate_.syns(hash).find(Handshake::named(hash, due.syn.isn), clock_ms);
   const bool repeats = due.next_wait != Duration{};
-  if (cached.state() == Handshake::State::none || (repeats && budget_ < 1)) return false;
+  // The first repeat is the likeliest to reach a real phone, so the later ones leave it half of the budget.
+  const double least_budget = due.next_wait > 2 * first_wait ? most_saved / 2 : 1;
+  if (cached.state() == Handshake::State::none || (repeats && budget_ < least_budget)) return false;
 
   const Address& service = tables.service.address_for(due.flow);
   if (const SocketView socket = host_.socket(service, due.flow); socket.state == SocketState::open) {
