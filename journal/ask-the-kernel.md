@@ -1,5 +1,7 @@
 # The gate asks its kernel, and keeps no timers
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 A gate's record of a connection must last exactly as long as the socket. If it ends early, the phone's packets are bounced
@@ -16,7 +18,7 @@ A gate must also start under sockets that it has never seen, and the kernel's so
 | Dump all sockets now and then | 137-142 ms for 5,000 | it walks the kernel's whole hash table, which other namespaces had filled; packets wait meanwhile |
 | Ask about one socket at a time | 5.0-5.2 µs each, 26 ms for 5,000 | chosen |
 
-The figures are five rounds of [`experiments/ask_the_kernel.cpp`](experiments/ask_the_kernel.cpp) on a machine that was
+The figures are five rounds of `experiments/ask_the_kernel.cpp`, which is at the tag `v0.3.0` with the gate that it drives, on a machine that was
 running other fleets. On an idle one the dump would be far quicker. What decides is that single questions can be spread
 out: a sweep asks 128 at most between batches of packets, and skips any connection that has spoken since the last sweep.
 

@@ -1,5 +1,7 @@
 # The dense gate, again
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 With [the shortcut](gate-shortcut.md) in the kernel, `gate-dense` (a million connections and 500,000 packets/s on one backend) had

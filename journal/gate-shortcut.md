@@ -1,5 +1,7 @@
 # The gate's shortcut
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 The gate took 12.8% of a core at Kestrel's load, against a target of 5%, and a dense backend broke 448,269 of a million

@@ -1,5 +1,7 @@
 # The gate's cost
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 The gates were the largest cost in every lab run, at about 40 µs for each packet from a phone. The targets were 5% of a core
 at Kestrel's load, which is 15 µs a packet (calculated), and 500,000 packets/s on a dense backend. These steps reached neither.
 Today's figures are in [docs/performance.md](../docs/performance.md).

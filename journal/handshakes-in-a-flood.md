@@ -1,5 +1,7 @@
 # Finding a handshake's backend inside a flood
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 A SYN is placed by the table, but the ACK that follows is mid-stream, and needs evidence. Without a stamp it has none, and

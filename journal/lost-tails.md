@@ -1,5 +1,7 @@
 # Connections that end across a gate's outage
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 The [independent check](independent-check.md) left three findings on gates that failed every few seconds. Two half-closed streams never

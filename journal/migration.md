@@ -1,5 +1,7 @@
 # Putting a gate under a live server
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 Adoption was built for a gate that restarts, and it assumed that all of a phone's packets pass the gate. In a migration, replies

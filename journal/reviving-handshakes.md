@@ -1,5 +1,7 @@
 # Reviving a handshake that the kernel has given up
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 A phone that has a SYN-ACK is connected, as far as it knows. In a SYN flood Linux gives a handshake 7 s, so one outage of a gate or

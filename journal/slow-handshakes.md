@@ -1,5 +1,7 @@
 # A lost handshake ACK that slowed a connection for ten seconds
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## How we knew
 
 Running every scenario small, with both engines and stamps on and off, `lossy-full-size` failed in both of its runs with stamps

@@ -1,5 +1,7 @@
 # Stamps that can start on a live connection
 
+> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+
 ## The problem
 
 A stamp rounds the timestamp down by up to 16.4 s. Begun on a live connection, that sends the phone a timestamp older than
