@@ -1,15 +1,13 @@
 """What the operator is told once the faults are over, and the checks of it against what the servers hold."""
 
 import random
-import subprocess
 import time
 
 from .diary import now
-from .fleet import BACKENDS, BALANCERS, address_of
+from .fleet import BACKENDS, BALANCERS, SECOND_PORT, address_of
 
 RECOVERY_S = 10
-NOTICE_S = 60  # docs/deploy.md gives a gate this long to notice a close that it did not see.
-FRESH_S = 3  # Otherwise a count is only as old as the last poll.
+FRESH_S = 3  # A count is only as old as the last poll.
 EXPLAINED = 8
 ALL_ADDRESSES = [address_of(f"backend:{index}") for index in range(BACKENDS)]
 HARMLESS = [["backend", "drain", ALL_ADDRESSES[0], "--dry-run"], ["backend", "weight", ALL_ADDRESSES[0], "1001"],
@@ -25,8 +23,7 @@ def ailments(status):
 
 def sockets(fleet, backend):
     """How many of the server's sockets are established, and how many there are in any state."""
-    words = fleet.command("exec", backend, "--", "sh", "-c", "ss -Htn state connected sport = $HOVER_PORT")
-    lines = subprocess.run(words, capture_output=True, text=True, check=True).stdout.splitlines()
+    lines = fleet.shell(backend, f"ss -Htn state connected sport = $HOVER_PORT or sport = {SECOND_PORT}").splitlines()
     return sum(line.startswith("ESTAB") for line in lines), len(lines)
 
 
@@ -41,7 +38,7 @@ def miscounts(fleet, backends):
 
 def watch_counts(fleet):
     """Yields the time, the backend and the error, until each backend's count has been right once."""
-    wrong, deadline = [f"backend:{index}" for index in range(BACKENDS)], now() + NOTICE_S + FRESH_S
+    wrong, deadline = [f"backend:{index}" for index in range(BACKENDS)], now() + RECOVERY_S
     while now() < deadline and (wrong := miscounts(fleet, wrong)):
         yield from ((now(), *each) for each in wrong.items())
         time.sleep(1)
@@ -78,8 +75,7 @@ def operator_is_told_the_truth(record, seen):
     for at, backend, error in audit["miscounts"]:
         late = record.running_time(audit["miscounts"][0][0], at)
         seen["longest that a count was wrong, s"] = late
-        unseen_closes = error > 0 and any(each.overlaps(at - NOTICE_S, at) for each in record.outages(backend))
-        if late > FRESH_S and not unseen_closes:
+        if late > FRESH_S:
             yield f"{backend}'s count of connections was off by {error} at {at:.3f}"
     if audit["later"]["version"] != audit["status"]["version"]:
         yield "a dry run or a bad request changed the set"

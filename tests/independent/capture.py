@@ -25,10 +25,19 @@ DEVICE, SOURCE_NETWORK = (0x20, 0xFFFFF008), (0x28, 13)
 ROUTERS = 8  # The middle bytes of 10.0.8.x.
 
 
+def attach(tap, instructions):
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in instructions))
+    tap.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(instructions), ctypes.addressof(program)))
+
+
 def keep_only(tap, fact, value):
-    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in (
-        (fact[0], 0, 0, fact[1]), (0x15, 0, 1, value), (0x06, 0, 0, FRAME), (0x06, 0, 0, 0))))
-    tap.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(program)))
+    attach(tap, [(fact[0], 0, 0, fact[1]), (0x15, 0, 1, value), (0x06, 0, 0, FRAME), (0x06, 0, 0, 0)])
+
+
+def frame(wall_time, packet):
+    """A packet that was seen some other way, as the kernel would have captured it."""
+    return struct.pack(f"16xII{PACKET_OFFSET - 24}x{FRAME - PACKET_OFFSET}s", int(wall_time), int(wall_time % 1 * 1e9),
+                       packet)
 
 
 def copy_frames(ring, file):

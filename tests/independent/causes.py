@@ -2,8 +2,9 @@
 
 from math import inf
 
+from .faults import PROPAGATION_S
 from .fleet import BALANCER_NAMES
-from .tap import ACK, SYN
+from .tap import ACK, SYN, timestamps_in
 from .trace import journeys
 
 HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when a fault strikes.
@@ -14,28 +15,29 @@ RADIO, ROUTER = "the radio", "a full queue at the lab's router"
 
 def gate_faults(record, backend, start, end):
     """The lab says that a gate is started as soon as it has run the program. It is back when it answers a poll."""
-    return [fault for fault in record.outages(backend) if fault.began - HELD_S < end
+    return [fault for fault in record.outages(backend) + record.starvations(backend) if fault.began - HELD_S < end
             and start < record.sightings.next_poll_answer(backend, fault.ended) + HELD_S]
 
 
 def cuts(fault, balancer):
     """Whether this fault stands between a balancer and the router or the backends. A graceful stop does not."""
     if fault.action == "partition":
-        return fault.keys["from_"] == balancer or fault.hits(balancer) and "control" not in fault.keys["from_"]
-    return fault.action in ("kill", "pause") and fault.hits(balancer)
+        others = fault.keys["from_"]
+        return others == balancer or fault.hits(balancer) and ("backend" in others or others == "router")
+    return fault.action in ("kill", "crash", "pause", "starve") and fault.hits(balancer)
 
 
 def felt(fault, at):
     """However soon a balancer's fault ends on record, the router needs three missed hellos to notice a kill."""
     return (fault.overlaps(at - HELD_S, at + HELD_S)
-            or fault.action == "kill" and 0 < at - fault.in_force < HELLOS_S + HELD_S)
+            or fault.action in ("kill", "crash") and 0 < at - fault.in_force < HELLOS_S + HELD_S)
 
 
 def balancer_faults(record, balancer, homes, at):
     """Its own, and while it needs a detour, those of the peers that might carry it and of the gate that they seek."""
-    own = [fault for fault in record.faults if felt(fault, at) and cuts(fault, balancer)]
+    own = [fault for fault in map(record.until_started, record.faults) if felt(fault, at) and cuts(fault, balancer)]
     detours = [fault for fault in own if "backend" in fault.target + fault.keys.get("from_", "")
-               and at > fault.in_force + RECOVERY_S]
+               and "control" not in fault.keys["from_"] and at > fault.in_force + RECOVERY_S]
     peers = [fault for fault in record.faults if detours and fault.target.startswith("balancer")
              and not fault.hits(balancer) and fault.overlaps(at - RECOVERY_S, at + HELD_S)]
     gates = [fault for home in homes if detours for fault in record.outages(home)
@@ -45,7 +47,8 @@ def balancer_faults(record, balancer, homes, at):
 
 def router_faults(record, at):
     """Those that leave the router no link to the balancer that it chose, or no balancer until one has caught up."""
-    return [fault for fault in record.faults if any(cuts(fault, each) for each in BALANCER_NAMES)
+    return [fault for fault in map(record.until_started, record.faults)
+            if any(cuts(fault, each) for each in BALANCER_NAMES)
             and (felt(fault, at) or fault.target.startswith("balancer:0-") and fault.overlaps(at - RECOVERY_S, at))]
 
 
@@ -60,13 +63,20 @@ def is_first(segment, call):
 
 
 def choosers(record, call, ack):
-    """The servers whose kernels offered the number that this acknowledges."""
-    return {each.node for each in packets_of(record, call) if each.place == "kernel" and each.to_phone
+    """The servers whose gates offered the number that this acknowledges."""
+    return {each.node for each in packets_of(record, call) if each.place == "host" and each.to_phone
             and each.segment.flags == SYN | ACK and (each.segment.sequence + 1) % 2**32 == ack}
 
 
 def handshake_homes(record, call, segment):
     return {server.split("@")[0] for server in choosers(record, call, segment.ack)}
+
+
+def is_stamped(record, call, journey):
+    """Whether this packet certainly carries a stamp that balancers heed."""
+    return (record.options["stamps"] != "off" and call.terms and call.terms.timestamps
+            and timestamps_in(journey.as_sent.options)
+            and not any(value == "off" and at < journey.at + PROPAGATION_S for at, value in record.switches))
 
 
 def causes(record, call, journey):
@@ -82,7 +92,11 @@ def causes(record, call, journey):
     homes = handshake_homes(record, call, journey.segment) if early else {call.backend}
     if last.place in ("host", "kernel"):
         homes.add(last.node.split("@")[0])
-    found = [fault for home in homes for fault in gate_faults(record, home, journey.at, last.at)]
+    needs_no_process = last.place == "host" or is_stamped(record, call, journey) and not any(
+        fault.action == "partition" and fault.overlaps(last.at - RECOVERY_S, last.at) for fault in record.faults)
+    found = [fault for home in homes for fault in gate_faults(record, home, journey.at, last.at)
+             if fault.action != "freeze" and not (needs_no_process and fault.target.startswith("gate:"))]
+    found += [fault for home in homes for fault in record.cuts_with_controllers(home) if felt(fault, last.at)]
     if last.place in ("balancer", "bounce"):
         found += [fault for hop in journey.hops if hop.place == "balancer"
                   for fault in balancer_faults(record, hop.node, homes, last.at)]

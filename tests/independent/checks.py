@@ -1,23 +1,21 @@
 """The promises. Each check yields every breach, and leaves in `seen` how much it had to judge."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from math import inf
 
 from .breach import Breach
-from .causes import choosers, packets_of
-from .fleet import BACKENDS, BALANCER_NAMES, SPARE_BACKEND, WEIGHTS, address_of
-from .record import FLOODED_S
-from .tap import ACK, RST, follows
+from .faults import LEFT_OUT_S, PROPAGATION_S
+from .fleet import BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, WEIGHTS, address_of
+from .record import AILMENTS
+from .tap import follows
 
 LONGEST_WAIT_S = 10
-PROPAGATION_S = 3
 PAST_DEADLINE_S = 15
-LEFT_OUT_S = 2
 SHARE_ERROR = 0.10
 SHARE_SAMPLE = 2500
 CONNECT_SUCCESS = 0.999
 NOTICE_S = 1  # For a server to note that it has accepted or lost a connection.
-COOKIE_MSS = {4: (536, 1300, 1440, 1460), 6: (1220, 1420, 1440)}  # Linux rounds a phone's down to one of these.
+COOKIE_PACKETS = (576, 1280, 1400, 1460)  # A phone's segment size is rounded down to fit one of these.
 BY_CHOICE = ("open", "hung up", "vanished")
 NAMES = [f"backend:{index}" for index in range(SPARE_BACKEND + 1)]
 
@@ -28,11 +26,8 @@ def connections_stay(record, seen):
             continue
         until = record.protected_until(call)
         seen["connections"] += 1
-        seen["handshakes that no server finished"] += not call.acceptances
-        if until < inf and until in (record.cookie_lost(call), record.forgotten(call)) and not record.crash_of(call):
-            seen[f"of those, excused by a gate's loss of state, and ended as: {call.how}"] += 1
-        seen["accepted 7 s or more after the phone connected"] += any(
-            each.at > call.connected + FLOODED_S for each in call.acceptances)
+        seen["accepted 3 s or more after the phone connected"] += any(
+            each.at > call.connected + 3 for each in call.acceptances)
         seen["answers"] += len(call.answers)
         if call.how == "open" and until == inf:
             seen[f"kept to the end: {call.manner} IPv{6 if ':' in call.phone else 4} {call.node}"] += 1
@@ -43,7 +38,18 @@ def connections_stay(record, seen):
         else:
             continue
         seen["broken, and had been accepted" if call.acceptances else "broken, in a handshake"] += 1
-        seen["broken, in a handshake that a flooded kernel gave up"] += record.crowded_out(call) < inf
+
+
+def servers_keep_connections(record, seen):
+    """A close whose RST is lost or comes late is still a close. A drain's deadline needs a quorum's word."""
+    for call in (call for call in record.calls.values() if call.acceptances and "+streams" not in call.node):
+        released = call.acceptances[0].released
+        if released < min(call.ended, record.protected_until(call), record.switched_off):
+            yield Breach(call, f"its server lost it at {released:.3f}", released, released)
+    for closure in record.closures:
+        for start, end in record.without_quorum(closure.backend):
+            seen["deadlines that passed without a quorum"] += closure.deadline == end < closure.reopening
+            seen["undrains that a gate could not hear"] += start < closure.reopened < closure.latest_deadline < end
 
 
 def bytes_are_right(record, seen):
@@ -56,23 +62,13 @@ def bytes_are_right(record, seen):
 
 
 def one_server_accepts(record, seen):
-    """The lab's hosts share a cookie secret. That excuses nothing, but a breach says whether it is the cause."""
     for call in (call for call in record.calls.values() if len(call.acceptances) > 1):
-        packets = [each for each in packets_of(record, call) if each.segment]
-        taken = next((each.segment.ack for each in packets if each.place in ("phone", "lost") and not each.to_phone
-                      and each.segment.flags & ACK), None)
-        servers = [each.server for each in call.acceptances]
-        alike = len(set(servers)) == len(servers) and set(servers) <= choosers(record, call, taken)
-        senders = {each.node for each in packets if each.place == "host" and each.to_phone and each.segment.size}
-        seen["accepted twice, with the same SYN cookie"] += alike
-        seen["accepted twice, and answered by both"] += len(senders) > 1
-        yield Breach(call, f"accepted by {servers}, which chose {'the same SYN cookie' if alike else 'other numbers'}; "
-                           f"{sorted(senders)} answered")
+        yield Breach(call, f"accepted by {[f'{each.server} at {each.at:.3f}' for each in call.acceptances]}")
 
 
 def least_mss(call):
-    timestamp = 12 * call.terms.timestamps
-    sizes = [size - timestamp for size in COOKIE_MSS[6 if ":" in call.phone else 4]]
+    headers = (60 if ":" in call.phone else 40) + 12 * call.terms.timestamps
+    sizes = [size - headers for size in COOKIE_PACKETS]
     return min(max(size for size in sizes if size <= call.terms.own_mss), call.acceptances[0].terms.own_mss)
 
 
@@ -82,9 +78,12 @@ def terms_agree(record, seen):
         if call.acceptances and call.terms:
             phone, server = call.terms, call.acceptances[0].terms
             seen["handshakes whose terms were compared"] += 1
+            # A socket takes its own size from the MTU when it is made, which may have fallen since the offer.
+            mtus = record.setting("--mtu", 1500, call.dialled - PROPAGATION_S, call.acceptances[0].at)
             if ((phone.timestamps, phone.sack, phone.own_scale, phone.peer_scale)
                     != (server.timestamps, server.sack, server.peer_scale, server.own_scale)
-                    or not least_mss(call) <= server.peer_mss <= phone.own_mss or phone.peer_mss > server.own_mss):
+                    or not least_mss(call) <= server.peer_mss <= phone.own_mss
+                    or phone.peer_mss > server.own_mss + max(mtus) - min(mtus)):
                 yield Breach(call, f"the phone has {phone}, and the server {server}", end=call.acceptances[0].at)
 
 
@@ -119,14 +118,12 @@ def foreign_segments(record):
 def no_other_kernel_gets_data(record, seen):
     for segment, call in foreign_segments(record):
         seen[f"segments at another {segment.depth}"] += 1
-        # A kernel that was sent the SYN too may see an empty segment, such as the RST that ends its handshake.
-        had_syn = any(server == segment.server for _, server in call.offers)
-        if segment.depth == "kernel" and (segment.size or not had_syn):
+        if segment.depth == "kernel":
             yield Breach(call, str(segment), segment.at, segment.at)
 
 
 def accepted_syn_sent(call):
-    """A phone repeats its SYN on whole seconds, so this is the last that left before its backend's kernel saw one."""
+    """A phone repeats its SYN on whole seconds, so this is the last that left before its backend answered one."""
     first = min((at for at, server in call.offers if server.split("@")[0] == call.backend), default=call.dialled)
     return call.dialled + int(first - call.dialled)
 
@@ -143,18 +140,17 @@ def draining_gets_nothing_new(record, seen):
 
 
 def drains_end(record, seen):
-    for closure in record.closures:
-        waited = any(backend == closure.backend and closure.deadline < at < closure.reopening
-                     for at, backend, _ in record.waits)
-        for each in record.acceptances.values() if waited else ():
+    """Only the time in which its gate could reach no quorum is not counted."""
+    for closure in (closure for closure in record.closures if closure.latest_deadline < inf):
+        due, spans = closure.latest_deadline, record.without_quorum(closure.backend)
+        for each in record.acceptances.values():
             if (each.backend == closure.backend and each.at < closure.reopening and each.released > closure.deadline
-                    and (left := record.held_until(each)) > closure.deadline):
-                seen["closed at a deadline"] += 1
-                late = record.running_time(closure.latest_deadline, left)
+                    and (left := min(record.held_until(each), closure.reopening, record.end)) > closure.deadline):
+                seen["closed at a deadline"] += left < closure.reopening
+                late = record.running_time(due, left) - sum(max(0, min(left, end) - max(due, at)) for at, end in spans)
                 seen["latest close past a deadline, s"] = max(seen["latest close past a deadline, s"], late)
                 if late > PAST_DEADLINE_S:
-                    yield Breach(record.caller(each.phone, each.at),
-                                 f"outlived the deadline at {closure.latest_deadline:.3f}", closure.deadline)
+                    yield Breach(record.caller(each.phone, each.at), f"outlived the deadline at {due:.3f}", due)
     yield from (f"--wait for {backend} failed at {at:.3f}" for at, backend, emptied in record.waits if not emptied)
 
 
@@ -171,25 +167,24 @@ def drained_means_empty(record, seen):
                         yield Breach(call, f"its server held it after --wait returned at {at:.3f}", at, left)
 
 
-def ends_own_handshake(segment, call):
-    """A gate rebuilds this RST from a lookup, if its kernel had the SYN too. A forwarded one also shows at the host."""
-    return (segment.depth == "kernel" and (segment.flags, segment.size) == (RST, 0)
-            and call.first_numbers.get(segment.server) == (segment.sequence - 1) % 2**32)
-
-
 def crashes_leave_no_strays(record, seen):
     for call in record.calls.values():
         if call.acceptances and (crash := record.crash_of(call)):
             seen["calls that sent after their backend's crash"] += any(at > crash.in_force for at, _ in call.sent)
     for segment, call in foreign_segments(record):
-        if (crash := record.crash_of(call)) and segment.at > crash.in_force and not ends_own_handshake(segment, call):
+        if (crash := record.crash_of(call)) and segment.at > crash.in_force:
             yield Breach(call, f"it crashed at {crash.in_force:.3f}: {segment}", crash.began, segment.at)
 
 
-def crashes_cause_no_resets(record, seen):
+def silence_resets_nobody(record, seen):
+    """While a crashed backend stays down and in the set, nothing proves that its connections have gone."""
     for call in record.calls.values():
         if call.how == "ECONNRESET" and call.acceptances and (crash := record.crash_of(call)):
-            if call.ended > crash.in_force and call.acceptances[0].side.quit == inf:
+            on_its_way = crash.in_force + record.options["rtt_ms"] / 2000
+            until = min([crash.keys["back"], *(each.asked for each in record.changes if each.backend == crash.target
+                                               and "--force" in each.extra and each.asked > crash.began)])
+            if (on_its_way < call.ended < until and call.acceptances[0].side.quit == inf
+                    and record.protected_until(call) == crash.began):
                 yield Breach(call, f"it crashed at {crash.in_force:.3f}; reset at {call.ended:.3f}", crash.began)
 
 
@@ -201,7 +196,7 @@ def standing(record, backend, at):
         if change.backend == backend and change.acknowledged <= at:
             if change.op in ("add", "weight"):
                 weight = int(change.extra[-1])
-            removed = {None} if change.extra else {None, "leaving"}
+            removed = {None} if "--force" in change.extra else {None, "leaving"}
             states = {"add": {"active"}, "undrain": {"active"}, "drain": {"draining"}, "remove": removed,
                       "weight": states}[change.op]
     return states, weight
@@ -234,9 +229,9 @@ def changes_last(record, seen):
 
 
 def disturbances(record, balancer):
-    """The faults during which this balancer was not reachable. A lag is none, and nor is a crash of the controllers."""
-    return [fault for fault in record.faults if fault.hits(balancer) and fault.action != "lag"
-            and "backend" not in fault.keys.get("from_", "")]
+    """The faults during which this balancer was not reachable. Lag, starvation and controllers' crashes are none."""
+    return [fault for fault in record.faults if fault.hits(balancer) and fault.action not in ("lag", "starve")
+            and not fault.keys.get("from_", "").startswith("backend")]
 
 
 def changes_spread(record, seen):
@@ -257,7 +252,9 @@ def changes_spread(record, seen):
 
 def spares_the_gates(fault):
     """Whether this fault leaves its balancer polling the gates, from which it can fetch a set."""
-    return fault.target.startswith("balancer") and (fault.action == "lag" or "control" in fault.keys.get("from_", ""))
+    others = fault.keys.get("from_", "")
+    return fault.target.startswith("balancer") and (
+        fault.action == "lag" or "control" in others and "backend" not in others)
 
 
 def changes_reach_the_cut_off(record, seen):
@@ -293,7 +290,8 @@ def steady_weights(record, at):
     weights = {}
     for backend in NAMES:
         spells = [(each.asked, each.acknowledged) for each in record.changes if each.backend == backend]
-        spells += [(fault.began, fault.ended) for fault in record.outages(backend)]
+        spells += [(fault.began, fault.ended) for fault in record.outages(backend) + record.starvations(backend)
+                   + record.cuts_with_controllers(backend)]
         states, weight = standing(record, backend, at)
         if states == {"active"} and not any(start - 0.2 < at < end + PROPAGATION_S for start, end in spells):
             weights[backend] = weight
@@ -322,30 +320,68 @@ def shares_are_fair(record, seen):
             pool.clear()
 
 
-def silent_gates_are_left_out(record, seen):
+def sound_balancers(record, fault):
     """A balancer that was paused or cut off from backends may act on old news, and is not judged."""
-    balancers = {address_of(name): name for name in BALANCER_NAMES[:-1]}
+    troubles = [each for each in record.faults if each.overlaps(fault.began, fault.ended)
+                and (each.action == "pause" or "backend" in each.target + each.keys.get("from_", ""))]
+    return {address_of(name): name for name in BALANCER_NAMES[:-1]
+            if not any(each.hits(name) or each.keys.get("from_") == name for each in troubles)}
+
+
+def silent_gates_are_left_out(record, seen):
     for fault in record.faults:
         if fault.action != "kill" or not fault.target.startswith("gate:") or fault.keys["back"] < fault.in_force + 2.5:
             continue
-        backend = fault.target.replace("gate", "backend")
-        troubles = [each for each in record.faults if each.overlaps(fault.began, fault.ended)
-                    and (each.action == "pause" or "backend" in each.target + each.keys.get("from_", ""))]
-        sound = {address for address, name in balancers.items()
-                 if not any(each.hits(name) or each.keys.get("from_") == name for each in troubles)}
+        backend, sound = fault.target.replace("gate", "backend"), sound_balancers(record, fault)
         seen["balancers that had to leave a gate out"] += len(sound)
         for at, host, balancer in record.steered:
             if host == backend and balancer in sound and fault.in_force < at < fault.keys["back"]:
                 late = record.running_time(fault.in_force, at)
                 seen["latest SYN to a dead gate, s"] = max(seen["latest SYN to a dead gate, s"], late)
                 if late > LEFT_OUT_S:
-                    yield f"{balancers[balancer]} sent it a SYN at {at:.3f}, during {fault}"
+                    yield f"{sound[balancer]} sent it a SYN at {at:.3f}, during {fault}"
+
+
+def ailing_backends_are_left_out(record, seen):
+    """It may answer no SYN. Where its data port is blocked, no balancer may send it one."""
+    for fault in (fault for fault in record.faults if fault.action in AILMENTS):
+        seen[f"ailments: {fault.action}"] += 1
+        for call in (call for call in record.calls.values() if not call.manner.endswith("port")):
+            for at, server in call.offers:
+                if server.split("@")[0] == fault.target and fault.in_force < at < fault.keys["back"]:
+                    late, name = record.running_time(fault.in_force, at), f"latest SYN-ACK in a {fault.action}, s"
+                    seen[name] = max(seen[name], late)
+                    if late > LEFT_OUT_S:
+                        yield Breach(call, f"offered {late:.2f} s into {fault}", at, at)
+        if fault.action == "block" and record.running_time(fault.in_force, fault.keys["counted_from"]) >= LEFT_OUT_S:
+            yield from (f"{name} sent {count} late SYNs in {fault}"
+                        for address, name in sound_balancers(record, fault).items()
+                        if (count := fault.keys["late_syns"][address]))
+
+
+def settings_take_effect(record, seen):
+    """Other faults may delay some calls to a port that has been added, but not most. Those that connect are covered."""
+    batches = defaultdict(list)
+    for call in (call for call in record.calls.values() if call.manner.endswith("port")):
+        seen[f"calls to the second port when {call.manner.split()[0]}"] += 1
+        if call.manner == "open port":
+            batches[max(each.asked for each in record.settings if each.asked < call.dialled)].append(call)
+        elif call.connected < inf:
+            yield Breach(call, "it connected to a port that had been removed")
+    for asked, calls in batches.items():
+        if 2 * (count := sum(call.connected < inf for call in calls)) < len(calls):
+            yield f"only {count} of {len(calls)} connected to the port that was added at {asked:.3f}"
+    for listing in record.listings:
+        for flag, first in (("--drain-deadline-s", DRAIN_DEADLINE_S), ("--mtu", 1500)):
+            value = listing.settings[flag[2:].replace("-", "_")]
+            if value not in record.setting(flag, first, listing.asked, listing.answered):
+                yield f"at {listing.asked:.3f} {flag} was {value}, which is not as acknowledged"
 
 
 def phones_connect(record, seen):
     """Stricter than the lab: a backend's fault excuses nothing, since the SYN is sent again. Loss does."""
-    failed = [call for call in record.calls.values()
-              if record.running_time(call.dialled, call.connected) > LONGEST_WAIT_S
+    failed = [call for call in record.calls.values() if call.how != "gave up"
+              and record.running_time(call.dialled, call.connected) > LONGEST_WAIT_S
               and not record.lost(call, call.dialled, min(call.connected, call.dialled + LONGEST_WAIT_S))]
     seen["calls"], seen["calls not connected in 10 s"] = len(record.calls), len(failed)
     if len(failed) > (1 - CONNECT_SUCCESS) * len(record.calls):

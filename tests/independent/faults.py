@@ -1,17 +1,21 @@
 """The faults. Lanes run side by side; each plays its whole deck of episodes in a seeded order, then deals again."""
 
 import random
+import re
+import shlex
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .diary import now
-from .fleet import (ALL_BALANCERS, BACKENDS, BALANCER_NAMES, CONTROLLERS, DRAIN_DEADLINE_S, SPARE_BACKEND,
-                    SPARE_BALANCER, persist)
+from .fleet import (ALL_BALANCERS, BACKENDS, BALANCER_NAMES, CONTROLLERS, DRAIN_DEADLINE_S, SECOND_PORT, SPARE_BACKEND,
+                    SPARE_BALANCER, address_of, persist)
 
 DISKS = ("kept", "empty", "old")
 ALL_BACKENDS = f"backend:0-{SPARE_BACKEND}"
+STARVED_CPU = 0.02
+LEFT_OUT_S, PROPAGATION_S = 2, 3
 
 
 class Lane:
@@ -47,7 +51,7 @@ class Lane:
 class BalancerLives(Lane):
     def deck(self):
         return [*((self.restart, "kill", disk) for disk in DISKS), (self.restart, "stop", "kept"), (self.lend_spare,),
-                (self.blackout,)]
+                (self.restart, "crash", self.random.choice(DISKS)), (self.blackout,)]
 
     def restart(self, action, disk):
         self.fleet.outage(action, self.node(), self.seconds(0.1), disk)
@@ -64,12 +68,14 @@ class BalancerLives(Lane):
         """Every balancer at once. The control plane is whole meanwhile, or empty disks would leave no set at all."""
         control, network = self.needs
         with control.turn, network.turn:
-            self.fleet.outage("kill", f"balancer:0-{SPARE_BALANCER - 1}", 0.3, self.random.choice(DISKS))
+            self.fleet.outage(self.random.choice(["kill", "crash"]), f"balancer:0-{SPARE_BALANCER - 1}", 0.3,
+                              self.random.choice(DISKS))
 
 
 class Patches(BalancerLives):
     def deck(self):
-        return [*((self.patch, node) for node in self.nodes), (self.restart, "kill", "empty")]
+        return [*((self.patch, node) for node in self.nodes), (self.restart, "kill", "empty"),
+                (self.restart, "crash", "kept")]
 
     def patch(self, node):
         self.fleet.outage("stop", node, self.seconds(1, 3))
@@ -78,7 +84,11 @@ class Patches(BalancerLives):
 class BalancerNetwork(Lane):
     def deck(self):
         return [(self.pause,), (self.lag,), (self.isolate,), (self.cut, "router", False), (self.cut, "router", True),
-                (self.cut, ALL_BACKENDS, False), (self.cut, "backend:0-3", True), (self.deafen,)]
+                (self.cut, ALL_BACKENDS, False), (self.cut, "backend:0-3", True), (self.deafen,),
+                (self.starve,)]
+
+    def starve(self):
+        self.fleet.spell("starve", self.node(), self.seconds(2, 5), cpu=STARVED_CPU)
 
     def pause(self):
         self.fleet.spell("pause", self.node(), self.seconds())
@@ -123,7 +133,12 @@ class ControlPlane(Lane):
 
 class SplitControl(ControlPlane):
     def deck(self):
-        return [(self.cut_leader, False), (self.cut_leader, True), (self.kill_two,), (self.kill_all,)]
+        return [(self.cut_leader, False), (self.cut_leader, True), (self.kill_two,), (self.kill_all,),
+                (self.starve_leader,)]
+
+    def starve_leader(self):
+        self.strike_after_a_change(partial(self.fleet.spell, cpu=STARVED_CPU), "starve", self.leader(),
+                                   self.seconds(2, 5))
 
     def cut_leader(self, one_way):
         leader = self.leader()
@@ -191,6 +206,108 @@ class Deploys(Lane):
         self.fleet.change("add", node, "--weight", "1")
 
 
+class StaleWord(Lane):
+    """Drains whose gate cannot know whether they stand. The first need is the lane that fails the controllers."""
+
+    def deck(self):
+        return [(self.undrain_unheard,), (self.deadline_without_quorum,)]
+
+    def undrain_unheard(self):
+        node, seconds = self.node(), 7
+        with self.needs[0].turn:
+            self.fleet.change("drain", node, "--deadline-s", "4")
+            with self.fleet.fault("partition", node, for_s=seconds, from_=f"{CONTROLLERS},{ALL_BALANCERS}"):
+                until = now() + seconds
+                self.fleet.change("undrain", node)
+                if disk := self.random.choice([None, *DISKS]):
+                    self.fleet.outage("kill", node.replace("backend", "gate"), 0.3, disk)
+                time.sleep(max(0, until - now()))
+
+    def deadline_without_quorum(self):
+        node = self.node()
+        with self.needs[0].turn:
+            self.fleet.change("drain", node, "--deadline-s", "2")
+            self.fleet.outage("kill", self.random.choice(["control:0-1", "control:1-2", CONTROLLERS]),
+                              self.seconds(4, 6))
+            self.fleet.settle()
+        self.fleet.wait_until_empty("drain", node)
+        self.fleet.change("undrain", node)
+
+
+class Reboots(Lane):
+    rest_s = (6, 14)
+
+    def deck(self):
+        return [(self.reboot_drained,)]
+
+    def reboot_drained(self):
+        """A balancer misses the drain. The host reboots, and then that balancer is all that it can hear."""
+        node, (network,), seconds = self.node(), self.needs, 9
+        with network.turn:
+            stale = network.node()
+            others = ",".join([CONTROLLERS, *(each for each in BALANCER_NAMES if each != stale)])
+            with self.fleet.fault("partition", stale, for_s=seconds, from_=f"{others},{ALL_BACKENDS}"):
+                until = now() + seconds
+                self.fleet.change("drain", node, "--deadline-s", "1")
+                time.sleep(max(0, until - 2 - now()))
+                with self.fleet.fault("partition", node, for_s=6, from_=others):
+                    self.fleet.outage("kill", node, 0.5)
+                    time.sleep(max(0, until - 0.3 - now()))
+                    self.fleet.spell("partition", stale, 4.3, from_=others)
+        self.fleet.change("undrain", node)
+
+
+class Ailments(Lane):
+    """The gate runs and answers, but a new phone would not be served."""
+
+    rest_s = (3, 6)
+
+    def deck(self):
+        return [(self.freeze_server,), (self.firewall,), (self.block_data_port,)]
+
+    def freeze_server(self):
+        node = self.node()
+        server = f"$(cat {shlex.quote(str(self.fleet.diaries / node))}.pid)"
+        with self.fleet.mishap("freeze", node, node, f"kill -STOP {server}", f"kill -CONT {server}"):
+            time.sleep(self.seconds(3.5, 5))
+
+    def firewall(self):
+        node = self.node()
+        rules = "table inet mishap { chain in { type filter hook input priority 0; tcp dport $HOVER_PORT drop; }; }"
+        with self.fleet.mishap("firewall", node, node, f'nft "{rules}"', "nft delete table inet mishap"):
+            time.sleep(self.seconds(3.5, 5))
+
+    def block_data_port(self):
+        """In the lab's fabric, since a gate takes packets ahead of its host's firewall. Late SYNs are counted."""
+        node = self.node()
+        table, match = f"ip {node.replace(':', '')}", f"ip daddr {address_of(node)} udp dport 6080"
+        rules = f"table {table} {{ chain on {{ type filter hook forward priority 0; {match} drop; }}; }}"
+        syns = "; ".join(f"insert rule {table} on ip saddr {address_of(each)} {match} @th,64,8 2 @th,116,4 0 counter"
+                         for each in BALANCER_NAMES)
+        with self.fleet.mishap("block", node, "router:0", f'nft "{rules}"', f"nft delete table {table}") as keys:
+            time.sleep(LEFT_OUT_S)
+            keys["counted_from"] = now()
+            self.fleet.shell("router:0", f'nft "{syns}"')
+            time.sleep(self.seconds(1.5, 3))
+            listing = self.fleet.shell("router:0", f"nft list table {table}")
+            counts = re.findall(r"saddr (\S+) .* packets (\d+)", listing)
+            keys["late_syns"] = {address: int(count) for address, count in counts}
+
+
+class Settings(Lane):
+    def deck(self):
+        return [(self.lend_port,), (self.fleet.configure, "--drain-deadline-s", self.random.randint(6, 8)),
+                (self.fleet.configure, "--mtu", self.random.choice([1400, 1450, 1500]))]
+
+    def lend_port(self):
+        for flag, order, patience_s in (("--add-ports", "open", 4), ("--remove-ports", "shut", 1.5)):
+            self.fleet.configure(flag, SECOND_PORT)
+            time.sleep(PROPAGATION_S)
+            self.fleet.order_phones(order)
+            time.sleep(patience_s + self.options.rtt_ms / 1000)
+            self.fleet.order_phones("give up")
+
+
 class BackendNetwork(Lane):
     rest_s = (2, 6)
 
@@ -242,7 +359,11 @@ class Gates(Lane):
     rest_s = (1.5, 4)
 
     def deck(self):
-        return [*((self.restart, action, disk) for action in ("kill", "stop") for disk in DISKS), (self.freeze,)]
+        return [*((self.restart, action, disk) for action in ("kill", "stop") for disk in DISKS), (self.freeze,),
+                (self.starve,)]
+
+    def starve(self):
+        self.fleet.spell("starve", self.gate(), self.seconds(1, 4), cpu=STARVED_CPU)
 
     def gate(self):
         return self.node().replace("backend", "gate")
@@ -254,14 +375,12 @@ class Gates(Lane):
         self.fleet.spell("pause", self.gate(), self.seconds(0.3, 4))
 
 
-class MindfulGates(Gates):
-    """These never lose their state, so nothing excuses the loss of a handshake. Some outlast a flooded kernel's 7 s."""
-
+class AbsentGates(Gates):
     def deck(self):
-        return [(self.restart, "kill", "kept"), (self.restart, "stop", "kept"), (self.freeze,), (self.stay_down,)]
+        return [*super().deck(), (self.stay_down,)]
 
     def stay_down(self):
-        self.fleet.outage("kill", self.gate(), self.seconds(6, 9))
+        self.fleet.outage("kill", self.gate(), self.seconds(6, 9), self.random.choice(DISKS))
 
 
 class HarriedGates(Gates):
@@ -329,8 +448,10 @@ class Storm(Weather):
 def every_kind(fleet, options, backends, balancers):
     control, network = ControlPlane(fleet, options, backends[:1]), BalancerNetwork(fleet, options, balancers[:2])
     return [control, network, BalancerLives(fleet, options, balancers[2:], needs=(control, network)),
-            Drains(fleet, options, backends[1:3]), Membership(fleet, options, backends[3:4]),
-            BackendFaults(fleet, options, backends[4:7]), Weather(fleet, options), Gates(fleet, options, backends[:1])]
+            Drains(fleet, options, backends[1:2]), StaleWord(fleet, options, backends[2:3], needs=(control,)),
+            Membership(fleet, options, backends[3:4]), BackendFaults(fleet, options, backends[4:6]),
+            Ailments(fleet, options, backends[6:7]), Weather(fleet, options), Gates(fleet, options, backends[:1]),
+            Settings(fleet, options)]
 
 
 def gates_alone(fleet, options, backends, _):
@@ -340,8 +461,8 @@ def gates_alone(fleet, options, backends, _):
 
 
 def handshakes_in_floods(fleet, options, backends, _):
-    """SYN floods keep the kernels crowded while gates fail, and drains send a repeated SYN elsewhere."""
-    return [*(MindfulGates(fleet, options, backends[first:first + 2], twin=first) for first in (0, 2)),
+    """SYN floods go on while gates fail, and drains send a repeated SYN elsewhere."""
+    return [*(AbsentGates(fleet, options, backends[first:first + 2], twin=first) for first in (0, 2)),
             Gates(fleet, options, backends[4:6]), Drains(fleet, options, backends[6:7]), Storm(fleet, options)]
 
 
@@ -352,7 +473,16 @@ def working_day(fleet, options, backends, balancers):
             Patches(fleet, options, balancers), Weather(fleet, options)]
 
 
-PLANS = {"all": every_kind, "gates": gates_alone, "floods": handshakes_in_floods, "deploys": working_day}
+def stale_knowledge(fleet, options, backends, balancers):
+    """Nodes miss changes, hosts reboot and servers ail. No flood comes, so phones without stamps must be reset too."""
+    control, network = SplitControl(fleet, options, backends[:1]), BalancerNetwork(fleet, options, balancers)
+    return [control, network, StaleWord(fleet, options, backends[1:3], needs=(control,)),
+            Reboots(fleet, options, backends[3:4], needs=(network,)), BackendFaults(fleet, options, backends[4:5]),
+            Ailments(fleet, options, backends[5:7]), FairWeather(fleet, options), Settings(fleet, options)]
+
+
+PLANS = {"all": every_kind, "gates": gates_alone, "floods": handshakes_in_floods, "deploys": working_day,
+         "stale": stale_knowledge}
 
 
 def play(fleet, options):

@@ -21,6 +21,7 @@ ALL_BALANCERS, CONTROLLERS = f"balancer:0-{SPARE_BALANCER}", "control:0-2"
 WEIGHTS = (1, 2)
 DRAIN_DEADLINE_S = 8
 PATIENCE_S = 120
+SECOND_PORT = 5223
 
 
 def address_of(node):
@@ -49,6 +50,7 @@ class Fleet:
         self.dir, self.diaries = folder / "lab", folder / "diaries"
         self.diaries.mkdir(parents=True)
         self.diary = Diary(self.diaries / "operator.jsonl")
+        self.chat_phones = []
 
     def command(self, verb, *words):
         return [str(word) for word in (LAB, verb, "--dir", self.dir, *words)]
@@ -90,6 +92,32 @@ class Fleet:
         with self.fault(action, target, for_s=round(seconds, 2), **keys):
             time.sleep(seconds)
 
+    def shell(self, node, script):
+        return subprocess.run(self.command("exec", node, "--", "sh", "-ec", script), capture_output=True, text=True,
+                              check=True).stdout
+
+    @contextmanager
+    def mishap(self, action, target, node, cause, cure):
+        """A fault that the lab does not offer, made and undone by scripts on one of its nodes."""
+        began, keys = now(), {}
+        self.shell(node, cause)
+        in_force = now()
+        try:
+            yield keys
+        finally:
+            keys["back"] = now()
+            self.shell(node, cure)
+            self.diary.write("fault", in_force, now(), action, target, keys, at=began)
+
+    def order_phones(self, order):
+        for each in self.chat_phones:
+            os.write(each.stdin.fileno(), f"{order}\n".encode())
+
+    def configure(self, flag, value):
+        asked = now()
+        answer = persist(lambda: self.hover("settings", flag, value), f"settings {flag}")
+        self.diary.write("configured", now(), flag, value, answer["version"]["counter"], at=asked)
+
     def attempt(self, *words, timeout=PATIENCE_S):
         done = subprocess.run(self.command("exec", "operator", "--", "timeout", timeout, "hover", *words, "--json"),
                               capture_output=True, text=True)
@@ -120,6 +148,6 @@ class Fleet:
         def whole():
             asked, status = now(), self.hover("status")
             if status and not status["stale"] and all(each["up"] and each["ready"] for each in status["controllers"]):
-                self.diary.write("listed", now(), status["backends"], at=asked)
+                self.diary.write("listed", now(), status["backends"], status["settings"], at=asked)
                 return status
         return persist(whole, "three ready controllers")

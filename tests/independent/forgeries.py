@@ -1,12 +1,13 @@
 """For each check, a small lie to add to a clean record. Each rebinds fields of a shallow copy, and alters nothing."""
 
+from collections import Counter
 from dataclasses import replace
 from math import inf
 from types import SimpleNamespace
 
 from . import audit, checks, packet_checks, stream_checks
 from .fleet import address_of
-from .record import Fault, Foreign
+from .record import Closure, Fault, Foreign
 from .tap import ACK, RST, SYN, Segment
 from .trace import Sighting
 
@@ -70,7 +71,8 @@ def accept_while_draining(record):
 
 
 def outlive_deadline(record):
-    record.acceptances = {key: replace(each, released=each.released + 16) for key, each in record.acceptances.items()}
+    call, at = survivor(record), record.end
+    record.closures, record.end = [Closure(call.backend, at, at + 1, at + 1, inf, inf)], at + 16.1
 
 
 def return_early(record):
@@ -82,7 +84,33 @@ def stray(record):
 
 
 def reset_after_crash(record):
-    alter(record, victim(record), how="ECONNRESET", ended=record.end)
+    call, at = survivor(record), record.end
+    record.faults = [Fault(at, at, at + 5, "kill", call.backend, {"back": at + 5})]
+    alter(record, call, how="ECONNRESET", ended=at + 4)
+
+
+def close_quietly(record):
+    call = survivor(record)
+    alter(record, call, acceptances=[replace(call.acceptances[0], released=call.answers[-1][0])])
+
+
+def offer_while_frozen(record):
+    call, at = survivor(record), record.end
+    record.faults = [Fault(at, at, at + 4, "freeze", call.backend, {"back": at + 4})]
+    alter(record, call, offers=[(at + 2.1, call.acceptances[0].server)])
+
+
+def answer_on_a_removed_port(record):
+    alter(record, survivor(record), manner="shut port")
+
+
+def hang_after_a_reboot(record):
+    call, at = survivor(record), record.end
+    segment = Segment(call.phone, ACK, 1, 0, b"", 0, 0)
+    record.faults, record.end = [Fault(at, at, at + 1, "kill", call.backend, {"back": at + 1})], at + 10
+    record.sightings = {call.phone: [Sighting(at + 5, place, node, False, segment, "")
+                                     for place, node in (("phone", "phone"), ("balancer", "balancer:0"))]}
+    record.calls = {"forged": call}
 
 
 def lose_weights(record):
@@ -106,9 +134,9 @@ def stop_when_cut_off(record):
     record.faults = [Fault(record.end, record.end, record.end + 4, "partition", "balancer:0", keys)]
 
 
-def starve_the_light(record):
-    record.calls = {key: call for key, call in record.calls.items() if call.backend is None or key[1] % 3
-                    or int(call.backend.split(":")[1]) % 2}
+def starve_the_busiest(record):
+    [(busiest, _)] = Counter(call.backend for call in record.calls.values()).most_common(1)
+    record.calls = {key: call for key, call in record.calls.items() if call.backend != busiest or key[1] % 2}
 
 
 def steer_to_the_dead(record):
@@ -147,24 +175,28 @@ def swallow_a_reset(record):
 
 def lose_a_try(record):
     call, at = survivor(record), record.end + 5
-    segment = Segment(call.phone, ACK, 1, 0, b"", 0, 0)
+    segment = Segment(call.phone, ACK, 1, 1, b"", 0, 0)
     record.end += 10
     record.sightings = {call.phone: [Sighting(at, "balancer", "balancer:0", False, segment, "")]}
-    record.calls = {"forged": replace(call, sent=[(at, "")], answers=[(at + 4, "")])}
+    record.calls = {"forged": replace(call, sent=[(at, "")], answers=[(at + 4, "")], first_numbers={ELSEWHERE: 0})}
 
 
 def ignore_an_ack(record):
     call, at = survivor(record), record.end + 5
     offer, ack = Segment(call.phone, SYN | ACK, 0, 0, b"", 1, 0), Segment(call.phone, ACK, 0, 1, b"", 1, 0)
     record.end += 10
-    record.sightings = {call.phone: [Sighting(at, "kernel", call.acceptances[0].server, each is offer, each, "")
-                                     for each in (offer, ack)]}
-    record.calls = {"forged": replace(call, acceptances=[])}
+    record.sightings = {call.phone: [Sighting(at, place, call.acceptances[0].server, each is offer, each, "")
+                                     for place, each in (("host", offer), ("kernel", ack))]}
+    record.calls = {"forged": replace(call, acceptances=[], first_numbers={ELSEWHERE: 0})}
 
 
 def reset_a_fake_flow(record):
     segment = Segment("192.0.2.1 1", RST, 0, 0, b"", 0, 0)
     record.sightings = SimpleNamespace(of_fake_phones=lambda: [[Sighting(0, "host", ELSEWHERE, True, segment, "")]])
+
+
+def repeat_freely(record):
+    record.repeats = {"backend:0": [record.end + 5] * 521}
 
 
 def turn_back_the_clock(record):
@@ -177,7 +209,7 @@ def wait_for_the_gate(record):
     call = next(call for call in record.calls.values() if call.node == "phone" and call.answers and call.how == "open"
                 and record.protected_until(call) == inf)
     at = record.end + 3
-    record.options = {"engine": "xdp", "stamps": "on"}
+    record.options = {"stamps": "on"}
     record.faults = [Fault(at, at, at + 3, "pause", call.backend.replace("backend", "gate"), {"for_s": 3})]
     alter(record, call, sent=[(0, ""), (at + 1, "")], answers=[(0, ""), (at + 3.1, "")])
 
@@ -199,6 +231,7 @@ FORGERIES = {
     packet_checks.tries_are_lost_only_to_faults: lose_a_try,
     packet_checks.heard_handshakes_finish: ignore_an_ack,
     packet_checks.floods_draw_little: reset_a_fake_flow,
+    packet_checks.repeats_keep_their_budget: repeat_freely,
     checks.connections_stay: reset,
     checks.bytes_are_right: answer_twice,
     checks.waits_are_short: answer_late,
@@ -206,11 +239,15 @@ FORGERIES = {
     checks.draining_gets_nothing_new: accept_while_draining,
     checks.drains_end: outlive_deadline,
     checks.crashes_leave_no_strays: stray,
-    checks.crashes_cause_no_resets: reset_after_crash,
+    checks.silence_resets_nobody: reset_after_crash,
+    checks.servers_keep_connections: close_quietly,
+    checks.ailing_backends_are_left_out: offer_while_frozen,
+    checks.settings_take_effect: answer_on_a_removed_port,
+    packet_checks.gone_connections_are_reset: hang_after_a_reboot,
     checks.changes_last: lose_weights,
     checks.changes_spread: lag_behind,
     checks.cut_off_balancers_forward: stop_when_cut_off,
-    checks.shares_are_fair: starve_the_light,
+    checks.shares_are_fair: starve_the_busiest,
     checks.silent_gates_are_left_out: steer_to_the_dead,
     checks.phones_connect: refuse_some,
     stream_checks.streams_are_whole: drop_a_read,

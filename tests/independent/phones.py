@@ -1,6 +1,7 @@
 """Phones that record all they send and get back, and judge nothing. Usage: phones FOLDER SEED LOAD
 
-A line on standard input starts the final check: every open connection sends one more message. Its end ends the program.
+Standard input gives orders: `open` and `shut` call the second port, which is meant to be so; `give up` ends those calls
+that have not connected; and at `final` every open connection sends one more message. Its end ends the program.
 """
 
 import errno
@@ -13,6 +14,7 @@ import sys
 from dataclasses import dataclass
 
 from .diary import Diary, allow_many_sockets, now
+from .fleet import SECOND_PORT
 from .terms import terms_of, vary_terms
 
 # Of each of the two programs, at a load of 1.
@@ -22,6 +24,7 @@ BRIEF_PER_S = 250
 MESSAGES_PER_S = 600
 
 MOST_UNANSWERED = 4
+SECOND_PORT_CALLS = 20
 TCP_REPAIR = 19
 ESTABLISHED = b"\1"
 FIRST_ADDRESS = {"phone": 0x64400002, "phone-no-timestamps": 0x64401002}
@@ -62,7 +65,7 @@ class Phones:
             address += int(ipaddress.ip_address("2001:db8:1::"))
         return str(ipaddress.ip_address(address)), 10000 + row
 
-    def dial(self, manner, source=None):
+    def dial(self, manner, source=None, port=None):
         self.dialled += 1
         source = source or self.fresh_source()
         family, service = (socket.AF_INET6, "HOVER_VIP6") if ":" in source[0] else (socket.AF_INET, "HOVER_VIP4")
@@ -72,7 +75,7 @@ class Phones:
         vary_terms(call.socket, self.random)
         call.socket.bind(source)
         self.diary.write("dialled", call.number, f"{source[0]} {source[1]}", manner)
-        call.socket.connect_ex((os.environ[service], int(os.environ["HOVER_PORT"])))
+        call.socket.connect_ex((os.environ[service], port or int(os.environ["HOVER_PORT"])))
         self.calls.add(call)
         self.selector.register(call.socket, selectors.EVENT_WRITE, call)
 
@@ -150,6 +153,16 @@ class Phones:
             self.send(call)
         self.diary.write("final")
 
+    def obey(self, order):
+        if order == "final":
+            self.begin_final_check()
+        elif order == "give up":
+            for call in [call for call in self.calls if call.manner.endswith("port") and not call.connected]:
+                self.end(call, "gave up")
+        else:
+            for _ in range(SECOND_PORT_CALLS):
+                self.dial(f"{order} port", port=SECOND_PORT)
+
     def run(self):
         for _ in range(int(HELD_AT_START * self.load)):
             self.dial_held()
@@ -161,9 +174,10 @@ class Phones:
                 if key.data in self.calls:
                     (self.receive if key.data.connected else self.finish_handshake)(key.data)
                 elif not key.data:
-                    if not sys.stdin.readline():
+                    if not (order := os.read(sys.stdin.fileno(), 4096).decode()):
                         return self.diary.flush()
-                    self.begin_final_check()
+                    for line in order.splitlines():
+                        self.obey(line)
             turn = now()
             for act, rate in rates.items():
                 due[act] = max(due[act], turn - 0.25)  # What a stalled machine missed is not made up in one burst.

@@ -1,6 +1,7 @@
 """Reads the diaries and joins them: which server had which call, and what was done to it when."""
 
 import json
+import re
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 from functools import cache
@@ -10,10 +11,11 @@ from .fleet import ALL_BALANCERS, CONTROLLERS, DRAIN_DEADLINE_S, SPARE_BACKEND
 from .terms import Terms
 from .trace import Sightings
 
-FLOODED_S, LAST_TRY_S = 7, 5
+AILMENTS = ("freeze", "firewall", "block")
 
 Change = namedtuple("Change", "asked acknowledged op backend extra answer")
-Listing = namedtuple("Listing", "asked answered backends")
+Listing = namedtuple("Listing", "asked answered backends settings")
+Setting = namedtuple("Setting", "asked acknowledged flag value counter")
 Foreign = namedtuple("Foreign", "at server phone depth flags size sequence")
 # A backend is closed to new connections from `shut` until `reopening` is asked for; `reopened` is its acknowledgement.
 Closure = namedtuple("Closure", "backend shut deadline latest_deadline reopening reopened")
@@ -77,7 +79,7 @@ class Call:
     answers: list = field(default_factory=list)
     partial: str = ""
     acceptances: list = field(default_factory=list)
-    offers: list = field(default_factory=list)  # Of (time, server): each SYN that reached a kernel.
+    offers: list = field(default_factory=list)  # Of (time, server): each SYN-ACK, but for repeats.
     first_numbers: dict = field(default_factory=dict)  # The sequence number of its SYN, at each server.
     name: str = ""
     parts: tuple = ()  # A stream's script: the phone's part, then the server's.
@@ -117,7 +119,9 @@ class Record:
         self.faults, self.changes, self.listings, self.stalls, self.foreign, self.waits = [], [], [], [], [], []
         self.forwarded, self.finals, self.log = defaultdict(list), {}, []
         self.unmatched, self.offers, self.locks, self.end = [], [], [], 0
-        self.steered, self.cookies, self.missed, self.overflows = [], defaultdict(list), 0, []
+        self.steered, self.settings, self.missed, self.overflows, self.costs = [], [], 0, [], {}
+        self.repeats = defaultdict(list)  # When each backend sent a fake flow its SYN-ACK again.
+        self.switched_off = inf  # The phones' programs end after the audit, and that closes their connections.
         self.options, self.audit, self.losses, self.backwards, self.switches = {}, {}, defaultdict(list), [], []
 
     def update(self):
@@ -208,8 +212,8 @@ class Record:
     def on_switched(self, _, at, value):
         self.switches.append((at, value))
 
-    def on_audit(self, _, __, audit):
-        self.audit = audit
+    def on_audit(self, _, at, audit):
+        self.audit, self.switched_off = audit, at
 
     def on_options(self, _, __, options):
         self.options = options
@@ -224,11 +228,11 @@ class Record:
     def on_offered(self, server, at, phone, sequence):
         self.offers.append((at, server, phone, sequence))
 
+    def on_repeated(self, server, at):
+        self.repeats[server.split("@")[0]].append(at)
+
     def on_steered(self, server, at, balancer):
         self.steered.append((at, server.split("@")[0], balancer))
-
-    def on_cookies(self, server, at, until):
-        self.cookies[server.split("@")[0]].append((at, until))
 
     def on_missed(self, _, __, packets):
         self.missed += packets
@@ -243,10 +247,19 @@ class Record:
         self.foreign.append(Foreign(at, server, *fields))
 
     def on_fault(self, _, *fields):
-        self.faults.append(Fault(*fields))
+        fault = Fault(*fields)
+        if fault.action == "partition":  # The lab heals it on time, even if its episode goes on.
+            fault = fault._replace(ended=min(fault.ended, fault.in_force + fault.keys["for_s"] + 0.05))
+        self.faults.append(fault)
 
     def on_change(self, _, *fields):
         self.changes.append(Change(*fields))
+
+    def on_configured(self, _, *fields):
+        self.settings.append(Setting(*fields))
+
+    def on_costs(self, _, __, costs):
+        self.costs = costs
 
     def on_listed(self, _, *fields):
         self.listings.append(Listing(*fields))
@@ -266,9 +279,6 @@ class Record:
     def on_log(self, _, at, entries):
         self.log = entries
 
-    def on_probed(self, *_):
-        """Only for whoever reads the diary."""
-
     def on_over(self, *_):
         """Marks how long the final check waited."""
 
@@ -281,24 +291,44 @@ class Record:
 
     def out_of_reach(self, change):
         """Whether a gate did not confirm a drain, and a fault kept it from the controllers. Their word will not do."""
-        cuts = [fault for fault in self.faults if fault.hits(change.backend) and fault.keys.get("from_") == CONTROLLERS]
+        cuts = [fault for fault in self.faults
+                if fault.hits(change.backend) and CONTROLLERS in fault.keys.get("from_", "")]
         return change.answer["unconfirmed"] and any(
             fault.overlaps(change.asked - 1, change.acknowledged) for fault in self.halts(change.backend) + cuts)
+
+    def setting(self, flag, first, start, end):
+        """The values that a setting may have had between two times."""
+        changes = [each for each in self.settings if each.flag == flag]
+        settled = [first, *(each.value for each in changes if each.acknowledged < start)][-1]
+        return [settled, *(each.value for each in changes if each.asked < end and start <= each.acknowledged)]
+
+    def without_quorum(self, backend):
+        """The spans in which a fault certainly kept its gate from a quorum: two controllers down, or no path."""
+        return [(fault.in_force, fault.keys["back"] if fault.action == "kill" else fault.began + fault.keys["for_s"])
+                for fault in self.faults if fault.action == "kill" and re.fullmatch(r"control:.-.", fault.target)
+                or fault.hits(backend) and fault.keys.get("from_") == f"{CONTROLLERS},{ALL_BALANCERS}"]
+
+    def earliest_close(self, backend, deadline):
+        return max([deadline, *(end for start, end in self.without_quorum(backend) if start < deadline < end)])
 
     def find_closures(self):
         spare = f"backend:{SPARE_BACKEND}"
         for change in [Change(0, 0, "remove", spare, ["--force"], {"unconfirmed": []}), *self.changes]:
             if change.op in ("drain", "remove"):
-                ends = [(each.asked, each.acknowledged) for each in self.changes if each.asked > change.asked
-                        and each.backend == change.backend and each.op in ("add", "undrain")]
-                forced = "--force" in change.extra
-                grace, deadline = 3 if forced or self.out_of_reach(change) else 0, 0 if forced else DRAIN_DEADLINE_S
-                yield Closure(change.backend, change.acknowledged + grace, change.asked + deadline,
-                              inf if forced else change.acknowledged + deadline, *min(ends, default=(inf, inf)))
+                end = min(((each.asked, each.acknowledged) for each in self.changes if each.asked > change.asked
+                           and each.backend == change.backend and each.op in ("add", "undrain")), default=(inf, inf))
+                if "--force" in change.extra:
+                    yield Closure(change.backend, change.acknowledged + 3, change.asked, inf, *end)
+                    continue
+                lengths = [int(change.extra[-1])] if change.extra else self.setting(
+                    "--drain-deadline-s", DRAIN_DEADLINE_S, change.asked, change.acknowledged)
+                yield Closure(change.backend, change.acknowledged + (3 if self.out_of_reach(change) else 0),
+                              self.earliest_close(change.backend, change.asked + min(lengths)),
+                              change.acknowledged + max(lengths), *end)
 
     def until_started(self, fault):
-        """A gate cannot open its device while the kernel's network lock is held, so a kill lasts until it is free."""
-        for at, until in self.locks if fault.action in ("kill", "stop") else ():
+        """No node can attach its programs while the kernel's network lock is held, so a kill lasts until it is free."""
+        for at, until in self.locks if fault.action in ("kill", "crash", "stop") else ():
             if at - 0.25 < fault.ended < until:
                 fault = fault._replace(ended=until)
         return fault
@@ -310,8 +340,18 @@ class Record:
                 if fault.action in ("kill", "stop", "pause") and (fault.hits(backend) or fault.hits(gate))]
 
     def outages(self, backend):
-        return self.halts(backend) + [fault for fault in self.faults
-                                      if fault.keys.get("from_") == ALL_BALANCERS and fault.hits(backend)]
+        """Those, and the faults that kept phones from its server in some other way."""
+        return self.halts(backend) + [fault for fault in self.faults if fault.hits(backend) and (
+            fault.action in AILMENTS or ALL_BALANCERS in fault.keys.get("from_", ""))]
+
+    def cuts_with_controllers(self, backend):
+        """The partitions that kept it from the controllers and from some balancers at once."""
+        return [fault for fault in self.faults
+                if fault.hits(backend) and fault.keys.get("from_", "").startswith(f"{CONTROLLERS},balancer")]
+
+    def starvations(self, backend):
+        gate = backend.replace("backend", "gate")
+        return [fault for fault in self.faults if fault.action == "starve" and fault.hits(gate)]
 
     def lost(self, call, start, end):
         """Whether the radio lost one of this call's packets meanwhile, or one that was then on its way."""
@@ -324,7 +364,7 @@ class Record:
             if fault.action == "kill" and fault.target.startswith("backend:"):
                 if any(backend == fault.target and at < fault.in_force for at, backend in homes):
                     return fault
-                # A host may die between its kernel's SYN-ACK and its tap's note of the SYN.
+                # A host may die between its SYN-ACK and its tap's note of it.
                 if not homes and call.dialled < fault.in_force and fault.began - call.connected < 1:
                     return fault
         return None
@@ -341,41 +381,7 @@ class Record:
         for at, backend in call.homes():
             ends += [closure.deadline for closure in self.closures if closure.backend == backend
                      and closure.deadline < closure.reopened and at < closure.reopening]
-        return min(*ends, self.cookie_lost(call), self.forgotten(call))
-
-    def cookie_lost(self, call):
-        """When an unfinished handshake went with its gate's state, if the kernel was answering with cookies."""
-        return min((fault.began for at, backend in (() if call.acceptances else call.homes())
-                    if any(start - 0.1 < at < end for start, end in self.cookies[backend])
-                    for fault in self.outages(backend) if fault.lost_state and at < fault.in_force), default=inf)
-
-    def forgotten(self, call):
-        """When a dragged handshake was left with neither a flooded kernel's memory of it nor its gate's."""
-        if not self.held_back(call):
-            return inf
-        began, backend = call.homes()[0]
-        losses = [fault.began for fault in self.outages(backend) if fault.lost_state and began < fault.ended]
-        return max(self.crowded_out(call), min(losses, default=inf))
-
-    def held_back(self, call):
-        """Whether the radio, or the radio and then an outage, left a dragged handshake no try in a flood's 7 s."""
-        if not call.manner.startswith("dragged") or not call.homes():
-            return False
-        (began, backend), unmuted = call.homes()[0], call.unmuted or inf
-        return unmuted > began + LAST_TRY_S or any(
-            fault.overlaps(unmuted, began + FLOODED_S) for fault in self.outages(backend))
-
-    def crowded_out(self, call):
-        """When a flooded kernel gave this handshake up, having had no ACK for 7 s or more."""
-        if call.acceptances or not call.homes():
-            return inf
-        began = call.homes()[0][0]
-        unheard_until = max(began + FLOODED_S + 1, call.unmuted or 0)
-        floods = [fault.began for fault in self.faults
-                  if fault.keys.get("kind") == "syn" and fault.overlaps(began - FLOODED_S, unheard_until)]
-        heard = any(each.phone == call.phone and each.depth == "kernel" and began < each.at < began + FLOODED_S
-                    for each in self.foreign if floods)
-        return max(began + FLOODED_S, min(floods)) if floods and not heard else inf
+        return min(ends)
 
     def awaited(self):
         """The calls that still owe the final check an answer."""

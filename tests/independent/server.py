@@ -10,16 +10,19 @@ import selectors
 import socket
 import sys
 import threading
+from pathlib import Path
 
 from . import capture, stream
 from .diary import Diary, allow_many_sockets, now
-from .tap import Tap
+from .fleet import SECOND_PORT
+from .host_tap import HostTap
 from .terms import terms_of
 
 
-def cookies_sent():
-    with open("/proc/net/netstat") as file:
-        return int(dict(zip(next(file).split(), next(file).split()))["SyncookiesSent"])
+def listen(port):
+    listener = socket.create_server(("::", port), family=socket.AF_INET6, backlog=4096, dualstack_ipv6=True)
+    listener.setblocking(False)
+    return listener
 
 
 class Server:
@@ -29,31 +32,27 @@ class Server:
         self.name = f"{os.environ['HOVER_NODE']}@{int(now() * 1000)}"
         self.diary = Diary(f"{folder}/{self.name}.jsonl")
         self.known = set()
-        self.tap = Tap(self.diary, self.known)
+        self.tap = HostTap(folder, self.name, self.diary, self.known)
         capture.start(folder, self.name)
-        self.listener = socket.create_server(("::", int(os.environ["HOVER_PORT"])), family=socket.AF_INET6,
-                                             backlog=4096, dualstack_ipv6=True)
-        self.listener.setblocking(False)
+        Path(folder, f"{os.environ['HOVER_NODE']}.pid").write_text(str(os.getpid()))
         self.selector = selectors.DefaultSelector()
-        self.selector.register(self.listener, selectors.EVENT_READ)
+        for port in (int(os.environ["HOVER_PORT"]), SECOND_PORT):
+            self.selector.register(listen(port), selectors.EVENT_READ)
         self.accepted = 0
-        self.cookies, self.cookies_counted = cookies_sent(), now()
         self.loop, self.streams = asyncio.new_event_loop(), []
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
-    def note_cookies(self):
-        counted, cookies = now(), cookies_sent()
-        if cookies > self.cookies:
-            self.diary.write("cookies", now(), at=self.cookies_counted)
-        self.cookies, self.cookies_counted = cookies, counted
-
-    def accept(self):
+    def accept(self, listener):
         while True:
             try:
-                peer, (address, port, *_) = self.listener.accept()
+                peer, (address, port, *_) = listener.accept()
             except BlockingIOError:
                 break
-            phone = f"{address.removeprefix('::ffff:')} {port}"
+            address = address.removeprefix("::ffff:")
+            if address in (os.environ["HOVER_VIP4"], os.environ["HOVER_VIP6"]):
+                peer.close()  # The gate's check of a busy server.
+                continue
+            phone = f"{address} {port}"
             self.accepted += 1
             self.known.add(phone)
             self.diary.write("accepted", self.accepted, phone, terms_of(peer))
@@ -86,11 +85,10 @@ class Server:
                 if key.data:
                     self.answer(key.fileobj, *key.data)
                 else:
-                    self.accept()
+                    self.accept(key.fileobj)
             if now() > next_look:
                 next_look = now() + 0.02
                 self.tap.read()
-                self.note_cookies()
                 self.diary.flush()
 
 

@@ -9,11 +9,12 @@ from .tap import ACK, FIN, RST, SYN, timestamps_in
 MARGIN_S = 2
 FLAGS = "FSRP."
 KEPT_OF_A_RUN = 5
+UNTOLD = ("back", "for_s", "counted_from", "late_syns")
 ANSWERS = {0: "not mine", 1: "a handshake of mine", 2: "mine"}
 
 
 def name_fault(fault):
-    keys = "".join(f" {key.rstrip('_')}={value}" for key, value in fault.keys.items() if key not in ("back", "for_s"))
+    keys = "".join(f" {key.rstrip('_')}={value}" for key, value in fault.keys.items() if key not in UNTOLD)
     return f"{fault.action} {fault.target}".strip() + keys
 
 
@@ -63,7 +64,7 @@ def packet_lines(record, call):
         way = " > ".join(name_hop(hop, journey.at) for hop in journey.hops)
         if journey.hops[0].place == "kernel" and not journey.to_phone:
             way = f"its gate > {way}"
-        segment = name_segment(journey.last.segment, first_numbers, journey.to_phone)
+        segment = name_segment(journey.as_sent, first_numbers, journey.to_phone)
         yield (journey.at, f"{'<' if journey.to_phone else '>'} {segment}: {way}{fate(record, call, journey)}",
                journey.arrived and not journey.segment.flags & (SYN | FIN | RST))
 
@@ -79,13 +80,14 @@ def own_events(call):
 def surroundings(record, call):
     backends = call.offered_to
     balancers = {each.node for each in packets_of(record, call) if each.place == "balancer"}
-    faults = [fault for backend in backends for fault in record.outages(backend)] + [
+    faults = [fault for backend in backends for fault in record.outages(backend) + record.starvations(backend)] + [
         fault for fault in record.faults if not fault.target or any(
             fault.hits(each) or cuts(fault, each) for each in balancers)]
     for fault in faults:
         yield fault.began, f"FAULT until {fault.ended:.3f}: {name_fault(fault)}"
     yield from ((each.asked, f"CHANGE acknowledged at {each.acknowledged:.3f}: {each.op} {each.backend} {each.extra}")
                 for each in record.changes if each.backend in backends)
+    yield from ((each.asked, f"SETTINGS {each.flag} {each.value}") for each in record.settings)
     yield from ((at, f"STAMPS {value}") for at, value in record.switches)
     yield from ((at, f"STALL of the machine until {until:.3f}") for at, until in record.stalls)
 

@@ -9,8 +9,6 @@ from .breach import Breach
 from .checks import LONGEST_WAIT_S, NAMES
 from .stream import content
 
-SETTLED_S = 2
-
 
 def streams(record):
     return [call for call in record.calls.values() if call.parts and call.acceptances]
@@ -120,8 +118,8 @@ def waits_end_with_outages(record, seen):
 
 
 def kernel_passes_without_gate(record, seen):
-    """With `--interface`, settled connections go on while their gate is down. A lookup cannot, so most must."""
-    if record.options["engine"] != "xdp" or record.options["stamps"] != "on":
+    """Stamped connections go on while their gate's process is down. Other faults delay some, so most must."""
+    if record.options["stamps"] != "on":
         return
     asked = answered = 0
     for backend in NAMES:
@@ -130,9 +128,10 @@ def kernel_passes_without_gate(record, seen):
                  if call.backend == backend and call.node == "phone" and call.answers]
         for fault in (fault for fault in outages if fault.target.startswith("gate:")):
             back = fault.keys.get("back") or fault.began + fault.keys["for_s"]
-            last = max((each.ended for each in outages if each.began < fault.began), default=0)
+            if any(each.overlaps(fault.began, back) for each in outages if each.target == backend):
+                continue
             for call in calls:
-                if max(last, call.answers[0][0]) + SETTLED_S < fault.began and record.protected_until(call) > back:
+                if call.answers[0][0] < fault.began and record.protected_until(call) > back:
                     waits = [end for _, start, end in message_waits(call, inf) if fault.in_force < start < back - 1]
                     asked, answered = asked + len(waits), answered + sum(end < back for end in waits)
     seen["messages sent to a gate that was down"], seen["of those, answered before it was back"] = asked, answered

@@ -15,6 +15,10 @@ EVIDENCE = ["calls during a drain", "closed at a deadline", "calls that sent aft
             "changes seen in force at a balancer", "shares judged", "balancers cut off", "connections explained",
             "drains waited for", "tries lost in long waits", "fake flows", "handshakes whose terms were compared",
             "late handshakes that were heard", "reset by its server", "reset by its phone", "reset by a deadline",
+            "deadlines that passed without a quorum", "undrains that a gate could not hear", "ailments: freeze",
+            "ailments: firewall", "ailments: block", "packets after a reboot, with a stamp",
+            "calls to the second port when open", "calls to the second port when shut",
+            "messages sent to a gate that was down", "SYN-ACKs repeated to fake flows",
             "streams to their end: through a gate's outage", "streams to their end: on a reused port",
             "streams to their end: dragged", *(f"streams to their end: {manner}" for manner in MANNERS[:6]),
             *(f"kept to the end: {manner} IPv{version} {node}" for manner in ("busy", "silent") for version in (4, 6)

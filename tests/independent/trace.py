@@ -12,11 +12,11 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from .capture import FRAME, LOSING, PACKET_OFFSET
-from .tap import DATA_PORT, FIN, PHONES, Segment, segment_of
+from .tap import DATA_PORT, FIN, PHONES, SYN, Segment, segment_of
 
 SERVICE = (ipaddress.ip_address("203.0.113.10").packed, ipaddress.ip_address("2001:db8:5::10").packed)
 CONTROL_PORT = (6081).to_bytes(2, "big")
-POLL_ANSWER, LOOKUP, LOOKUP_ANSWER = 6, 7, 8
+CONTROL_FORMAT, POLL_ANSWER, LOOKUP, LOOKUP_ANSWER = 1, 6, 7, 8
 EVIDENCE = ("table", "tracking", "stamp", "lookup")
 MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 UDP_PAYLOAD, LABEL = 28, 12
@@ -45,9 +45,9 @@ def inner_packet(packet):
 def phone_in(packet, asked):
     """The phone's address and port, as bytes. `asked` remembers lookups, since their answers name no phone."""
     if packet[0] == 0x45 and packet[9] == socket.IPPROTO_UDP:
-        if packet[22:24] == DATA_PORT:
+        if packet[22:24] == DATA_PORT and packet[UDP_PAYLOAD] != CONTROL_FORMAT:
             packet = inner_packet(packet)
-        elif packet[22:24] == CONTROL_PORT and packet[29] == LOOKUP:
+        elif packet[22:24] in (CONTROL_PORT, DATA_PORT) and packet[29] == LOOKUP:
             return asked.setdefault(packet[70:78], packet[78:96].removeprefix(MAPPED_IPV4))
         else:
             return asked.get(packet[70:78]) if packet[29] == LOOKUP_ANSWER else None
@@ -69,7 +69,7 @@ def sighting(at, node, packet):
     place, note = "kernel" if node.startswith("backend") else node.split("@")[0], ""
     if packet[0] == 0x45 and packet[9] == socket.IPPROTO_UDP:
         source, destination, payload = packet[12:16], packet[16:20], packet[UDP_PAYLOAD:]
-        if packet[22:24] == CONTROL_PORT:
+        if payload[0] == CONTROL_FORMAT:
             return lookup_sighting(at, node, packet)
         if node == "router":
             place, node = "balancer", balancer_at(destination)
@@ -95,7 +95,8 @@ class Sightings:
         def mapped(path):
             with path.open("rb") as file:
                 return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-        return [(path.stem, mapped(path)) for path in sorted(self.folder.glob("*.frames")) if path.stat().st_size]
+        return [(path.stem.removesuffix("+kernel"), mapped(path)) for path in sorted(self.folder.glob("*.frames"))
+                if path.stat().st_size]
 
     @cached_property
     def index(self):
@@ -144,7 +145,7 @@ class Sightings:
 
 @dataclass
 class Journey:
-    """One packet's sightings. Those of a packet that a gate made, or that a kernel's shortcut sent, begin midway."""
+    """One packet's sightings. A reply leaves the kernel unseen, and so begins at its host."""
 
     segment: Segment
     to_phone: bool
@@ -160,7 +161,13 @@ class Journey:
 
     @property
     def arrived(self):
-        return self.last.place == ROUTES[self.to_phone][-1]
+        """A SYN goes no further than the gate."""
+        return self.last.place == ("host" if self.segment.flags == SYN else ROUTES[self.to_phone][-1])
+
+    @property
+    def as_sent(self):
+        """As the fleet was given it: the lab's router may take a keepalive's timestamp, and a gate rewrites one."""
+        return next((hop.segment for hop in self.hops if hop.place == "balancer"), self.segment)
 
     @property
     def is_try(self):
