@@ -175,6 +175,7 @@ void add_bench_scale(CLI::App& app, Arguments& given) {
   bench->add_option("--balancers", fleet.balancers, "Default 48")->transform(between(2, 500));
   bench->add_option("--backends", fleet.backends, "Default 1800")->transform(between(100, 16'000));
   bench->add_option("--connections", fleet.connections, "Default 9000000")->transform(between(100'000, 250'000'000));
+  bench->add_option("--threads", fleet.threads, "Of the balancer. Default 1")->transform(between(1, 16));
   bench->add_option("--roles", given.scale.roles, "Default balancer,gate,controller")
       ->delimiter(',')
       ->check(CLI::IsMember(given.scale.roles));

@@ -112,7 +112,7 @@ class Traffic {
 
 int run(const std::filesystem::path& root, const std::vector<std::string>& arguments) {
   const double share = std::stod(arguments.at(0));
-  const ScaleFleet fleet{1, 1'800, 9'000'000, static_cast<uint32_t>(std::stoi(arguments.at(1)))};
+  const ScaleFleet fleet{1, 1'800, 9'000'000, 1, static_cast<uint32_t>(std::stoi(arguments.at(1)))};
   FleetConfig config = ScaleFleet{balancers, fleet.backends, fleet.connections}.config();
   config.routers.push_back(ScaleFleet::address(Role::router, 1));
   ScaleFleet::take_addresses();

@@ -12,7 +12,6 @@
 namespace hover::lab {
 namespace {
 
-constexpr size_t thread_count = 4;
 constexpr uint64_t phone_prefix = 0xb80d0120;  // 2001:db8::/64, as an Address holds it.
 
 // What all the puppets share.
@@ -247,6 +246,7 @@ Puppets::Puppets(const ScaleFleet& fleet, Role real, const NodeKeys& keys, const
   strings.opened = fleet.connections;
   const Stage stage{fleet,   real, keys, signing, real == Role::controller ? nullptr : first_set(fleet, signing),
                     &strings};
+  const size_t thread_count = 3 + fleet.threads;
   for (size_t thread = 0; thread < thread_count; ++thread) {
     auto troupe = std::make_unique<Troupe>(stage);
     const auto cast = [&](Role part, uint32_t count) {

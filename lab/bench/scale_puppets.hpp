@@ -14,6 +14,7 @@ struct ScaleFleet {
   uint32_t balancers = 0;
   uint32_t backends = 0;
   uint64_t connections = 0;
+  uint32_t threads = 1;               // Of a real balancer.
   uint32_t claimants_per_bucket = 4;  // Gates that claim all of it, having answered a SYN there lately.
 
   // Every node but a real gate has its address on loopback. The process under test is the first of its role.

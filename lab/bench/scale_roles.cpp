@@ -7,7 +7,7 @@
 #include "fleet/text.hpp"
 #include "lab/bench/scale_subject.hpp"
 #include "lab/scenario/random.hpp"
-#include "os/udp.hpp"
+#include "os/spread_sender.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {
@@ -55,6 +55,73 @@ class Wire {
   UdpSocket listener_;
   ReceiveBatch in_;
   uint64_t waiting_ = 0;
+};
+
+// Packets of connections that the balancer has never seen, as if a peer had died: a window of them for each of its
+// threads. It forwards them to addresses that only this listens on.
+class Rescue {
+ public:
+  Rescue(const ScaleFleet& fleet, uint64_t closed) : fleet_(fleet), first_open_(closed / fleet.backends + 1) {
+    for (uint32_t i = 0; i < fleet.threads; ++i) {
+      threads_.emplace_back([this, i](const std::stop_token& stop) { feed(stop, i); });
+    }
+    threads_.emplace_back([this](const std::stop_token& stop) { collect(stop); });
+  }
+
+  [[nodiscard]] uint64_t rescued() const {
+    if (astray_ != 0) throw Error("{} packets went to a backend that does not own them", astray_.load());
+    return rescued_;
+  }
+
+ private:
+  // From several ports, as a router sends, so that all of the balancer's threads get some.
+  void feed(const std::stop_token& stop, uint32_t seed) {
+    Random random(1, seed);
+    SpreadSender out(config_.routers[0], data_port);
+    std::vector<Bytes> packets(batch_size);
+    for (Instant moved_at = now(); !stop.stop_requested();) {
+      if (waiting_ + batch_size > window_size * fleet_.threads) {
+        if (now() - moved_at > 100ms) waiting_ = 0;  // They were lost.
+        std::this_thread::sleep_for(50us);
+        continue;
+      }
+      waiting_ += batch_size;
+      for (Bytes& packet : packets) {
+        const uint64_t number = first_open_ + random.below(fleet_.connections / fleet_.backends - 2);
+        packet = build_segment(from_phone(config_, ScaleFleet::flow(random.below(fleet_.backends), number), tcp::ack));
+        out.add(config_.balancers[0], number, packet);
+      }
+      out.flush();
+      moved_at = now();
+    }
+  }
+
+  void collect(const std::stop_token& stop) {
+    Wire wire(config_.routers[0], {}, data_port);
+    const auto check = [&](Ipv4 /*source*/, ByteView bytes) {
+      Label label;
+      Packet packet;
+      const uint8_t* end = std::to_address(bytes.end());
+      const bool is_right = read_label(bytes.data(), end, label) == Drop::none &&
+                            parse(bytes.data() + label_size, end, packet) == Drop::none &&
+                            index_of(label.backend) == static_cast<uint32_t>(packet.source.tail);
+      if (!is_right) ++astray_;
+      if (label.evidence == Evidence::lookup) ++rescued_;
+    };
+    while (!stop.stop_requested()) {
+      const size_t count = wire.receive(20ms, check);
+      waiting_ -= std::min(count, waiting_.load());
+      if (count < batch_size) std::this_thread::sleep_for(100us);  // On loopback the sender pays for each waking.
+    }
+  }
+
+  ScaleFleet fleet_;
+  FleetConfig config_ = fleet_.config();
+  uint64_t first_open_;
+  std::atomic<size_t> waiting_;
+  std::atomic<uint64_t> rescued_;
+  std::atomic<uint64_t> astray_;
+  std::list<std::jthread> threads_;
 };
 
 Subject::Load churn(PuppetStrings& strings, double per_s) {
@@ -135,24 +202,13 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
   balancer.measure("deploy", churn(strings, fleet.connections_per_s()));
   balancer.measure("storm", churn(strings, storm_per_s), {{"claims", claims}});
 
-  // Packets of connections that it has never seen, as if a peer had died. It forwards to addresses that only the
-  // wire listens on.
+  {
+    const Rescue rescue(fleet, strings.closed);
+    balancer.measure("rescue", churn(strings, 0), {{"lookups", [&] { return rescue.rescued(); }}});
+  }
+
   Wire wire(config.routers[0], {}, data_port);
   Random random(1, 0);
-  uint64_t rescued = 0;
-  const auto moved_packet = [&] {
-    const uint64_t number = strings.closed / fleet.backends + 1 + random.below(fleet.connections / fleet.backends - 2);
-    return build_segment(from_phone(config, ScaleFleet::flow(random.below(fleet.backends), number), tcp::ack));
-  };
-  const auto count_rescue = [&](Ipv4 /*source*/, ByteView bytes) {
-    Label label;
-    if (read_label(bytes.data(), std::to_address(bytes.end()), label) == Drop::none &&
-        label.evidence == Evidence::lookup)
-      ++rescued;
-  };
-  balancer.measure("rescue", [&](double) { wire.exchange(config.balancers[0], data_port, moved_packet, count_rescue); },
-                   {{"lookups", [&] { return rescued; }}});
-
   uint64_t fakes = 0;
   const auto fake_packet = [&] {
     Segment fake =

@@ -16,12 +16,13 @@ double seconds_since(Instant then) { return to_seconds(now() - then); }
 
 std::string name_of(Role role) { return std::array{"balancer", "gate", "controller"}.at(static_cast<size_t>(role)); }
 
-Command command_for(Role role, const std::filesystem::path& root) {
+Command command_for(const ScaleFleet& fleet, Role role, const std::filesystem::path& root) {
   Command command{{program_path("hover"), name_of(role), "--config", root / "fleet.toml", "--address",
                    to_string(ScaleFleet::address(role)), "--state-dir", root / name_of(role)}};
   if (role == Role::controller) command.arguments.emplace_back("--bootstrap");
   if (role == Role::balancer)
-    command.arguments.insert(command.arguments.end(), {"--threads", "1", "--interface", "none"});
+    command.arguments.insert(command.arguments.end(),
+                             {"--threads", std::to_string(fleet.threads), "--interface", "none"});
   return command;
 }
 
@@ -39,7 +40,7 @@ Subject::Subject(const ScaleFleet& size, Role role, const std::filesystem::path&
       log_(root / (name_of(role) + ".log")),
       puppets_(size, role, keys, load_signing_keys(KeyFolder(config)).front()),
       started_(now()),
-      child_(start_in(host, command_for(role, root), log_)) {}
+      child_(start_in(host, command_for(size, role, root), log_)) {}
 
 Subject::~Subject() {
   child_.signal(SIGTERM);
