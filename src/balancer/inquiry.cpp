@@ -19,8 +19,9 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
       consider(view, entry.backend(), &Candidate::tracked);
   }
   if (const Verdict placed = place_syn(view.tables(), arrival); placed.next_hop) {
-    consider(view, placed.label.backend);
     ends_handshake_ = is_named(placed.label.backend);
+    // A RST may be for the loser of a race between a SYN and its copy.
+    consider(view, placed.label.backend, ends_handshake_ || packet.has(tcp::rst) ? nullptr : &Candidate::long_odds);
   }
   reopen(serial);
 }
@@ -34,11 +35,11 @@ void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
   });
 }
 
-void Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::* evidence) {
+void Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::* reason) {
   if (!view.tables().route(gate).next_hop) return;
   auto* found = std::ranges::find(candidates_, gate, &Candidate::gate);
   Candidate& candidate = found == candidates_.end() ? candidates_.emplace_back(Candidate{gate}) : *found;
-  if (evidence != nullptr) candidate.*evidence = true;
+  if (reason != nullptr) candidate.*reason = true;
 }
 
 void Inquiry::reopen(uint64_t serial) {

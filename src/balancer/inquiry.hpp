@@ -19,6 +19,7 @@ class Inquiry {
     bool asked = false;          // The question as it now stands.
     bool answered = false;
     bool half_open = false;
+    bool long_odds = false;  // Only the table points to it, and not the packet.
     // The evidence that it opened the connection.
     bool claims = false;
     bool stamped = false;
@@ -59,7 +60,7 @@ class Inquiry {
 
  private:
   // Only members are candidates.
-  void consider(const TableView& view, BackendId gate, bool Candidate::* evidence = nullptr);
+  void consider(const TableView& view, BackendId gate, bool Candidate::* reason = nullptr);
   [[nodiscard]] bool is_named(BackendId gate) const { return std::ranges::count(named_, gate) != 0; }
   [[nodiscard]] bool is_told_of_orphan(const Candidate& candidate) const;
 

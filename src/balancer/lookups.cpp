@@ -159,10 +159,14 @@ std::vector<Bytes> Lookups::release(PendingMap::iterator found) {
   return held;
 }
 
-// Asks the candidates that are new, and again those whose answer is overdue.
+// Asks the candidates that are new, and again those whose answer is overdue. A claimant is nearly always the owner, so
+// the table's choice waits for its no, or for a round.
 void Lookups::ask(Pending& pending) {
+  const auto may_yet_own = [&](const Candidate& one) { return one.claims && !one.answered && !is_silent(one.gate); };
+  const bool awaits_claimant = pending.rounds == 0 && pending.inquiry.any(may_yet_own);
   for (Candidate& candidate : pending.inquiry.candidates()) {
     if (candidate.answered || candidate.asks == Inquiry::max_asks) continue;
+    if (awaits_claimant && candidate.long_odds && !candidate.has_evidence()) continue;
     const bool is_repeat = candidate.asked;
     if (is_repeat) {
       const bool overdue = pending.rounds >= candidate.first_asked_in + rounds_until_ask.at(candidate.asks);
@@ -182,6 +186,7 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer) {
   // A SYN and its retransmission can reach two backends, so a half-open owner waits for the others' answers.
   Pending& pending = found->second;
   pending.inquiry.note(gate, answer);
+  if (pending.rounds == 0) ask(pending);
   if (!pending.inquiry.all_answered()) return;
   if (const auto owner = pending.inquiry.half_open_owner()) finish(found, owner);
 }

@@ -141,6 +141,22 @@ TEST_F(InquiryTest, ACookieWinsOnceAnEarlierConnectionsClaimantHasSaidNo) {
   EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 1);
 }
 
+TEST_F(InquiryTest, AClaimantThatOwnsItIsTheOnlyGateAsked) {
+  own(first, packet);
+  run_for(500ms);
+  send(packet);
+  EXPECT_EQ(gates[first].packets.size(), 1);
+  EXPECT_EQ(total(&ScriptedGate::asked), 1);
+}
+
+TEST_F(InquiryTest, TheTablesChoiceIsAskedAsSoonAsTheClaimantSaysNo) {
+  gates[first].claims.hold(claim_of(packet));
+  run_for(500ms);
+  own(tables_choice(packet), packet);
+  send(packet);
+  EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 1);
+}
+
 TEST_F(InquiryTest, ABareResetReachesTheTablesChoice) {
   own(first, packet);
   run_for(500ms);
