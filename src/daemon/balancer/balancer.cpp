@@ -1,10 +1,9 @@
 // Joins a Balancer to its engine, its sockets and its state folder.
 #include "balancer/balancer.hpp"
 
-#include <future>
-
 #include "daemon/balancer/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
+#include "daemon/balancer/send_crew.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
@@ -61,26 +60,6 @@ class TableBuilder {
   }};
 };
 
-// Sends control messages in order. A starting balancer asks for every page of every gate's claims, and sending is a
-// third of that work, so then a large batch leaves on another thread while the answers to the last one are taken in.
-class MessageSender {
- public:
-  explicit MessageSender(int socket) : out_(socket) {}
-
-  void send(std::vector<Datagram> datagrams, bool catching_up) {
-    if (datagrams.empty()) return;
-    if (sending_.valid()) sending_.get();
-    if (!catching_up || datagrams.size() < batch_size / 2) return out_.send(datagrams);
-    batch_ = std::move(datagrams);
-    sending_ = std::async(std::launch::async, [this] { out_.send(batch_); });
-  }
-
- private:
-  SendBatch out_;
-  std::vector<Datagram> batch_;
-  std::future<void> sending_;
-};
-
 // A graceful stop: once it has withdrawn, a balancer stays until the routers have stopped sending.
 class Departure {
  public:
@@ -110,8 +89,7 @@ class BalancerDaemon {
                   read_stored_set(set_path_, keys), now()),
         lanes_(open_lanes(options.address, control_port)),
         metrics_("balancer", options.address, keys),
-        packet_socket_(options.address, 0),
-        packets_out_(packet_socket_) {
+        crew_(options.address, lanes_.front().fd(), options.threads) {
     forwarding_.start();
   }
 
@@ -173,8 +151,7 @@ class BalancerDaemon {
   void tick(Instant time) {
     if (const auto table = builder_.take()) balancer_.handle_table(*table);
     PacketCounts counts = forwarding_.counts();
-    send_failures_ += packets_out_.take_failures();
-    counts.drops.count(Drop::send_failed, send_failures_);
+    counts.drops.count(Drop::send_failed, crew_.failures());
     balancer_.set_engine_counts(counts);
     balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
@@ -196,10 +173,7 @@ class BalancerDaemon {
 
   void send() {
     show_progress();
-    messages_out_.send(balancer_.take_datagrams(), !balancer_.ready());
-    const std::vector<Datagram> packets = balancer_.take_packets();
-    for (const Datagram& packet : packets) packets_out_.add(packet.to, data_port, packet.bytes);
-    packets_out_.flush();
+    crew_.send(balancer_.take_datagrams(), balancer_.take_packets());
     if (const SharedSet set = balancer_.take_new_set()) {
       builder_.offer(set);
       keeper_.offer(set);
@@ -215,14 +189,11 @@ class BalancerDaemon {
   Balancer balancer_;
   std::vector<UdpSocket> lanes_;
   ReceiveBatch in_;
-  MessageSender messages_out_{lanes_.front().fd()};
   MetricsServer metrics_;
-  UdpSocket packet_socket_;
-  SendBatch packets_out_;
+  SendCrew crew_;
   TableBuilder builder_;
   LatestWorker keeper_{[this](const SignedSet& set) { write_stored_set(set_path_, set); }};
   std::optional<Departure> departure_;
-  uint64_t send_failures_ = 0;
   Instant progress_due_;
   uint32_t lost_answers_ = 0;
   bool was_ready_ = false;

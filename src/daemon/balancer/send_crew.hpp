@@ -1,0 +1,69 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "os/udp.hpp"
+
+namespace hover {
+
+// Sends the control thread's datagrams. The kernel's part in that is most of what a lookup or a page of claims costs,
+// so a large batch is shared among other threads while the control thread goes on to the next.
+//
+// What goes to one node stays in order. The crew is never more than one batch behind, so it cannot hide a backlog.
+class SendCrew {
+ public:
+  // Control messages leave by `control_socket`, and phones' packets by sockets of the crew's own.
+  SendCrew(Ipv4 address, int control_socket, unsigned threads);
+
+  void send(std::vector<Datagram> messages, std::vector<Datagram> packets);
+
+  // How many of phones' packets the kernel has refused.
+  [[nodiscard]] uint64_t failures() const { return failures_; }
+
+ private:
+  struct Load {
+    std::vector<Datagram> messages;
+    std::vector<Datagram> packets;
+  };
+
+  struct Outlet {
+    Outlet(Ipv4 address, int control_socket) : packet_socket(address, 0), messages(control_socket) {}
+
+    // Returns how many packets were refused.
+    uint64_t send(const Load& load);
+
+    UdpSocket packet_socket;
+    SendBatch messages;
+    SendBatch packets{packet_socket};
+  };
+
+  class Hand {
+   public:
+    Hand(Ipv4 address, int control_socket);
+
+    // Waits for the last load to have left, and returns its failures.
+    [[nodiscard]] uint64_t finish();
+    void begin();
+
+    Load load;  // The control thread's between finish() and begin().
+
+   private:
+    void run(const std::stop_token& stop);
+
+    Outlet outlet_;
+    std::mutex mutex_;
+    std::condition_variable_any changed_;
+    uint64_t failures_ = 0;
+    bool busy_ = false;
+    std::jthread thread_;
+  };
+
+  Outlet own_;
+  std::deque<Hand> hands_;
+  uint64_t failures_ = 0;
+};
+
+}  // namespace hover
