@@ -1,6 +1,8 @@
 // Joins a Balancer to its engine, its sockets and its state folder.
 #include "balancer/balancer.hpp"
 
+#include <thread>
+
 #include "daemon/balancer/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/send_crew.hpp"
@@ -15,9 +17,12 @@ constexpr size_t max_stored_set_size = 1 << 20;
 
 // What each queue gets in one turn of the loop. All have more than their sources can fill in that time, but for the
 // referrals, which are therefore what a busy thread sheds.
-constexpr std::array<int, lane_count> batches_per_turn = {2, 2, 4, 1};  // By Lane.
-constexpr size_t referrals_per_turn = 64;
+constexpr std::array<int, lane_count> batches_per_turn = {2, 2, 8, 1};  // By Lane.
+constexpr size_t referrals_per_turn = 128;
 constexpr int batches_in_a_full_lane = 256;
+
+// Waking costs more than a lookup does. A loop that is woken more often than this rests, and takes what has gathered.
+constexpr Duration shortest_turn = 250us;
 
 // The set can be fetched again, so a file that cannot be used costs only the wait for that.
 SharedSet read_stored_set(const std::filesystem::path& path, const NodeKeys& keys) {
@@ -99,10 +104,12 @@ class BalancerDaemon {
       const int answers = balancer_.awaits_claims() ? lanes_[1].fd() : -1;
       const unsigned readable = wait_readable(
           {lanes_[0].fd(), answers, lanes_[2].fd(), lanes_[3].fd(), referrals_.fd(), signals_.fd()}, tick_at - now());
+      const Instant began = now();
+      bool behind = false;
       for (size_t lane = 0; lane < lane_count; ++lane) {
-        if ((readable >> lane & 1) != 0) take_messages(lanes_[lane], batches_per_turn.at(lane));
+        if ((readable >> lane & 1) != 0) behind |= take_messages(lanes_[lane], batches_per_turn.at(lane));
       }
-      if ((readable >> lane_count & 1) != 0) take_referrals();
+      if ((readable >> lane_count & 1) != 0) behind |= take_referrals();
       if ((readable >> lane_count & 2) != 0) take_signal();
       if (now() >= tick_at) {
         hear_out_gates();
@@ -111,12 +118,23 @@ class BalancerDaemon {
         tick_at = time + Balancer::tick_interval;
       }
       send();
+      const bool is_busy = began - std::exchange(last_began_, began) < 2 * shortest_turn;
+      if (is_busy && !behind && answers < 0) std::this_thread::sleep_for(began + shortest_turn - now());
     }
   }
 
  private:
-  void take_messages(const UdpSocket& lane, int batches) {
-    for (; batches > 0 && receive_messages(lane, in_, balancer_); --batches) send();
+  // These two return whether more is waiting.
+  bool take_messages(const UdpSocket& lane, int batches) {
+    for (; batches > 0 && receive_messages(lane, in_, balancer_); --batches) show_progress();
+    return batches == 0;
+  }
+
+  bool take_referrals() {
+    const std::vector<Referral> referrals = referrals_.pop(referrals_per_turn);
+    const Instant time = now();
+    for (const Referral& referral : referrals) balancer_.handle_referral(referral, time);
+    return referrals.size() == referrals_per_turn;
   }
 
   // A tick judges the gates by their answers. Nothing is sent meanwhile, so the lane does come to an end.
@@ -135,11 +153,6 @@ class BalancerDaemon {
       progress_due_ = time + 5 * Balancer::tick_interval;
       forwarding_.tend(balancer_.ready());
     }
-  }
-
-  void take_referrals() {
-    const Instant time = now();
-    for (const Referral& referral : referrals_.pop(referrals_per_turn)) balancer_.handle_referral(referral, time);
   }
 
   void take_signal() {
@@ -194,6 +207,7 @@ class BalancerDaemon {
   TableBuilder builder_;
   LatestWorker keeper_{[this](const SignedSet& set) { write_stored_set(set_path_, set); }};
   std::optional<Departure> departure_;
+  Instant last_began_;
   Instant progress_due_;
   uint32_t lost_answers_ = 0;
   bool was_ready_ = false;
