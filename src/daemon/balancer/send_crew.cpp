@@ -9,6 +9,9 @@ constexpr size_t least_load = 16;
 // More than a tick's polls in all but the largest fleets, so a balancer at rest uses one thread.
 constexpr size_t least_batch = 64;
 
+// One hand is slower than none, and the control thread cannot keep more than these busy (journal/lookup-speed.md).
+constexpr size_t most_hands = 4;
+
 }  // namespace
 
 uint64_t SendCrew::Outlet::send(const Load& load) {
@@ -49,14 +52,15 @@ void SendCrew::Hand::run(const std::stop_token& stop) {
 }
 
 SendCrew::SendCrew(Ipv4 address, int control_socket, unsigned threads) : own_(address, control_socket) {
-  while (hands_.size() < threads) hands_.emplace_back(address, control_socket);
+  const size_t hands = threads == 1 ? 0 : std::min<size_t>(threads, most_hands);
+  while (hands_.size() < hands) hands_.emplace_back(address, control_socket);
 }
 
 void SendCrew::send(std::vector<Datagram> messages, std::vector<Datagram> packets) {
   const size_t count = messages.size() + packets.size();
   if (count == 0) return;
   for (Hand& hand : hands_) failures_ += hand.finish();
-  if (count < least_batch) {
+  if (count < least_batch || hands_.empty()) {
     failures_ += own_.send({std::move(messages), std::move(packets)});
     return;
   }
