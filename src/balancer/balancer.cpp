@@ -73,6 +73,10 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                  [&](const LookupAnswer& answer) {
                    if (const auto gate = poller_.member_at(from)) lookups_.take(*gate, answer);
                  },
+                 [&](const QuorumPath& path) {
+                   if (path.newest == Version{} || path.newest > exchange_.version()) return;
+                   lookups_.note_vouched(Uplink::time_of(path));
+                 },
                  [&](const Explain& request) { channel_.reply(*received, explain(request)); },
                  [&](const FindPhone& request) {
                    if (!exchange_.set()) return;
@@ -101,7 +105,6 @@ void Balancer::hear_greeting(const Received& message, const Greeting& greeting, 
 
 void Balancer::hear_version(const Received& message, const Version& version, bool vouched, Instant now) {
   if (catch_up_) catch_up_->hear(version, vouched, now);
-  if (vouched && version <= exchange_.version()) lookups_.note_vouched(now);
   exchange_.heard(message, version, now);
 }
 
@@ -167,7 +170,7 @@ void Balancer::tick(Instant now) {
   allowances_.tick(elapsed);
   relays_.earn(paid);
   exchange_.tick(now);
-  uplink_.tick(now);
+  uplink_.tick(now, lookups_.take_wants_vouch());
   poller_.tick(paid, now);
   health_.tick(elapsed);
   claims_.tick();

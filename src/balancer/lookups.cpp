@@ -221,6 +221,7 @@ bool Lookups::play_round(Pending& pending) {
   ask(pending);
 
   const bool seeks_proof = inquiry.may_be_orphan() && !inquiry.half_open_owner() && !poller_.any_silent();
+  wants_vouch_ = wants_vouch_ || (seeks_proof && inquiry.all_answered() && vouched_at_ <= pending.began);
   const bool knows_every_claimant = poller_.claims_complete_at() > pending.began && vouched_at_ > pending.began;
   if (seeks_proof && knows_every_claimant && inquiry.is_wide() && inquiry.all_answered() && proofs_.spend()) {
     inquiry.report_orphan(poller_);

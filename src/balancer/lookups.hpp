@@ -22,8 +22,10 @@ class Lookups {
   void take(BackendId gate, const LookupAnswer& answer);
   void tick(Duration elapsed, Instant now);
 
-  // A controller has confirmed that this balancer's set is the newest.
-  void note_vouched(Instant now) { vouched_at_ = now; }
+  // No set was newer than this balancer's at `time`. When the news came proves nothing, since it may have been delayed.
+  void note_vouched(Instant time) { vouched_at_ = std::max(vouched_at_, time); }
+  // Whether a proof has waited for that since the last call.
+  [[nodiscard]] bool take_wants_vouch() { return std::exchange(wants_vouch_, false); }
 
   [[nodiscard]] uint64_t started() const { return started_; }
 
@@ -83,6 +85,7 @@ class Lookups {
   Instant vouched_at_ = Instant::min();
   uint64_t started_ = 0;
   uint8_t edition_ = 0;
+  bool wants_vouch_ = false;
 };
 
 }  // namespace hover

@@ -4,6 +4,7 @@ namespace hover {
 namespace {
 
 constexpr Duration probe_interval = 500ms;
+constexpr Duration hurried_interval = 100ms;
 constexpr Duration path_life = 1250ms;  // Outlasts one lost probe.
 constexpr Duration prompt = 500ms;
 constexpr Duration hop_cost = 20ms;  // So that noise does not pick the longer path.
@@ -37,18 +38,25 @@ void Uplink::handle(const Received& message, Instant now) {
              message.message);
 }
 
-void Uplink::tick(Instant now) {
-  if (now < probe_at_) return;
+void Uplink::probe_controllers(Instant now) {
+  hurry_at_ = now + hurried_interval;
+  for (const Ipv4 controller : controllers()) channel_.send(controller, SeekQuorum{milliseconds_of(now)});
+}
+
+void Uplink::tick(Instant now, bool hurried) {
+  if (now < probe_at_) {
+    if (hurried && now >= hurry_at_) probe_controllers(now);
+    return;
+  }
   probe_at_ = now + probe_interval;
   relayed_.clear();
   std::erase_if(controllers_, [&](const auto& entry) { return now > entry.second; });
   std::erase_if(paths_, [&](const auto& entry) { return now > entry.second.good_until; });
 
-  const SeekQuorum probe{milliseconds_of(now)};
-  for (const Ipv4 controller : controllers()) channel_.send(controller, probe);
+  probe_controllers(now);
   const Path* path = best_path(now);
   if (path != nullptr && path->nodes.size() == 1 && path->round_trip < prompt) return;
-  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, probe);
+  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, SeekQuorum{milliseconds_of(now)});
 }
 
 std::vector<Ipv4> Uplink::controllers() const {

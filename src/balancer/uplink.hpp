@@ -20,7 +20,13 @@ class Uplink {
 
   // Give it every message. It ignores those that are not its own.
   void handle(const Received& message, Instant now);
-  void tick(Instant now);
+  // While `hurried` it probes the controllers ten times a second.
+  void tick(Instant now, bool hurried = false);
+
+  // When a controller's `newest` was the newest, or earlier, on this balancer's clock.
+  [[nodiscard]] static Instant time_of(const QuorumPath& path) {
+    return Instant(std::chrono::milliseconds(path.sent_at)) - path.confirmed_ms_ago * 1ms;
+  }
 
   // The configured ones, and any other that has greeted this balancer.
   [[nodiscard]] std::vector<Ipv4> controllers() const;
@@ -32,6 +38,7 @@ class Uplink {
     Instant good_until;
   };
 
+  void probe_controllers(Instant now);
   void learn(Ipv4 neighbour, const QuorumPath& offer, Instant now);
   void relay(Ipv4 from, AskDrain ask, Instant now);
   void relay(DrainStands word);
@@ -44,6 +51,7 @@ class Uplink {
   std::map<Ipv4, Path> paths_;                   // By next hop.
   absl::flat_hash_map<Ipv4, uint32_t> relayed_;  // For each gate, since the last probe.
   Instant probe_at_;
+  Instant hurry_at_;
 };
 
 }  // namespace hover

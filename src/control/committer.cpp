@@ -46,6 +46,7 @@ std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant
   }
   if (first_settings_ && (new_epoch || may_commit({.op = Op::settings}, fleet))) batch.seed(*first_settings_);
   asked_about_ = fleet.newest;
+  called_at_ = now;
   return in_flight_ = batch.call();
 }
 
@@ -75,6 +76,7 @@ bool Committer::handle_reply(const StoreReply& reply, Instant now) {
   lost_ = caught_up && behind(asked_about_);
   if (caught_up) {
     current_until_ = now + current_for;
+    confirmed_at_ = called_at_;
     refresh_at_ = now + refresh_interval;
   } else {
     refresh_at_ = not_before_ = now + retry_pause;

@@ -54,6 +54,8 @@ class Committer {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   // Whether the store has lately confirmed the ledger.
   [[nodiscard]] bool current(Instant now) const { return now < current_until_; }
+  // The ledger holds all that was committed before this.
+  [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
   [[nodiscard]] bool behind(const Version& version) const;
 
  private:
@@ -84,6 +86,8 @@ class Committer {
   Instant not_before_;
   Instant refresh_at_;
   Instant current_until_;
+  Instant called_at_;
+  Instant confirmed_at_;
 };
 
 }  // namespace hover

@@ -82,7 +82,7 @@ void Controller::answer_inquiries(Instant now) {
     } else {
       const Effect failure{Ruling::unavailable,
                            "no balancer searched its claims in time; try again, or give the phone's port"};
-      answers_.push_back({found->ticket, Outcome{failure}});
+      answers_.emplace_back(found->ticket, Outcome{failure});
     }
   }
   for (auto& [ticket, reports] : explainer_.take_finished(now)) answers_.push_back({ticket, std::move(reports)});
@@ -104,7 +104,7 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                    [&](const PhoneFound& found) { phone_search_.handle(found); },
                    [&](const AskDrain& ask) { notary_.ask(*received, ask); },
                    [&](const SeekQuorum& probe) {
-                     if (has_quorum(now)) channel_.reply(*received, QuorumPath{probe.sent_at});
+                     if (has_quorum(now)) channel_.reply(*received, path_for(probe, now));
                    },
                    [&](const Explanation& explanation) { explainer_.handle(from, explanation); },
                    [&](const LookupAnswer& answer) {
@@ -272,6 +272,13 @@ bool Controller::worth_waiting_for(const Confirming& change, Instant now) const 
 
 Greeting Controller::greeting(Instant now) const {
   return {.role = Role::controller, .ready = has_quorum(now), .version = exchange_.version()};
+}
+
+QuorumPath Controller::path_for(const SeekQuorum& probe, Instant now) const {
+  const BackendSet& stored = ledger().roster().set;
+  return {.sent_at = probe.sent_at,
+          .newest = std::max(exchange_.version(), Version{stored.epoch, stored.counter}),
+          .confirmed_ms_ago = static_cast<uint32_t>((now - committer_.confirmed_at()) / 1ms + 2)};  // Rounded up.
 }
 
 FleetWitness Controller::witness(Instant now) const {

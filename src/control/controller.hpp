@@ -92,6 +92,7 @@ class Controller {
   [[nodiscard]] bool worth_waiting_for(const Confirming& change, Instant now) const;
   [[nodiscard]] std::vector<Ipv4> stopped_by(const Change& change) const;
   [[nodiscard]] Greeting greeting(Instant now) const;
+  [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
   [[nodiscard]] bool settled(Instant now) const { return now >= settled_at_ || balancers_.all_heard(); }
   [[nodiscard]] FleetWitness witness(Instant now) const;
 

@@ -257,6 +257,9 @@ struct QuorumPath {
   uint64_t sent_at = 0;
   uint16_t round_trip_ms = 0;  // From the sender on.
   std::vector<Ipv4> beyond;
+  // Only from a controller: no set was newer than this, at most so long before the question came.
+  Version newest;
+  uint32_t confirmed_ms_ago = 0;
 };
 
 // A message's type on the wire is its place in this list.

@@ -245,6 +245,17 @@ TEST_F(Orphans, ABalancerThatIsUnsureOfItsSetTellsNobody) {
   EXPECT_EQ(orphans_after(packet), 0);
 }
 
+TEST_F(Orphans, AVouchThatWasDelayedProvesNothing) {
+  network = [&](Ipv4 from, Ipv4 /*to*/) -> std::optional<Duration> { return from == controller ? 5s : 0s; };
+  run_for(6s);
+  EXPECT_EQ(orphans_after(packet), 0);
+}
+
+TEST_F(Orphans, AVouchThatRestsOnAnOldReadOfTheStoreProvesNothing) {
+  confirmed_ms_ago = 5'000;
+  EXPECT_EQ(orphans_after(packet), 0);
+}
+
 TEST_F(Orphans, AnUnsureAnswerBlocksAllButAStamp) {
   gates[second].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.unsure = true}; };
   EXPECT_EQ(orphans_after(packet), 0);

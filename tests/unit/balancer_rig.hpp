@@ -122,6 +122,7 @@ class BalancerRig {
   std::deque<ScriptedGate> gates;
   std::deque<Node> nodes;
   std::optional<Version> vouches_for;
+  uint32_t confirmed_ms_ago = 0;  // By the controller's store.
   // How long a control datagram takes on one hop, or nothing if it is lost.
   std::function<std::optional<Duration>(Ipv4 from, Ipv4 to)> network = [](Ipv4, Ipv4) { return Duration{}; };
 
@@ -180,6 +181,9 @@ class BalancerRig {
       } else if (datagram.to == controller) {
         const auto received = control_.receive(from, datagram.bytes);
         if (received && vouches_for) control_.reply(*received, Greeting{Role::controller, true, *vouches_for});
+        if (const auto* probe = received && vouches_for ? std::get_if<SeekQuorum>(&received->message) : nullptr) {
+          control_.reply(*received, QuorumPath{probe->sent_at, 0, {}, *vouches_for, confirmed_ms_ago});
+        }
         post(controller, control_.take_outgoing());
       } else if (const size_t id = datagram.to.value - gate_at(0).value; id < gates.size() && gates[id].up) {
         ScriptedGate& gate = gates[id];
