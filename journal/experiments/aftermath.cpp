@@ -49,7 +49,7 @@ uint64_t control_drops() {
 // The router and its phones, which send one packet each and repeat it with TCP's backoff until a gate gets it.
 class Traffic {
  public:
-  Traffic(const ScaleFleet& fleet, const FleetConfig& config) : fleet_(fleet), config_(config) {}
+  Traffic(const ScaleFleet& fleet, FleetConfig config) : fleet_(fleet), config_(std::move(config)) {}
 
   void step(bool flood) {
     const Instant time = now();

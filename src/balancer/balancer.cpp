@@ -17,6 +17,10 @@ constexpr Duration report_interval = 1s;
 constexpr Duration longest_unnoticed_pause = 10s;
 constexpr Duration backlog_time = 200ms;
 
+// Counted in greetings, and so only while this balancer runs.
+constexpr uint32_t unanswered_greetings_until_cut_off = 12;
+constexpr const char* cut_off_fault = "it hears no gate, balancer or controller";
+
 // Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.
 constexpr Duration longest_paid_tick = 3 * Balancer::tick_interval;
 
@@ -53,6 +57,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
   const Ipv4 from = received->from;
+  if (std::ranges::count(config_.routers, from) == 0) note_company(now);
   uplink_.handle(*received, now);
   std::visit(Match{
                  [&](const Hello&) {
@@ -180,6 +185,7 @@ void Balancer::tick(Instant now) {
     catch_up_.reset();
     greet_routers_at_ = greet_peers_at_ = now;
   }
+  if (now >= greet_routers_at_) note_solitude();
   greet(now);
   if (now >= report_at_) report(now);
 }
@@ -191,6 +197,30 @@ bool Balancer::has_caught_up(Instant now) const {
 
 void Balancer::notice_pause(Instant now) {
   if (now - std::exchange(last_ran_, now) <= longest_unnoticed_pause) return;
+  start_over(now);
+}
+
+// With no peer to take its traffic it stays, since the fault may be one that spares phones' packets.
+void Balancer::note_solitude() {
+  if (++unanswered_greetings_ < unanswered_greetings_until_cut_off || cut_off_) return;
+  if (!poller_.any_silent() || peers_.count() == 0) return;
+  cut_off_ = true;
+  greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
+}
+
+void Balancer::note_company(Instant now) {
+  unanswered_greetings_ = 0;
+  if (std::exchange(cut_off_, false)) start_over(now);
+}
+
+void Balancer::handle_lost_answers() {
+  poller_.excuse_misses();
+  unanswered_greetings_ = 0;
+}
+
+std::string Balancer::fault() const { return fault_.empty() && cut_off_ ? cut_off_fault : fault_; }
+
+void Balancer::start_over(Instant now) {
   catch_up_.emplace(now, now + backlog_time);
   poller_.start_over(now);
 }
@@ -227,7 +257,7 @@ void Balancer::greet(Instant now) {
 
 void Balancer::report(Instant now) {
   report_at_ = now + report_interval;
-  const NodeReport report{std::string(release()), engine_, fault_.substr(0, NodeReport::max_fault),
+  const NodeReport report{std::string(release()), engine_, fault().substr(0, NodeReport::max_fault),
                           health_.out_of_reach(NodeReport::max_gates)};
   for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, report);
 }

@@ -53,7 +53,7 @@ class Balancer {
   [[nodiscard]] bool awaits_claims() const { return poller_.is_paging(); }
 
   // The queue of Lane::poll_answers has overflowed.
-  void handle_lost_answers() { poller_.excuse_misses(); }
+  void handle_lost_answers();
 
   // Tells routers and peers to send no more. It goes on forwarding what they still do.
   void withdraw(Instant now);
@@ -68,7 +68,9 @@ class Balancer {
   [[nodiscard]] std::vector<std::string> take_news() { return health_.take_news(); }  // For the log.
 
   // Whether it wants traffic.
-  [[nodiscard]] bool ready() const { return !catch_up_ && !withdrawn_ && fault_.empty(); }
+  [[nodiscard]] bool ready() const { return !catch_up_ && !withdrawn_ && fault_.empty() && !cut_off_; }
+  // The host's fault, or this balancer's being cut off from the whole fleet. Empty if there is none.
+  [[nodiscard]] std::string fault() const;
 
   void set_keys(const NodeKeys& keys);
   void set_engine(std::string_view name) { engine_ = name; }
@@ -82,6 +84,9 @@ class Balancer {
   void follow_set(Instant now);
   [[nodiscard]] bool has_caught_up(Instant now) const;
   void notice_pause(Instant now);
+  void note_solitude();
+  void note_company(Instant now);
+  void start_over(Instant now);
   void greet(Instant now);
   void report(Instant now);
   void look_up(const Referral& referral, Instant now);
@@ -114,6 +119,8 @@ class Balancer {
   Instant report_at_;
   std::string engine_;
   std::string fault_;
+  uint32_t unanswered_greetings_ = 0;
+  bool cut_off_ = false;
   bool withdrawn_ = false;
 };
 

@@ -52,7 +52,8 @@ class SharedBudget : public Budget {
 
   void earn(Duration elapsed) {
     Budget::earn(elapsed);
-    if ((counted_for_ += elapsed) < 200ms) return;
+    counted_for_ += elapsed;
+    if (counted_for_ < 200ms) return;
     counted_for_ = {};
     taken_.clear();
   }

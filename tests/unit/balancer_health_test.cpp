@@ -139,6 +139,40 @@ TEST_F(HealthTest, AGateThatGoesBackToTheOlderReleaseNeverLooksUnhealthy) {
   EXPECT_EQ(load().detoured_backends, 0);
 }
 
+TEST_F(HealthTest, ABalancerThatHearsNobodyWithdrawsAndReturnsWithThePath) {
+  const auto whole = std::exchange(network, [](Ipv4 from, Ipv4 to) {
+    return from == balancer_at(0) || to == balancer_at(0) ? std::nullopt : std::optional(Duration{});
+  });
+  run_for(900ms);
+  EXPECT_TRUE(nodes[0].machine->ready());
+  run_for(500ms);
+  EXPECT_FALSE(nodes[0].machine->ready());
+  EXPECT_TRUE(nodes[1].machine->ready());
+  own(5, segment(0));
+  run_for(5s);
+  network = whole;
+  run_for(500ms);
+  EXPECT_TRUE(nodes[0].machine->ready());
+  EXPECT_EQ(load().claims, 1);
+}
+
+TEST_F(HealthTest, ABalancerThatDropsAllThatItIsSentStaysInService) {
+  network = [&](Ipv4 /*from*/, Ipv4 to) -> std::optional<Duration> {
+    if (to != balancer_at(0)) return 0ms;
+    nodes[0].machine->handle_lost_answers();
+    return std::nullopt;
+  };
+  run_for(5s);
+  EXPECT_TRUE(nodes[0].machine->ready());
+}
+
+TEST(OnlyBalancer, StaysInServiceThoughItHearsNobody) {
+  BalancerRig rig(1, 3);
+  rig.network = [](Ipv4 /*from*/, Ipv4 /*to*/) { return std::nullopt; };
+  rig.run_for(5s);
+  EXPECT_TRUE(rig.nodes[0].machine->ready());
+}
+
 TEST_F(HealthTest, AStormOfChangesIsLoggedWithinABudgetAndTheRestAreCounted) {
   afflict(0, {chat, Ill::blocked});
   afflict(0, {chat, Ill::not_ready});

@@ -178,8 +178,9 @@ class BalancerDaemon {
     for (const std::string& line : balancer_.take_news()) spdlog::info("{}", line);
     if (std::exchange(was_ready_, balancer_.ready()) != balancer_.ready()) {
       const Greeting state = balancer_.stats().greeting;
-      spdlog::info("balancer {} is {}, with backend set {} and {} claims", options_.address,
-                   state.ready ? "ready" : "out of service", state.version.counter, state.load.claims);
+      spdlog::info("balancer {} is {}, with backend set {} and {} claims{}", options_.address,
+                   state.ready ? "ready" : "out of service", state.version.counter, state.load.claims,
+                   balancer_.fault().empty() ? "" : ": " + balancer_.fault());
     }
     stopped_ = departure_ && departure_->over(counts.forwarded, time);
   }
