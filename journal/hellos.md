@@ -78,3 +78,5 @@ When a test deleted a balancer's device, the router kept its IPv6 route. The bri
 another balancer's XDP answered them: a virtual link has no filter by MAC address. We first made the program learn its IPv6 addresses. Then a lost
 host's phones turned out to wait only 21 ms, which was too good: other balancers were forwarding its flooded packets too, under its address. The program
 now takes only frames for its own device's address, and the list went again.
+
+[quick-hellos.md](quick-hellos.md) goes on to shorter intervals, floods and slow routers.
