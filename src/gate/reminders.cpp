@@ -19,9 +19,18 @@ constexpr double most_saved_notices = 2'000;
 
 }  // namespace
 
+Reminders::Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host) {
+  for (const Notice& notice : gate.tables->recent_answers.notices) {
+    if (notice.kind == Notice::Kind::answered) queue_.push({Instant::min(), 2 * first_wait, notice.flow, notice.syn});
+  }
+}
+
 void Reminders::take(const Notice& notice, Instant now) {
-  if (notice.kind == Notice::Kind::answered)
+  if (notice.kind == Notice::Kind::answered) {
+    RecentAnswers& recent = gate_.tables->recent_answers;
+    recent.notices[recent.next++ % RecentAnswers::size] = notice;
     return queue_.push({now + first_wait, 2 * first_wait, notice.flow, notice.syn});
+  }
   queue_.push({now + time_to_open, {}, notice.flow, notice.syn});
   ++opened_since_tick_;
 }

@@ -13,7 +13,8 @@ namespace hover {
 // from the SYN cache the handshakes of sockets that say nothing, which the programs never see again.
 class Reminders {
  public:
-  Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host) {}
+  // It begins with the handshakes that an earlier process left in the tables.
+  Reminders(const GateView& gate, Host& host);
 
   // Takes a notice of a SYN that was answered, or of a socket that is being opened.
   void take(const Notice& notice, Instant now);

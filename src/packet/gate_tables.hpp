@@ -38,6 +38,37 @@ struct AnsweredBuckets {
   }
 };
 
+// A SYN, as far as its answer depends on it.
+struct Syn {
+  uint32_t isn = 0;
+  uint32_t timestamp = 0;
+  uint8_t offer = 0;  // Packed, and less what the host would not agree to.
+  uint8_t traffic_class = 0;
+};
+
+// What the gate's programs tell its process. One that is lost is made up for by the next census of the sockets.
+struct Notice {
+  enum class Kind : uint8_t {
+    none,
+    answered,  // `syn` is whole.
+    opened,    // Only `syn.isn` is set.
+    closing,   // And the phone knows, or will.
+    aborted,   // The phone may not hear of it.
+  };
+
+  Flow flow;
+  Syn syn;
+  Kind kind = Kind::none;
+};
+
+// The latest notices of answered SYNs. Only the process uses it, so that the next one can go on repeating SYN-ACKs.
+struct RecentAnswers {
+  static constexpr uint32_t size = 2048;
+
+  Notice notices[size];
+  uint32_t next;
+};
+
 // The part of fixed size. Zeroed memory is valid, and is a gate that opens nothing.
 struct alignas(64) GateTables {
   static constexpr uint32_t max_routers = 512;
@@ -60,6 +91,7 @@ struct alignas(64) GateTables {
   Shared<uint32_t> lost_notice;                  // The programs set it, and the next census clears it.
   alignas(64) TrustedHosts balancers;
   AnsweredBuckets answered;
+  RecentAnswers recent_answers;
 };
 
 // The rows follow the fixed part: handshakes first, then graves.
@@ -115,29 +147,6 @@ struct GateCounts {
     resets += other.resets;
     drops += other.drops;
   }
-};
-
-// A SYN, as far as its answer depends on it.
-struct Syn {
-  uint32_t isn = 0;
-  uint32_t timestamp = 0;
-  uint8_t offer = 0;  // Packed, and less what the host would not agree to.
-  uint8_t traffic_class = 0;
-};
-
-// What the gate's programs tell its process. One that is lost is made up for by the next census of the sockets.
-struct Notice {
-  enum class Kind : uint8_t {
-    none,
-    answered,  // `syn` is whole.
-    opened,    // Only `syn.isn` is set.
-    closing,   // And the phone knows, or will.
-    aborted,   // The phone may not hear of it.
-  };
-
-  Flow flow;
-  Syn syn;
-  Kind kind = Kind::none;
 };
 
 }  // namespace hover

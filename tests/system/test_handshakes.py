@@ -59,12 +59,17 @@ def test_a_keepalive_that_comes_first_opens_the_connection(wire, bare):
     assert options == (["sack,wscale"] * 2 + ["timestamps,sack,wscale"] * 2) * 2
 
 
-def test_a_server_that_speaks_first_is_heard_though_the_ack_was_lost(wire):
+@pytest.mark.parametrize("gate_restarts", [False, True], ids=["gate-runs", "gate-restarts"])
+def test_a_server_that_speaks_first_is_heard_though_the_ack_was_lost(wire, gate_restarts):
+    wire.activate(0)
     phones = wire.mixed_phones(2)
-    for phone, port in zip(phones, GREETED_PORTS):
+    for phone, port in zip(phones, GREETED_PORTS[50 * gate_restarts:]):
         phone.bind(("", port))
     with wire.losing(sent="tcp flags & syn == 0"):
         wire.dial(phones)
+        if gate_restarts:
+            time.sleep(0.3)  # So that the old process has read of them.
+            wire.restart("gate", 0)
         assert not any(wire.accepted(phones))
     assert {phone.recv(100).split()[1] for phone in phones} == {b"welcome"}
 

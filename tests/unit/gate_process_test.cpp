@@ -137,6 +137,18 @@ TEST_F(Reminding, APhoneWhoseServerSpeaksFirstIsAskedAgainAsLinuxWouldAndThenUnt
   EXPECT_THAT(reminded_within(2h, phone), ElementsAre(1, 5, 13, 29, 61, 125, 253, 509, 1021, 2045));
 }
 
+TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
+  Phone waiting = next_phone();
+  Phone connected = next_phone();
+  waiting.dial();
+  connected.connect();
+  tick();
+  std::destroy_at(&reminders);
+  std::construct_at(&reminders, bench.view(), bench.host);
+  EXPECT_THAT(reminded_within(10s, waiting), ElementsAre(0, 2, 6));
+  EXPECT_EQ(reminders.sent(), 3);
+}
+
 TEST_F(Reminding, APhoneThatMissedTheFirstAnswerConnectsByTheSecondWhichTimesNoRoundTrip) {
   Phone phone = next_phone();
   EXPECT_EQ(phone.send(phone.syn()), answered);
