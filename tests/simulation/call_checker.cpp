@@ -51,6 +51,13 @@ void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stam
   call.keeps_id = !leaving_.at(number_of(backend));
 }
 
+void CallChecker::shut_out(Tag tag, Ipv4 backend) {
+  Call& call = calls_[tag];
+  if (call.over || call.established() || !promised(tag) || call.answers.at(*call.server_isn) != backend) return;
+  ++tally_["handshakes that a SYN cache lost, and a late segment shut out"];
+  call.released = true;
+}
+
 void CallChecker::may_be_buried(Tag tag) {
   calls_[tag].first_buried = std::min(calls_[tag].first_buried, time_.now());
   calls_[tag].last_buried = time_.now();
@@ -82,7 +89,7 @@ bool CallChecker::is_owed_reset(Tag tag) const {
   const Call& call = calls_[tag];
   if (!call.gone || !call.keeps_id) return false;
   if (goes_by_stamp(call)) return true;
-  return call.recorded && plan_.gate_rows > 1 && std::ranges::none_of(calls_, [&](const Call& other) {
+  return call.recorded && !overflowed_ && std::ranges::none_of(calls_, [&](const Call& other) {
            return other.phone_port == call.phone_port && other.handshakes > (other.established() ? 1 : 0);
          });
 }

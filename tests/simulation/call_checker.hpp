@@ -35,6 +35,8 @@ class CallChecker {
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
   void drew_reset(Tag tag, Ipv4 backend) const;
+  void syn_cache_overflowed() { overflowed_ = true; }
+  void shut_out(Tag tag, Ipv4 backend);
   void may_be_buried(Tag tag);
   void socket_ended(Tag tag) { calls_[tag].held = false; }
   void lost_sockets(Ipv4 backend);
@@ -98,6 +100,7 @@ class CallChecker {
   std::array<bool, max_hosts> given_up_{};
   std::array<bool, max_hosts> leaving_{};
   Tag last_tag_ = 0;
+  bool overflowed_ = false;
 };
 
 }  // namespace hover::sim

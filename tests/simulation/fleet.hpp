@@ -17,6 +17,11 @@ class Fleet {
   // Brings the world's survey up to date. Call it whenever a fault begins or ends.
   void survey();
 
+  // Whether it holds connections past its deadline.
+  [[nodiscard]] bool is_late(BackendNode& node) const;
+  // Whether its removal ran its whole course without its gate's hearing of it. Nothing is sent to it any more.
+  [[nodiscard]] bool left_unawares(const BackendNode& node) const;
+
   Store store;
   Router router;
   std::deque<ControllerNode> controllers;

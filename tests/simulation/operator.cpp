@@ -23,12 +23,12 @@ void Operator::start() {
   if (world_.plan.changes_settings) change_settings();
 }
 
-void Operator::submit(Change change, ControllerNode::Reader then) {
+void Operator::submit(Change change, ControllerNode::Reader then, Action if_refused) {
   ++under_way_;
   change.request_id = std::to_string(++requests_);
   world_.time.trace("the operator asks {} {}", to_string(change.op),
                     change.targets.empty() ? Ipv4{} : change.targets[0].address);
-  try_again(std::make_shared<Request>(std::move(change), std::move(then), newest_));
+  try_again(std::make_shared<Request>(std::move(change), std::move(then), std::move(if_refused), newest_));
 }
 
 void Operator::try_again(const std::shared_ptr<Request>& request) {
@@ -36,6 +36,10 @@ void Operator::try_again(const std::shared_ptr<Request>& request) {
   world_.time.after(world_.dice.between(300ms, 2s), [this, request] { try_again(request); });
   world_.dice.pick(fleet_.controllers).submit(request->change, [this, request](const Outcome& outcome) {
     if (outcome.effect.ruling == Ruling::unavailable || std::exchange(request->answered, true)) return;
+    if (outcome.effect.ruling != Ruling::done && request->if_refused) {
+      --under_way_;
+      return request->if_refused();
+    }
     if (outcome.effect.ruling != Ruling::done) {
       throw Violation(4, "{} was refused: {}", to_string(request->change.op), outcome.effect.reason);
     }
@@ -91,9 +95,13 @@ void Operator::take_out(size_t backend, Op op, bool force, const Action& then) {
     if (!force) world_.changes.drain_acknowledged(address, outcome.unconfirmed.empty());
     then();
   };
-  if (change.force) return submit(change, done);
   // The others may all be down, and a port's last server is removed only after a forced drain.
-  submit({.op = Op::drain, .targets = {{address}}, .force = true}, [=, this](const Outcome&) { submit(change, done); });
+  const Action drain_first = [=, this] {
+    ++world_.tally["removals of a last server refused"];
+    submit({.op = Op::drain, .targets = {{address}}, .force = true},
+           [=, this](const Outcome&) { submit(change, done); });
+  };
+  submit(change, done, change.force ? Action{} : drain_first);
 }
 
 // A backend that is removed by force, or that is cut off until after its deadline, leaves its connections behind.

@@ -33,11 +33,12 @@ class Operator {
   struct Request {
     Change change;
     ControllerNode::Reader then;
-    Version newest;  // Of the changes that were acknowledged before it.
+    Action if_refused;  // Without one, a refusal is a failure.
+    Version newest;     // Of the changes that were acknowledged before it.
     bool answered = false;
   };
 
-  void submit(Change change, ControllerNode::Reader then);
+  void submit(Change change, ControllerNode::Reader then, Action if_refused = {});
   void try_again(const std::shared_ptr<Request>& request);
   void rest(size_t backend);
   void act(size_t backend);

@@ -81,10 +81,10 @@ class Trial {
 
   // The fleet's watch allows them 15 s.
   void await_overdue_drains() {
-    const auto is_late = [&](BackendNode& node) {
-      return world_.changes.is_overdue(node.address()) && node.kernel()->holds_connections();
-    };
-    while (std::ranges::any_of(fleet_.backends, is_late)) world_.time.run_for(100ms);
+    for (BackendNode& node : fleet_.backends) {
+      while (fleet_.is_late(node) && !fleet_.left_unawares(node)) world_.time.run_for(100ms);
+      if (fleet_.is_late(node)) ++world_.tally["backends that kept sockets, never having heard of their removal"];
+    }
   }
 
   void crash_one_backend() {
