@@ -76,7 +76,8 @@ void Health::probe(Watched& watched, const Address& service, uint32_t index) {
   // The kernel ignores a SYN while the queue is full.
   if (watched.listener != Listener::ready) return;
   const bool hurries = watched.unanswered != 0 && watched.unanswered <= unanswered_until_blocked;
-  if (watched.probe_in != 0 && --watched.probe_in != 0 && !hurries) return;
+  if (watched.probe_in != 0) --watched.probe_in;
+  if (watched.probe_in != 0 && !hurries) return;
   watched.probe_in = probe_interval;
   ++watched.unanswered;
   host_.probe(service, watched.door.port, index);

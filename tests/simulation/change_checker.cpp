@@ -86,7 +86,9 @@ bool ChangeChecker::is_overdue(Ipv4 backend) const {
 }
 
 void ChangeChecker::held_connections(Ipv4 backend, Duration duration) {
-  if (is_overdue(backend) && (drains_.at(number_of(backend)).back().overdue_for += duration) > closing_time) {
+  Duration& overdue_for = drains_.at(number_of(backend)).back().overdue_for;
+  overdue_for += duration;
+  if (overdue_for > closing_time) {
     throw Violation(2, "{} holds connections long after its deadline", backend);
   }
 }

@@ -31,7 +31,7 @@ class ChangeChecker {
   // From backends.
   void took_syn(Ipv4 backend, uint16_t port) const;
   void closed_by_gate(Ipv4 backend) const;
-  // For this much longer, with a way to a quorum.
+  // Overdue, for this much longer, with a way to a quorum.
   void held_connections(Ipv4 backend, Duration duration);
   void gate_lost_disk(Ipv4 backend);
 

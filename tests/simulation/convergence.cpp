@@ -9,26 +9,7 @@ bool agrees(const Backend* entry, Operator::Intent intent) {
   return member && entry->state == intent.state && entry->weight == intent.weight;
 }
 
-}  // namespace
-
-std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
-  if (!staff.is_idle()) return Violation(Violation::liveness, "a change is never acknowledged");
-  const SharedSet set = fleet.controllers.front().controller().set();
-  if (!set) return Violation(4, "a controller has no set");
-  for (const ControllerNode& node : fleet.controllers) {
-    if (node.controller().ledger().roster().set != set->set) return Violation(4, "{} has another set", node.address());
-  }
-  for (size_t index = 0; index < fleet.backends.size(); ++index) {
-    const Ipv4 address = fleet.backends[index].address();
-    if (!agrees(set->set.find(address), staff.intents()[index])) return Violation(4, "a change to {} is lost", address);
-  }
-  if (set->set.settings.stamps != staff.stamps()) return Violation(4, "a switch of the stamps is lost");
-  const InForce settings = in_force(set.get(), {});
-  if (settings.drain_deadline != staff.deadline() ||
-      settings.opening.has_port(second_port) != staff.has_second_port()) {
-    return Violation(4, "a change of the settings is lost");
-  }
-
+std::optional<Violation> find_lagging_node(const Fleet& fleet, const SharedSet& set) {
   uint32_t down = 0;
   for (const BackendNode& node : fleet.backends) {
     const Backend* entry = set->set.find(node.address());
@@ -51,6 +32,28 @@ std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
     if (state.load.detoured_backends != 0) return Violation(Violation::liveness, "{} keeps a detour", node.address());
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
+  if (!staff.is_idle()) return Violation(Violation::liveness, "a change is never acknowledged");
+  const SharedSet set = fleet.controllers.front().controller().set();
+  if (!set) return Violation(4, "a controller has no set");
+  for (const ControllerNode& node : fleet.controllers) {
+    if (node.controller().ledger().roster().set != set->set) return Violation(4, "{} has another set", node.address());
+  }
+  for (size_t index = 0; index < fleet.backends.size(); ++index) {
+    const Ipv4 address = fleet.backends[index].address();
+    if (!agrees(set->set.find(address), staff.intents()[index])) return Violation(4, "a change to {} is lost", address);
+  }
+  if (set->set.settings.stamps != staff.stamps()) return Violation(4, "a switch of the stamps is lost");
+  const InForce settings = in_force(set.get(), {});
+  if (settings.drain_deadline != staff.deadline() ||
+      settings.opening.has_port(second_port) != staff.has_second_port()) {
+    return Violation(4, "a change of the settings is lost");
+  }
+  return find_lagging_node(fleet, set);
 }
 
 void check_shares(Fleet& fleet, const Operator& staff) {

@@ -109,7 +109,7 @@ void ServerKernel::tick() {
   }
 }
 
-SocketView ServerKernel::view_open(const Entry& entry) const {
+SocketView ServerKernel::view_open(const Entry& entry) {
   SocketView view = entry.socket.view();
   view.stamped = entry.stamped;
   return view;

@@ -39,7 +39,7 @@ class ServerKernel {
 
   void listen(const Incoming& in);
   [[nodiscard]] bool ends_time_wait(const TcpSocket& remnant, const Incoming& in) const;
-  [[nodiscard]] SocketView view_open(const Entry& entry) const;
+  [[nodiscard]] static SocketView view_open(const Entry& entry);
   void accept(Entry& entry, const Incoming& in);
   Sockets::iterator serve(Sockets::iterator found);
 
