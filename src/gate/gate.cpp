@@ -83,7 +83,9 @@ void Gate::follow_standing(Instant now) {
 void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
+  const bool was_active = member_.is_active();
   if (member_.handle(*received, now)) follow_standing(now);
+  if (member_.is_active() && !was_active) examine(now);  // Its last look may be from before a deploy.
   std::visit(Match{
                  [&](const Hello&) { channel_.reply(*received, greeting()); },
                  [&](const Poll& poll) { answer_poll(*received, poll, port, now); },

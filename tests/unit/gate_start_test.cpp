@@ -15,5 +15,17 @@ TEST(GateStart, AGateThatTellsABalancerThatItAcceptsAnswersSynsBeforeItsNextTick
   EXPECT_EQ(fleet.send(0, Call(1).from_phone(tcp::syn)), 0);
 }
 
+TEST(GateStart, AGateThatIsUndrainedLooksAtItsServerBeforeItSaysThatItAccepts) {
+  SmallFleet fleet(1, 2);
+  fleet.set_state(0, BackendState::draining);
+  fleet.run_for(1s);
+  fleet.backends[0].host.listener = Listener::none;
+  fleet.set_state(0, BackendState::active);
+  fleet.balancers[0].machine->tick(fleet.now);
+  std::ignore = fleet.send(0, Call(1).from_phone(tcp::syn));
+  ASSERT_EQ(fleet.backends[0].machine->stats(fleet.now).standing.entry.state, BackendState::active);
+  EXPECT_FALSE(fleet.status(0).accepting);
+}
+
 }  // namespace
 }  // namespace hover::testing
