@@ -31,8 +31,8 @@ Bytes build_flood_packet(FloodKind kind, Random& random) {
   return build_segment(segment);
 }
 
-std::vector<uint32_t> flood_targets(const Plan& plan, const std::vector<uint32_t>& balancers) {
-  std::vector<uint32_t> targets;
+std::vector<uint32_t> flood_targets(const Plan& plan, const std::vector<uint32_t>& balancers, int fleet_size) {
+  std::vector<uint32_t> targets(std::max<ptrdiff_t>(fleet_size - std::ssize(balancers), 0));
   for (const uint32_t balancer : balancers) {
     const int machine = plan.machine_of(host_at(balancer).value());
     if (machine < plan.balancer_machines) {
@@ -60,16 +60,19 @@ void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, cons
   for (Duration passed{}; (done < 1 || owed >= 0.5) && passed < flood.span + grace_time && !stop.stop_requested();
        passed = steady_now() - start) {
     const auto group = ecmp.load();
-    const std::vector<uint32_t> targets = flood_targets(role.plan, group->members);
-    const double part =
-        group->members.empty() ? 1 : static_cast<double>(targets.size()) / static_cast<double>(group->members.size());
+    const std::vector<uint32_t> targets = flood_targets(role.plan, group->members, flood.fleet_size);
+    const double part = static_cast<double>(targets.size()) / flood.fleet_size;
     const double done_before =
         std::exchange(done, passed < flood.span ? to_seconds(passed) / to_seconds(flood.span) : 1);
     owed += (done - done_before) * part * static_cast<double>(flood.flows);
     packets.resize(std::clamp<int64_t>(std::llround(owed), 0, burst_size));
     for (Bytes& packet : packets) {
       packet = build_flood_packet(flood.kind, flood.random);
-      if (!targets.empty()) uplink.add(Ipv4{targets[flood.random.below(targets.size())]}, flood.random.next(), packet);
+      const FlowId flow = flood.random.next();
+      const uint32_t target = targets.empty() ? 0 : targets[flood.random.below(targets.size())];
+      if (const uint32_t balancer = target != 0 ? target : group->pick(flow); balancer != 0) {
+        uplink.add(Ipv4{balancer}, remix(flow), packet);
+      }
     }
     uplink.flush();
     sent += std::ssize(packets);

@@ -38,7 +38,8 @@ int run_router(const RoleSetup& role) {
     if (verb == "rehash") forwarder.rehash();
     if (verb == "finish") forwarder.stop_dropping();
     if (verb == "flood") {
-      const Flood flood = read_flood(words, role, Random(flood_seeds.next(), 0));
+      Flood flood = read_flood(words, role, Random(flood_seeds.next(), 0));
+      flood.fleet_size = scenario.fleet.balancers + scenario.fleet.spare_balancers;
       floods.emplace_back([&, flood](const std::stop_token& stop) { send_flood(role, flood, forwarder.ecmp(), stop); });
     }
   }

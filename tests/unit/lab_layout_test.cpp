@@ -74,9 +74,14 @@ TEST(LabFlood, EveryBalancerGetsTheSameShareWhicheverMachinesSendIt) {
   std::map<uint32_t, int> shares;
   for (int machine = 2; machine < 5; ++machine) {
     const Plan plan{.machines = 5, .machine = machine, .balancer_machines = 2};
-    for (const uint32_t balancer : flood_targets(plan, balancers)) ++shares[balancer];
+    for (const uint32_t balancer : flood_targets(plan, balancers, 7)) ++shares[balancer];
   }
   for (const uint32_t balancer : balancers) EXPECT_EQ(shares[balancer], 3);
+}
+
+TEST(LabFlood, ARouterThatSeesOnlyItsOwnBalancerAtMostDoublesItsLoad) {
+  const Plan plan{.machines = 40, .machine = 3};
+  EXPECT_EQ(flood_targets(plan, {address_of({NodeKind::balancer, 3})}, 40).size(), 79U);
 }
 
 }  // namespace
