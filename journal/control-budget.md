@@ -62,6 +62,8 @@ before judging the gates nor sees it overflow.
 - **A lookup** asks the exact claimants, the tracked, the stamp's and the table's gate, and a bucket's claimant only if the cookie names it.
   Every other question has a budget. It waits 2.1 s for a live gate, where it gave up after 0.6 and threw the late answer away.
 - **Shares.** Beyond a small share, a flow, gate or peer gets only the first half of any room. A flow begins 32 lookups a second at most.
+- **Lookups that nothing speaks for get 1,000 a second.** The runs above had 5,000, which at Kestrel's size made 200,000 a second in an ACK flood,
+  and took the balancers from 7 cores to 22. In a flood, a real packet with no claim yet now has a fifth of its former chance.
 - **Only a gap of 10 s makes a balancer catch up.** We tried 3 s first, and a starved one still left service once.
 
 The cases of `tests/unit/balancer_budget_test.cpp` against 0.3.0, with 200 gates and a quiet rate of 1,000 polls in 2 s:
@@ -69,7 +71,7 @@ The cases of `tests/unit/balancer_budget_test.cpp` against 0.3.0, with 200 gates
 | Case | 0.3.0 | The test's limit |
 | --- | --- | --- |
 | Polls and relays in 2 s, under loss | 4,500 | 2,000 |
-| Questions for 5,000 fakes, with answers 700 ms late | 181,542 | 12,500 |
+| Questions for 5,000 fakes in a second, with answers 700 ms late | 181,542 | 12,500, at the first budget |
 | Real packets delivered beside one flow of 70,000 a second | 119 | all 200 |
 
 ## What failed

@@ -5,7 +5,8 @@
 namespace hover {
 namespace {
 
-constexpr uint32_t best_effort_per_second = 5'000;
+// A flood spends all of this, at every balancer and at the gates. Real phones need a few dozen a second.
+constexpr uint32_t best_effort_per_second = 1'000;
 constexpr uint32_t handshakes_per_second = 50'000;
 constexpr uint32_t doubts_per_second = 5'000;
 constexpr uint32_t fragments_per_second = 10'000;

@@ -196,7 +196,9 @@ void Poller::take(Ipv4 from, const Checkup& checkup) {
   gate.checked = checkup.serial;
   gate.answers_since_checkup = 0;  // Its own answer may be lost.
   gate.ailments = checkup.ailments;
-  gate.hears_data_port = true;
+  if (std::exchange(gate.hears_data_port, true)) return;
+  gate.first_data_poll = gate.serial + 1;
+  enqueue(*id);
 }
 
 void Poller::take(const Received& message, const PollAnswer& answer, Instant now) {
@@ -213,6 +215,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   // A probe's answer may have overtaken this one.
   if (by_phones_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
     gate.reached = answer.serial;
+    if (gate.first_data_poll && !after(*gate.first_data_poll, gate.reached)) gate.first_data_poll.reset();
     note_reached(*id, status, now);
     if (!message.via) gate.note_round_trip(sent ? now - sent->at : longest_interval);
     if (!is_news) note_contact(*id, health_.of(*id));
@@ -222,7 +225,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   hurried_ -= std::exchange(gate.hurried, false) ? 1 : 0;
   // If the poll before it was answered too, the gate is only slow.
   if (!by_phones_way) gate.probe_answered = gate.reached + 1 != answer.serial;
-  note_contact(*id, {{}, true, status.accepting, status.listening, gate.ailments});
+  note_contact(*id, {{}, true, status.accepting && !gate.first_data_poll, status.listening, gate.ailments});
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   connections_ -= std::exchange(gate.connections, status.connections);
   connections_ += gate.connections;
@@ -306,7 +309,8 @@ void Poller::start_over(Instant now) {
 
 bool Poller::caught_up(bool needed) const {
   return std::ranges::all_of(gates_, [&](const Watched& gate) {
-    return !gate.address || gate.has_all_claims || gate.silent() || (needed && gate.overdue());
+    const bool tried = !gate.first_data_poll || gate.unreached;
+    return !gate.address || (gate.has_all_claims && tried) || gate.silent() || (needed && gate.overdue());
   });
 }
 

@@ -40,8 +40,8 @@ class Poller {
   // Forgets that the claims were up to date.
   void start_over(Instant now);
 
-  // Whether every gate has given all its claims, or has been found silent. A balancer that is `needed` stops waiting
-  // for a gate at its first missed poll.
+  // Whether every gate has given all its claims and had its data port tried, or has been found silent. A balancer that
+  // is `needed` stops waiting for a gate at its first missed poll.
   [[nodiscard]] bool caught_up(bool needed) const;
 
   // Every member has given all the claims that it had at this time. It stands still while one is silent.
@@ -90,7 +90,8 @@ class Poller {
     uint32_t checked = 0;  // The serial of its last checkup.
     uint32_t answers_since_checkup = 0;
     bool hears_data_port = false;
-    bool probe_answered = false;  // Since those misses began.
+    std::optional<uint32_t> first_data_poll;  // Its serial, until it or a later one is answered.
+    bool probe_answered = false;              // Since those misses began.
     bool has_all_claims = false;
     bool queued = false;
     bool hurried = false;

@@ -120,11 +120,12 @@ TEST_F(BudgetTest, SilenceDoesNotMultiplyAFloodsQuestions) {
   network = [](Ipv4 from, Ipv4 /*to*/) { return is_gate(from) ? 700ms : 0ms; };
   for (uint32_t fake = 0; fake < 5'000; ++fake) {
     send(segment(fake));
-    if (fake % 50 == 0) run_for(10ms);
+    if (fake % 10 == 0) run_for(10ms);
   }
   run_for(1s);
   EXPECT_GT(load().lookups, 4'000);
-  EXPECT_LT(total(&ScriptedGate::asked), 2.5 * load().lookups);
+  EXPECT_LE(total(&ScriptedGate::asked), load().lookups + 6 * 3'000 + 600)
+      << "six seconds of the budgets, and their burst";
 }
 
 TEST_F(BudgetTest, OneFlowWithVaryingNumbersLeavesRoomForOthers) {

@@ -123,6 +123,17 @@ TEST_F(HealthTest, AGateWithABlockedDataPortThatThenCrashesIsSilent) {
   EXPECT_EQ(load().silent_backends, 1);
 }
 
+TEST_F(HealthTest, AStartingBalancerSendsNoSynToADataPortThatItHasNotTried) {
+  gates[5].blocked_port = data_port;
+  start_balancer(0);
+  for (int tick = 0; tick < 200; ++tick) {
+    run_for(10ms);
+    ASSERT_FALSE(nodes[0].machine->ready() && spread(chat, 1'000).contains(5)) << tick;
+  }
+  EXPECT_TRUE(nodes[0].machine->ready());
+  EXPECT_EQ(spread(chat).size(), 99);
+}
+
 TEST_F(HealthTest, ALookupGetsRoundABlockedControlPort) {
   own(5, segment(0));
   gates[5].blocked_port = control_port;

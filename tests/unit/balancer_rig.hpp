@@ -38,7 +38,7 @@ class BalancerRig {
     std::vector<Bytes> packets;
   };
   struct Node {
-    Mapping memory;
+    std::optional<Mapping> memory;
     TableView view;
     std::optional<Balancer> machine;
     size_t polls_and_relays = 0;  // Datagrams sent.
@@ -53,15 +53,19 @@ class BalancerRig {
     set_ = sign_set(set, SigningKey{{6}});
     vouches_for = set_->version;
     for (size_t i = 0; i < balancer_count; ++i) config_.balancers.push_back(balancer_at(i));
-    const TableLayout layout(config_);
-    const BuiltTable table = build_table(*set_);
-    for (size_t i = 0; i < balancer_count; ++i) {
-      Node& node = nodes.emplace_back(Mapping(layout.size()));
-      node.view = layout.view(node.memory.bytes());
-      node.machine.emplace(config_, keys_, Balancer::Identity{balancer_at(i), 7'000 + i}, node.view, set_, now);
-      node.machine->handle_table(table);
-    }
+    table_ = build_table(*set_);
+    nodes.resize(balancer_count);
+    for (size_t i = 0; i < balancer_count; ++i) start_balancer(i);
     run_for(3s);
+  }
+
+  void start_balancer(size_t i) {
+    const TableLayout layout(config_);
+    Node& node = nodes[i];
+    node.machine.reset();
+    node.view = layout.view(node.memory.emplace(layout.size()).bytes());
+    node.machine.emplace(config_, keys_, Balancer::Identity{balancer_at(i), ++starts_}, node.view, set_, now);
+    node.machine->handle_table(table_);
   }
 
   // A mid-stream segment of the numbered phone's, with no timestamp.
@@ -221,6 +225,8 @@ class BalancerRig {
                       .fleet_connections = 1};
   NodeKeys keys_{{3, 4}, {ControlKey{{5}}}, {verifying_key(SigningKey{{6}})}};
   SharedSet set_;
+  BuiltTable table_;
+  uint64_t starts_ = 7'000;
   Channel control_{controller, keys_.control, 0};
   std::multimap<Instant, std::pair<Ipv4, Datagram>> flights_;
 };
