@@ -13,6 +13,14 @@ namespace hover {
 inline constexpr uint8_t own_window_scale = 10;
 inline constexpr uint16_t first_window = 64'240;
 
+// Linux answers no SYN from an unspecified, loopback, multicast or broadcast address.
+HOVER_INLINE bool may_be_phone(const Address& address) {
+  if (!address.is_ipv4())
+    return (address.head & 0xff) != 0xff && (address.head != 0 || __builtin_bswap64(address.tail) > 1);
+  const uint32_t ipv4 = __builtin_bswap32(address.tail >> 32);
+  return ipv4 != 0 && ipv4 != ~0U && ipv4 >> 24 != 127 && ipv4 >> 28 != 0xe;
+}
+
 // A cookie is good in the period that it was made in, and in the next.
 HOVER_INLINE uint32_t seal_for(const GateTables& tables, FlowHash hash, uint32_t phone_isn, uint8_t offer,
                                uint64_t time_ms) {

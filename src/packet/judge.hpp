@@ -90,6 +90,7 @@ HOVER_INLINE void deliver(const GateView& gate, const SocketView& socket, const 
 HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms,
                              Judgement& judgement) {
   GateTables& tables = *gate.tables;
+  if (!may_be_phone(in.packet.source)) return judgement.drop(Drop::bad_ip_header);
   judgement.action = Action::bounce;
   if (now_ms >= tables.answers_until_ms.get() || !tables.service.has_port(in.packet.destination_port)) return;
   // A socket that holds the 5-tuple challenges the SYN. A new phone then resets it, and tries again.

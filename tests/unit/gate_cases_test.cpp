@@ -1,5 +1,7 @@
 // The gate's rules, as one table of cases. Each is played against the pure functions with a model of the host, and
 // against the loaded programs with the real kernel, and must end the same way.
+#include <arpa/inet.h>
+
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {
@@ -86,6 +88,18 @@ const std::vector<Case> cases = {
   EXPECT_EQ(std::tuple(offer.mss, offer.scale, offer.sack), std::tuple(phone.is_ipv4() ? 1420 : 1400, 10, true));
   EXPECT_EQ(Cookie::read(heard[0].seq, phone.hash(), syn.seq).backend, Bench::id);
   EXPECT_EQ(bench.socket(phone.flow).state, SocketState::none);
+}},
+{"ASynFromAnAddressThatNoPhoneCanHaveIsNotAnswered", [](Phone& phone, Bench& bench) {
+  const std::vector ipv4 = {"0.0.0.0", "127.0.0.1", "127.255.0.9", "224.0.0.1", "239.255.255.250", "255.255.255.255"};
+  for (const char* source : phone.is_ipv4() ? ipv4 : std::vector{"::", "::1", "ff02::1", "ff0e::101"}) {
+    Segment syn = phone.syn();
+    std::array<uint8_t, 16> bytes{};
+    ASSERT_EQ(inet_pton(phone.is_ipv4() ? AF_INET : AF_INET6, source, bytes.data()), 1);
+    syn.source = phone.is_ipv4() ? Address::from_ipv4(bytes.data()) : Address::from_ipv6(bytes.data());
+    EXPECT_EQ(phone.send(syn), dropped(Drop::bad_ip_header)) << source;
+  }
+  EXPECT_THAT(bench.take_sent(), IsEmpty());
+  EXPECT_THAT(notices(bench), IsEmpty());
 }},
 {"APhoneThatOffersNothingIsOfferedNothing", [](Phone& phone, Bench& bench) {
   Segment syn = phone.syn();
