@@ -29,8 +29,8 @@ struct Segment {
 
 HOVER_INLINE bool become(__sk_buff* buffer, const PhoneFrame& frame, const Segment& segment) {
   const uint64_t size = bounded(frame.size - 1, sizeof frame.bytes) + 1;
-  if (call<long>(BPF_FUNC_skb_change_tail, buffer, size, 0ULL) != 0 || !overwrite(buffer, 0, frame.bytes, size))
-    return false;
+  if (buffer->len != size && call<long>(BPF_FUNC_skb_change_tail, buffer, size, 0ULL) != 0) return false;
+  if (!overwrite(buffer, 0, frame.bytes, size)) return false;
   const Frame written(buffer);
   uint8_t* ip = written.begin + bounded(frame.packet_at, 64);
   uint8_t* echo = written.begin + bounded(frame.echo_at, 128);
@@ -88,7 +88,8 @@ extern "C" [[gnu::section("tc")]] int play_phones(__sk_buff* buffer) {
   if ((flags & tcp::syn) != 0 && reply.ack == first && ip + 56 <= frame.end) {
     if (script->only_syns != 0) {
       // A gate answers in the SYN's own buffer, which would otherwise creep forward by a tunnel's headers each time.
-      call<long>(BPF_FUNC_skb_change_head, buffer, script->frame[0].packet_at - ethernet_size, 0ULL);
+      const uint32_t tunnel = script->frame[0].packet_at - ethernet_size;
+      if (tunnel != 0) call<long>(BPF_FUNC_skb_change_head, buffer, tunnel, 0ULL);
       return ++script->finished, start_phone(buffer, *script);
     }
     const Segment next{phone, first, reply.seq + 1, load32(ip + 48)};

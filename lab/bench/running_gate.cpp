@@ -1,0 +1,75 @@
+#include "lab/bench/running_gate.hpp"
+
+#include <csignal>
+#include <thread>
+
+#include "daemon/node_loop.hpp"
+#include "fleet/text.hpp"
+#include "os/socket.hpp"
+
+namespace hover::lab::site {
+
+void set_up_backend(const NetNamespace& network, const std::string& device, bool gated) {
+  network.set("ipv4/conf/all/rp_filter", "2");
+  network.set("ipv4/conf/all/accept_local", "1");  // The balancer's address is on this host too.
+  network.ip(
+      fmt::format("link set {0} address {1} up\nlink set lo up\naddress add {2}/24 dev {0}\naddress add {3}/32 dev lo\n"
+                  "neighbour add 10.2.0.254 lladdr {1} dev {0}\nroute add default via 10.2.0.254\n",
+                  device, link_address, backend, balancer));
+  if (!gated) network.ip(fmt::format("address add {}/32 dev lo\n", service));
+}
+
+Fd listen_for_phones() {
+  Fd listener(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a TCP socket"));
+  const sockaddr_in any = socket_address({}, port);
+  checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any), "bind the server");
+  checked(listen(listener.get(), SOMAXCONN), "listen");
+  set_option(listener.get(), SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 5});
+  return listener;
+}
+
+RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& device)
+    : folder_(std::filesystem::temp_directory_path() / fmt::format("hover-bench-{:x}", random_seed())),
+      keys_(make_fleet(hover)),
+      channel_(balancer, keys_.control, random_seed()),
+      exchange_(channel_, keys_.set),
+      gate_(start_logged({{hover, "gate", "--config", config(), "--address", to_string(backend), "--interface", device,
+                           "--state-dir", folder_ / "gate", "--threads", "1"}},
+                         folder_ / "log")) {
+  const BackendSet set{.counter = 1, .backends = {{.address = backend, .changed_at = 1}}};
+  exchange_.adopt(sign_set(set, load_signing_keys(KeyFolder(config())).front()));
+}
+
+RunningGate::~RunningGate() {
+  gate_.signal(SIGKILL);
+  gate_.wait();
+  std::filesystem::remove_all(folder_);
+}
+
+void RunningGate::await_accepting() {
+  ControlPort control(balancer);
+  for (uint32_t serial = 1; !accepting_; ++serial) {
+    if (gate_.poll() || serial > 1000) throw Error("the gate takes no connections: {}", tail_of(folder_ / "log"));
+    Poll poll = poll_for(*exchange_.set(), exchange_.set()->set.backends.front());
+    poll.serial = serial;
+    channel_.send(backend, poll);
+    control.send(channel_.take_outgoing());
+    std::this_thread::sleep_for(20ms);
+    control.receive(*this);
+  }
+}
+
+void RunningGate::handle_message(Ipv4 source, ByteView datagram, Instant /*now*/) {
+  const auto received = channel_.receive(source, datagram);
+  if (!received) return;
+  if (const auto* request = std::get_if<SetRequest>(&received->message)) exchange_.serve(*received, *request);
+  if (const auto* answer = std::get_if<PollAnswer>(&received->message)) accepting_ = answer->status.accepting;
+}
+
+NodeKeys RunningGate::make_fleet(const std::filesystem::path& hover) const {
+  run_tool({hover, "init", "--dir", folder_, "--ipv4", to_string(service), "--ports", std::to_string(port),
+            "--controllers", "10.2.0.3", "--balancers", to_string(balancer)});
+  return load_node_keys(KeyFolder(config()));
+}
+
+}  // namespace hover::lab::site

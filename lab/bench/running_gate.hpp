@@ -1,0 +1,47 @@
+// The one backend of the benchmarks that time a real gate.
+#pragma once
+
+#include "daemon/config.hpp"
+#include "fleet/set_exchange.hpp"
+#include "lab/fleet/child.hpp"
+#include "lab/fleet/net_namespace.hpp"
+
+namespace hover::lab::site {
+
+inline constexpr Ipv4 backend{0x0a02'0001};
+inline constexpr Ipv4 balancer{0x0a02'0002};
+inline constexpr Ipv4 service{0xc000'020a};
+inline constexpr uint16_t port = 5222;
+inline constexpr const char* link_address = "02:00:00:00:00:01";  // Of every device.
+
+// Gives the backend's `device` its address and routes. A bare kernel gets the service's address too.
+void set_up_backend(const NetNamespace& network, const std::string& device, bool gated);
+
+// A listener, whose calls give up after 5 s.
+[[nodiscard]] Fd listen_for_phones();
+
+// A gate in the calling thread's namespace, and as much of a balancer as it needs to take connections.
+class RunningGate {
+ public:
+  RunningGate(const std::filesystem::path& hover, const std::string& device);
+  RunningGate(const RunningGate&) = delete;
+  ~RunningGate();
+
+  void await_accepting();
+  void handle_message(Ipv4 source, ByteView datagram, Instant now);
+
+  [[nodiscard]] pid_t pid() const { return gate_.pid(); }
+
+ private:
+  [[nodiscard]] std::filesystem::path config() const { return folder_ / "fleet.toml"; }
+  [[nodiscard]] NodeKeys make_fleet(const std::filesystem::path& hover) const;
+
+  std::filesystem::path folder_;
+  NodeKeys keys_;
+  Channel channel_;
+  SetExchange exchange_;
+  Child gate_;
+  bool accepting_ = false;
+};
+
+}  // namespace hover::lab::site

@@ -1,0 +1,176 @@
+#include "lab/bench/upload_bench.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <future>
+
+#include "embedded/upload_wire_bpf.hpp"
+#include "fleet/text.hpp"
+#include "lab/bench/contender.hpp"
+#include "lab/bench/running_gate.hpp"
+#include "lab/bench/upload_wire.hpp"
+#include "lab/fleet/steady_time.hpp"
+#include "os/routing.hpp"
+#include "os/socket.hpp"
+#include "os/wait.hpp"
+
+namespace hover::lab {
+namespace {
+
+using namespace site;
+
+constexpr size_t chunk = 1 << 17;
+constexpr size_t period = 65'521;  // A prime, so that no misplaced segment fits.
+
+const uint8_t* upload_from(uint64_t offset) {
+  static const Bytes bytes = [] {
+    Bytes all(period + chunk);
+    for (size_t at = 0; at < all.size(); ++at) all[at] = remix(at % period);
+    return all;
+  }();
+  return &bytes[offset % period];
+}
+
+// A veth's packets are taken in by the core that sent them, unless it has a thread for that. Returns the thread.
+pid_t poll_on(const std::string& device, unsigned cpu) {
+  run_tool({"unshare", "--mount", "sh", "-c",
+            fmt::format("mount -t sysfs sysfs /sys && echo 1 > /sys/class/net/{}/threaded", device)});
+  for (const pid_t pid : all_processes()) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
+    if (!name.starts_with(fmt::format("napi/{}-", device))) continue;
+    run_tool({"taskset", "--pid", "--cpu-list", std::to_string(cpu), std::to_string(pid)});
+    return pid;
+  }
+  throw Error("cannot see the kernel's thread for {}; run this outside a container", device);
+}
+
+double cpu_ns(clockid_t clock) {
+  timespec used{};
+  checked(clock_gettime(clock, &used), "read a thread's clock");
+  return static_cast<double>(used.tv_sec * 1'000'000'000 + used.tv_nsec);
+}
+
+clockid_t clock_of(pid_t process) {
+  clockid_t clock = 0;
+  if (const int error = clock_getcpuclockid(process, &clock)) fail("find a process's clock", error);
+  return clock;
+}
+
+// Three hosts in a row. The devices' names are the machine's only, so that their threads can be found.
+class Path {
+ public:
+  Path(bool gated, unsigned backend_cpu, unsigned phone_cpu, unsigned wire_cpu) {
+    const std::string name = fmt::format("u{:x}", random_seed() >> 32);
+    const std::string phones_side = name + "p";
+    const std::string backends_side = name + "b";
+    device = name + "e";
+    for (const NetNamespace* host : {&phone, &wire_, &server}) host->set("ipv6/conf/default/disable_ipv6", "1");
+    wire_.ip(fmt::format("link add {} up type veth peer name {} netns {}\n", phones_side, name, phone.path()) +
+             fmt::format("link add {} up type veth peer name {} netns {}\n", backends_side, device, server.path()));
+    phone.ip(fmt::format(
+        "link set {0} address {1} up\naddress add 100.64.0.1/24 dev {0}\nneighbour add 100.64.0.2 lladdr {1} dev {0}\n"
+        "route add default via 100.64.0.2\n",
+        name, link_address));
+    set_up_backend(server, device, gated);
+    server.set("ipv4/tcp_rmem", "4096 131072 400000");  // A window that a veth's ring of 256 can hold.
+
+    const auto take_frames = [](const NetNamespace& host, const std::string& its_device, unsigned cpu) {
+      const NetNamespace::Visit visit(host);
+      run_tool({"ethtool", "-K", its_device, "tx", "off", "gro", "on"});  // XDP loses an unfinished checksum.
+      return poll_on(its_device, cpu);
+    };
+    take_frames(phone, name, phone_cpu);
+    backend_poller = take_frames(server, device, backend_cpu);
+
+    const NetNamespace::Visit visit(wire_);
+    const UploadWire constants{device_index(phones_side), device_index(backends_side), gated ? balancer.value : 0,
+                               backend.value};
+    program_.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
+    program_.load();
+    for (const std::string& side : {phones_side, backends_side}) {
+      attach_xdp(device_index(side), program_.program_fd("carry"));
+      poll_on(side, wire_cpu);
+    }
+  }
+
+  NetNamespace phone = NetNamespace::create();
+  NetNamespace server = NetNamespace::create();
+  std::string device;  // The backend's.
+  pid_t backend_poller = 0;
+
+ private:
+  NetNamespace wire_ = NetNamespace::create();
+  BpfObject program_{embedded::upload_wire_bpf()};
+};
+
+// Returns how many bytes it sent.
+uint64_t upload(const NetNamespace& network, unsigned cpu, const std::atomic<bool>& running) {
+  pin_to_cpu(cpu);
+  const NetNamespace::Visit visit(network);
+  const Fd phone(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a TCP socket"));
+  set_option(phone.get(), SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 5});
+  const sockaddr_in name = socket_address(service, port);
+  checked(connect(phone.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "call the server");
+  uint64_t sent = 0;
+  while (running) sent += checked(send(phone.get(), upload_from(sent), chunk, MSG_NOSIGNAL), "upload");
+  return sent;
+}
+
+void take_upload(const Fd& listener, std::atomic<uint64_t>& received, std::atomic<clockid_t>& own_clock) {
+  clockid_t clock = 0;
+  pthread_getcpuclockid(pthread_self(), &clock);
+  own_clock = clock;
+  Bytes bytes(chunk);
+  while (received == 0) {  // A gate's own call, to see whether the server accepts, is empty.
+    const Fd phone(checked(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept the upload"));
+    while (const size_t size = checked(read(phone.get(), bytes.data(), chunk), "read the upload")) {
+      if (std::memcmp(bytes.data(), upload_from(received), size) != 0) throw Error("an upload's bytes are wrong");
+      received += size;
+    }
+  }
+}
+
+// The calling thread is on the backend's core, and so is the gate that it starts.
+UploadFigures time_from_backend(const std::filesystem::path& hover, std::span<const unsigned> cpus, Duration time) {
+  const unsigned phone_cpu = cpus[1 % cpus.size()];
+  const Path path(!hover.empty(), cpus[0], phone_cpu, cpus[2 % cpus.size()]);
+  const NetNamespace::Visit visit(path.server);
+  const Fd listener = listen_for_phones();
+  std::atomic<uint64_t> received = 0;
+  std::atomic<clockid_t> servers_clock = CLOCK_THREAD_CPUTIME_ID;
+  auto server = std::async(std::launch::async, [&] { take_upload(listener, received, servers_clock); });
+  std::optional<RunningGate> gate;
+  if (!hover.empty()) gate.emplace(hover, path.device).await_accepting();
+
+  std::atomic<bool> running = true;
+  auto phone = std::async(std::launch::async, [&] { return upload(path.phone, phone_cpu, running); });
+  const absl::Cleanup stop = [&] { running = false; };
+  const auto backend_ns = [&] {
+    return cpu_ns(clock_of(path.backend_poller)) + cpu_ns(servers_clock) + (gate ? cpu_ns(clock_of(gate->pid())) : 0);
+  };
+  std::this_thread::sleep_for(500ms);
+  const auto [start, bytes_before, ns_before] = std::tuple(now(), received.load(), backend_ns());
+  std::this_thread::sleep_for(time);
+  const auto bytes = static_cast<double>(received - bytes_before);
+  const UploadFigures figures{8e-9 * bytes / to_seconds(now() - start), 1024 * (backend_ns() - ns_before) / bytes};
+  running = false;
+  server.get();
+  if (const uint64_t sent = phone.get(); sent != received) throw Error("{} of {} bytes came", received.load(), sent);
+  return figures;
+}
+
+}  // namespace
+
+UploadFigures time_upload(const std::filesystem::path& hover, std::span<const unsigned> cpus, Duration time) {
+  const auto on_backends_core = [&] {
+    pin_to_cpu(cpus[0]);
+    return time_from_backend(hover, cpus, time);
+  };
+  return std::async(std::launch::async, on_backends_core).get();
+}
+
+}  // namespace hover::lab
