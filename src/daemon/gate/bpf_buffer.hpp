@@ -47,16 +47,18 @@ HOVER_INLINE bool rewrite_tcp_word(__sk_buff* buffer, const Packet& packet, uint
 
 // Removes the tunnel's headers and the label, and with them any checksum that the sender left to its card.
 HOVER_INLINE bool unwrap(__sk_buff* buffer, bool ipv4) {
-  const uint16_t ethertype = __builtin_bswap16(ipv4 ? ethertype_ipv4 : ethertype_ipv6);
+  const uint16_t ethertype = __builtin_bswap16(ethertype_ipv6);
   return call<long>(BPF_FUNC_skb_adjust_room, buffer, -int{tunnel_overhead}, BPF_ADJ_ROOM_MAC,
                     ipv4 ? 0 : inner_is_ipv6) == 0 &&
-         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0;
+         (ipv4 ||
+          call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0);
 }
 
 // Replaces the unwrapped packet by one of its own family.
 HOVER_INLINE bool replace_packet(__sk_buff* buffer, const BarePacket& packet) {
   const uint64_t size = bounded(packet.size() - 1, BarePacket::max_size) + 1;
-  return call<long>(BPF_FUNC_skb_change_tail, buffer, ethernet_size + size, 0ULL) == 0 &&
+  const bool fits = buffer->len == ethernet_size + size;  // As a SYN-ACK does in Linux's SYN.
+  return (fits || call<long>(BPF_FUNC_skb_change_tail, buffer, ethernet_size + size, 0ULL) == 0) &&
          overwrite(buffer, ethernet_size, packet.data(), size);
 }
 
@@ -76,7 +78,8 @@ inline constexpr uint32_t released = data_port;
 // `forwarding_device` took, which is the only way that a program can ask.
 HOVER_INLINE bool find_route(__sk_buff* buffer, uint32_t forwarding_device, const Address& to, FlowHash hash,
                              bpf_fib_lookup& route) {
-  constexpr uint8_t inet = 2, inet6 = 10;
+  constexpr uint8_t inet = 2;
+  constexpr uint8_t inet6 = 10;
   route.family = to.is_ipv4() ? inet : inet6;
   route.l4_protocol = protocol::tcp;
   route.dport = hash.low();  // Spreads the flows over equal paths.

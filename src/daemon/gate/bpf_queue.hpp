@@ -38,8 +38,8 @@ HOVER_INLINE const Struct* struct_around(const void* field, uint32_t offset = 0)
 // queue. A signal that stops it takes it off either.
 HOVER_INLINE bool has_sleeper(const wait_queue_head* queue) {
   constexpr int most_entries = 16;
-  const wait_queue_entry* const any_entry = nullptr;
-  const eppoll_entry* const any_epoll = nullptr;
+  [[maybe_unused]] const wait_queue_entry* const any_entry = nullptr;
+  [[maybe_unused]] const eppoll_entry* const any_epoll = nullptr;
   const list_head* const end = HOVER_FIELD(&queue->head);
   const list_head* next = HOVER_FIELD(queue->head.next);
   for (int seen = 0; seen < most_entries && next != end; ++seen, next = HOVER_FIELD(next->next)) {

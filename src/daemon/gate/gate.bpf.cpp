@@ -5,6 +5,7 @@
 #include "daemon/gate/bpf_queue.hpp"
 #include "daemon/gate/gate_layout.hpp"
 #include "packet/judge.hpp"
+#include "packet/upload.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the kernel's name
 struct bpf_tcp_req_attrs {
@@ -37,6 +38,7 @@ constexpr uint32_t tunnelled_at = datagram_at + label_size;
 constexpr uint8_t control_format = 1;  // A control message starts with it, and a label does not.
 // In a frame's tc_index. Its link header is blank, so the kernel drops it unless the gate's filter takes it.
 constexpr uint32_t from_process = released + 1;
+constexpr uint32_t merging = released + 2;  // It has been judged and unwrapped, and is on its way through the merger.
 constexpr uint32_t usual_headers_size = 40 + 60;
 
 // All that is known of one frame.
@@ -70,6 +72,7 @@ struct WorkWords {
   }                                                                                               \
   HOVER_INLINE int name##_body([[maybe_unused]] __sk_buff* buffer, [[maybe_unused]] const GateView& gate, Work& work)
 
+// NOLINTBEGIN(misc-use-internal-linkage): the steps among these must be global
 namespace hover {
 
 HOVER_INLINE GateView find_gate() { return {only_value<GateTables>(&hover_tables_1), {constants.rows}}; }
@@ -118,8 +121,9 @@ HOVER_STEP(parse_plain) { return static_cast<int>(parse_at(buffer, ethernet_size
 HOVER_STEP(parse_syn) {
   Packet& packet = work.in.packet;
   SynHeader header;
-  uint8_t ip[2] = {};
-  if (!read_bytes(buffer, tunnelled_at, ip, sizeof ip) ||
+  const Frame frame(buffer);
+  const uint8_t* ip = frame.begin + tunnelled_at;
+  if (ip + 2 > frame.end ||
       !read_bytes(buffer, tunnelled_at + packet.transport_at, header.bytes,
                   bounded(packet.payload_at - packet.transport_at - 1, 60) + 1) ||
       !header.is_intact(packet)) {
@@ -248,11 +252,28 @@ HOVER_INLINE bool assign_new_socket(__sk_buff* buffer, bpf_sock* listener, const
   return whole != nullptr && bpf_sk_assign_tcp_reqsk(buffer, whole, &attributes, sizeof attributes) == 0;
 }
 
-// `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST.
+// Each core has a queue of its own there, so the segments stay on it. They come back by one device, which must be the
+// one that a firewall expects.
+HOVER_INLINE int send_to_merger(__sk_buff* buffer, uint64_t now_ms) {
+  auto* local = only_value<GateLocal>(&local_map);
+  if (local == nullptr || buffer->ifindex != local->fleet_device) return TC_ACT_OK;
+  if (now_ms >= local->merges_until_ms.get()) return local->has_uploads.set(1), TC_ACT_OK;
+  buffer->tc_index = merging;
+  buffer->queue_mapping = call<uint32_t>(BPF_FUNC_get_smp_processor_id) % local->merger_queues + 1;
+  return call<int>(BPF_FUNC_redirect, local->merger_device, 0ULL);
+}
+
+// `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST, so the
+// packet is tied to it. That costs a route lookup, which an established socket is spared: only an abort could end it so
+// soon, and its grave would then send the same RST.
 HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Work& work) {
+  const Packet& packet = work.in.packet;
   if (work.judgement.action == Action::open) {
     if (!assign_new_socket(buffer, socket, work)) return drop(Drop::not_opened);
-  } else if (work.in.packet.kind == PacketKind::segment && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
+  } else if (!work.judgement.replaced && is_mid_stream(work.socket, packet)) {
+    count(&GateCounts::delivered);
+    return is_part_of_upload(work.socket, packet) ? send_to_merger(buffer, work.now_us / 1000) : TC_ACT_OK;
+  } else if (packet.kind == PacketKind::segment && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
     return drop(Drop::out_of_order);
   }
   count(&GateCounts::delivered);
@@ -307,25 +328,54 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
   return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
 }
 
-HOVER_STEP(read_inbound) {
+// BPF has no instruction to prefetch.
+template <typename Row>
+HOVER_INLINE void fetch(const Row& row) {
+  for (uint32_t at = 0; at < sizeof row; at += alignof(Row))
+    (void)reinterpret_cast<const Shared<uint8_t>*>(&row)[at].get();
+}
+
+// A new flow's rows are in no cache. Asked for now, they come together, and while the SYN's options are read.
+HOVER_STEP(place_inbound) {
   Inbound& in = work.in;
-  if (const auto fault = static_cast<Drop>(parse_tunnelled(buffer, work)); fault != Drop::none) return drop(fault);
-  if (!gate.tables->service.has_address(in.packet.destination)) return drop(Drop::not_service);
-  if (in.packet.kind == PacketKind::fragment) return drop(Drop::bad_fragment);  // Balancers reassemble.
-  if (in.packet.opens() && parse_syn(buffer, work) != TC_ACT_OK) return drop(Drop::bad_checksum);
-  in.hash = hash_flow(gate.tables->key, in.packet.inbound_flow());
   work.now_us = call<uint64_t>(BPF_FUNC_ktime_get_ns) / 1000;
-  return TC_ACT_OK;
+  in.hash = hash_flow(gate.tables->key, in.packet.inbound_flow());
+  if (in.packet.opens()) fetch(gate.syns(in.hash)), fetch(gate.graves(in.hash));
+  return 0;
+}
+
+HOVER_INLINE Drop read_inbound(__sk_buff* buffer, const Service& service, Work& work) {
+  const Packet& packet = work.in.packet;
+  if (const auto fault = static_cast<Drop>(parse_tunnelled(buffer, work)); fault != Drop::none) return fault;
+  if (!service.has_address(packet.destination)) return Drop::not_service;
+  if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;  // Balancers reassemble.
+  place_inbound(buffer, work);
+  return !packet.opens() || parse_syn(buffer, work) == TC_ACT_OK ? Drop::none : Drop::bad_checksum;
+}
+
+// Its socket may have gone while it was in the merger.
+HOVER_INLINE int take_merged(__sk_buff* buffer) {
+  Work work;
+  const Packet& packet = work.in.packet;
+  if (const auto fault = static_cast<Drop>(parse_plain(buffer, work)); fault != Drop::none) return drop(fault);
+  bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
+  if (socket == nullptr) return drop(Drop::out_of_order);
+  if (socket->state != BPF_TCP_LISTEN) view_open_socket(socket, work.socket);
+  const bool taken = work.socket.owns(Numbers::of(packet)) &&
+                     (is_mid_stream(work.socket, packet) || call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) == 0);
+  call<long>(BPF_FUNC_sk_release, socket);
+  return taken && call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST) == 0 ? TC_ACT_OK : drop(Drop::out_of_order);
 }
 
 HOVER_INLINE int take_in(__sk_buff* buffer) {
+  if (buffer->tc_index == merging) return take_merged(buffer);
   const GateView gate = find_gate();
   Label label;
   if (gate.tables == nullptr) return not_ours;
   if (const int action = open_tunnel(buffer, *gate.tables, label); action != TC_ACT_OK) return action;
   Work work;
   work.in.step = static_cast<Step>(label.attempt);
-  if (read_inbound(buffer, work) != TC_ACT_OK) return TC_ACT_SHOT;
+  if (const Drop fault = read_inbound(buffer, gate.tables->service, work); fault != Drop::none) return drop(fault);
 
   const Packet& packet = work.in.packet;
   bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
@@ -369,12 +419,13 @@ HOVER_STEP(take_probe_answer) {
 }
 
 HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
-  alignas(8) uint8_t source[16];
+  const Frame frame = reach(buffer, ethernet_size + 24);
+  const uint8_t* ip = frame.begin + ethernet_size;
   if (buffer->protocol == __builtin_bswap16(ethertype_ipv4)) {
-    return read_bytes(buffer, ethernet_size + 12, source, 4) && service.has_address(Address::from_ipv4(source));
+    return ip + 16 <= frame.end && service.has_address(Address::from_ipv4(ip + 12));
   }
-  return buffer->protocol == __builtin_bswap16(ethertype_ipv6) && read_bytes(buffer, ethernet_size + 8, source, 16) &&
-         service.has_address(Address::from_ipv6(source));
+  return buffer->protocol == __builtin_bswap16(ethertype_ipv6) && ip + 24 <= frame.end &&
+         service.has_address(Address::from_ipv6(ip + 8));
 }
 
 // A step, so that its stack is not added to stamping's: Linux 6.12 gives a chain of calls 512 bytes in all.
@@ -401,6 +452,7 @@ HOVER_INLINE bool add_link_header(__sk_buff* buffer) {
 }
 
 }  // namespace hover
+// NOLINTEND(misc-use-internal-linkage)
 
 // Where the fleet's packets come in.
 extern "C" [[gnu::section("tc")]] int hover_gate_in(__sk_buff* buffer) { return hover::take_in(buffer); }
@@ -417,8 +469,9 @@ extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
 // phone refuse every stamp after it.
 extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   using namespace hover;
+  if (buffer->tc_index == released) return not_ours;
   const GateTables* tables = find_gate().tables;
-  if (buffer->tc_index == released || tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
+  if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
   return let_out(buffer, *tables, false);
 }
 
@@ -430,6 +483,14 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
   if (is_from_service(buffer, tables->service)) return let_out(buffer, *tables, true);
   buffer->tc_index = from_process;
+  buffer->queue_mapping = 0;
+  return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
+}
+
+// Where segments come out of the merger. They go back to the fleet's device.
+extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {
+  using namespace hover;
+  if (buffer->tc_index != merging) return TC_ACT_SHOT;
   buffer->queue_mapping = 0;
   return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
 }

@@ -8,6 +8,7 @@
 
 #include "daemon/bpf_frame.hpp"
 #include "daemon/gate/linux_host.hpp"
+#include "daemon/gate/merger.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/gate/ready_check.hpp"
 #include "daemon/node_loop.hpp"
@@ -85,6 +86,7 @@ class GateDaemon {
 
   Instant tick(Instant time) {
     gate_.set_wired(wiring_alarm_.attempt([&] { wiring_.mend(); }));
+    merger_alarm_.attempt([&] { merger_.mend(host_.clock_ms()); });
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     const Instant next = gate_.tick(time);
     health_alarm_.set(to_string(gate_.ailments()));
@@ -146,10 +148,12 @@ class GateDaemon {
   ReceiveBatch datagrams_;
   GatePrograms programs_;
   Wiring wiring_;
+  Merger merger_{programs_};
   LinuxHost host_;
   Gate gate_;
   MetricsServer metrics_;
   Alarm wiring_alarm_{"the host is set up for the gate again"};
+  Alarm merger_alarm_{"uploads are merged again"};
   Alarm health_alarm_{"every port is served"};
   std::optional<ReadyCheck> ready_check_;
   Alarm disk_{"the state folder can be written again"};

@@ -17,6 +17,12 @@ struct GateLocal {
   uint32_t own_device;    // The gate's TUN device. Devices can be made anew while the programs run.
   uint32_t fleet_device;  // One that takes the balancers' packets.
   Shared<ProbeAnswer> probe_answers[max_probes];
+
+  // See merger.hpp.
+  Shared<uint32_t> has_uploads;  // The programs set it.
+  uint32_t merger_device;
+  uint32_t merger_queues;
+  Shared<uint64_t> merges_until_ms;  // The process renews this while the merger is whole.
 };
 
 // The frame that the process runs through hover_gate_look, to see a socket as the programs do.

@@ -15,6 +15,7 @@ class GatePrograms {
   static constexpr const char* out = "hover_gate_out";
   static constexpr const char* net = "hover_gate_net";
   static constexpr const char* own = "hover_gate_own";
+  static constexpr const char* merged = "hover_gate_merged";
 
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
   GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);

@@ -1,0 +1,54 @@
+#include "daemon/gate/merger.hpp"
+
+#include <net/if.h>
+
+#include <thread>
+
+#include "daemon/gate/preflight.hpp"
+#include "os/routing.hpp"
+#include "os/traffic_control.hpp"
+#include "os/veth.hpp"
+
+namespace hover {
+namespace {
+
+constexpr uint64_t lease_ms = 1000;
+constexpr uint16_t filter_priority =
+    gate_filter_priority + 1;  // Wiring clears its own from devices that it does not know.
+
+}  // namespace
+
+// A pair that a crash left behind is taken over, so that it goes in the end.
+Merger::Merger(const GatePrograms& programs) : programs_(programs) {
+  programs.local().has_uploads.set(if_nametoindex(entrance) != 0 ? 1 : 0);
+}
+
+Merger::~Merger() {
+  programs_.local().merges_until_ms.set(0);
+  if (changes_) remove_veth_pair(entrance);
+}
+
+void Merger::mend(uint64_t now_ms) {
+  GateLocal& local = programs_.local();
+  if (local.has_uploads.get() == 0) return;
+  if (!changes_) changes_.emplace();
+  if (changes_->changed() || !whole_) {
+    whole_ = false;
+    set_up();
+    whole_ = true;
+  }
+  local.merges_until_ms.set(now_ms + lease_ms);
+}
+
+void Merger::set_up() const {
+  GateLocal& local = programs_.local();
+  local.merger_queues = std::max(std::thread::hardware_concurrency(), 1U);
+  make_merging_veth_pair(entrance, exit, local.merger_queues);
+  const FilterPlace place{device_index(exit), Side::ingress, filter_priority};
+  if (attached_filter(place) != programs_.object().program_id(GatePrograms::merged)) {
+    attach_filter(place, programs_.object().program_fd(GatePrograms::merged));
+  }
+  local.merger_device = device_index(entrance);
+}
+
+}  // namespace hover
