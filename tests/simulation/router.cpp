@@ -69,7 +69,7 @@ void Router::carry_in(const Segment& segment) {
   }
   ++world.tally["packets sent in fragments"];
   Flow hashed = flow;
-  for (const Bytes& piece : fragments_of(packet, world.dice.next())) {
+  for (const Bytes& piece : fragments_of(packet, ++identification_)) {
     cross_internet(flow.phone_port, [this, hashed, piece] { spread(hashed, piece); });
     hashed = {flow.phone};  // Only the first has the ports.
   }

@@ -28,6 +28,7 @@ class Router : public Process {
 
   Channel channel_;
   FlowKey key_;
+  uint16_t identification_ = 0;  // The phones share an address, so their fragments must not share one.
   std::map<Ipv4, Instant> ready_until_;
   std::deque<Phone> phones_;
 };

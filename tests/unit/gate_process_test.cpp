@@ -92,6 +92,16 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
   }
 }
 
+TEST_F(GatePart, ALookupEndsTheHandshakeOfASilentSocketWhoseNoticeWasLost) {
+  Phone phone = next_phone();
+  phone.dial();
+  EXPECT_EQ(phone.say(""), opened);
+  const Lookup of_the_next_phone{1, phone.flow, Proof::seq_and_ack, phone.phone_seq + (1U << 30),
+                                 phone.server_seq + (1U << 30)};
+  std::ignore = answer_lookup(bench.view(), bench.host, of_the_next_phone);
+  EXPECT_FALSE(answer_lookup(bench.view(), bench.host, of_the_next_phone).unsure);
+}
+
 TEST_F(GatePart, ALookupForAPhonesResetEndsTheHandshakeOfTheBackendThatItDidNotChoose) {
   Phone phone = next_phone();
   phone.dial();
