@@ -37,6 +37,12 @@ struct Arrival {
   FlowHash hash;
   uint32_t packet_at = 0;  // Where the phone's packet starts in the datagram.
   bool bounced = false;
+
+  // Call it once `packet` is parsed.
+  HOVER_INLINE void complete(const FlowKey& key, const Label& label) {
+    hash = hash_flow(key, packet.inbound_flow());
+    bounced = label.leg == Leg::bounce;
+  }
 };
 
 HOVER_INLINE Verdict forward(LiveTable live, BackendId backend, Route route, Evidence evidence) {
@@ -89,7 +95,9 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, uint32_t seq)
   // No branch: a mispredicted one would wait for the cache miss before anything else could start.
   for (const auto& cell : bucket.entries) {
     const Tracked entry{cell.get()};
-    found.word ^= (found.word ^ entry.word) & -uint64_t{detail::is_zero(entry.hash_high() ^ hash.high())};
+    uint64_t matches = static_cast<int64_t>(((entry.word ^ hash.bits) >> 32) - 1) >> 63;
+    asm("" : "+r"(matches));  // Or the compiler sees a mask, and makes it a branch again.
+    found.word ^= (found.word ^ entry.word) & matches;
   }
   const int steps = found.steps_to(seq);
   if (!found || steps < -max_steps || steps > max_steps) return {};
@@ -149,8 +157,29 @@ HOVER_INLINE Verdict follow(const View& view, BackendId backend, Route route, Ev
   return verdict;
 }
 
+HOVER_INLINE bool is_stamp(const Tables& tables, uint32_t echo, FlowHash hash) {
+  return Stamp::is_one(echo, hash) && tables.stamps.get() != 0;
+}
+
 HOVER_INLINE bool carries_stamp(const Tables& tables, const Arrival& arrival) {
-  return Stamp::is_one(arrival.packet.timestamp_echo, arrival.hash) && tables.stamps.get() != 0;
+  return is_stamp(tables, arrival.packet.timestamp_echo, arrival.hash);
+}
+
+// What decide_mid_stream() makes of nearly every router's packet: its stamp, or without one its tracking entry, names a
+// gate that answers polls directly. For any other packet the verdict has no next hop.
+template <typename View>
+HOVER_INLINE Verdict follow_plain_evidence(const View& view, FlowHash hash, uint32_t echo, uint32_t seq) {
+  const Tables& tables = view.tables();
+  BackendId backend = Stamp::read(echo, hash).backend;
+  Evidence evidence = Evidence::stamp;
+  if (!is_stamp(tables, echo, hash)) [[unlikely]] {
+    const Tracked entry = find_tracked(view, hash, seq);
+    if (!entry) return {};
+    backend = entry.backend();
+    evidence = Evidence::tracked;
+  }
+  const Route route = tables.route(backend);
+  return route.silent || route.detour ? Verdict{} : forward(tables, backend, {route.next_hop}, evidence);
 }
 
 // A foreign timestamp passes for a given member's stamp once in 2^24 values. That gate bounces the packet or is silent,
@@ -194,22 +223,14 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   return decide_mid_stream(view, arrival, label);
 }
 
-// Decides `arrival.packet`, and fills in the rest of `arrival`.
-template <typename View>
-[[nodiscard]] HOVER_INLINE Verdict decide_parsed(const View& view, Arrival& arrival, const Label& label) {
-  arrival.hash = hash_flow(view.tables().key, arrival.packet.inbound_flow());
-  arrival.bounced = label.leg == Leg::bounce;
-  return decide_arrival(view, arrival, label);
-}
-
 // Decides the bare IP packet in [begin, end), and fills in `arrival`.
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
-                                                 Arrival& arrival, const Label& label = {},
-                                                 Seek seek = Seek::except_in_syns) {
-  const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet, seek);
+                                                 Arrival& arrival, const Label& label = {}) {
+  const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet);
   if (fault != Drop::none) return Verdict::drop(fault);
-  return decide_parsed(view, arrival, label);
+  arrival.complete(view.tables().key, label);
+  return decide_arrival(view, arrival, label);
 }
 
 // Checks a datagram that `source` sent to the data port: a router's bare packet, or a peer's or gate's labelled one.

@@ -61,17 +61,39 @@ struct FlowHash {
   [[nodiscard]] HOVER_INLINE uint32_t low() const { return static_cast<uint32_t>(bits); }
 };
 
-// Hashes the phone's address as it is on the wire, then its port and the service's port, both little-endian.
-HOVER_INLINE FlowHash hash_flow(const FlowKey& key, const Flow& flow) {
-  const uint64_t ports = flow.phone_port | uint64_t{flow.service_port} << 16;
-  SipHash hash(key);
-  if (flow.phone.is_ipv4()) {
-    hash.add(flow.phone.tail >> 32 | ports << 32);
-    return {hash.finish(0, 8)};
+// A flow as it is hashed: the phone's address as it is on the wire, then its port and the service's, both
+// little-endian.
+struct FlowWords {
+  uint64_t head = 0;  // Only in IPv6.
+  uint64_t body = 0;
+  uint64_t last = 0;  // What is left, and in the top byte the length of it all.
+
+  HOVER_INLINE static FlowWords of_ipv4(uint32_t phone, uint16_t phone_port, uint16_t service_port) {
+    return {0, phone | ports(phone_port, service_port) << 32, ipv4_last};
   }
-  hash.add(flow.phone.head);
-  hash.add(flow.phone.tail);
-  return {hash.finish(ports, 20)};
+  HOVER_INLINE static FlowWords of_ipv6(const Address& phone, uint16_t phone_port, uint16_t service_port) {
+    return {phone.head, phone.tail, ports(phone_port, service_port) | uint64_t{20} << 56};
+  }
+
+  [[nodiscard]] HOVER_INLINE bool is_ipv4() const { return last == ipv4_last; }
+
+  [[nodiscard]] HOVER_INLINE FlowHash hash(const FlowKey& key) const {
+    SipHash hash(key);
+    if (!is_ipv4()) hash.add(head);
+    hash.add(body);
+    return {hash.finish(last, 0)};
+  }
+
+ private:
+  static constexpr uint64_t ipv4_last = uint64_t{8} << 56;
+
+  HOVER_INLINE static uint64_t ports(uint16_t phone, uint16_t service) { return phone | uint64_t{service} << 16; }
+};
+
+HOVER_INLINE FlowHash hash_flow(const FlowKey& key, const Flow& flow) {
+  if (flow.phone.is_ipv4())
+    return FlowWords::of_ipv4(flow.phone.tail >> 32, flow.phone_port, flow.service_port).hash(key);
+  return FlowWords::of_ipv6(flow.phone, flow.phone_port, flow.service_port).hash(key);
 }
 
 // Derives more well-spread bits from bits that are already unpredictable (the SplitMix64 step).

@@ -71,6 +71,8 @@ inline constexpr int max_extension_headers = 6;
 inline constexpr uint32_t timestamp_size = 10;
 inline constexpr uint32_t last_timestamp_at = 40 - timestamp_size;  // Among the options.
 inline constexpr uint16_t timestamp_head = tcp_option::timestamp << 8 | timestamp_size;
+// Nearly every segment has the layout that RFC 7323 suggests in its appendix A: two NOPs, then the option.
+inline constexpr uint32_t usual_timestamp_head = tcp_option::nop << 24 | tcp_option::nop << 16 | timestamp_head;
 
 // 1 or 0, by arithmetic that the compiler cannot turn back into a branch.
 HOVER_INLINE uint32_t is_zero(uint32_t value) {
@@ -100,8 +102,7 @@ HOVER_INLINE void parse_timestamp(const uint8_t* header, const uint8_t* end, Pac
     packet.timestamp = load32(option + 2);
     packet.timestamp_echo = load32(option + 6);
   };
-  // Nearly every segment has the layout that RFC 7323 suggests in its appendix A: two NOPs, then the option.
-  if (size >= 12 && header + 32 <= end && load32(header + 20) == 0x0101080a) return found(header + 22);
+  if (size >= 12 && header + 32 <= end && load32(header + 20) == usual_timestamp_head) return found(header + 22);
   if (size < timestamp_size || seek == Seek::usual_place) return;
   uint64_t at = seek_timestamp(header + 20, size, end);
   asm("" : "+r"(at));
@@ -236,8 +237,8 @@ HOVER_INLINE Drop parse_ipv6(const uint8_t* begin, const uint8_t* end, Packet& p
 
 // As parse(), and the packet must be for the service. A SYN has no stamp, so a flood's options are not searched.
 [[nodiscard]] HOVER_INLINE Drop parse_inbound(const Service& service, const uint8_t* begin, const uint8_t* end,
-                                              Packet& packet, Seek seek = Seek::except_in_syns) {
-  if (const Drop fault = parse(begin, end, packet, seek); fault != Drop::none) return fault;
+                                              Packet& packet) {
+  if (const Drop fault = parse(begin, end, packet, Seek::except_in_syns); fault != Drop::none) return fault;
   const bool ours = service.has_address(packet.destination) &&
                     (packet.kind == PacketKind::fragment || service.has_port(packet.destination_port));
   return ours ? Drop::none : Drop::not_service;

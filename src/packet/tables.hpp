@@ -132,8 +132,9 @@ struct Tables {
     return Route::unpack(routes[bounded(index_of(id), max_backends)].get());
   }
 
-  // It does not branch, or the BPF verifier would follow the rest of a SYN's way once for each port.
+  // Past the first port it does not branch, or the BPF verifier would follow the rest of a SYN's way once for each.
   [[nodiscard]] HOVER_INLINE DoorIndex door_at(uint16_t port, bool ipv6) const {
+    if (opening.ports[0] == port && port != 0) return {ipv6 ? 1U : 0U};
     uint32_t places_from_end = 0;
     for (uint32_t place = 0; place < Service::max_ports; ++place) {
       places_from_end += detail::is_zero(opening.ports[place] ^ port) * (Service::max_ports - place);

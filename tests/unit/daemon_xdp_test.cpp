@@ -74,6 +74,9 @@ struct Xdp : ::testing::Test, SmallFleet {
     segment.payload.resize(random() % 200);
     if (random() % 8 == 0)
       segment.options = {tcp_option::mss, 4, 5, 0, tcp_option::nop, tcp_option::timestamp, 10, 0, 0, 0, 1, 1, 2, 3, 4};
+    if (random() % 8 == 0)
+      segment.options = {tcp_option::nop, tcp_option::nop, 5, 10, 0, 0, 0, 1, 0, 0, 0, 2};  // SACK.
+    if (random() % 16 == 0) segment.flags = random();
     Bytes bytes = build_segment(segment);
     if (random() % 8 == 0 && !segment.source.is_ipv4()) {
       Bytes rest = {protocol::tcp, 0, 0, 0, 0, 0, 0, 0};

@@ -1,6 +1,7 @@
 // The XDP engine: packet/decide.hpp between an Ethernet frame coming in and one going back out.
 // Whatever it does not finish itself it passes up, and the socket engine decides it again.
 #include "daemon/balancer/hello_frames.hpp"
+#include "daemon/balancer/usual_packet.hpp"
 #include "daemon/balancer/xdp_layout.hpp"
 #include "daemon/bpf_frame.hpp"
 #include "packet/decide.hpp"
@@ -42,31 +43,6 @@ HOVER_INLINE void allow_fragments(uint8_t* ip, uint16_t identification) {
   const uint32_t word = uint32_t{identification} << 16;
   store16(ip + 10, with_word_replaced(load16(ip + 10), load32(ip + 4), word));
   store32(ip + 4, word);
-}
-
-// Sends the phone's packet, which starts `packet_at` bytes into the frame, back to the router that it came from, now
-// addressed to the next hop.
-HOVER_INLINE int send_back(xdp_md* context, const Tables& tables, const Verdict& verdict, const Arrival& arrival,
-                           int packet_at, uint64_t serial) {
-  const Frame before(context);
-  if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
-  const auto our_mac_and_more = load<uint64_t>(before.begin);
-  const auto router_mac_and_more = load<uint64_t>(before.begin + 6);
-  if (call<long>(BPF_FUNC_xdp_adjust_head, context, packet_at - ethernet_size - int{tunnel_overhead}) != 0) {
-    return XDP_PASS;
-  }
-
-  const Frame frame(context);
-  if (frame.begin + ethernet_size + tunnel_overhead > frame.end) return XDP_ABORTED;
-  store(frame.begin, router_mac_and_more);
-  store(frame.begin + 6, our_mac_and_more);
-  store16(frame.begin + 12, ethertype_ipv4);
-
-  uint8_t* outer = frame.begin + ethernet_size;
-  write_outer_headers(outer, tables.self, verdict.next_hop, arrival.hash, label_size + arrival.packet.length);
-  if (arrival.packet.length > any_links_mtu - tunnel_overhead) allow_fragments(outer, serial + arrival.hash.low());
-  write_label(outer + outer_size, verdict.label, arrival.packet.destination.is_ipv4());
-  return XDP_TX;
 }
 
 // A frame, and how far it has been read.
@@ -117,15 +93,44 @@ struct Job {
 
 // A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
 // packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
-HOVER_INLINE bool may_be_unfinished(const Job& job, const Packet& packet) {
-  const uint8_t* tcp = job.packet() + bounded(packet.transport_at, 256);
-  if (tcp + 18 > job.frame.end) return true;
-  // The sum is the same in either byte order, and an IPv4 address's marker adds nothing to it.
-  const auto halves = [](uint64_t word) { return (word >> 32) + static_cast<uint32_t>(word); };
-  const uint64_t sum = halves(packet.source.head) + halves(packet.source.tail) + halves(packet.destination.head) +
-                       halves(packet.destination.tail) +
-                       __builtin_bswap32(protocol::tcp + packet.length - packet.transport_at);
+HOVER_INLINE bool may_be_unfinished(const Job& job, const uint8_t* tcp, uint32_t size, bool ipv4) {
+  const uint8_t* ip = job.packet();
+  if (tcp + 18 > job.frame.end || ip + 40 > job.frame.end) return true;
+  // The sum is the same in either byte order.
+  uint64_t sum = __builtin_bswap32(protocol::tcp + size);
+  for (int at = ipv4 ? 12 : 8; at < (ipv4 ? 20 : 40); at += 4) sum += load<uint32_t>(ip + at);
   return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
+}
+
+// Only the kernel's stack can fragment a packet, or finish its checksum.
+HOVER_INLINE bool needs_the_stack(const Job& job, const uint8_t* tcp, uint64_t length, bool ipv4) {
+  if (tunnel_overhead + length > job.tables.mtu) return true;
+  return constants.virtual_link != 0 && may_be_unfinished(job, tcp, length - (tcp - job.packet()), ipv4);
+}
+
+// Sends the phone's packet back to the router that it came from, now addressed to the next hop.
+HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash, uint32_t length, bool ipv4) {
+  const Frame before(job.context);
+  if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
+  const auto our_mac_and_more = load<uint64_t>(before.begin);
+  const auto router_mac_and_more = load<uint64_t>(before.begin + 6);
+  if (call<long>(BPF_FUNC_xdp_adjust_head, job.context,
+                 static_cast<int>(job.packet_at - ethernet_size - tunnel_overhead)) != 0) {
+    return XDP_PASS;
+  }
+
+  const Frame frame(job.context);
+  if (frame.begin + ethernet_size + tunnel_overhead > frame.end) return XDP_ABORTED;
+  store(frame.begin, router_mac_and_more);
+  store(frame.begin + 6, our_mac_and_more);
+  store16(frame.begin + 12, ethertype_ipv4);
+
+  uint8_t* outer = frame.begin + ethernet_size;
+  write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
+  if (length > any_links_mtu - tunnel_overhead) allow_fragments(outer, job.counts.frames + hash.low());
+  write_label(outer + outer_size, verdict.label, ipv4);
+  ++job.counts.forwarded;
+  return XDP_TX;
 }
 
 HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
@@ -134,50 +139,12 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
     const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
   }
-  // Only the kernel's stack can fragment.
-  if (verdict.errand != Errand::none || tunnel_overhead + arrival.packet.length > tables.mtu) [[unlikely]] {
-    return XDP_PASS;
-  }
   // A peer or gate on this link would be sent the frame back, and is no router.
-  if (label.leg != Leg::to_gate) return XDP_PASS;
-  if (constants.virtual_link != 0 && may_be_unfinished(job, arrival.packet)) return XDP_PASS;
-  const int action = send_back(job.context, tables, verdict, arrival, job.packet_at, job.counts.frames);
-  if (action == XDP_TX) ++job.counts.forwarded;
-  return action;
-}
-
-// Whether a TCP header is a mid-stream segment's, with a timestamp in the usual place.
-HOVER_INLINE bool is_usual_tcp(const uint8_t* tcp, const uint8_t* end) {
-  return tcp + 32 <= end && tcp[12] == 0x80 && (tcp[13] & tcp::syn) == 0 && load32(tcp + 20) == 0x0101080a;
-}
-
-HOVER_INLINE bool is_usual_ipv4(const uint8_t* ip, const uint8_t* end) {
-  return is_usual_tcp(ip + 20, end) && ip[0] == 0x45 && ip[9] == protocol::tcp && (load16(ip + 6) & 0x3fff) == 0;
-}
-
-HOVER_INLINE bool is_usual_ipv6(const uint8_t* ip, const uint8_t* end) {
-  return is_usual_tcp(ip + 40, end) && ip[0] >> 4 == 6 && ip[6] == protocol::tcp;
-}
-
-HOVER_INLINE int balance_usual_packet(const Job& job) {
-  Arrival arrival;
-  const XdpView view{&job.tables};
-  return act(job, arrival, {}, decide_packet(view, job.packet(), job.frame.end, arrival, {}, Seek::usual_place));
-}
-
-constexpr int unusual = -1;
-
-// The same as balance_frame(), but compiled knowing the layout, which removes most of the parser. That takes the
-// optimiser two passes, and a function gets them only if it is not HOVER_INLINE: one alone, and one in its caller.
-int balance_usual_frame(Job job) {
-  Label label;
-  if (!job.holds_ip_for_us() || job.open_tunnel(label) != Drop::none || label.leg != Leg::to_gate) return unusual;
-  if (may_change_inner(job.outer_ecn())) return unusual;
-  if (is_usual_ipv4(job.packet(), job.frame.end)) [[likely]]
-    return balance_usual_packet(job);
-  if (is_usual_ipv6(job.packet(), job.frame.end)) [[likely]]
-    return balance_usual_packet(job);
-  return unusual;
+  if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
+  const Packet& packet = arrival.packet;
+  const bool ipv4 = packet.destination.is_ipv4();
+  if (needs_the_stack(job, job.packet() + bounded(packet.transport_at, 256), packet.length, ipv4)) return XDP_PASS;
+  return send_back(job, verdict, arrival.hash, packet.length, ipv4);
 }
 
 template <bool ipv4>
@@ -208,7 +175,7 @@ extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
-  const auto [next_hop, label, errand, reason] = decide_parsed(XdpView{tables}, one.arrival, one.label);
+  const auto [next_hop, label, errand, reason] = decide_arrival(XdpView{tables}, one.arrival, one.label);
   // By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
   one.verdict = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
   return 0;
@@ -216,6 +183,39 @@ extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
 
 namespace hover {
 namespace {
+
+constexpr int unusual = -1;
+
+// A short way to what balance_frame() would do with a router's usual packet.
+HOVER_INLINE int balance_usual_frame(Job job) {
+  const Tables& tables = job.tables;
+  if (!job.holds_ip_for_us()) return unusual;
+  if (const uint8_t* ip = job.packet(); job.ethertype() == ethertype_ipv4 && ip[9] != protocol::tcp) {
+    job.packet_at += outer_size;
+    const bool from_router = is_tunnelled(ip, tables.self) && tables.trusted.contains({load32(ip + 12)});
+    if (!from_router || may_change_inner(job.outer_ecn())) return unusual;
+  }
+  UsualPacket packet;
+  if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
+  if (needs_the_stack(job, packet.tcp, packet.length, packet.flow.is_ipv4())) return unusual;
+  const FlowHash hash = packet.flow.hash(tables.key);
+  const XdpView view{&job.tables};
+  if (!packet.opens()) [[likely]] {
+    const Verdict verdict = follow_plain_evidence(view, hash, packet.timestamp_echo, packet.seq());
+    if (verdict.next_hop) [[likely]]
+      return send_back(job, verdict, hash, packet.length, packet.flow.is_ipv4());
+    // A fake misses the cache at its tracking bucket, and will again at the filter. This makes the two waits one.
+    (void)filter_word_of(view, {hash.high()}).get();
+  }
+
+  // Reads the frame afresh, so that the lines above have the registers to themselves.
+  asm volatile("" : : : "memory");
+  job.frame = Frame(job.context);
+  Case one{{.hash = hash}};
+  if (!parse_usual(job.packet(), job.frame.end, one.arrival.packet)) return unusual;
+  hover_decide(reinterpret_cast<CaseWords*>(&one));
+  return act(job, one.arrival, one.label, one.verdict);
+}
 
 HOVER_INLINE int balance_frame(Job job) {
   if (job.frame.begin + ethernet_size > job.frame.end) ++job.counts.headless;
@@ -226,7 +226,10 @@ HOVER_INLINE int balance_frame(Job job) {
   if (const Drop fault = job.open_tunnel(one.label); fault != Drop::none) return job.drop(fault);
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
   one.verdict.reason = parse_inbound(job.tables.service, job.packet(), job.frame.end, one.arrival.packet);
-  if (one.verdict.reason == Drop::none) hover_decide(reinterpret_cast<CaseWords*>(&one));
+  if (one.verdict.reason == Drop::none) {
+    one.arrival.complete(job.tables.key, one.label);
+    hover_decide(reinterpret_cast<CaseWords*>(&one));
+  }
   return act(job, one.arrival, one.label, one.verdict);
 }
 
