@@ -14,6 +14,7 @@ class Allowances {
 
  private:
   Tables& tables_;
+  Duration since_turn_{};
 };
 
 }  // namespace hover

@@ -196,6 +196,7 @@ void Poller::take(Ipv4 from, const Checkup& checkup) {
   gate.checked = checkup.serial;
   gate.answers_since_checkup = 0;  // Its own answer may be lost.
   gate.ailments = checkup.ailments;
+  tables_.set_sealing(*id, checkup.sealing);
   if (std::exchange(gate.hears_data_port, true)) return;
   gate.first_data_poll = gate.serial + 1;
   enqueue(*id);

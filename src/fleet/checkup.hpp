@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "packet/address.hpp"
+#include "packet/cookie.hpp"
 
 namespace hover {
 
@@ -47,11 +47,13 @@ struct Ailment {
 [[nodiscard]] std::string to_string(const std::vector<Ailment>& ailments);
 
 // Goes just before a gate's answer to a poll. That is every answer while it has ailments, and for a few seconds after.
-// Otherwise it is every answer to a balancer's poll of its control port, and one in 16 of a controller's.
+// The same holds after its sealing has changed. Otherwise it is every answer to a balancer's poll of its control port,
+// and one in 16 of a controller's.
 struct Checkup {
   uint32_t serial = 0;  // The poll's.
   std::string release;
   std::vector<Ailment> ailments;
+  Sealing sealing;
 };
 
 }  // namespace hover

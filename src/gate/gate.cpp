@@ -4,6 +4,7 @@
 
 #include "fleet/release.hpp"
 #include "gate/ownership.hpp"
+#include "packet/handshake.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {
@@ -117,7 +118,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port,
   }
   const bool introduces = poll.wants_claims ? port == control_port : poll.serial % controller_polls_per_checkup == 1;
   if (introduces || now < report_health_until_) {
-    channel_.reply(message, Checkup{poll.serial, release(), health_.ailments()});
+    channel_.reply(message, Checkup{poll.serial, release(), health_.ailments(), sealing_});
   }
   channel_.reply(message, answer);
 }
@@ -212,7 +213,8 @@ void Gate::examine(Instant now) {
   examine_at_ = now + tick_interval - closing_tick_interval;
   health_.examine(tables_.service, member_.is_active());
   health_.set_general(!wired_ ? Ill::not_wired : !ready_ ? std::optional(Ill::not_ready) : std::nullopt);
-  if (!health_.ailments().empty()) report_health_until_ = now + time_to_report_recovery;
+  const Sealing former = std::exchange(sealing_, sealing_at(tables_, host_.clock_ms()));
+  if (!health_.ailments().empty() || sealing_ != former) report_health_until_ = now + time_to_report_recovery;
 }
 
 void Gate::call_balancers(Instant now) {

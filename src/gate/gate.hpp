@@ -96,6 +96,7 @@ class Gate {
   Instant last_tick_;
   Instant examine_at_;
   Instant report_health_until_;
+  Sealing sealing_;
   Instant store_opened_at_;
   Instant census_began_;
   std::optional<Instant> census_ended_;

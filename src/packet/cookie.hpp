@@ -39,14 +39,32 @@ struct Cookie {
   }
 };
 
+// What a gate's seals depend on, beyond the fleet's key. It tells the balancers, so that they can check them too.
+struct Sealing {
+  uint64_t life = 0;    // Names one boot of the backend.
+  uint16_t period = 0;  // Of its clock.
+
+  [[nodiscard]] HOVER_INLINE uint32_t seal(const FlowKey& key, FlowHash hash, uint32_t phone_isn, uint8_t offer) const {
+    SipHash sealer(key);
+    sealer.add(hash.bits ^ life);
+    return sealer.finish(uint64_t{period} << 40 | uint64_t{offer} << 32 | phone_isn, 15) % Cookie::seals;
+  }
+
+  friend bool operator==(const Sealing&, const Sealing&) = default;
+};
+
 // Whether a segment could be a keepalive, which stands one before the phone's next sequence number (RFC 9293, 3.8.4).
 HOVER_INLINE bool may_be_keepalive(const Packet& packet) { return packet.payload_size() <= 1 && !packet.has(tcp::fin); }
+
+HOVER_INLINE bool may_answer_cookie(const Packet& packet) {
+  return (packet.flags & (tcp::syn | tcp::rst | tcp::ack)) == tcp::ack;
+}
 
 // Calls `visit(backend)` for each backend whose cookie this segment would be answering, if it were the first after a
 // handshake. Chance names one too, so this says only whom to ask.
 template <typename Visit>
 HOVER_INLINE void for_each_cookie_owner(FlowHash hash, const Packet& packet, Visit visit) {
-  if ((packet.flags & (tcp::syn | tcp::rst | tcp::ack)) != tcp::ack) return;
+  if (!may_answer_cookie(packet)) return;
   visit(Cookie::read(packet.ack - 1, hash, packet.seq - 1).backend);
   if (may_be_keepalive(packet)) visit(Cookie::read(packet.ack - 1, hash, packet.seq).backend);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "packet/cookie.hpp"
+#include "packet/offer.hpp"
 #include "packet/stamp.hpp"
 #include "packet/tables.hpp"
 #include "packet/tunnel.hpp"
@@ -67,8 +68,9 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex do
     const uint32_t attempt = round * attempts_per_round + step;
     const uint32_t bits = attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
     const bool last = step + 1 == attempts_per_round;
-    const BackendId backend = last ? tables.standby[door.value % DoorIndex::count][bits % Tables::standby_slots].get()
-                                   : tables.maglev[live.buffer][scale(bits, live.size) % Tables::max_slots].get();
+    const BackendId backend =
+        last ? tables.standby[bounded(door.value, DoorIndex::count)][bits % Tables::standby_slots].get()
+             : tables.maglev[live.buffer][scale(bits, live.size) % Tables::max_slots].get();
     if (round != 0 && backend == bounce.backend && !last) continue;
     if ((tables.open_doors[index_of(backend)].get() & door.bit()) != 0) {
       const Route route = tables.route(backend);
@@ -93,8 +95,9 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, uint32_t seq)
   TrackingBucket& bucket = bucket_of(view, hash);
   Tracked found;
   // No branch: a mispredicted one would wait for the cache miss before anything else could start.
-  for (const auto& cell : bucket.entries) {
-    const Tracked entry{cell.get()};
+  // If racing writers have left two entries, the first is the one that a lookup corrects.
+  for (uint32_t way = TrackingBucket::ways; way-- > 0;) {
+    const Tracked entry{bucket.entries[way].get()};
     uint64_t matches = static_cast<int64_t>(((entry.word ^ hash.bits) >> 32) - 1) >> 63;
     asm("" : "+r"(matches));  // Or the compiler sees a mask, and makes it a branch again.
     found.word ^= (found.word ^ entry.word) & matches;
@@ -137,15 +140,63 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   return is_placed;
 }
 
+// In a flood, most of the packets that look worth a lookup are fakes that do so by chance.
+template <typename View>
+HOVER_INLINE bool outlasts_flood(const View& view, FlowHash hash) {
+  Credits& credits = view.credits();
+  return credits.calm.left() != 0 || (view.tables().turned_away.comes_again(hash) && credits.second_tries.spend());
+}
+
 // A mid-stream packet with no evidence is never sent on a guess. This is also where a flood of them dies.
 template <typename View>
 HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
-  if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) return {.errand = Errand::reserved_lookup};
-  if (may_end_handshake(view, arrival) && view.credits().handshakes.spend()) {
-    return {.errand = Errand::handshake_lookup};
+  Credits& credits = view.credits();
+  if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) {
+    if (outlasts_flood(view, arrival.hash)) return {.errand = Errand::reserved_lookup};
+  } else if (may_end_handshake(view, arrival)) {
+    if (outlasts_flood(view, arrival.hash) && credits.handshakes.spend()) return {.errand = Errand::handshake_lookup};
+  } else {
+    (void)credits.calm.spend();
   }
-  if (view.credits().best_effort.spend()) return {.errand = Errand::best_effort_lookup};
+  if (credits.best_effort.spend()) return {.errand = Errand::best_effort_lookup};
   return Verdict::drop(Drop::over_budget);
+}
+
+// Makes a tracking entry, unless that would push out one that a gate may claim.
+template <typename View>
+HOVER_INLINE bool track_if_room(const View& view, FlowHash hash, Tracked fresh) {
+  TrackingBucket& bucket = bucket_of(view, hash);
+  for (auto& cell : bucket.entries) {
+    if (const Tracked old{cell.get()}; !old || old.hash_high() == hash.high())
+      return cell.replace(old.word, fresh.word);
+  }
+  for (auto& cell : bucket.entries) {
+    const Tracked old{cell.get()};
+    if (!may_be_claimed(view, Claim::exact(old.hash_high()))) return cell.replace(old.word, fresh.word);
+  }
+  return false;
+}
+
+// A new phone without timestamps needs no lookup: its first segment answers the cookie of the table's choice. Any other
+// segment does so once in 2^25. A fleet sees that many, so a connection that some gate may claim is never taken for
+// new.
+template <typename View>
+HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival) {
+  const Tables& tables = view.tables();
+  const Packet& packet = arrival.packet;
+  if (!may_answer_cookie(packet) || packet.timestamp_at != 0) return {};
+  const Cookie cookie = Cookie::read(packet.ack - 1, arrival.hash, packet.seq - 1);
+  if (!tables.route(cookie.backend).next_hop || Offer::unpack(cookie.offer, true).timestamps) return {};
+  if (cookie.seal != tables.sealing(cookie.backend).seal(tables.key, arrival.hash, packet.seq - 1, cookie.offer))
+    return {};
+  if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) return {};
+
+  Verdict verdict = place_syn(tables, arrival);
+  if (!verdict.next_hop || verdict.label.backend != cookie.backend) return {};
+  if (!track_if_room(view, arrival.hash, Tracked::make(arrival.hash, packet.seq, cookie.backend))) return {};
+  verdict.label.evidence = Evidence::tracked;
+  verdict.label.attempt = 0;
+  return verdict;
 }
 
 // A gate that is thought dead still gets its packets, but it would bounce none, so the evidence for it is checked.
@@ -200,6 +251,7 @@ HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival,
   if (stamped.next_hop) return follow(view, named, stamped, Evidence::stamp);
   // A rebooted gate may claim nothing. Only evidence gets a packet as far as a bounce, so a flood cannot come this way.
   if (arrival.bounced) return {.errand = Errand::reserved_lookup};
+  if (const Verdict verdict = follow_cookie(view, arrival); verdict.next_hop) return verdict;
   return ask_for_lookup(view, arrival);
 }
 

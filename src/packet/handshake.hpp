@@ -21,15 +21,14 @@ HOVER_INLINE bool may_be_phone(const Address& address) {
   return ipv4 != 0 && ipv4 != ~0U && ipv4 >> 24 != 127 && ipv4 >> 28 != 0xe;
 }
 
+HOVER_INLINE Sealing sealing_at(const GateTables& tables, uint64_t time_ms) {
+  return {tables.life, static_cast<uint16_t>(time_ms / cookie_lifetime_ms)};
+}
+
 // A cookie is good in the period that it was made in, and in the next.
 HOVER_INLINE uint32_t seal_for(const GateTables& tables, FlowHash hash, uint32_t phone_isn, uint8_t offer,
                                uint64_t time_ms) {
-  SipHash seal(tables.key);
-  seal.add(hash.bits ^ tables.life);
-  return seal.finish(
-             uint64_t{static_cast<uint16_t>(time_ms / cookie_lifetime_ms)} << 40 | uint64_t{offer} << 32 | phone_isn,
-             15) %
-         Cookie::seals;
+  return sealing_at(tables, time_ms).seal(tables.key, hash, phone_isn, offer);
 }
 
 // A SYN-ACK's stamp. It comes before every socket's first, and most boots have another.

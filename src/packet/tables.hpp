@@ -4,6 +4,7 @@
 #pragma once
 
 #include "packet/claim.hpp"
+#include "packet/cookie.hpp"
 #include "packet/parse.hpp"
 #include "packet/shared.hpp"
 
@@ -50,12 +51,37 @@ struct alignas(64) Credits {
   Credit handshakes;   // Lookups for an ACK that answers a likely gate's cookie.
   Credit doubts;       // Second looks at packets that were sent to a silent gate.
   Credit fragments;
+  Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
+  Credit second_tries;  // Lookups for the flows that come again in a flood.
+};
+
+// The flows whose lookups a flood has put off. A phone sends its packet again, and most floods do not.
+class TurnedAway {
+ public:
+  // Whether this flow was last here before the latest turn(), so no flow passes twice in one turn.
+  [[nodiscard]] HOVER_INLINE bool comes_again(FlowHash hash) {
+    Shared<uint16_t>& cell = cells_[bounded(hash.low() % size, size)];
+    const auto now = static_cast<uint16_t>((hash.low() / size | 1) * turns + turn_.get());
+    const uint16_t before = cell.get();
+    if (before != now) cell.set(now);
+    return before != now && (before ^ now) < turns;
+  }
+
+  void turn() { turn_.set((turn_.get() + 1) % turns); }
+
+ private:
+  static constexpr uint32_t size = 1U << 19;  // A flood of 10 M packets a second overwrites a cell in three seconds.
+  static constexpr uint32_t turns = 32;
+
+  Shared<uint32_t> turn_;
+  Shared<uint16_t> cells_[size];  // | the flow's tag, never zero: 11 | turn: 5 |
 };
 
 // A packet that XDP passes up is decided again by a socket thread, so each has allowances of its own.
 enum class Engine : uint8_t { sockets, xdp };
 
-// A tracking entry: a gate said that the connection with this hash, near this sequence number, is its own.
+// A tracking entry: a gate or its cookie said that the connection with this hash, near this sequence number, is its
+// own.
 struct Tracked {
   uint64_t word = 0;  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | 0 | 1 |
 
@@ -127,6 +153,18 @@ struct Tables {
   // Those backends by weight, for when most of the table is not among them.
   Shared<BackendId> standby[DoorIndex::count][standby_slots];
   Shared<BackendId> maglev[2][max_slots];
+  Shared<uint64_t> lives[max_backends];  // With the next, the Sealing that each gate last told of.
+  Shared<uint16_t> periods[max_backends];
+  TurnedAway turned_away;
+
+  [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
+    const uint64_t index = bounded(index_of(id), max_backends);
+    return {lives[index].get(), periods[index].get()};
+  }
+  void set_sealing(BackendId id, const Sealing& sealing) {
+    lives[index_of(id)].set(sealing.life);
+    periods[index_of(id)].set(sealing.period);
+  }
 
   [[nodiscard]] HOVER_INLINE Route route(BackendId id) const {
     return Route::unpack(routes[bounded(index_of(id), max_backends)].get());

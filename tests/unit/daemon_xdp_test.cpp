@@ -15,12 +15,13 @@
 namespace hover::testing {
 namespace {
 
-// A fleet in which balancer 0 has stamped, tracked and unknown flows, a silent backend and a detour. XDP gets a copy
-// of its tables.
+// A fleet in which balancer 0 has stamped, tracked, new and unknown flows, a silent backend and a detour. XDP gets a
+// copy of its tables.
 struct Xdp : ::testing::Test, SmallFleet {
   Xdp() : SmallFleet(2, 8) {
     calls = connect_many(100);
     std::ranges::copy(connect_many(100, false), std::back_inserter(calls));
+    for (uint32_t number = 2000; number < 2050; ++number) calls.push_back(dial(Call(number, false), 1));
     for (uint32_t stranger = 1000; stranger < 1100; ++stranger) calls.emplace_back(stranger).echo = stranger;
     for (size_t i = 0; i < 20; ++i) {
       calls[i].echo += 5;  // A middlebox.
@@ -115,7 +116,7 @@ TEST_F(Xdp, BothEnginesSendTheSameBytesAndDropForTheSameReasons) {
     ASSERT_NO_FATAL_FAILURE(compare(source, payload)) << "packet " << i;
   }
   for (const uint32_t action : {XDP_TX, XDP_DROP, XDP_PASS}) EXPECT_GT(actions[action], 2'000);
-  const PacketCounts counts = engine.counts();
+  const XdpCounts counts = engine.counts();
   EXPECT_EQ(counts.forwarded, actions[XDP_TX]);
   EXPECT_TRUE(std::ranges::equal(counts.drops.by_reason, drops.by_reason));
 }
@@ -155,7 +156,9 @@ TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesThePhonesPacket) {
   for (const bool ipv6 : {false, true}) {
     const Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn));
     for (uint8_t fields = 0; fields < 16; ++fields) {
-      const uint8_t inner = fields / 4, outer = fields % 4, outcome = outcomes[inner][outer];
+      const uint8_t inner = fields / 4;
+      const uint8_t outer = fields % 4;
+      const uint8_t outcome = outcomes[inner][outer];
       Bytes frame = in_ethernet(marked(in_udp(router, balancer_address(0), marked(packet, inner)), outer));
       ASSERT_EQ(run(frame), outcome == dropped ? XDP_DROP : XDP_TX);
       if (outcome == dropped) continue;
@@ -167,12 +170,14 @@ TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesThePhonesPacket) {
 TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
   const XdpEngine on_veth(TableLayout(config), true);
   const Mapping its_memory = on_veth.map_tables();
+  renew_lease(tables);
   std::ranges::copy(memory.bytes(), its_memory.bytes().begin());
   for (const bool ipv6 : {false, true}) {
     Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn));
     Bytes frame = in_ethernet(packet);
     EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_TX);
-    const uint32_t tcp_at = ipv6 ? 40 : 20, addresses_at = ipv6 ? 8 : 12;
+    const uint32_t tcp_at = ipv6 ? 40 : 20;
+    const uint32_t addresses_at = ipv6 ? 8 : 12;
     store16(&packet[tcp_at + 16],
             fold(add_words(protocol::tcp + packet.size() - tcp_at, &packet[addresses_at], tcp_at - addresses_at)));
     frame = in_ethernet(packet);
@@ -311,7 +316,8 @@ TEST_F(XdpHellos, AProgramWhoseProcessHasDiedSaysSoOnce) {
 }
 
 TEST_F(XdpHellos, AnIpv6AnswerHasItsChecksum) {
-  const Address from = *parse_address("fe80::1"), to = *parse_address("fe80::2");
+  const Address from = *parse_address("fe80::1");
+  const Address to = *parse_address("fe80::2");
   Bytes frame = hello(from, to, bfd::one_hop_port, 255);
   ASSERT_EQ(run(frame), XDP_TX);
   EXPECT_EQ(Address::from_ipv6(&frame[38]), from);

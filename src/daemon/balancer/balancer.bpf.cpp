@@ -93,19 +93,23 @@ struct Job {
 
 // A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
 // packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
-HOVER_INLINE bool may_be_unfinished(const Job& job, const uint8_t* tcp, uint32_t size, bool ipv4) {
+HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
   const uint8_t* ip = job.packet();
+  const uint8_t* tcp = ip + bounded(tcp_at, 256);
   if (tcp + 18 > job.frame.end || ip + 40 > job.frame.end) return true;
   // The sum is the same in either byte order.
-  uint64_t sum = __builtin_bswap32(protocol::tcp + size);
-  for (int at = ipv4 ? 12 : 8; at < (ipv4 ? 20 : 40); at += 4) sum += load<uint32_t>(ip + at);
+  uint64_t sum = __builtin_bswap32(protocol::tcp + length - tcp_at);
+  const auto add = [&](int from, int to) __attribute__((always_inline)) {
+    for (int at = from; at < to; at += 4) sum += load<uint32_t>(ip + at);
+  };
+  ipv4 ? add(12, 20) : add(8, 40);
   return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
 }
 
 // Only the kernel's stack can fragment a packet, or finish its checksum.
-HOVER_INLINE bool needs_the_stack(const Job& job, const uint8_t* tcp, uint64_t length, bool ipv4) {
+HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint64_t length, bool ipv4) {
   if (tunnel_overhead + length > job.tables.mtu) return true;
-  return constants.virtual_link != 0 && may_be_unfinished(job, tcp, length - (tcp - job.packet()), ipv4);
+  return constants.virtual_link != 0 && may_be_unfinished(job, tcp_at, length, ipv4);
 }
 
 // Sends the phone's packet back to the router that it came from, now addressed to the next hop.
@@ -143,7 +147,7 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
   if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
   const bool ipv4 = packet.destination.is_ipv4();
-  if (needs_the_stack(job, job.packet() + bounded(packet.transport_at, 256), packet.length, ipv4)) return XDP_PASS;
+  if (needs_the_stack(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
   return send_back(job, verdict, arrival.hash, packet.length, ipv4);
 }
 
@@ -197,7 +201,7 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   }
   UsualPacket packet;
   if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
-  if (needs_the_stack(job, packet.tcp, packet.length, packet.flow.is_ipv4())) return unusual;
+  if (needs_the_stack(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
   const FlowHash hash = packet.flow.hash(tables.key);
   const XdpView view{&job.tables};
   if (!packet.opens()) [[likely]] {

@@ -21,15 +21,18 @@ struct UsualPacket {
     if (service_port() != service.ports[0] || service_port() == 0) [[unlikely]] {
       if (!service.has_port(service_port())) return false;
     }
-    if (tcp[12] < 0x50 || (tcp[12] >> 4) * 4U + static_cast<uint64_t>(tcp - ip) > length) return false;
-    if (opens()) [[unlikely]] return (tcp[13] & (tcp::ack | tcp::rst | tcp::fin)) == 0;
+    if (tcp[12] < 0x50 || (tcp[12] >> 4) * 4U + tcp_at() > length) return false;
+    if (opens()) [[unlikely]]
+      return (tcp[13] & (tcp::ack | tcp::rst | tcp::fin)) == 0;
     if ((tcp[13] & (tcp::ack | tcp::rst)) == 0) return false;
-    if (tcp[12] < 0x80) [[unlikely]] return true;
+    if (tcp[12] < 0x80) [[unlikely]]
+      return true;
     if (tcp + 32 > end || load32(tcp + 20) != detail::usual_timestamp_head) return false;
     timestamp_echo = load32(tcp + 28);
     return true;
   }
 
+  [[nodiscard]] HOVER_INLINE uint32_t tcp_at() const { return flow.is_ipv4() ? 20 : 40; }
   [[nodiscard]] HOVER_INLINE uint16_t service_port() const { return load16(tcp + 2); }
   [[nodiscard]] HOVER_INLINE uint32_t seq() const { return load32(tcp + 4); }
   [[nodiscard]] HOVER_INLINE bool opens() const { return (tcp[13] & tcp::syn) != 0; }
