@@ -15,6 +15,7 @@
 #include "lab/bench/backend_bench.hpp"
 #include "lab/bench/fleet_runs.hpp"
 #include "lab/bench/socket_bench.hpp"
+#include "lab/bench/upload_bench.hpp"
 #include "lab/bench/veth_loop.hpp"
 #include "lab/fleet/child.hpp"
 
@@ -80,7 +81,7 @@ class Bench {
   static std::vector<Group> groups() {
     return {{"mix", &Bench::time_mixes},       {"xdp", &Bench::time_xdp_rows},     {"veth", &Bench::time_veth},
             {"sockets", &Bench::time_sockets}, {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits},
-            {"gate", &Bench::measure_gate},    {"backend", &Bench::time_backends}};
+            {"gate", &Bench::measure_gate},    {"backend", &Bench::time_backends}, {"upload", &Bench::time_uploads}};
   }
 
   // The report is written after each group, so that an interrupt or an error loses only the one in hand.
@@ -237,6 +238,19 @@ class Bench {
       const auto medians = race(row, "ns of one core", entrants);
       backend_ns_[row] = medians[0];
       backend_ns_[fmt::format("kernel_{}", row)] = medians[1];
+    }
+  }
+
+  void time_uploads() {
+    for (const auto& [row, unit, figure] :
+         {std::tuple{"upload", "Gbit/s", &UploadFigures::gigabits},
+          {"upload_cost", "ns of a backend per KiB", &UploadFigures::backend_ns_per_kib}}) {
+      const auto with = [&, figure = figure](const std::filesystem::path& hover) {
+        return [&, hover, figure] { return time_upload(hover, cpus_, time_per_round).*figure; };
+      };
+      std::vector<Entrant> entrants = {{"windhover", with(program_path("hover"))}, {"direct", with({})}};
+      if (!options_.beside_gate.empty()) entrants.push_back({"beside", with(options_.beside_gate)});
+      race(row, unit, entrants);
     }
   }
 
