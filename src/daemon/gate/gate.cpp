@@ -8,6 +8,7 @@
 
 #include "daemon/bpf_frame.hpp"
 #include "daemon/gate/linux_host.hpp"
+#include "daemon/gate/mender.hpp"
 #include "daemon/gate/merger.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/gate/ready_check.hpp"
@@ -84,9 +85,15 @@ class GateDaemon {
     return {options.fleet.backend_connections, attached_gate_programs()};
   }
 
-  Instant tick(Instant time) {
-    gate_.set_wired(wiring_alarm_.attempt([&] { wiring_.mend(); }));
+  // On the mender's thread.
+  bool mend(const Wiring::Plan& plan) {
+    const bool whole = wiring_alarm_.attempt([&] { wiring_.mend(plan); });
     merger_alarm_.attempt([&] { merger_.mend(host_.clock_ms()); });
+    return whole;
+  }
+
+  Instant tick(Instant time) {
+    gate_.set_wired(mender_.ask(wiring_.plan()));
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     const Instant next = gate_.tick(time);
     health_alarm_.set(to_string(gate_.ailments()));
@@ -161,6 +168,7 @@ class GateDaemon {
   Doorbell census_done_;
   std::future<std::vector<Sighting>> census_;
   std::future<void> storing_;
+  Mender mender_{[this](const Wiring::Plan& plan) { return mend(plan); }};
 };
 
 void check_host(const NodeOptions& options) {

@@ -32,21 +32,22 @@ std::vector<uint32_t> attached_gate_programs() {
   return programs;
 }
 
-void Wiring::mend() {
+Wiring::Plan Wiring::plan() const {
   const GateTables& tables = *programs_.view().tables;
-  const bool same_service = ipv4_ == tables.service.ipv4 && ipv6_ == tables.service.ipv6 && mtu_ == tables.mtu;
+  return {tables.service.ipv4, tables.service.ipv6, tables.mtu};
+}
+
+void Wiring::mend(const Plan& plan) {
   // The kernel gives no notice of a change to its cookies.
-  if (!changes_.changed() && same_service && whole_ && sysctl_value("net/ipv4/tcp_syncookies") != 0) return;
+  if (!changes_.changed() && plan == plan_ && whole_ && sysctl_value("net/ipv4/tcp_syncookies") != 0) return;
   whole_ = false;
-  ipv4_ = tables.service.ipv4;
-  ipv6_ = tables.service.ipv6;
-  mtu_ = tables.mtu;
+  plan_ = plan;
 
   open_device();
   attach_filters();
   route_service();
   FleetConfig fleet = options_.fleet;
-  fleet.service = tables.service;
+  fleet.service = {plan.ipv4, plan.ipv6};
   if (const auto faults = gate_host_faults(fleet, options_.address, options_.interface); !faults.empty()) {
     throw Error("{}", faults.front());
   }
@@ -56,12 +57,14 @@ void Wiring::mend() {
 // Its MTU leaves room for the tunnel, and holds the server's segments to that.
 void Wiring::open_device() {
   if (!device_ || if_nametoindex(gate_device) != programs_.local().own_device) {
-    device_.emplace(gate_device, TunQueue::Lifetime::persistent);
+    auto opened = std::make_unique<TunQueue>(gate_device, TunQueue::Lifetime::persistent);
     programs_.local().own_device = device_index(gate_device);
+    const std::scoped_lock lock(device_mutex_);
+    device_.swap(opened);  // The old one is closed without the lock, since that too can take long.
   }
-  DeviceRouting(gate_device).bring_up(std::max(mtu_, least_mtu), 1);
+  DeviceRouting(gate_device).bring_up(std::max(plan_.mtu, least_mtu), 1);
   allow_route_lookups("ipv4");
-  if (ipv6_ && options_.fleet.routers.empty()) allow_route_lookups("ipv6");
+  if (plan_.ipv6 && options_.fleet.routers.empty()) allow_route_lookups("ipv6");
 }
 
 // Replies are stamped before any connection can be opened.
@@ -93,7 +96,7 @@ void Wiring::attach_filters() {
 // The route comes before the address, so that no packet from the service ever leaves by another way.
 void Wiring::route_service() {
   DeviceRouting routing(gate_device);
-  for (const Address& address : {ipv4_, ipv6_}) {
+  for (const Address& address : {plan_.ipv4, plan_.ipv6}) {
     if (!address) continue;
     routing.capture_from(address, gate_routing_table);
     routing.add_address(address);
@@ -101,6 +104,7 @@ void Wiring::route_service() {
 }
 
 void Wiring::write(ByteView packet) const {
+  const std::scoped_lock lock(device_mutex_);
   if (device_) std::ignore = device_->write(packet);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "daemon/gate/gate_programs.hpp"
 #include "daemon/node.hpp"
 #include "os/route_watch.hpp"
@@ -14,13 +16,26 @@ namespace hover {
 // device, and the filters. All of it outlives the process.
 class Wiring {
  public:
+  // What it follows of the programs' tables.
+  struct Plan {
+    Address ipv4;
+    Address ipv6;
+    uint32_t mtu = 0;
+
+    friend bool operator==(const Plan&, const Plan&) = default;
+  };
+
   Wiring(const NodeOptions& options, const GatePrograms& programs) : options_(options), programs_(programs) {}
 
-  // Sets up whatever is missing, if the host or the service has changed since the last success. An earlier gate's
-  // filters are replaced with no gap. Throws Error if it cannot.
-  void mend();
+  // Only for the thread that writes the tables.
+  [[nodiscard]] Plan plan() const;
 
-  // Hands hover_gate_own an IP packet. It may be lost.
+  // Sets up whatever is missing, if the host or the plan has changed since the last success. An earlier gate's
+  // filters are replaced with no gap. Throws Error if it cannot.
+  void mend(const Plan& plan);
+  void mend() { mend(plan()); }
+
+  // Hands hover_gate_own an IP packet. It may be lost. One thread may do this while another mends.
   void write(ByteView packet) const;
 
  private:
@@ -31,11 +46,10 @@ class Wiring {
   const NodeOptions& options_;
   const GatePrograms& programs_;
   RouteWatch changes_;
-  std::optional<TunQueue> device_;
+  mutable std::mutex device_mutex_;
+  std::unique_ptr<TunQueue> device_;
   bool whole_ = false;
-  Address ipv4_;
-  Address ipv6_;
-  uint32_t mtu_ = 0;
+  Plan plan_;
 };
 
 }  // namespace hover

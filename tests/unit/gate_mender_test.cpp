@@ -1,0 +1,32 @@
+#include "daemon/gate/mender.hpp"
+
+#include <gtest/gtest.h>
+
+#include <semaphore>
+
+namespace hover {
+namespace {
+
+TEST(GateMender, TheLoopKeepsTheLastVerdictWhileAMendingWaitsAndTheNextTakesTheLatestPlan) {
+  std::counting_semaphore began(0);
+  std::counting_semaphore may_end(0);
+  std::atomic<uint32_t> mtu = 0;
+  Mender mender([&](const Wiring::Plan& plan) {
+    mtu = plan.mtu;
+    began.release();
+    may_end.acquire();
+    return false;
+  });
+  EXPECT_TRUE(mender.ask({.mtu = 1}));
+  began.acquire();
+  EXPECT_TRUE(mender.ask({.mtu = 2}));
+  EXPECT_TRUE(mender.ask({.mtu = 3}));
+  may_end.release();
+  began.acquire();
+  EXPECT_EQ(mtu, 3);
+  EXPECT_FALSE(mender.ask({.mtu = 3}));
+  may_end.release(2);
+}
+
+}  // namespace
+}  // namespace hover
