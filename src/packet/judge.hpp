@@ -117,9 +117,16 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
 namespace detail {
 
 // A NAT may have given the 5-tuple to a later phone, whom a socket for this one would shut out. So an overtaken
-// handshake must be heard again, once whatever was on its way has arrived.
-HOVER_INLINE bool is_in_doubt(const GateView& gate, FlowHash hash, Handshake cached, uint64_t now_ms) {
+// handshake must be heard again, once whatever was on its way has arrived. So must one that the cache lacks while it
+// has another of the flow: it is older, or it is that one's second segment, and passes for a cookie by chance.
+HOVER_INLINE bool is_in_doubt(const GateView& gate, FlowHash hash, const Finish& finish, uint64_t now_ms) {
   constexpr uint32_t doubt_ms = 500;
+  const Handshake cached = finish.cached;
+  if (!finish.is_certain() && gate.syns(hash).has_flow(hash, now_ms)) {
+    remember(gate, hash, cached, Handshake::named(hash, finish.phone_isn).in(Handshake::State::doubted, now_ms),
+             now_ms);
+    return true;
+  }
   if (cached.state() == Handshake::State::doubted) return cached.age_ms(now_ms) < doubt_ms;
   if (cached.state() != Handshake::State::overtaken) return false;
   gate.syns(hash).change(cached, cached.in(Handshake::State::doubted, now_ms));
@@ -171,7 +178,7 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
       (agreed.scale != Offer::no_scale && !tables.host.window_scaling)) {
     return judgement.replace(Action::reset, reset_for(packet.ack));
   }
-  if (detail::is_in_doubt(gate, in.hash, finish.cached, now_ms)) return judgement.drop(Drop::out_of_order);
+  if (detail::is_in_doubt(gate, in.hash, finish, now_ms)) return judgement.drop(Drop::out_of_order);
   if (socket.state != SocketState::none) return detail::end_remnant(socket, in.step, judgement);
   if (tables.host.tracks_connections && in.step < Step::showed_syn_ack) {
     return detail::show_handshake(tables, in, finish, judgement);

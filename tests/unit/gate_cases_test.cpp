@@ -268,6 +268,7 @@ const std::vector<Case> cases = {
   }
   EXPECT_EQ(bench.view().syns(phone.hash()).find(named, bench.clock_ms()).state(), Handshake::State::none);
   EXPECT_FALSE(bench.view().is_unsure(bench.clock_ms() + 35min / 1ms - 1min / 1ms));
+  bench.view().syns(phone.hash()).clear();  // These fakes had its 5-tuple only so as to share its row.
   EXPECT_EQ(phone.say(""), opened);
 }},
 {"NoOtherBackendAcceptsTheCookie", [](Phone& phone, Bench& bench) {
@@ -430,6 +431,10 @@ const std::vector<Case> cases = {
   bench.lose_handshakes();
   Phone next = phone.successor();
   next.dial();
+  EXPECT_EQ(phone.say(""), waits) << "the cache lacks it, and has another of its flow";
+  SynRow& row = bench.view().syns(phone.hash());
+  const Handshake doubted = row.find(Handshake::named(phone.hash(), phone.phone_seq - 1), bench.clock_ms());
+  ASSERT_TRUE(row.change(doubted, doubted.in(doubted.state(), bench.clock_ms() - 500)));
   EXPECT_EQ(phone.say(""), opened);
   EXPECT_EQ(next.say(""), opened);
   expect_conversation(next, bench);
