@@ -1,6 +1,7 @@
 #include "lab/bench/upload_bench.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -76,7 +77,6 @@ class Path {
         "route add default via 100.64.0.2\n",
         name, link_address));
     set_up_backend(server, device, gated);
-    server.set("ipv4/tcp_rmem", "4096 131072 400000");  // A window that a veth's ring of 256 can hold.
 
     const auto take_frames = [](const NetNamespace& host, const std::string& its_device, unsigned cpu) {
       const NetNamespace::Visit visit(host);
@@ -113,6 +113,7 @@ uint64_t upload(const NetNamespace& network, unsigned cpu, const std::atomic<boo
   const NetNamespace::Visit visit(network);
   const Fd phone(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a TCP socket"));
   set_option(phone.get(), SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 5});
+  set_option(phone.get(), IPPROTO_TCP, TCP_CONGESTION, "reno");  // It does not pace, and every kernel has it.
   const sockaddr_in name = socket_address(service, port);
   checked(connect(phone.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "call the server");
   uint64_t sent = 0;
