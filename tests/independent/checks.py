@@ -5,7 +5,7 @@ from math import inf
 
 from .breach import Breach
 from .faults import LEFT_OUT_S, PROPAGATION_S
-from .fleet import BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, WEIGHTS, address_of
+from .fleet import ALL_BALANCERS, BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, WEIGHTS, address_of
 from .record import AILMENTS
 from .tap import follows
 
@@ -264,7 +264,10 @@ def changes_reach_the_cut_off(record, seen):
         known = min((at for packets in record.forwarded.values() for at, used in packets if used >= counter),
                     default=inf)
         for fault in filter(spares_the_gates, record.faults):
-            if fault.in_force < known < fault.ended:
+            # Only the gate that a change concerns fetches it, so while that is cut off too there is no source.
+            if fault.in_force < known < fault.ended and not any(
+                    each.in_force < known < each.ended and ALL_BALANCERS in each.keys["from_"]
+                    for each in record.cuts_with_controllers(change.backend)):
                 seen["changes made while a balancer was cut off"] += 1
                 last = max((at for at, used in record.forwarded[address_of(fault.target)]
                             if used < counter and at < fault.ended), default=0)

@@ -4,7 +4,8 @@ from collections import Counter
 from math import inf
 
 from .breach import Breach
-from .causes import RADIO, ROUTER, causes, gate_faults, handshake_homes, is_first, is_stamped, journeys_of
+from .causes import (RADIO, ROUTER, balancer_faults, causes, gate_faults, handshake_homes, is_first, is_stamped,
+                     journeys_of)
 from .checks import LONGEST_WAIT_S, standing
 from .record import Fault
 from .stream_checks import covered_until, waits_of
@@ -12,6 +13,7 @@ from .tap import ACK, RST, SYN
 
 TRACED_WAIT_S, ACCEPT_S = 3, 3
 TOLD_S, LATELY_S = 1, 10
+WRITTEN_S, WRITTEN_S_PER_CONNECTION = 1, 0.0005  # How often a gate writes its connections to its folder.
 SETTLED_S = 3  # After a fault, for a quorum to form and for claims to be fetched.
 MOST_FOR_A_FAKE_SYN = 12
 REPEATS_AT_ONCE, REPEATS_PER_S, REPEATS_PER_HANDSHAKE = 500, 20, 1 / 3  # Of each gate, by docs/floods.md.
@@ -29,6 +31,12 @@ def comes_too_soon(call, journey, journeys):
         and can_open(each.segment, call) and each.last.at < journey.last.at for each in journeys)
 
 
+def has_a_twin(journey, journeys):
+    """Whether a copy reached the kernel at the same moment, as when a balancer lets go of all that it has held."""
+    return any(each.arrived and each.to_phone == journey.to_phone and each.segment[1:4] == journey.segment[1:4]
+               and abs(each.last.at - journey.last.at) < 0.01 for each in journeys)
+
+
 def tries_are_lost_only_to_faults(record, seen):
     """A loss or an outage excuses a wait of any length, but not a try that the fleet lost when nothing was wrong."""
     for call in (call for call in record.calls.values() if call.acceptances):
@@ -38,7 +46,7 @@ def tries_are_lost_only_to_faults(record, seen):
                     since <= journey.at < end - 1 and journey.last.at < end for since, end in waits):
                 seen["tries lost in long waits"] += 1
                 seen["of those, by the lab's router"] += (found := causes(record, call, journey)) == [ROUTER]
-                if not found:
+                if not found and not has_a_twin(journey, journeys):
                     yield Breach(call, f"a try was lost at {journey.at:.3f}, in no fault", journey.at, journey.at)
                     break
 
@@ -56,6 +64,8 @@ def heard_handshakes_finish(record, seen):
                     segment, call):
                 continue
             homes = handshake_homes(record, call, segment)
+            if any(balancer_faults(record, hop.node, homes, hop.at) for hop in journey.hops if hop.place == "balancer"):
+                at = journey.last.at  # That fault held it up, and it is heard when it arrives.
             if homes and (journey.arrived or not causes(record, call, journey)) and not any(
                     gate_faults(record, home, at, at + ACCEPT_S) for home in homes):
                 seen["late handshakes that were heard"] += 1
@@ -121,11 +131,25 @@ def is_calm(record, call, journey):
                   for each in record.changes)
 
 
+def was_written_down(record, call):
+    """Whether its gate ran for long enough between its opening and its host's crash."""
+    if not (crash := record.crash_of(call)):
+        return True
+    server = call.acceptances[0]
+    held = sum(each.server == server.server and each.at < crash.began < each.released
+               for each in record.acceptances.values())
+    due = server.at + WRITTEN_S + WRITTEN_S_PER_CONNECTION * held
+    return not any(fault.overlaps(server.at, due) for fault in record.halts(call.backend))
+
+
 def is_recognised(record, call, journey):
     """Without a stamp, the proof needs the gate's folder, and no SYN flood before."""
-    return is_stamped(record, call, journey) or not any(
-        fault.keys.get("kind") == "syn" and fault.began < journey.at + TOLD_S for fault in record.faults
-    ) and not any(fault.lost_state and fault.overlaps(call.dialled, journey.at) for fault in record.halts(call.backend))
+    if is_stamped(record, call, journey):
+        return True
+    floods = [fault for fault in record.faults if fault.keys.get("kind") == "syn" and fault.began < journey.at + TOLD_S]
+    losses = [fault for fault in record.halts(call.backend)
+              if fault.lost_state and fault.overlaps(call.dialled, journey.at)]
+    return not floods and not losses and was_written_down(record, call)
 
 
 def gone_connections_are_reset(record, seen):
