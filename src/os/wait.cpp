@@ -9,18 +9,12 @@
 #include <csignal>
 
 namespace hover {
-namespace {
 
-constexpr int free_turns = 8;  // Enough for a handshake and a first message.
-constexpr Duration longest_spin = 20us;
-
-}  // namespace
-
-unsigned wait_exactly(std::initializer_list<int> fds, Duration timeout) {
+unsigned wait_readable(std::initializer_list<int> fds, Duration timeout) {
   std::array<pollfd, 8> watched{};
   size_t count = 0;
   for (const int fd : fds) watched.at(count++) = {.fd = fd, .events = POLLIN};
-  timeout = std::max(timeout, Duration{});
+  timeout = std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout, Duration{}));
   const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = timeout % 1s / 1ns};
   ppoll(watched.data(), count, &limit, nullptr);
   unsigned readable = 0;
@@ -32,31 +26,6 @@ Instant now() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return Instant(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-}
-
-unsigned wait_readable(std::initializer_list<int> fds, Duration timeout) {
-  return wait_exactly(fds, std::chrono::ceil<std::chrono::milliseconds>(timeout));
-}
-
-// A token bucket: each turn moves the end of the rest on by one interval, from no further back than the free turns.
-void Pacer::note_turn(Instant began, size_t packets, size_t limit) {
-  if (packets == 0) return;
-  const Instant rested = began - free_turns * interval_;
-  rest_ends_at_ = packets == limit ? rested : std::clamp(rest_ends_at_, rested, began) + interval_;
-}
-
-unsigned Pacer::wait(Pair packets, int urgent) const {
-  const Duration rest = rest_ends_at_ - now();
-  if (rest <= Duration{}) return wait_readable({packets[0], packets[1], urgent}, 1h);
-  return wait_exactly({-1, -1, urgent}, rest) | 0b11;
-}
-
-void SpinningMutex::lock() {
-  if (mutex_.try_lock()) return;
-  for (const Instant until = now() + longest_spin; now() < until;) {
-    if (mutex_.try_lock()) return;
-  }
-  mutex_.lock();
 }
 
 Doorbell::Doorbell() : fd_(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd")) {}

@@ -15,45 +15,8 @@ namespace hover {
 [[nodiscard]] Instant now();
 
 // Sleeps until one of up to 8 descriptors is readable, or for `timeout`. Bit i of the result: the i-th is readable.
-// Negative descriptors are ignored.
-unsigned wait_exactly(std::initializer_list<int> fds, Duration timeout);
-// The same, with the timeout rounded up to whole milliseconds.
+// Negative descriptors are ignored, and the timeout is rounded up to whole milliseconds.
 unsigned wait_readable(std::initializer_list<int> fds, Duration timeout);
-
-// Rations a packet loop's wake-ups, since waking costs more than a packet does.
-//
-// A quiet loop takes each packet as it comes. One that is woken more often than once an `interval` rests between its
-// turns, and then takes what has gathered. One that has a backlog never rests. No rest is longer than `interval`.
-class Pacer {
- public:
-  using Pair = std::array<int, 2>;
-
-  explicit Pacer(Duration interval) : interval_(interval) {}
-
-  // Call after each turn, with the most packets that it read from one descriptor and the most that it could have.
-  void note_turn(Instant began, size_t packets, size_t limit);
-
-  // As wait_readable() on all three in order, but during a rest only `urgent` wakes it. After a rest `packets` are
-  // reported as readable without asking.
-  [[nodiscard]] unsigned wait(Pair packets, int urgent) const;
-
-  [[nodiscard]] Instant rest_ends_at() const { return rest_ends_at_; }
-
- private:
-  Duration interval_;
-  Instant rest_ends_at_;
-};
-
-// A mutex for many short holds. Sleeping and being woken takes longer than a hold does, and once threads queue up
-// asleep the mutex is mostly held by nobody. So a thread first spins.
-class SpinningMutex {
- public:
-  void lock();
-  void unlock() { mutex_.unlock(); }
-
- private:
-  std::mutex mutex_;
-};
 
 // Lets one thread wake another.
 class Doorbell {
