@@ -17,6 +17,9 @@ int Plan::machine_of(Node node) const {
       return node.index % machines;
     case NodeKind::control:  // counted from the last, since the first machine also runs the checker
       return machines - 1 - node.index % shared;
+    case NodeKind::backend:
+    case NodeKind::gate:
+      return balancer_machines + (node.index % weight_cycle * weight_cycles + node.index / weight_cycle) % shared;
     default:
       return balancer_machines + node.index % shared;
   }
@@ -34,6 +37,8 @@ void Plan::save(const Folder& folder) const {
                       {"machines", machines},
                       {"machine", machine},
                       {"balancer_machines", balancer_machines},
+                      {"weight_cycle", weight_cycle},
+                      {"weight_cycles", weight_cycles},
                       {"socket_buckets", socket_buckets},
                       {"checked", checked},
                       {"engine", engine},
@@ -50,6 +55,8 @@ Plan Plan::load(const Folder& folder) {
           .machines = table["machines"].value<int>().value(),
           .machine = table["machine"].value<int>().value(),
           .balancer_machines = table["balancer_machines"].value<int>().value(),
+          .weight_cycle = table["weight_cycle"].value<int>().value(),
+          .weight_cycles = table["weight_cycles"].value<int>().value(),
           .socket_buckets = table["socket_buckets"].value<int>().value(),
           .checked = table["checked"].value<bool>().value(),
           .engine = table["engine"].value<std::string>().value(),

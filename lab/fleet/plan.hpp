@@ -14,6 +14,9 @@ struct Plan {
   int machine = 0;
   // Machines below this number hold only a balancer each. The rest share all other hosts. 0 if all machines share all.
   int balancer_machines = 0;
+  // Backends are dealt out one place of the weights' cycle after another, so that no machine gets all the heavy ones.
+  int weight_cycle = 1;
+  int weight_cycles = 0;
   int socket_buckets = 8192;   // in each host's table of TCP connections
   bool checked = false;        // `run` checks and so needs records; `up` does not
   std::string engine = "xdp";  // the balancers'

@@ -62,10 +62,13 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
     throw Error("--rival: the rivals have neither XDP nor stamps; drop --engine xdp and --stamps on");
   }
   const std::string default_engine = options.rival.empty() ? "xdp" : "udp";
+  const auto weight_cycle = static_cast<int>(scenario.fleet.weights.size());
   Plan plan{.scale = options.scale,
             .machines = std::max(1, static_cast<int>(options.machines.size())),
             .machine = options.machine,
             .balancer_machines = options.balancer_machines,
+            .weight_cycle = weight_cycle,
+            .weight_cycles = (scenario.fleet.backends + weight_cycle - 1) / weight_cycle,
             .checked = checked,
             .engine = options.engine.empty() ? default_engine : options.engine,
             .rival = options.rival};

@@ -68,6 +68,15 @@ TEST(LabNarration, NamesTheNodesThatWereDrawn) {
   EXPECT_EQ(describe(event), "kill backend:3,7-9 for 8 s, with an empty disk");
 }
 
+TEST(LabLayout, MachinesGetEqualWeightThoughTheirNumberIsAMultipleOfTheCycle) {
+  const FleetPlan fleet{.backends = 1800, .weights = {1, 2, 2, 3}};
+  const Plan plan{.machines = 44, .weight_cycle = 4, .weight_cycles = 450};
+  std::vector<int> weights(44);
+  for (const Node node : nodes_of(NodeKind::backend, 1800))
+    weights[plan.machine_of(node)] += fleet.weight_of(node.index);
+  EXPECT_LE(std::ranges::max(weights) - std::ranges::min(weights), 3);
+}
+
 TEST(LabFlood, EveryBalancerGetsTheSameShareWhicheverMachinesSendIt) {
   std::vector<uint32_t> balancers;
   for (const Node node : nodes_of(NodeKind::balancer, 7)) balancers.push_back(address_of(node));
