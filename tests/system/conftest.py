@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -76,14 +77,23 @@ class Lab:
         hover_lab("down", "--dir", self.dir)
         for process in self.started:
             process.wait(timeout=10)
+        remove_etcd_logs(self.dir)
+
+
+def remove_etcd_logs(folder):
+    """etcd reserves 128 MB for each member's log."""
+    for reserved in [*folder.rglob("*.wal"), *folder.rglob("[01].tmp")]:
+        reserved.unlink()
 
 
 @pytest.fixture(autouse=True)
-def free_the_disk(tmp_path):
-    """etcd reserves 128 MB for each member's log, and pytest keeps every test's folder."""
+def free_the_disk(tmp_path, request):
+    """pytest keeps every test's folder in /tmp, which Debian 13 holds in memory. Only a failure's is of use."""
+    failed_before = request.session.testsfailed
     yield
-    for reserved in [*tmp_path.rglob("*.wal"), *tmp_path.rglob("[01].tmp")]:
-        reserved.unlink()
+    remove_etcd_logs(tmp_path)
+    if request.session.testsfailed == failed_before:
+        shutil.rmtree(tmp_path)
 
 
 @pytest.fixture
