@@ -49,6 +49,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       last_tick_(now),
       calls_(identity.seed) {
   static_assert(GateTables::max_routers >= FleetConfig::max_routers);
+  if (tables_.key.first != keys.flow.first) tables_.epoch = tables_.counter = 0;  // They were another fleet's.
   tables_.key = keys.flow;
   tables_.life = identity.life;
   tables_.self = identity.address;
@@ -59,16 +60,18 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
   examine(now);
 }
 
-// A process that has lost its disk knows less than the tables that it has inherited, until it has a set again.
+// A process with an old or empty disk knows less than the tables that it has inherited, until it has caught up.
 void Gate::follow_standing(Instant now) {
   const Enrolment& standing = member_.standing();
-  const bool knows = standing.version != Version{};
-  if (knows || !tables_.has_id) {
+  const bool knows = is_abreast() && standing.version != Version{};
+  if (is_abreast()) {
+    tables_.epoch = standing.version.epoch;
+    tables_.counter = standing.changed_at;
     tables_.service = member_.opening();
     tables_.mtu = member_.mtu() - tunnel_overhead;
     tables_.stamps = standing.stamps;
   }
-  if (standing.entry.is_member()) {
+  if (knows && standing.entry.is_member()) {
     tables_.id = standing.entry.id;
     std::atomic_thread_fence(std::memory_order_release);
     tables_.has_id = true;
@@ -125,9 +128,11 @@ void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port,
 
 void Gate::take_notices(Instant now) {
   for (const Notice& notice : host_.take_notices()) {
-    if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened) reminders_.take(notice, now);
+    const bool is_new = notice.kind != Notice::Kind::answered && claims_.take(notice);
+    if (is_new) ++stats_.status.opened;
+    if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
+      reminders_.take(notice, now, is_new);
     if (notice.kind == Notice::Kind::opened) health_.note_phone(notice.flow);
-    if (notice.kind != Notice::Kind::answered && claims_.take(notice)) ++stats_.status.opened;
   }
 }
 
@@ -194,8 +199,11 @@ GateStats Gate::stats(Instant now) const {
   return stats;
 }
 
+bool Gate::is_abreast() const { return member_.standing().version >= Version{tables_.epoch, tables_.counter}; }
+
 bool Gate::takes_connections(Instant now) const {
-  return wired_ && member_.is_active() && now >= caught_up_at_ && now - last_tick_ <= longest_unnoticed_pause;
+  return wired_ && is_abreast() && member_.is_active() && now >= caught_up_at_ &&
+         now - last_tick_ <= longest_unnoticed_pause;
 }
 
 GateStatus Gate::status(Instant now) const {

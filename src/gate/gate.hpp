@@ -78,6 +78,7 @@ class Gate {
   void answer_poll(const Received& message, const Poll& poll, uint16_t port, Instant now);
   void examine(Instant now);
   void call_balancers(Instant now);
+  [[nodiscard]] bool is_abreast() const;
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
   [[nodiscard]] Greeting greeting() const { return {.role = Role::gate, .version = member_.version()}; }

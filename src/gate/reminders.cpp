@@ -25,14 +25,14 @@ Reminders::Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host
   }
 }
 
-void Reminders::take(const Notice& notice, Instant now) {
+void Reminders::take(const Notice& notice, Instant now, bool earns) {
   if (notice.kind == Notice::Kind::answered) {
     RecentAnswers& recent = gate_.tables->recent_answers;
     recent.notices[recent.next++ % RecentAnswers::size] = notice;
     return queue_.push({now + first_wait, 2 * first_wait, notice.flow, notice.syn});
   }
   queue_.push({now + time_to_open, {}, notice.flow, notice.syn});
-  ++opened_since_tick_;
+  if (earns) ++opened_since_tick_;
 }
 
 void Reminders::tick(Duration elapsed, Instant now) {

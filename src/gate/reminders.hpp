@@ -17,7 +17,8 @@ class Reminders {
   Reminders(const GateView& gate, Host& host);
 
   // Takes a notice of a SYN that was answered, or of a socket that is being opened.
-  void take(const Notice& notice, Instant now);
+  // One socket may take several tries, of which only the first `earns` repeats.
+  void take(const Notice& notice, Instant now, bool earns = true);
   void tick(Duration elapsed, Instant now);
 
   [[nodiscard]] uint64_t sent() const { return sent_; }

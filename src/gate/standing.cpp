@@ -72,7 +72,7 @@ void Member::follow_set(Instant now) {
   const Backend* found = set.set.find(self_);
   const Backend entry = found != nullptr ? *found : Enrolment{}.entry;
   if (entry.drain != standing_.entry.drain) drain_began_ = now;
-  standing_ = {set.version, entry, set.set.settings.stamps};
+  standing_ = {set.version, entry, set.set.settings.stamps, poll_for(set, entry).concerns};
   in_force_ = in_force(&set, config_);
   unstored_ = true;
 }

@@ -12,6 +12,7 @@ struct Enrolment {
   Version version;
   Backend entry{.state = BackendState::removed};
   bool stamps = false;
+  uint64_t changed_at = 0;  // The counter of the last change to the entry or to the settings.
 };
 
 // Follows this gate's entry in the backend set, and times its drain on the host's own monotonic clock.

@@ -74,7 +74,9 @@ struct alignas(64) GateTables {
   static constexpr uint32_t max_routers = 512;
 
   FlowKey key;
-  uint64_t life;  // Names this boot of the backend.
+  uint64_t life;   // Names this boot of the backend.
+  uint64_t epoch;  // These two name the last change of the set that the rest follows.
+  uint64_t counter;
   Service service;
   Ipv4 self;
   uint32_t mtu;  // What the tunnel leaves.

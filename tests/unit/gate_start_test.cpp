@@ -27,5 +27,20 @@ TEST(GateStart, AGateThatIsUndrainedLooksAtItsServerBeforeItSaysThatItAccepts) {
   EXPECT_FALSE(fleet.status(0).accepting);
 }
 
+TEST(GateStart, AnOldDiskDoesNotUndoADrainThatTheTablesKnowOf) {
+  SmallFleet fleet(1, 2);
+  const Bytes old = fleet.backends[0].standing;
+  fleet.set_state(0, BackendState::draining);
+  fleet.run_for(1s);
+  fleet.backends[0].standing = old;
+  fleet.start_gate(0, true);
+  for (int tick = 0; tick < 10; ++tick) fleet.backends[0].machine->tick(fleet.now += 100ms);
+  EXPECT_FALSE(fleet.status(0).accepting);
+
+  fleet.set_state(0, BackendState::active);
+  fleet.run_for(2s);
+  EXPECT_TRUE(fleet.status(0).accepting);
+}
+
 }  // namespace
 }  // namespace hover::testing
