@@ -231,7 +231,7 @@ class Bench {
     for (const auto& [row, work] :
          {std::pair{"fake_syn", BackendWork::fake_syn}, {"connection", BackendWork::connection}}) {
       const auto with = [&](const std::filesystem::path& hover) {
-        return [&, hover, work = work] { return time_backend(work, hover, cpus_.front(), time_per_round); };
+        return [&, hover, job = work] { return time_backend(job, hover, cpus_.front(), time_per_round); };
       };
       std::vector<Entrant> entrants = {{"windhover", with(program_path("hover"))}, {"kernel", with({})}};
       if (!options_.beside_gate.empty()) entrants.push_back({"beside", with(options_.beside_gate)});
@@ -245,8 +245,8 @@ class Bench {
     for (const auto& [row, unit, figure] :
          {std::tuple{"upload", "Gbit/s", &UploadFigures::gigabits},
           {"upload_cost", "ns of a backend per KiB", &UploadFigures::backend_ns_per_kib}}) {
-      const auto with = [&, figure = figure](const std::filesystem::path& hover) {
-        return [&, hover, figure] { return time_upload(hover, cpus_, time_per_round).*figure; };
+      const auto with = [&, wanted = figure](const std::filesystem::path& hover) {
+        return [&, hover, wanted] { return time_upload(hover, cpus_, time_per_round).*wanted; };
       };
       std::vector<Entrant> entrants = {{"windhover", with(program_path("hover"))}, {"direct", with({})}};
       if (!options_.beside_gate.empty()) entrants.push_back({"beside", with(options_.beside_gate)});

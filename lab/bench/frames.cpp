@@ -12,7 +12,7 @@ constexpr std::array<uint8_t, 8> server_option = {0xb7, 6, 0, 0, 0, 0, tcp_optio
 Bytes build_frame(Shape shape, uint8_t tcp_flags, bool names_server) {
   const Address address = shape.has(Shape::ipv6) ? bench_service().ipv6 : bench_service().ipv4;
   Segment segment{.source = address, .destination = address, .destination_port = service_port, .flags = tcp_flags};
-  if (!shape.has(Shape::no_timestamp)) segment.timestamp.emplace();
+  if (!shape.has(Shape::no_timestamp)) segment.timestamp = Segment::Timestamp{};
   if (shape.has(Shape::sack)) std::ranges::copy(sack_option, std::back_inserter(segment.options));
   if (names_server) std::ranges::copy(server_option, std::back_inserter(segment.options));
   if (!shape.has(Shape::no_payload)) segment.payload.resize(frame_size - ethernet_size - Draw::backend_at);

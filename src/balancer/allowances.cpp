@@ -35,7 +35,8 @@ void Allowances::tick(Duration elapsed) {
     top_up(credits.calm, calm_per_second, elapsed);
     top_up(credits.second_tries, second_tries_per_second, elapsed);
   }
-  if ((since_turn_ += elapsed) < turn_time) return;
+  since_turn_ += elapsed;
+  if (since_turn_ < turn_time) return;
   since_turn_ = {};
   tables_.turned_away.turn();
 }
