@@ -27,7 +27,7 @@ The third row was the first idea, and is a trap: a balancer that finds whichever
 may say whom to ask only among the few gates that could have had that SYN.
 
 The mask covers the phone's own first sequence number. Without that, any early segment would name its gate, which would make the `unsure` answer of
-[orphans.md](orphans.md) exact. But then only the 10-bit MAC would tell a second segment from a first, and once in 512 a socket would be made that skipped the first bytes.
+[resetting-phones.md](resetting-phones.md) exact. But then only the 10-bit MAC would tell a second segment from a first, and once in 512 a socket would be made that skipped the first bytes.
 
 The price of an exact id is that only 10 bits tie a cookie to one boot. A cookie of an earlier boot passes once in 512, and only while the cache is unsure; a stamp
 in the echo takes that to once in 16,384.

@@ -40,7 +40,7 @@ The last three rows are by `experiments/flood_cost.py`. The process's cores leav
 | Memory | Written | If it is lost |
 | --- | --- | --- |
 | The SYN cache, a word for each unfinished handshake | at the SYN | The cookie alone opens the connection ([cookie.md](cookie.md)) |
-| A grave, 32 bytes for each socket that is ending | from the socket's own fields, as it ends | The phone is reset by the slower way of [orphans.md](orphans.md) |
+| A grave, 32 bytes for each socket that is ending | from the socket's own fields, as it ends | The phone is reset by the slower way of [resetting-phones.md](resetting-phones.md) |
 | The claims, a hash for each connection, in the process | from notices, and corrected by a census | The next census rebuilds them |
 
 None of them is consulted while a socket is open, so none can disagree with it.

@@ -48,7 +48,7 @@ FAULTS = {
         ("balancer/poller.cpp", "state == BackendState::active", "is_member()")]),
     "3-a-miss-is-sent-by-the-table": ("strays", [
         ("balancer/balancer.cpp", "lookups_.hold(referral.errand, arrival, referral.bytes, now);",
-         "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival.hash), referral.bytes);"
+         "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival), referral.bytes);"
          "lookups_.hold(referral.errand, arrival, referral.bytes, now);")]),
     "4-a-ready-balancer-keeps-its-table": ("worst_propagation_ms", [
         ("balancer/balancer.cpp", "table.version <= table_version_", "ready()")]),

@@ -1,0 +1,37 @@
+# Telling a phone that its connection has gone
+
+## The problem
+
+0.3.0 never reset a phone without a record of its connection. After a backend rebooted, its phones hung for 16 minutes, where plain Linux tells them at their next packet. And a phone that missed an abort's RST was told only for a minute.
+
+A wrong reset is a broken connection, so each way of resetting needs a proof.
+
+## The proofs
+
+| The connection ended | Proof | Who acts |
+| --- | --- | --- |
+| In this boot, lately | Both of its numbers fit a grave: one stranger in 2^30 | The gate's program, at once |
+| Otherwise | Evidence that this backend opened it, and that no member has it | The gate's process, on a balancer's word |
+
+Evidence is a stamp, the balancer's tracking entry, or the connection's hash in the gate's file `opened`. None is enough alone: a middlebox's timestamp names some member once in 9,300, and a NAT reuses 5-tuples.
+
+So the balancer must also know that nobody else has the connection. Claims lag by a poll, so it waits until every member has answered a poll that was sent after the packet came, and a controller has vouched for its set. One silent member
+blocks all such resets until it answers or is removed. That is dear in a fleet of 1,800, and it is what "silence proves nothing" means.
+
+## Options for phones without timestamps
+
+| Option | Why not alone |
+| --- | --- |
+| Put a check in the sequence number | The phone's ACK moves with every byte, and the cookie has no bits to spare |
+| The tracking entry | It is on one balancer, and any change of ECMP loses it |
+| Keep a rebooted gate's old claims on the balancers | A balancer that starts later lacks them, and 31 bits match one fake in 240 at 9 M connections |
+| **The gate writes its hashes to disk, and claims them for an hour after a reboot** | It misses the last seconds before a crash, which the tracking entry covers |
+
+The permission is a control message with the packet's headers, and not the packet with a special label. It is authenticated, and if the evidence is wrong no crashed backend's payload has reached another host.
+
+## A trap
+
+A phone's second segment, when its first was lost, fits no socket and no cookie. Every gate says no, and yet a handshake is under way. If an earlier user of that 5-tuple left evidence on another backend, the new phone would be reset. So a gate
+answers `unsure` while its SYN cache holds the flow or may have lost it, and that blocks all evidence but a stamp. The cost is that phones without timestamps are not told for 35 minutes after a SYN flood.
+
+The balancer's side of the proof is in [orphans.md](orphans.md).
