@@ -328,19 +328,9 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
   return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
 }
 
-// BPF has no instruction to prefetch.
-template <typename Row>
-HOVER_INLINE void fetch(const Row& row) {
-  for (uint32_t at = 0; at < sizeof row; at += alignof(Row))
-    (void)reinterpret_cast<const Shared<uint8_t>*>(&row)[at].get();
-}
-
-// A new flow's rows are in no cache. Asked for now, they come together, and while the SYN's options are read.
 HOVER_STEP(place_inbound) {
-  Inbound& in = work.in;
   work.now_us = call<uint64_t>(BPF_FUNC_ktime_get_ns) / 1000;
-  in.hash = hash_flow(gate.tables->key, in.packet.inbound_flow());
-  if (in.packet.opens()) fetch(gate.syns(in.hash)), fetch(gate.graves(in.hash));
+  work.in.hash = hash_flow(gate.tables->key, work.in.packet.inbound_flow());
   return 0;
 }
 
