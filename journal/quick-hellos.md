@@ -16,6 +16,17 @@ Three thousand connections each send a checked message a second, at random. A ro
 | 10 ms, and XDP answers | 2.7%, 2.5%, 3.2% | 214, 216, 225 | 2.6% |
 | 300 ms, and XDP answers; one round | 78.4% | 1,572 | 77% |
 
+`lab/scenarios/host-loss.toml` asks the same at peak, on a quiet machine of that kind, with 0.3.0's `hover` under today's lab. The three took turns, and no run broke a
+connection or withdrew a live balancer:
+
+| | p99.9 of `moved_wait_ms` |
+| --- | --- |
+| 0.3.0, greetings at 100 ms | 704, 655, 660 |
+| BFD at 100 ms | 661, 662, 663 |
+| BFD at 30 ms | 225, 230, 228 |
+
+So all of the gain is the interval's: at 100 ms the first retransmission can be lost too. The scenario takes about 13 cores, and failed both times that we ran it beside a load of 50 to 80.
+
 ## A flood loses hellos too
 
 We took it that an answer from XDP could not be late. But one core held the receive thread, the balancer and its BIRD, and was offered three to five times
