@@ -12,8 +12,8 @@ and fixing one takes an exact replay.
 fault, so some seeds are calm enough for the strict rules to bite. Every fault below came from a short seed. Ten simulated
 days at a realistic pace found none: they hold about 9,000 faults, which 600 short seeds also do.
 
-**The real cryptography and tables.** They cost: libsodium is a third of a seed's time. Stubbing the channel would have
-hidden fault 3. The one shortcut is a cache of Maglev tables by their active backends.
+**The real channel and tables.** Stubbing the channel would have hidden fault 3. There are two shortcuts: a cache of Maglev tables by their
+active backends, and stand-ins for libsodium's hash and signatures, which [were a third of the time](#what-a-seed-costs).
 
 **Ground truth rides in the packet.** The checker must know whose packet reached a host after real code has reassembled and
 rewritten it. The IP identification is lost in reassembly, so the call's number goes in the TCP window, which the gate reads
@@ -26,7 +26,55 @@ checker for resets alone would have passed them all.
 
 **Sabotage lives in the simulation's shells,** so the product has no testing flag.
 
-## Faults in the product
+## The gate without a copy, and overload
+
+The simulated kernel gives `judge` and `release` a view of its own socket, and `tests/support/gate_programs.hpp` does to bytes what the BPF programs do. The
+checkers lost their excuses for lost state, for a closed listener and for the stamp window, and gained rules for budgets, recovery, the quorum's word and resets.
+
+**Overload by a cost for each message.** Small fleets never fill a queue, so a starved process pays up to 100 ms a message, and sockets hold 32 or 256. A process at
+1 ms, a hundredth of its speed, is excused nothing.
+
+**Tiny tables in place of big floods.** One row of the SYN cache overflows at nine handshakes, so 60 fakes do. In 100,000 seeds, 251,168 sockets were opened after an overflow and 1.4 M notices lost.
+
+| | Seen in | What happened | Fix |
+| --- | --- | --- | --- |
+| A | 2 of 4,000 seeds | A lost notice left a connection unclaimed until the next census, 20 s or more, and its phone hung | A lost notice hurries the census |
+| B | 2 of about 23,000 | After a reboot a phone without stamps was never reset. The file of hashes left out closing connections: once the FIN had been lost, and once the 5-tuple had been used again | The file holds them too |
+| C | 1 of 20,000 | A gate woke to a restarted balancer's backlog and said hello to each datagram. Each hello drew a poll: 117 in a second | One poll answers them all |
+| D | 1 of 3,000 | A checkup arrived and the answer after it did not. The counter that lets an ailment lapse was already past its mark, so a healthy backend got no more SYNs from that balancer | A checkup restarts the count |
+| E | 5 of 60,000 | The last phone's first segment came seconds late, and its socket shut out the 5-tuple's next phone | [The latest handshake replaces it](cookie.md) |
+| F | 1 of 60,000 | **A live connection was reset.** The gate had not opened it, and the one notice that claimed it was lost. Another backend took it for an orphan | Its bucket is claimed too |
+| G | 5 of 95,000 | **Live connections were reset.** A balancer had not heard of a new backend, yet held a controller's word that its set was the newest. The word had waited in a socket, or rested on an old read of the store | [The word is dated](orphans.md) |
+| H | 1 of 95,000 | A handshake's second segment passed for a cookie, a chance of 2^-22, and the socket skipped 40 bytes | A cookie that the cache lacks, beside another of its flow, must be heard twice |
+| I | 1 of 100,000 | A silent socket's notice was lost, so its handshake stayed in the cache, and kept the 5-tuple's next phone from being reset | A lookup clears it |
+
+Seeds also stopped replaying: the claims were released in a hash map's order, which differs from run to run.
+
+We first mended B by storing the file again when a closing entry reopened. The next run found the other way in, and storing every entry is simpler than either. F and G are
+of one kind: a proof by absence, "no member claims it", was only as good as its list of members and of claims. The unit tests had a controller that answered at once, so they could not show G.
+Three of its five seeds were traced to a stale balancer; the other two were not traced to the end, and it did not come back in 250,000. H is made rarer and not impossible: a gate that has lost the real handshake has only the cookie to go by.
+
+**Left, and counted.** Two come from a cache and records that are bounded: nothing in a cookie says which of two handshakes came later, or whether one has been used. We thought of ending a socket whose
+first bytes have gone unanswered for some timeouts, but that is a guess, and would trade a hang for a wrong reset. The third is a backend that left the set while its gate was frozen. Its gate could close on finding itself
+removed, but then so would one that was removed by force and is about to be added again.
+
+**The model's own false alarms:** a connection that opened just after a forced removal; CPU debt that outlasted the starvation; a phone with nothing to send that was owed a reset; two phones' fragments with one
+identification; and a checker that took a drain to follow later changes of the deadline. The rule for resets first assumed that only the smallest cache overflows, and failed twice, it seems, in 95,000 seeds that had many floods.
+It also gave a gate 2 s to write a connection down, which is too little when its notice is lost and it waits for a census: 2 of 150,000 seeds. It now gives 4 s where notices can be lost.
+
+### What a seed costs
+
+Measured on a busy machine, so trust the ratios.
+
+| | CPU for a seed | |
+| --- | --- | --- |
+| With libsodium, on one thread | 58 ms | 33% was libsodium |
+| With stand-ins, on ten threads | 79 ms | 20 ms of it in the kernel: each balancer's tables were a fresh mapping, whose page faults interrupted every thread |
+| And the tables on the heap | 37 ms | The rest is spread thin. The most, 15%, is making and sweeping a balancer's 262,144 claim buckets |
+
+## Faults in the gate that kept a copy
+
+These were in 0.3.0 and before, and the tests named here are at its tag.
 
 The first seven have a test in `tests/unit/fleet_regression_test.cpp`. The last two have only their seeds, 94,241 and 51,476.
 
@@ -106,7 +154,7 @@ promise 3's window. The model's round trips are under a second, so three SYNs ar
 
 The seeds in promise 3's window were left failing. The checker could excuse them as it does a middlebox, but they are few, and show that the window is real.
 
-## Faults in the simulation
+## Faults in the first simulation
 
 Four false alarms were the model's own: a restart too quick for the survey to see, a gracefully stopped balancer that was never
 started again because it was paused at the time, a listener that refused a handshake and then accepted a copy of its ACK, and an operator who believed "drained" from a controller that was cut off

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration settling_time = 2500ms;  // For a router to notice a death, or a balancer to find a detour.
 
-constexpr Duration recording_time = 2s;  // For a gate to write down a new connection.
+// For a gate to write down a new connection. If its notice is lost it waits for a census too, which may take 2.4 s.
+Duration recording_time(const Plan& plan) { return plan.notice_room < plan.phones ? 4s : 2s; }
 
 // A call may need a second try to get past a lookup, and a third if it must first reset its 5-tuple's last user.
 constexpr int most_calm_tries = 3;
@@ -121,8 +122,8 @@ bool CallChecker::all_have_lasted(const Streaks& streaks, const std::vector<Ipv4
 
 void CallChecker::end(Call& call) {
   call.gone = call.released = true;
-  call.recorded = call.accepted_at <= time_.now() - recording_time &&
-                  survey_.keeps_up.at(number_of(call.backend)).has_lasted(recording_time, time_.now());
+  call.recorded = call.accepted_at <= time_.now() - recording_time(plan_) &&
+                  survey_.keeps_up.at(number_of(call.backend)).has_lasted(recording_time(plan_), time_.now());
 }
 
 void CallChecker::aborted(Tag tag) {

@@ -36,7 +36,7 @@ class Process {
 
  protected:
   // The first are a balancer's lanes. Any other process has one socket, which is the first.
-  enum class Queue : uint8_t { socket, packets = lane_count, referrals, timers };
+  enum class Queue : uint8_t { socket = 0, packets = lane_count, referrals = lane_count + 1, timers = lane_count + 2 };
 
   virtual void begin(Disk disk) = 0;
   virtual void receive(Port port, Ipv4 source, Bytes& bytes) = 0;
