@@ -24,7 +24,7 @@ Fd listen_for_phones() {
   const sockaddr_in any = socket_address({}, port);
   checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any), "bind the server");
   checked(listen(listener.get(), SOMAXCONN), "listen");
-  set_option(listener.get(), SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 5});
+  set_option(listener.get(), SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 60});
   return listener;
 }
 

@@ -144,6 +144,7 @@ UploadFigures time_from_backend(const std::filesystem::path& hover, std::span<co
   std::atomic<uint64_t> received = 0;
   std::atomic<clockid_t> servers_clock = CLOCK_THREAD_CPUTIME_ID;
   auto server = std::async(std::launch::async, [&] { take_upload(listener, received, servers_clock); });
+  const absl::Cleanup stop_server = [&] { shutdown(listener.get(), SHUT_RDWR); };
   std::optional<RunningGate> gate;
   if (!hover.empty()) gate.emplace(hover, path.device).await_accepting();
 
