@@ -47,3 +47,8 @@ Just before it opens the socket, the gate sends a SYN and a SYN-ACK up the stack
 
 What it misses: if a rule drops only that SYN, conntrack's default of picking up connections midway still lets the ACK in. Such a rule needs `nf_conntrack_tcp_loose=0`, as it does behind SYNPROXY. Asking conntrack whether the SYN got through needs a function that
 exists only while its module is loaded.
+
+## Mending
+
+The process mends its wiring after any change to the host's devices or routes. That takes the kernel's one lock for all of them, in all namespaces. It first did so on the thread that answers polls, and an independent check found healthy gates
+silent for seconds while others made and deleted veth pairs. It now has a thread of its own, and the loop reads the last verdict.

@@ -1,0 +1,45 @@
+# What a SYN and a connection cost a backend
+
+The targets were a third of a bare kernel's cost for a fake SYN, and within 10% for a connection. **Both are missed**: they stand at 0.70 and 1.30 times, from 0.3.0's 4.8 and 2.7.
+
+`hover-lab bench --only backend` puts kernel, server and gate on one core, and a BPF program at the device's egress plays the phones and checks each answer. The figures are medians and ranges of four rounds in turn, on an idle virtual machine
+whose calls and returns are dear (retpolines and safe RET).
+
+| | A fake SYN, µs | A connection, µs |
+| --- | --- | --- |
+| The harness alone | 0.30 (0.27-0.40) | |
+| A filter that only sends the frame back | 0.43 (0.40-0.44) | |
+| A bare kernel | 3.39 (3.34-3.85) | 35.7 (32.7-38.6) |
+| 0.3.0 | 16.2 (14.6-18.2) | 95 (92-110) |
+| **The gate** | 2.38 (2.22-3.16) | 46.6 (45.0-60.5) |
+| With its rows read ahead (`gate-fetch-rows.patch`) | 2.31 (2.21-3.08) | |
+| Read ahead, and routed by the main table alone (`gate-main-table.patch`) | 1.96 (1.90-2.95) | 46.1 (43.7-51.3) |
+| Read ahead, and with no routing rule (`gate-no-rule.patch`) | 2.08 (1.99-2.14) | 43.7 (42.5-45.6) |
+
+The patches are in `experiments`. The gate's connections here were also timed with the reading ahead.
+
+## The roofline
+
+A third would be 1.3 µs with the harness's share, which leaves 0.9 µs above the bare mirror. In a profile the route lookup, the socket lookup and the function that misses the cache on the SYN's rows took a third of the time, about 0.8 µs,
+before any parsing, hashing or writing. Each of the three keeps a promise: replies follow the host's routes, a full listener bounces, and a spent cookie stays spent. A cookie with no memory, sent back the way that it came, might reach a third.
+
+A connection has five packets in and three or more out, and the 11 µs are spread over them. No function of the gate's has 2% of the core.
+
+## What was kept
+
+| Change | Gain, on a busy machine |
+| --- | --- |
+| No `bpf_sk_assign` for an established socket, so that the kernel uses the socket's cached route | A connection from 48.9 to 45.1 µs in three rounds. In five on a machine that was overloaded, it could not be told from noise |
+| Fewer helper calls: none to resize a SYN that fits its answer, to restate IPv4's type, or to read an address | A SYN from 2.95 to 2.73 µs in five rounds; a connection from 53.4 to 48.9 µs in three |
+
+Assigning kept the kernel from answering with a RST if the socket closed in the microsecond after the judgement. An established socket with no timeouts can end so soon only by a reset or an abort, and its grave would send the same RST. Any other socket is still assigned.
+
+## What lost
+
+- **Reading the rows ahead.** The guess was that three cache misses in series could overlap, for a tenth. It gained 3% in one set of rounds and nothing in another. BPF has only real loads, which the next helper call waits for, we suppose.
+- **The main table alone** gains a sixth of a SYN. It is right only on a host with no rules of its own, which the process would have to watch for, and it would answer a SYN from the subnet's broadcast address. The target is missed with it too.
+- **No rule** is the most that a filter on every device could gain: 6% of a connection, which leaves 1.22 times. It can leak an unstamped segment ([gate-wiring.md](gate-wiring.md)).
+
+## A mistake in the harness
+
+Its server first waited for each phone to hang up before it took the next. 0.3.0 then seemed to cost 1 ms a connection, which was its delay, with the core idle much of the time. The server now keeps 32 closing.

@@ -1,0 +1,46 @@
+# Merging an upload's segments after the judgement
+
+## The problem, and how we knew
+
+A card's driver merges a burst of TCP segments into one buffer (GRO), so TCP, netfilter and the server's wake-up run once for dozens. It does not look inside our tunnel, and the gate unwraps after it. So a backend took and acknowledged an
+upload segment by segment, at three and a half times the CPU of a direct path.
+
+`hover-lab bench --only upload` sends one upload by real TCP over two veth hops, and checks every byte. The phone, the hop and the backend have a core each. The hop is an XDP program that wraps as a balancer does, or for the direct path
+does not. Both paths have GRO and no checksum offload. That is kind to the gate: with a card that checks sums, the direct path gets cheaper, and the fleet's does only if the card gives the whole frame's sum.
+
+## Options
+
+| Option | |
+| --- | --- |
+| GRO of UDP, on the data port | Not built. It needs a checksum in the outer header, and leaves each inner header among the payloads |
+| The kernel's own GUE socket, which merges TCP inside the tunnel | Not built: the machine's kernel lacks it. It would also take the port, which carries polls |
+| Unwrap in XDP on each backend, and judge what the driver has merged | Not built. It is the one way to the direct path's cost, but needs the driver's support, resets the device, and takes the host's one XDP hook |
+| Merge first in a veth pair, and judge once | Its bound was built: `experiments/gate-merge-unjudged.patch` judges no full segment at all. A bounce would have to be wrapped and cut up again |
+| **Judge each segment, then merge in a veth pair** | No rule changes |
+
+Medians and ranges of three rounds in turn, on a virtual machine with about half its 32 cores busy:
+
+| | Gbit/s | The backend's ns per KiB |
+| --- | --- | --- |
+| Direct | 5.0 (2.2-5.8) | 1,020 (930-1,520) |
+| Before | 2.1 (1.6-2.2) | 3,600 (3,340-3,920) |
+| **Judged, then merged** | 3.6 (1.7-4.2) | 2,040 (1,810-2,740) |
+| Merged and never judged | 3.3 (2.7-3.9) | 1,930 (1,720-2,030) |
+
+So judging is a small part. The rest of the gap is each segment's own way up to the filter and down into the veth, which no design in traffic control avoids. In a profile no function of that way has more than 3% of the core.
+
+An earlier form of the benchmark had a paced sender and a window of 400 kB, which makes bursts short. On an idle machine, in four rounds, a KiB cost 1,100 ns directly, 3,550 in 0.3.0, 2,820 without the merger, 2,380 with it and 1,950 unjudged.
+So a slow upload gains less. That form also showed 78% of the direct path's rate, which meets the target and means nothing: no core was busy, and it timed the path's delay.
+
+## What it must not break
+
+| Danger | What prevents it |
+| --- | --- |
+| A short last segment or a FIN overtakes those that are held | Whatever is ahead of its socket goes through the merger too. That needs no memory: a segment that is next in turn has nothing before it |
+| A message waits for nothing | One with PSH that is next in turn goes straight on, as does all of a connection's first 128 KiB |
+| The socket goes meanwhile, and the kernel resets its phone | The merged buffer is matched with the socket again |
+| A firewall or reverse-path filter sees a strange device | The buffer goes back in by the fleet's device. With several of those, only one's segments are merged |
+| The pair is deleted while the process is dead | The programs use it for a second after the process last found it whole. So a dead gate's uploads cost what they did before |
+| Every backend pays for two devices with a queue for each core | They are made at the first upload, and removed as the gate stops |
+
+A test found that mending by bringing the far end up was not enough. Linux acts on a carrier later, and until then the near end drops everything. Asking for the device's state makes it act at once.
