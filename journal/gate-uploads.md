@@ -27,7 +27,7 @@ Medians and ranges of three rounds in turn, on a virtual machine with about half
 | **Judged, then merged** | 3.6 (1.7-4.2) | 2,040 (1,810-2,740) |
 | Merged and never judged | 3.3 (2.7-3.9) | 1,930 (1,720-2,030) |
 
-So judging is a small part. The rest of the gap is each segment's own way up to the filter and down into the veth, which no design in traffic control avoids. In a profile no function of that way has more than 3% of the core.
+So judging is a small part. The rest of the gap is each segment's own way up to the filter and down into the veth, which no design in traffic control avoids. In a profile no function of that way has 5% of the time.
 
 An earlier form of the benchmark had a paced sender and a window of 400 kB, which makes bursts short. On an idle machine, in four rounds, a KiB cost 1,100 ns directly, 3,550 in 0.3.0, 2,820 without the merger, 2,380 with it and 1,950 unjudged.
 So a slow upload gains less. That form also showed 78% of the direct path's rate, which meets the target and means nothing: no core was busy, and it timed the path's delay.
