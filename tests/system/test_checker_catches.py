@@ -45,7 +45,7 @@ FAULTS = {
         ("gate/gate.cpp", "member_.is_active()", "true"),
         ("gate/drain.cpp", "opens_nothing_ = drain_ != 0 &&", "opens_nothing_ = false &&"),
         ("fleet/maglev.cpp", "backend.state == BackendState::active", "backend.is_member()"),
-        ("balancer/poller.cpp", "state == BackendState::active", "is_member()")]),
+        ("balancer/health.cpp", "backend.state != BackendState::active", "!backend.is_member()")]),
     "3-a-miss-is-sent-by-the-table": ("strays", [
         ("balancer/balancer.cpp", "lookups_.hold(referral.errand, arrival, referral.bytes, now);",
          "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival), referral.bytes);"
