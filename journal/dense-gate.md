@@ -95,4 +95,4 @@ On the slower machine the round trip made 5.4 M, and the bare forwarder 6.0. So 
 - With threads it collapses under overload, where it should only slow down: the phones' rate is kept up by retransmissions.
 - Threads miss the target at Kestrel's load by over two times, for [the reason they always did](gate-speed.md).
 
-Today's figures are in [docs/performance.md](../docs/performance.md#the-gate).
+Today's figures are in [docs/performance.md](../docs/performance.md#a-backend).

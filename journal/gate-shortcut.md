@@ -87,4 +87,4 @@ out. Without the probes, one run on a busy machine gave 2.3% for the process.
 Asking after each handshake did matter on a dense backend. At 300,000 connections and 150,000 packets/s, on 11 busy cores, the
 process took 0.74 of a core before and 0.11 after, one run each; the probes and the number of routers changed between them too.
 At full size, before that change, three runs reached 329,000 to 378,000 packets/s with 2,953 to 26,830 waits over 10 s, and no
-reset. [The dense gate was taken up again](dense-gate.md) later. Today's figures are in [docs/performance.md](../docs/performance.md#the-gate).
+reset. [The dense gate was taken up again](dense-gate.md) later. Today's figures are in [docs/performance.md](../docs/performance.md#a-backend).

@@ -157,4 +157,4 @@ What XDP does not finish it passes to the ordinary socket, where a thread decide
 second decision, but would be a second way into the process, with its own overflow rules. The price is that each engine needs
 its own budgets, or one packet would pay twice.
 
-Current figures are in [the performance page](../docs/performance.md).
+[The real mix](the-real-mix.md) took this up again. Current figures are in [the performance page](../docs/performance.md).
