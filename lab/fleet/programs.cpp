@@ -73,6 +73,8 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
   if (control && first_start) words.emplace_back("--bootstrap");
   if (!control) words.insert(words.end(), {"--interface", gate || plan.engine == "xdp" ? "eth0" : "none"});
   if (!control && !gate) words.insert(words.end(), {"--threads", std::to_string(balancer_threads)});
+  // A gate keeps reading /proc/sys/net. In one /proc, each namespace's entries share a hash chain with all the others'.
+  if (gate) words.insert(words.begin(), {"unshare", "--mount-proc"});
   return {words};
 }
 

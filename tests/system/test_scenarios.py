@@ -12,7 +12,7 @@ from conftest import SCENARIOS
 
 # These are about size or take minutes, and a small copy would show nothing that the others do not.
 FULL_SIZE_ONLY = {"flood-aftermath", "kestrel-eighth", "kestrel-peak", "long-silence", "million", "storm"}
-NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY)
+NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY - {"overload"})
 VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "off")]
 CONNECTIONS = 3000
 
@@ -37,6 +37,15 @@ def test_every_promise_holds(run_scenario, name, stamps, engine):
     assert report["ok"] and report["exit_code"] == 0, report["output"]
     assert report["connections"] >= CONNECTIONS * 0.95
     assert report["added_wait_ms"]["messages"] > CONNECTIONS
+
+
+def test_an_overload_breaks_nothing_and_ends_with_its_cause(run_scenario):
+    """With XDP and stamps alone: otherwise every packet needs the starved process, which cannot carry them all."""
+    report = run_small(run_scenario, "overload")
+    assert report["ok"], report["output"]
+    waits = report["waits_by_second"]
+    calm = slice(35, None)
+    assert sum(waits["fresh_over_1_s"][calm]) < sum(waits["fresh"][calm]) / 100, waits
 
 
 def test_stamped_connections_move_without_a_lookup(run_scenario):
