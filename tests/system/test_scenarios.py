@@ -24,32 +24,31 @@ def cases():
 
 
 def run_small(run_scenario, name, *flags):
+    """Asserts that every promise held, under the load that was asked for."""
     path = SCENARIOS / f"{name}.toml"
     connections = tomllib.loads(path.read_text())["traffic"]["connections"]
-    return run_scenario(path, "--scale", CONNECTIONS / connections, *flags)
+    report = run_scenario(path, "--scale", CONNECTIONS / connections, *flags)
+    assert report["ok"] and report["exit_code"] == 0, report["output"]
+    assert report["connections"] >= CONNECTIONS * 0.95
+    assert report["added_wait_ms"]["messages"] > CONNECTIONS
+    return report
 
 
 @pytest.mark.parametrize("name, stamps, engine", cases())
 def test_every_promise_holds(run_scenario, name, stamps, engine):
     if name == "change-storm" and len(os.sched_getaffinity(0)) < 8:
         pytest.skip("it restarts 45 hosts a second, which --scale does not lessen")
-    report = run_small(run_scenario, name, "--stamps", stamps, "--engine", engine)
-    assert report["ok"] and report["exit_code"] == 0, report["output"]
-    assert report["connections"] >= CONNECTIONS * 0.95
-    assert report["added_wait_ms"]["messages"] > CONNECTIONS
+    run_small(run_scenario, name, "--stamps", stamps, "--engine", engine)
 
 
 def test_an_overload_breaks_nothing_and_ends_with_its_cause(run_scenario):
     """With XDP and stamps alone: otherwise every packet needs the starved process, which cannot carry them all."""
-    report = run_small(run_scenario, "overload")
-    assert report["ok"], report["output"]
-    waits = report["waits_by_second"]
+    waits = run_small(run_scenario, "overload")["waits_by_second"]
     calm = slice(35, None)
     assert sum(waits["fresh_over_1_s"][calm]) < sum(waits["fresh"][calm]) / 100, waits
 
 
 def test_stamped_connections_move_without_a_lookup(run_scenario):
     report = run_small(run_scenario, "stamped-deploy", "--stamps", "on")
-    assert report["ok"], report["output"]
     assert report["moved"] > CONNECTIONS / 2
     assert report["moved_without_lookup"] >= report["moved"] * 0.999
