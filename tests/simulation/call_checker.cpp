@@ -36,7 +36,11 @@ void CallChecker::answered(Tag tag, Ipv4 backend, uint32_t server_isn) {
   Call& call = calls_[tag];
   if (tag == 0) return;
   if (!call.answers.contains(server_isn)) ++call.handshakes;
-  if (!given_up_.at(number_of(backend))) call.answers.emplace(server_isn, backend);
+  if (given_up_.at(number_of(backend))) {
+    call.forsaken.insert(server_isn);
+  } else {
+    call.answers.emplace(server_isn, backend);
+  }
 }
 
 void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stamped) {
@@ -44,7 +48,7 @@ void CallChecker::accepted(Tag tag, Ipv4 backend, uint32_t server_isn, bool stam
   if (call.server_isn != server_isn) throw Violation(1, "{} accepted call {}, which never answered it", backend, tag);
   if (call.established()) return accept_again(tag);
   ++tally_["calls established"];
-  call.held = !given_up_.at(number_of(backend));
+  call.held = !given_up_.at(number_of(backend)) && !call.forsaken.contains(server_isn);
   call.released = call.released || !call.held;
   call.backend = backend;
   call.accepted_at = time_.now();
@@ -195,6 +199,11 @@ void CallChecker::release_all(Ipv4 backend) {
 
 void CallChecker::give_up(Ipv4 backend) {
   given_up_.at(number_of(backend)) = true;
+  for (Call& call : calls_) {
+    for (const auto& [server_isn, answerer] : call.answers) {
+      if (answerer == backend) call.forsaken.insert(server_isn);
+    }
+  }
   release_all(backend);
 }
 

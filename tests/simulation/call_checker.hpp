@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "packet/parse.hpp"
 #include "simulation/change_checker.hpp"
@@ -61,6 +62,7 @@ class CallChecker {
     uint16_t phone_port = 0;
     uint16_t service_port = 0;
     std::map<uint32_t, Ipv4> answers;    // The SYN-ACKs that their backends must still honour.
+    std::set<uint32_t> forsaken;         // Those of a backend that was given up. Its return may be too late for them.
     std::optional<uint32_t> server_isn;  // Of the SYN-ACK that the phone took.
     Ipv4 backend;                        // The one that accepted it.
     Instant accepted_at;

@@ -26,8 +26,8 @@ void Operator::start() {
 void Operator::submit(Change change, ControllerNode::Reader then, Action if_refused) {
   ++under_way_;
   change.request_id = std::to_string(++requests_);
-  world_.time.trace("the operator asks {} {}", to_string(change.op),
-                    change.targets.empty() ? Ipv4{} : change.targets[0].address);
+  world_.time.trace("the operator asks {} {}{}", to_string(change.op),
+                    change.targets.empty() ? Ipv4{} : change.targets[0].address, change.force ? " by force" : "");
   try_again(std::make_shared<Request>(std::move(change), std::move(then), std::move(if_refused), newest_));
 }
 
