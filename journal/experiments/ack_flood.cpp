@@ -16,6 +16,34 @@ constexpr uint32_t ticks = 100;
 constexpr uint32_t phones = 10'000;
 constexpr uint32_t retransmit_ticks = 30;
 
+// The real phones, each of which retransmits until one of its packets gets a lookup.
+struct Movers {
+  std::vector<uint32_t> tries = std::vector<uint32_t>(phones);
+  std::vector<bool> served = std::vector<bool>(phones);
+
+  void play(uint32_t phone, uint32_t tick, auto gets_lookup) {
+    if (served[phone] || tick != ticks + phone % ticks + retransmit_ticks * ((1U << tries[phone]) - 1)) return;
+    ++tries[phone];
+    served[phone] = gets_lookup();
+  }
+
+  [[nodiscard]] double percent_within(uint32_t most_tries) const {
+    uint32_t count = 0;
+    for (uint32_t phone = 0; phone < phones; ++phone) count += served[phone] && tries[phone] <= most_tries ? 1 : 0;
+    return 100.0 * count / phones;
+  }
+};
+
+struct Fates {
+  uint64_t forwarded = 0;
+  uint64_t referred = 0;
+
+  void count(const Verdict& verdict) {
+    forwarded += verdict.next_hop ? 1 : 0;
+    referred += verdict.errand != Errand::none ? 1 : 0;
+  }
+};
+
 // With `budgeted` false no flood is ever noticed, as before there was a budget. With `twice` each fake comes again.
 void flood(const TableView& view, Workload& fakes, const std::vector<Draw>& real, uint32_t rate, bool budgeted,
            bool twice) {
@@ -28,10 +56,8 @@ void flood(const TableView& view, Workload& fakes, const std::vector<Draw>& real
   };
   Allowances allowances(view.tables());
   std::vector<std::vector<Draw>> sent(3 * ticks);
-  std::vector<uint32_t> tries(phones);
-  std::vector<bool> served(phones);
-  uint64_t forwarded = 0;
-  uint64_t referred = 0;
+  Movers movers;
+  Fates fates;
   // The first second uses up what the allowances have saved, and the last lets the phones finish.
   for (uint32_t tick = 0; tick < 3 * ticks; ++tick) {
     allowances.tick(10ms);
@@ -41,24 +67,18 @@ void flood(const TableView& view, Workload& fakes, const std::vector<Draw>& real
     uint32_t phone = 0;
     for (uint32_t i = 0; i < rate / ticks; ++i) {
       const Verdict verdict = decide(sent[tick][i]);
-      if (tick >= ticks) forwarded += verdict.next_hop ? 1 : 0, referred += verdict.errand != Errand::none ? 1 : 0;
+      if (tick >= ticks) fates.count(verdict);
       for (; phone < uint64_t{i + 1} * phones / (rate / ticks); ++phone) {
-        if (served[phone] || tick != ticks + phone % ticks + retransmit_ticks * ((1U << tries[phone]) - 1)) continue;
-        ++tries[phone];
-        served[phone] = decide(real[phone]).errand != Errand::none;
+        movers.play(phone, tick, [&] { return decide(real[phone]).errand != Errand::none; });
       }
     }
     if (!twice || repeats) sent[tick] = {};
   }
-  const auto within = [&](uint32_t most) {
-    uint32_t count = 0;
-    for (uint32_t phone = 0; phone < phones; ++phone) count += served[phone] && tries[phone] <= most ? 1 : 0;
-    return 100.0 * count / phones;
-  };
   fmt::print(
       "{:>9} a second, budgeted {:d}, twice {:d}: forwarded {:.4f}%, to threads {:>6} a second; "
       "phones served at once {:.1f}%, by their second try {:.1f}%\n",
-      rate, budgeted, twice, 50.0 * static_cast<double>(forwarded) / rate, referred / 2, within(1), within(2));
+      rate, budgeted, twice, 50.0 * static_cast<double>(fates.forwarded) / rate, fates.referred / 2,
+      movers.percent_within(1), movers.percent_within(2));
 }
 
 }  // namespace
