@@ -36,6 +36,7 @@ void CallChecker::answered(Tag tag, Ipv4 backend, uint32_t server_isn) {
   Call& call = calls_[tag];
   if (tag == 0) return;
   if (!call.answers.contains(server_isn)) ++call.handshakes;
+  call.answered_by.emplace(server_isn, backend);
   if (given_up_.at(number_of(backend))) {
     call.forsaken.insert(server_isn);
   } else {
@@ -69,9 +70,14 @@ void CallChecker::may_be_buried(Tag tag) {
 }
 
 // A late copy of a connection's first segment opens it again if its gate's SYN cache has overflowed, and so have the
-// graves in its row. The least layout has one row of four.
+// graves in its row. The least layout has one row of four. A reboot leaves none, and an old cookie may pass by chance.
 void CallChecker::accept_again(Tag tag) {
   Call& call = calls_[tag];
+  if (call.crashed && !call.heard_server && overflowed_) {
+    ++tally_["calls of an earlier boot whose cookie passed by chance"];
+    call.gone = false;
+    return;
+  }
   const auto later_graves = std::ranges::count_if(calls_, [&](const Call& other) {
     return &other != &call && other.backend == call.backend && other.last_buried >= call.first_buried;
   });
@@ -200,7 +206,7 @@ void CallChecker::release_all(Ipv4 backend) {
 void CallChecker::give_up(Ipv4 backend) {
   given_up_.at(number_of(backend)) = true;
   for (Call& call : calls_) {
-    for (const auto& [server_isn, answerer] : call.answers) {
+    for (const auto& [server_isn, answerer] : call.answered_by) {
       if (answerer == backend) call.forsaken.insert(server_isn);
     }
   }

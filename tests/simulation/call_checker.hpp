@@ -61,10 +61,11 @@ class CallChecker {
   struct Call {
     uint16_t phone_port = 0;
     uint16_t service_port = 0;
-    std::map<uint32_t, Ipv4> answers;    // The SYN-ACKs that their backends must still honour.
-    std::set<uint32_t> forsaken;         // Those of a backend that was given up. Its return may be too late for them.
-    std::optional<uint32_t> server_isn;  // Of the SYN-ACK that the phone took.
-    Ipv4 backend;                        // The one that accepted it.
+    std::map<uint32_t, Ipv4> answered_by;  // Every SYN-ACK.
+    std::map<uint32_t, Ipv4> answers;      // Those that their backends must still honour.
+    std::set<uint32_t> forsaken;           // Those of a backend that was given up. Its return may be too late for them.
+    std::optional<uint32_t> server_isn;    // Of the SYN-ACK that the phone took.
+    Ipv4 backend;                          // The one that accepted it.
     Instant accepted_at;
     Instant first_buried = Instant::max();
     Instant last_buried = Instant::min();
