@@ -1,13 +1,15 @@
 """The promises. Each check yields every breach, and leaves in `seen` how much it had to judge."""
 
 from collections import Counter, defaultdict
-from math import inf
+from itertools import pairwise
+from math import exp, factorial, inf
 
 from .breach import Breach
+from .causes import journeys_of, packets_of
 from .faults import LEFT_OUT_S, PROPAGATION_S
 from .fleet import ALL_BALANCERS, BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, WEIGHTS, address_of
-from .record import AILMENTS
-from .tap import follows
+from .record import AILMENTS, first_clear, names
+from .tap import SYN, follows
 
 LONGEST_WAIT_S = 10
 PAST_DEADLINE_S = 15
@@ -16,6 +18,8 @@ SHARE_SAMPLE = 2500
 CONNECT_SUCCESS = 0.999
 NOTICE_S = 1  # For a server to note that it has accepted or lost a connection.
 COOKIE_PACKETS = (576, 1280, 1400, 1460)  # A phone's segment size is rounded down to fit one of these.
+OLD_COOKIE_CHANCE = {False: 1 / 512, True: 1 / 16384}  # Without a stamp and with one, by docs/guarantees.md.
+UNLIKELY = 1e-4
 BY_CHOICE = ("open", "hung up", "vanished")
 NAMES = [f"backend:{index}" for index in range(SPARE_BACKEND + 1)]
 
@@ -61,9 +65,36 @@ def bytes_are_right(record, seen):
         yield f"nobody dialled {acceptance}"
 
 
+def may_open_afresh(record, call):
+    """Whether it spoke after its backend's reboot and a SYN flood, and the earlier boot had never sent it a byte."""
+    first = min(call.acceptances, key=lambda each: each.at)
+    reboots = [fault.keys["back"] for fault in record.halts(first.backend)
+               if fault.action != "pause" and fault.hits(first.backend) and first.at < fault.in_force]
+    floods = [fault.began for fault in record.faults if fault.keys.get("kind") == "syn"]
+    since = max(min(reboots, default=inf), min(floods, default=inf))
+    if since > call.ended or since == inf or any(since > each.at > first.at for each in call.acceptances):
+        return False
+    packets = [each for each in packets_of(record, call) if each.segment]
+    return any(each.at > since and each.place == "balancer" for each in packets) and not any(
+        each.to_phone and each.segment.size and each.node == first.server for each in packets)
+
+
 def one_server_accepts(record, seen):
-    for call in (call for call in record.calls.values() if len(call.acceptances) > 1):
-        yield Breach(call, f"accepted by {[f'{each.server} at {each.at:.3f}' for each in call.acceptances]}")
+    """Only an earlier boot's cookie may be accepted again, by the same backend, and no oftener than by its chance."""
+    due, afresh = 0, []
+    for call in (call for call in record.calls.values() if call.acceptances):
+        if exposed := may_open_afresh(record, call):
+            due += OLD_COOKIE_CHANCE[record.options["stamps"] == "on" and call.acceptances[0].terms.timestamps]
+        if len(call.acceptances) > 1:
+            breach = Breach(call, f"accepted by {[f'{each.server} at {each.at:.3f}' for each in call.acceptances]}")
+            if exposed and len(call.acceptances) == len({each.server for each in call.acceptances}) == 2 and all(
+                    each.backend == call.backend for each in call.acceptances):
+                afresh.append(breach)
+            else:
+                yield breach
+    seen["documented limit: old cookies accepted afresh"], seen["old cookies due by chance"] = len(afresh), due
+    if 1 - sum(exp(-due) * due**count / factorial(count) for count in range(len(afresh))) < UNLIKELY:
+        yield from afresh
 
 
 def least_mss(call):
@@ -264,14 +295,15 @@ def changes_reach_the_cut_off(record, seen):
         known = min((at for packets in record.forwarded.values() for at, used in packets if used >= counter),
                     default=inf)
         for fault in filter(spares_the_gates, record.faults):
-            # Only the gate that a change concerns fetches it, so while that is cut off too there is no source.
-            if fault.in_force < known < fault.ended and not any(
-                    each.in_force < known < each.ended and ALL_BALANCERS in each.keys["from_"]
-                    for each in record.cuts_with_controllers(change.backend)):
+            if fault.in_force < known < fault.ended:
+                # Only the gate that a change concerns fetches it, so until that is back there is no source.
+                since = first_clear(known, PROPAGATION_S, [
+                    (each.began, each.ended) for each in record.cuts_with_controllers(change.backend)
+                    if each.in_force < known and ALL_BALANCERS in each.keys["from_"]])
                 seen["changes made while a balancer was cut off"] += 1
                 last = max((at for at, used in record.forwarded[address_of(fault.target)]
                             if used < counter and at < fault.ended), default=0)
-                late = record.running_time(known, last)
+                late = record.running_time(since, last)
                 seen["latest use of an old set when cut off, s"] = max(
                     seen["latest use of an old set when cut off, s"], late)
                 if late > PROPAGATION_S:
@@ -323,26 +355,42 @@ def shares_are_fair(record, seen):
             pool.clear()
 
 
-def sound_balancers(record, fault):
-    """A balancer that was paused or cut off from backends may act on old news, and is not judged."""
-    troubles = [each for each in record.faults if each.overlaps(fault.began, fault.ended)
-                and (each.action == "pause" or "backend" in each.target + each.keys.get("from_", ""))]
-    return {address_of(name): name for name in BALANCER_NAMES[:-1]
-            if not any(each.hits(name) or each.keys.get("from_") == name for each in troubles)}
+def keeps_from_polling(fault, balancer, backend):
+    if fault.action != "partition":
+        return fault.action in ("pause", "starve") and fault.hits(balancer)
+    return any(fault.hits(one) and names(target, other) for target in fault.keys["from_"].split(",")
+               for one, other in ((balancer, backend), (backend, balancer)))
+
+
+def knew_better(record, seen, fault, balancer, at):
+    """Whether this balancer, which sent a late SYN, had by then had the CPU and the path to poll for 2 s."""
+    backend = fault.target.replace("gate", "backend")
+    since = first_clear(fault.in_force, LEFT_OUT_S, [
+        (each.began, each.ended) for each in record.faults if keeps_from_polling(each, balancer, backend)])
+    knew = record.running_time(since, at) >= LEFT_OUT_S
+    seen["documented limit: late SYNs of a starved or cut-off balancer"] += not knew
+    return knew
 
 
 def silent_gates_are_left_out(record, seen):
+    balancers = {address_of(name): name for name in BALANCER_NAMES}
     for fault in record.faults:
         if fault.action != "kill" or not fault.target.startswith("gate:") or fault.keys["back"] < fault.in_force + 2.5:
             continue
-        backend, sound = fault.target.replace("gate", "backend"), sound_balancers(record, fault)
-        seen["balancers that had to leave a gate out"] += len(sound)
-        for at, host, balancer in record.steered:
-            if host == backend and balancer in sound and fault.in_force < at < fault.keys["back"]:
+        seen["gates that had to be left out"] += 1
+        for at, host, address in record.steered:
+            if host == fault.target.replace("gate", "backend") and fault.in_force < at < fault.keys["back"]:
                 late = record.running_time(fault.in_force, at)
                 seen["latest SYN to a dead gate, s"] = max(seen["latest SYN to a dead gate, s"], late)
-                if late > LEFT_OUT_S:
-                    yield f"{sound[balancer]} sent it a SYN at {at:.3f}, during {fault}"
+                if late > LEFT_OUT_S and knew_better(record, seen, fault, balancers[address], at):
+                    yield f"{balancers[address]} sent it a SYN at {at:.3f}, during {fault}"
+
+
+def steerer(record, call, at):
+    """The balancer that the router gave the SYN which reached a host then."""
+    syns = [each for each in journeys_of(record, call) if each.segment.flags == SYN and each.arrived]
+    hops = min(syns, key=lambda each: abs(each.last.at - at)).hops if syns else ()
+    return next((hop.node for hop in hops if hop.place == "balancer"), "nobody")
 
 
 def ailing_backends_are_left_out(record, seen):
@@ -354,12 +402,13 @@ def ailing_backends_are_left_out(record, seen):
                 if server.split("@")[0] == fault.target and fault.in_force < at < fault.keys["back"]:
                     late, name = record.running_time(fault.in_force, at), f"latest SYN-ACK in a {fault.action}, s"
                     seen[name] = max(seen[name], late)
-                    if late > LEFT_OUT_S:
+                    if late > LEFT_OUT_S and knew_better(record, seen, fault, steerer(record, call, at), at):
                         yield Breach(call, f"offered {late:.2f} s into {fault}", at, at)
-        if fault.action == "block" and record.running_time(fault.in_force, fault.keys["counted_from"]) >= LEFT_OUT_S:
-            yield from (f"{name} sent {count} late SYNs in {fault}"
-                        for address, name in sound_balancers(record, fault).items()
-                        if (count := fault.keys["late_syns"][address]))
+        for (at, before), (_, after) in pairwise(fault.keys.get("late_syns", ())):
+            for name in BALANCER_NAMES if record.running_time(fault.in_force, at) >= LEFT_OUT_S else ():
+                count = after[address_of(name)] - before.get(address_of(name), 0)
+                if any([knew_better(record, seen, fault, name, at) for _ in range(count)]):
+                    yield f"{name} sent {count} late SYNs after {at:.3f} in {fault}"
 
 
 def settings_take_effect(record, seen):

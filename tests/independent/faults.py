@@ -286,12 +286,14 @@ class Ailments(Lane):
                          for each in BALANCER_NAMES)
         with self.fleet.mishap("block", node, "router:0", f'nft "{rules}"', f"nft delete table {table}") as keys:
             time.sleep(LEFT_OUT_S)
-            keys["counted_from"] = now()
+            keys["late_syns"] = [(now(), {})]
             self.fleet.shell("router:0", f'nft "{syns}"')
-            time.sleep(self.seconds(1.5, 3))
-            listing = self.fleet.shell("router:0", f"nft list table {table}")
-            counts = re.findall(r"saddr (\S+) .* packets (\d+)", listing)
-            keys["late_syns"] = {address: int(count) for address, count in counts}
+            until = now() + self.seconds(1.5, 3)
+            while now() < until:
+                time.sleep(max(0, min(0.5, until - now())))
+                at, listing = now(), self.fleet.shell("router:0", f"nft list table {table}")
+                counts = re.findall(r"saddr (\S+) .* packets (\d+)", listing)
+                keys["late_syns"].append((at, {address: int(count) for address, count in counts}))
 
 
 class Settings(Lane):

@@ -49,6 +49,21 @@ def accept_twice(record):
     alter(record, call, acceptances=[*call.acceptances, replace(call.acceptances[0], server=ELSEWHERE)])
 
 
+def accept_afresh(record, call):
+    first = call.acceptances[0]
+    return replace(call, acceptances=[first, replace(first, at=record.end, server=f"{first.backend}@0")])
+
+
+def revive_after_bytes(record):
+    call = next(call for call in record.calls.values() if call.answers and record.crash_of(call))
+    record.calls = {**record.calls, "forged": accept_afresh(record, call)}
+
+
+def revive_too_many(record):
+    record.calls = {key: accept_afresh(record, call) for key, call in record.calls.items()
+                    if len(call.acceptances) == 1 and checks.may_open_afresh(record, call)}
+
+
 def misread_the_scale(record):
     call = survivor(record)
     alter(record, call, terms=call.terms._replace(own_scale=call.terms.own_scale + 1))
@@ -142,6 +157,13 @@ def starve_the_busiest(record):
 def steer_to_the_dead(record):
     record.faults = [Fault(record.end, record.end, record.end + 4, "kill", "gate:0", {"back": record.end + 4})]
     record.steered = [(record.end + 2.1, "backend:0", address_of("balancer:0"))]
+
+
+def steer_long_after_starving(record):
+    at = record.end
+    record.faults = [Fault(at, at, at + 5, "kill", "gate:0", {"back": at + 5}),
+                     Fault(at, at, at + 1, "starve", "balancer:0", {})]
+    record.steered = [(at + 3.1, "backend:0", address_of("balancer:0"))]
 
 
 def refuse_some(record):
@@ -259,3 +281,7 @@ FORGERIES = {
     audit.fleet_recovers: lose_a_balancer,
     audit.operator_is_told_the_truth: miscount,
 }
+
+# Each lies just outside a limit that the documents state.
+NEAR_MISSES = [(checks.one_server_accepts, revive_after_bytes), (checks.one_server_accepts, revive_too_many),
+               (checks.silent_gates_are_left_out, steer_long_after_starving)]

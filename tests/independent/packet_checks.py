@@ -7,7 +7,7 @@ from .breach import Breach
 from .causes import (RADIO, ROUTER, balancer_faults, causes, gate_faults, handshake_homes, is_first, is_stamped,
                      journeys_of)
 from .checks import LONGEST_WAIT_S, standing
-from .record import Fault
+from .record import Fault, first_clear
 from .stream_checks import covered_until, waits_of
 from .tap import ACK, RST, SYN
 
@@ -46,7 +46,9 @@ def tries_are_lost_only_to_faults(record, seen):
                     since <= journey.at < end - 1 and journey.last.at < end for since, end in waits):
                 seen["tries lost in long waits"] += 1
                 seen["of those, by the lab's router"] += (found := causes(record, call, journey)) == [ROUTER]
-                if not found and not has_a_twin(journey, journeys):
+                if not found and has_a_twin(journey, journeys):
+                    seen["of those, with a copy that arrived"] += 1
+                elif not found:
                     yield Breach(call, f"a try was lost at {journey.at:.3f}, in no fault", journey.at, journey.at)
                     break
 
@@ -138,8 +140,10 @@ def was_written_down(record, call):
     server = call.acceptances[0]
     held = sum(each.server == server.server and each.at < crash.began < each.released
                for each in record.acceptances.values())
-    due = server.at + WRITTEN_S + WRITTEN_S_PER_CONNECTION * held
-    return not any(fault.overlaps(server.at, due) for fault in record.halts(call.backend))
+    period = WRITTEN_S + WRITTEN_S_PER_CONNECTION * held
+    halts = [(fault.began, record.sightings.next_poll_answer(call.backend, fault.ended))
+             for fault in record.halts(call.backend) if fault.began < crash.began]
+    return first_clear(server.at, period, halts) + period < crash.began
 
 
 def is_recognised(record, call, journey):

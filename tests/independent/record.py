@@ -28,6 +28,14 @@ def names(target, node):
     return node.startswith(kind + ":") and int(first) <= int(node.split(":")[1]) <= int(last or first)
 
 
+def first_clear(start, length, spans):
+    """When the first stretch of that length begins that none of the spans touches."""
+    for began, ended in sorted(spans):
+        if began < start + length:
+            start = max(start, ended)
+    return start
+
+
 class Fault(namedtuple("Fault", "began in_force ended action target keys")):
     def hits(self, node):
         return names(self.target, node)

@@ -7,7 +7,7 @@ import shutil
 from collections import Counter
 
 from . import checks, trial, verdict
-from .forgeries import FORGERIES
+from .forgeries import FORGERIES, NEAR_MISSES
 from .scripts import MANNERS
 
 # Without these a pass would say nothing.
@@ -34,11 +34,11 @@ def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
     assert [name for name in EVIDENCE if not seen[name]] == []
 
     assert set(FORGERIES) == set(verdict.CHECKS)
-    for check, forge in FORGERIES.items():
+    for check, forge in [*FORGERIES.items(), *NEAR_MISSES]:
         forged = copy.copy(record)
         forged.stalls = []
         forge(forged)
-        assert any(check(forged, seen.copy())), f"{check.__name__} missed a forged breach"
+        assert any(check(forged, seen.copy())), f"{check.__name__} missed {forge.__name__}"
     shutil.rmtree(record.folder)  # The captures take a gigabyte.
 
 
