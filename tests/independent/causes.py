@@ -10,7 +10,8 @@ from .trace import journeys
 HELD_S = 0.25  # A node may have a packet in a queue, or held for a lookup, when a fault strikes.
 HELLOS_S = 0.3  # For the router to miss a dead balancer.
 RECOVERY_S = 2  # For a detour to be found, or a whole fleet of balancers to catch up.
-RADIO, ROUTER = "the radio", "a full queue at the lab's router"
+LOOKUP_S = 0.7  # How long a packet that needs a lookup may wait after its gate is back, by docs/guarantees.md.
+RADIO, ROUTER, SPENT = "the radio", "a full queue at the lab's router", "a lookup that its gate had missed"
 
 
 def gate_faults(record, backend, start, end):
@@ -79,6 +80,14 @@ def is_stamped(record, call, journey):
             and not any(value == "off" and at < journey.at + PROPAGATION_S for at, value in record.switches))
 
 
+def spent_lookup(record, call, homes, last):
+    """Whether the balancer that dropped this had just asked about the same phone, while its gate was down."""
+    asks = [each for each in packets_of(record, call) if each.place == "lookup" and each.note[0] == last.node
+            and last.at - LOOKUP_S < each.at < last.at]
+    return any(fault.began < each.at < record.sightings.next_poll_answer(home, fault.ended)
+               for each in asks if (home := each.node.split("@")[0]) in homes for fault in record.halts(home))
+
+
 def causes(record, call, journey):
     """Why a packet did not arrive: one of the reasons above, or some faults. If none, the fleet lost it unprovoked."""
     last = journey.last
@@ -100,6 +109,8 @@ def causes(record, call, journey):
     if last.place in ("balancer", "bounce"):
         found += [fault for hop in journey.hops if hop.place == "balancer"
                   for fault in balancer_faults(record, hop.node, homes, last.at)]
+    if not found and last.place == "balancer" and spent_lookup(record, call, homes, last):
+        return [SPENT]
     return [fault for index, fault in enumerate(found) if fault not in found[:index]]
 
 

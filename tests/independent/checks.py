@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import exp, factorial, inf
 
 from .breach import Breach
-from .causes import journeys_of, packets_of
+from .causes import journeys_of
 from .faults import LEFT_OUT_S, PROPAGATION_S
 from .fleet import ALL_BALANCERS, BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, WEIGHTS, address_of
 from .record import AILMENTS, first_clear, names
@@ -66,7 +66,7 @@ def bytes_are_right(record, seen):
 
 
 def may_open_afresh(record, call):
-    """Whether it spoke after its backend's reboot and a SYN flood, and the earlier boot had never sent it a byte."""
+    """Whether it spoke after its backend's reboot and a SYN flood, and had received no byte from the earlier boot."""
     first = min(call.acceptances, key=lambda each: each.at)
     reboots = [fault.keys["back"] for fault in record.halts(first.backend)
                if fault.action != "pause" and fault.hits(first.backend) and first.at < fault.in_force]
@@ -74,9 +74,10 @@ def may_open_afresh(record, call):
     since = max(min(reboots, default=inf), min(floods, default=inf))
     if since > call.ended or since == inf or any(since > each.at > first.at for each in call.acceptances):
         return False
-    packets = [each for each in packets_of(record, call) if each.segment]
-    return any(each.at > since and each.place == "balancer" for each in packets) and not any(
-        each.to_phone and each.segment.size and each.node == first.server for each in packets)
+    journeys = journeys_of(record, call)
+    return any(hop.at > since and hop.place == "balancer" for each in journeys for hop in each.hops) and not any(
+        each.to_phone and each.segment.size and each.arrived and (each.at < since or each.hops[0].node == first.server)
+        for each in journeys)
 
 
 def one_server_accepts(record, seen):

@@ -4,8 +4,8 @@ from collections import Counter
 from math import inf
 
 from .breach import Breach
-from .causes import (RADIO, ROUTER, balancer_faults, causes, gate_faults, handshake_homes, is_first, is_stamped,
-                     journeys_of)
+from .causes import (RADIO, ROUTER, SPENT, balancer_faults, causes, gate_faults, handshake_homes, is_first,
+                     is_stamped, journeys_of)
 from .checks import LONGEST_WAIT_S, standing
 from .record import Fault, first_clear
 from .stream_checks import covered_until, waits_of
@@ -46,6 +46,7 @@ def tries_are_lost_only_to_faults(record, seen):
                     since <= journey.at < end - 1 and journey.last.at < end for since, end in waits):
                 seen["tries lost in long waits"] += 1
                 seen["of those, by the lab's router"] += (found := causes(record, call, journey)) == [ROUTER]
+                seen["documented limit: tries lost with a spent lookup"] += found == [SPENT]
                 if not found and has_a_twin(journey, journeys):
                     seen["of those, with a copy that arrived"] += 1
                 elif not found:
