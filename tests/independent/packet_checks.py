@@ -90,7 +90,7 @@ def resets(record):
             yield call, "its server", server.side.quit, call.ended
         elif call.side.quit < server.released and call.parts[0]["ending"] == "abort":
             yield call, "its phone", call.side.quit, server.released
-        elif record.protected_until(call) < server.released < call.ended and not call.parts:
+        elif record.protected_until(call) < server.released < min(call.ended, record.switched_off) and not call.parts:
             yield call, "a deadline", server.released, call.ended
 
 
@@ -210,12 +210,12 @@ def repeats_keep_their_budget(record, seen):
         # One that a firewall then drops has finished at the gate.
         accepted |= Counter(int(at) for call in record.calls.values() if call.connected < inf
                             for at, server in call.offers if server.split("@")[0] == backend)
-        halts = record.halts(backend)
+        halts = [fault for fault in record.halts(backend) if fault.action != "pause"]
         for first in sent:
             spent, earned = 0, REPEATS_PER_HANDSHAKE * (accepted[first - 1] + accepted[first])
             for last in range(first, max(sent) + 1):
                 spent, earned = spent + sent[last], earned + REPEATS_PER_S + REPEATS_PER_HANDSHAKE * accepted[last + 1]
-                starts = sum(first - 1 < fault.ended < last + 2 for fault in halts if fault.action != "pause")
+                starts = sum(first - 1 < fault.ended and fault.keys["back"] < last + 2 for fault in halts)
                 if spent > REPEATS_AT_ONCE * (1 + starts) + earned:
                     yield f"{backend} repeated {spent} SYN-ACKs from {first} to {last + 1}, and had earned {earned:.0f}"
                     return
