@@ -8,6 +8,7 @@ from .breach import Breach
 from .causes import journeys_of
 from .faults import LEFT_OUT_S, PROPAGATION_S
 from .fleet import ALL_BALANCERS, BACKENDS, BALANCER_NAMES, DRAIN_DEADLINE_S, SPARE_BACKEND, WEIGHTS, address_of
+from .host_tap import LABEL, TUNNEL
 from .record import AILMENTS, first_clear, names
 from .tap import SYN, follows
 
@@ -98,10 +99,23 @@ def one_server_accepts(record, seen):
         yield from afresh
 
 
+def payload_in(call, packet):
+    return packet - (60 if ":" in call.phone else 40) - 12 * call.terms.timestamps
+
+
 def least_mss(call):
-    headers = (60 if ":" in call.phone else 40) + 12 * call.terms.timestamps
-    sizes = [size - headers for size in COOKIE_PACKETS]
+    sizes = [payload_in(call, size) for size in COOKIE_PACKETS]
     return min(max(size for size in sizes if size <= call.terms.own_mss), call.acceptances[0].terms.own_mss)
+
+
+def most_mss(record, call):
+    """The gate makes the offer, by the fleet's MTU. The socket's own size is its device's, which may trail a change."""
+    server = call.acceptances[0]
+    lowest = min(record.setting("--mtu", 1500, 0, server.at))
+    if server.terms.own_mss < payload_in(call, lowest - TUNNEL - LABEL):
+        return server.terms.own_mss
+    in_force = max(record.setting("--mtu", 1500, call.dialled - PROPAGATION_S, server.at))
+    return max(server.terms.own_mss, payload_in(call, in_force - TUNNEL - LABEL))
 
 
 def terms_agree(record, seen):
@@ -110,12 +124,10 @@ def terms_agree(record, seen):
         if call.acceptances and call.terms:
             phone, server = call.terms, call.acceptances[0].terms
             seen["handshakes whose terms were compared"] += 1
-            # A socket takes its own size from the MTU when it is made, which may have fallen since the offer.
-            mtus = record.setting("--mtu", 1500, call.dialled - PROPAGATION_S, call.acceptances[0].at)
             if ((phone.timestamps, phone.sack, phone.own_scale, phone.peer_scale)
                     != (server.timestamps, server.sack, server.peer_scale, server.own_scale)
                     or not least_mss(call) <= server.peer_mss <= phone.own_mss
-                    or phone.peer_mss > server.own_mss + max(mtus) - min(mtus)):
+                    or phone.peer_mss > most_mss(record, call)):
                 yield Breach(call, f"the phone has {phone}, and the server {server}", end=call.acceptances[0].at)
 
 

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 from . import audit, checks, packet_checks, stream_checks
 from .fleet import address_of
-from .record import Closure, Fault, Foreign
+from .record import Closure, Fault, Foreign, Setting
 from .tap import ACK, RST, SYN, Segment
 from .trace import Sighting
 
@@ -67,6 +67,14 @@ def revive_too_many(record):
 def misread_the_scale(record):
     call = survivor(record)
     alter(record, call, terms=call.terms._replace(own_scale=call.terms.own_scale + 1))
+
+
+def offer_an_old_mtu(record):
+    call = survivor(record)
+    server, size = call.acceptances[0], checks.payload_in(call, 1360)
+    record.settings = [Setting(0, 0, "--mtu", 1400, 0)]
+    record.calls = {"forged": replace(call, terms=call.terms._replace(peer_mss=size + 1),
+                                      acceptances=[replace(server, terms=server.terms._replace(own_mss=size))])}
 
 
 def answer_late(record):
@@ -284,4 +292,4 @@ FORGERIES = {
 
 # Each lies just outside a limit that the documents state.
 NEAR_MISSES = [(checks.one_server_accepts, revive_after_bytes), (checks.one_server_accepts, revive_too_many),
-               (checks.silent_gates_are_left_out, steer_long_after_starving)]
+               (checks.silent_gates_are_left_out, steer_long_after_starving), (checks.terms_agree, offer_an_old_mtu)]
