@@ -11,7 +11,7 @@ from collections import defaultdict, namedtuple
 from dataclasses import dataclass
 from functools import cached_property
 
-from .capture import FRAME, LOSING, PACKET_OFFSET
+from .capture import FILLED, FRAME, LOSING, PACKET_OFFSET
 from .tap import DATA_PORT, FIN, PHONES, SYN, Segment, segment_of
 
 SERVICE = (ipaddress.ip_address("203.0.113.10").packed, ipaddress.ip_address("2001:db8:5::10").packed)
@@ -20,6 +20,7 @@ CONTROL_FORMAT, POLL_ANSWER, LOOKUP, LOOKUP_ANSWER = 1, 6, 7, 8
 EVIDENCE = ("table", "tracking", "stamp", "lookup")
 MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 UDP_PAYLOAD, LABEL = 28, 12
+MERGED_S = 0.05
 FAKE_SAMPLE = 8  # One fake flow in so many is judged, to save time.
 
 # `place` is one of the two routes' places, `lost` (by the radio), `bounce`, `lookup` or `answer`.
@@ -84,6 +85,17 @@ def sighting(at, node, packet):
     return Sighting(at, place, node, to_phone, segment_of(packet, to_phone, phones=b""), note)
 
 
+def merged_parts(on_devices, given):
+    """The segments that TCP was given as part of a larger one."""
+    given = sorted(given, key=lambda each: each.at)
+    for part in on_devices:
+        first, last = (bisect_left(given, part.at + each, key=lambda seen: seen.at) for each in (-MERGED_S, MERGED_S))
+        if any(0 < part.segment.size < whole.segment.size and whole.node == part.node
+               and (part.segment.sequence - whole.segment.sequence) % 2**32 < whole.segment.size
+               for whole in given[first:last]):
+            yield part
+
+
 class Sightings:
     """Every capture of a trial, by phone. They are indexed when first asked for, so ask only after the trial."""
 
@@ -131,9 +143,17 @@ class Sightings:
         return [node for node, frames in self.files if any(status & LOSING for status in set(frames[::FRAME]))]
 
     def read(self, key):
+        """An upload passes devices between the gate and the firewall. Those say only what was merged into what."""
+        on_devices, given = [], []
         for word in self.index.get(key, ()):
             (node, frames), offset = self.files[word >> 40], word % (1 << 40)
-            yield sighting(self.time_of(frames, offset), node, frames[offset + PACKET_OFFSET:offset + FRAME])
+            seen = sighting(self.time_of(frames, offset), node, frames[offset + PACKET_OFFSET:offset + FRAME])
+            if seen.place == "kernel" and not seen.to_phone:
+                (on_devices if frames[offset] & FILLED else given).append(seen)  # A raw socket's has no status.
+            else:
+                yield seen
+        yield from given
+        yield from merged_parts(on_devices, given)
 
     def __getitem__(self, phone):
         return sorted(self.read(key_of(phone)), key=lambda each: each.at)
