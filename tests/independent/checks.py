@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import pairwise
-from math import exp, factorial, inf
+from math import exp, inf, lgamma, log
 
 from .breach import Breach
 from .causes import journeys_of
@@ -95,7 +95,8 @@ def one_server_accepts(record, seen):
             else:
                 yield breach
     seen["documented limit: old cookies accepted afresh"], seen["old cookies due by chance"] = len(afresh), due
-    if 1 - sum(exp(-due) * due**count / factorial(count) for count in range(len(afresh))) < UNLIKELY:
+    chance_of_fewer = sum(exp(count * log(due) - due - lgamma(count + 1)) for count in range(len(afresh)))
+    if 1 - chance_of_fewer < UNLIKELY:
         yield from afresh
 
 
