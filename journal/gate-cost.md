@@ -27,16 +27,18 @@ A connection has five packets in and three or more out, and the 11 µs are sprea
 
 ## What was kept
 
-| Change | Gain, on a busy machine |
+From four more rounds, two of them disturbed by the machine's host:
+
+| Change | Gain |
 | --- | --- |
-| No `bpf_sk_assign` for an established socket, so that the kernel uses the socket's cached route | A connection from 48.9 to 45.1 µs in three rounds. In five on a machine that was overloaded, it could not be told from noise |
-| Fewer helper calls: none to resize a SYN that fits its answer, to restate IPv4's type, or to read an address | A SYN from 2.95 to 2.73 µs in five rounds; a connection from 53.4 to 48.9 µs in three |
+| No `bpf_sk_assign` for an established socket, so that the kernel uses the socket's cached route | 7 to 15% of a connection, in every round |
+| Fewer helper calls: none to resize a SYN that fits its answer, to restate IPv4's type, or to read an address | None that can be told from noise. On a busy machine it had seemed to be 8% |
 
 Assigning kept the kernel from answering with a RST if the socket closed in the microsecond after the judgement. An established socket with no timeouts can end so soon only by a reset or an abort, and its grave would send the same RST. Any other socket is still assigned.
 
 ## What lost
 
-- **Reading the rows ahead.** The guess was that three cache misses in series could overlap, for a tenth. It gained 3% in one set of rounds and nothing in another. BPF has only real loads, which the next helper call waits for, we suppose.
+- **Reading the rows ahead.** The guess was that three cache misses in series could overlap, for a tenth. In three sets of rounds it won 9 of 14, by less than the noise. BPF has only real loads, which the next helper call waits for, we suppose.
 - **The main table alone** gains a sixth of a SYN. It is right only on a host with no rules of its own, which the process would have to watch for, and it would answer a SYN from the subnet's broadcast address. The target is missed with it too.
 - **No rule** is the most that a filter on every device could gain: 6% of a connection, which leaves 1.22 times. It can leak an unstamped segment ([gate-wiring.md](gate-wiring.md)).
 
