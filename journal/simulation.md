@@ -58,6 +58,9 @@ Three of its five seeds were traced to a stale balancer; the other two were not 
 first bytes have gone unanswered for some timeouts, but that is a guess, and would trade a hang for a wrong reset. The third is a backend that left the set while its gate was frozen. Its gate could close on finding itself
 removed, but then so would one that was removed by force and is about to be added again.
 
+Two of a million seeds had a drain run over: its gate had lost its disk, and every balancer and controller had restarted. No wall clock dates a drain, so its 16 s began again. That errs late,
+never early, and the checker now starts the deadline again too.
+
 **The model's own false alarms:** a connection that opened just after a forced removal; CPU debt that outlasted the starvation; a phone with nothing to send that was owed a reset; two phones' fragments with one
 identification; and a checker that took a drain to follow later changes of the deadline. The rule for resets first assumed that only the smallest cache overflows, and failed twice, it seems, in 95,000 seeds that had many floods.
 It also gave a gate 2 s to write a connection down, which is too little when its notice is lost and it waits for a census: 2 of 150,000 seeds. It now gives 4 s where notices can be lost.

@@ -12,6 +12,7 @@ BackendNode::BackendNode(World& shared, Ipv4 address) : Process(shared, address)
 
 void BackendNode::boot() {
   if (world.plan.sabotage == Sabotage::forgetful_boot) forget({});
+  remembers_since_ = world.time.now();
   boot_ = world.dice.next();
   clock = Clock(world.time, world.dice);
   host_ = std::make_shared<GatedHost>(world, address(), clock);
@@ -28,6 +29,7 @@ void BackendNode::power_off() {
 void BackendNode::forget(Files left) {
   disk_ = std::move(left);
   newest_ = {};
+  remembers_since_ = world.time.now();
 }
 
 void BackendNode::begin(Disk disk) {

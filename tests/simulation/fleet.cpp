@@ -26,7 +26,10 @@ void Fleet::watch() {
   }
   for (BackendNode& node : backends) {
     if (is_late(node) && has_way_to_quorum(node) && !left_unawares(node)) {
-      world_.changes.held_connections(node.address(), watch_interval);
+      Instant since = node.remembers_since();
+      for (const Process& other : balancers) since = std::min(since, other.remembers_since());
+      for (const Process& other : controllers) since = std::min(since, other.remembers_since());
+      world_.changes.held_connections(node.address(), watch_interval, since);
     }
   }
   world_.time.after(watch_interval, [this] { watch(); });
