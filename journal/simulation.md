@@ -75,6 +75,18 @@ Measured on a busy machine, so trust the ratios.
 | With stand-ins, on ten threads | 79 ms | 20 ms of it in the kernel: each balancer's tables were a fresh mapping, whose page faults interrupted every thread |
 | And the tables on the heap | 37 ms | The rest is spread thin. The most, 15%, is making and sweeping a balancer's 262,144 claim buckets |
 
+## A million seeds of 0.4.0
+
+Seeds 1,000,001 to 2,000,000 on 3e7201c took 16 machines of 8 cores about 7 minutes. Twelve failed. The product was not changed after them. The checker
+was, so the twelve were run again and the million was not: the changes draw no dice and add no rule.
+
+| Seeds | What happened | Verdict |
+| --- | --- | --- |
+| 1015827, 1258400, 1330905, 1447585, 1948048 | A backend answered a SYN and was removed by force. The 5-tuple's previous backend reset the orphan. The first was added again, and accepted the call while the reset was on its way | The checker's fault: the promise had ended with the forced removal. The first repair missed two seeds, in which a past deadline had already made it forget the SYN-ACK |
+| 1206628, 1761609, 1764244 | After a reboot and a SYN flood, a silent phone's old cookie passed by chance | A limit that the guarantees stated and the checker did not know. We first suspected evicted graves, but no socket had closed. It is now counted |
+| 1263264, 1318156, 1781556 | The gate lost its disk and every balancer and controller restarted, so nobody knew the drain's age and its deadline began again | A real limit, since no clock is trusted across a restart. It makes a drain late and never early. The rule was relaxed, and the guarantees say so |
+| 1714241 | The previous phone's handshake had left the cache, so a late copy of its SYN counted as the newest. Its late first segment then took the socket, and the real phone hung | The product's. It still fails. Letting an overtaken handshake evict a socket would risk wrong resets |
+
 ## Faults in the gate that kept a copy
 
 These were in 0.3.0 and before, and the tests named here are at its tag.
