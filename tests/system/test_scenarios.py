@@ -14,20 +14,28 @@ from conftest import SCENARIOS
 FULL_SIZE_ONLY = {"flood-aftermath", "kestrel-eighth", "kestrel-peak", "long-silence", "million", "storm"}
 NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY - {"overload"})
 VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "off")]
+STARVED_VARIANTS = [variant for variant in VARIANTS if variant != ("on", "xdp")]
+EVERY_VARIANT = bool(os.environ.get("HOVER_EVERY_VARIANT"))
 CONNECTIONS = 3000
 
 
 def cases():
     for turn, name in enumerate(NAMES):
-        for variant in VARIANTS if os.environ.get("HOVER_EVERY_VARIANT") else [VARIANTS[turn % len(VARIANTS)]]:
+        for variant in VARIANTS if EVERY_VARIANT else [VARIANTS[turn % len(VARIANTS)]]:
             yield name, *variant
 
 
-def run_small(run_scenario, name, *flags):
+def run_scaled(run_scenario, text, *flags):
+    return run_scenario(text, "--scale", CONNECTIONS / tomllib.loads(text)["traffic"]["connections"], *flags)
+
+
+def scenario(name):
+    return (SCENARIOS / f"{name}.toml").read_text()
+
+
+def run_small(run_scenario, text, *flags):
     """Asserts that every promise held, under the load that was asked for."""
-    path = SCENARIOS / f"{name}.toml"
-    connections = tomllib.loads(path.read_text())["traffic"]["connections"]
-    report = run_scenario(path, "--scale", CONNECTIONS / connections, *flags)
+    report = run_scaled(run_scenario, text, *flags)
     assert report["ok"] and report["exit_code"] == 0, report["output"]
     assert report["connections"] >= CONNECTIONS * 0.95
     assert report["added_wait_ms"]["messages"] > CONNECTIONS
@@ -38,17 +46,32 @@ def run_small(run_scenario, name, *flags):
 def test_every_promise_holds(run_scenario, name, stamps, engine):
     if name == "change-storm" and len(os.sched_getaffinity(0)) < 8:
         pytest.skip("it restarts 45 hosts a second, which --scale does not lessen")
-    run_small(run_scenario, name, "--stamps", stamps, "--engine", engine)
+    run_small(run_scenario, scenario(name), "--stamps", stamps, "--engine", engine)
 
 
 def test_an_overload_breaks_nothing_and_ends_with_its_cause(run_scenario):
     """With XDP and stamps alone: otherwise every packet needs the starved process, which cannot carry them all."""
-    waits = run_small(run_scenario, "overload")["waits_by_second"]
+    waits = run_small(run_scenario, scenario("overload"))["waits_by_second"]
     calm = slice(35, None)
     assert sum(waits["fresh_over_1_s"][calm]) < sum(waits["fresh"][calm]) / 100, waits
 
 
+@pytest.mark.parametrize("stamps, engine", STARVED_VARIANTS if EVERY_VARIANT else STARVED_VARIANTS[:1])
+def test_a_fleet_that_cannot_carry_its_packets_only_makes_phones_wait(run_scenario, stamps, engine):
+    report = run_scaled(run_scenario, scenario("overload"), "--stamps", stamps, "--engine", engine)
+    assert report["connections"] >= CONNECTIONS * 0.95, report["output"]
+    assert set(report.get("broken_by_cause", {})) <= {"waited_over_10_s"}, report["output"]
+    assert report["strays"] == report["new_on_draining"] == report["lost_changes"] == 0, report["output"]
+
+
+def test_balancers_that_wake_too_soon_to_catch_up_first_break_no_promise(run_scenario):
+    """Only after 10 s does a balancer withdraw until it has caught up."""
+    text = scenario("balancer-pauses")
+    assert "for_s = 14" in text
+    run_small(run_scenario, text.replace("for_s = 14", "for_s = 9"))
+
+
 def test_stamped_connections_move_without_a_lookup(run_scenario):
-    report = run_small(run_scenario, "stamped-deploy", "--stamps", "on")
+    report = run_small(run_scenario, scenario("stamped-deploy"), "--stamps", "on")
     assert report["moved"] > CONNECTIONS / 2
     assert report["moved_without_lookup"] >= report["moved"] * 0.999
