@@ -13,7 +13,7 @@ namespace {
 
 // What one thread carries with room to spare.
 constexpr double router_packets_per_s = 12'500;  // It is preempted by whatever it wakes, so it queues at half a core.
-constexpr double router_flood_per_s = 100'000;
+constexpr double router_flood_per_s = 20'000;    // Its thread also runs the balancer's and the gate's programs.
 constexpr double router_connections = 100'000;
 constexpr double daemon_packets_per_s = 60'000;
 constexpr double core_packets_per_s = 1'500;  // From phone to server and back.

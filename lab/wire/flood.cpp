@@ -1,5 +1,8 @@
 #include "lab/wire/flood.hpp"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <cmath>
 #include <thread>
 
@@ -48,6 +51,9 @@ void send_flood(const RoleSetup& role, Flood flood, const SharedEcmp& ecmp, cons
   constexpr int64_t burst_size = 256;
   constexpr Duration grace_time = 100ms;
   constexpr Duration rest = 2ms;
+  // A lab that is short of CPU must send less flood, and say so, before it starves its own phones and servers.
+  constexpr int niceness = 10;
+  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), niceness);
   SpreadSender uplink(Ipv4{address_of({NodeKind::router, role.index})}, data_port);
   RecordWriter<RouterTally> tallies(role.folder.records());
   std::vector<Bytes> packets;
