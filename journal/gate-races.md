@@ -25,6 +25,14 @@ The fix that was tried gave each socket a grave with no numbers at its first seg
 again: in 6,000 simulation seeds, with the least tables, such openings went from 4 to 8. One rare fault was traded for another, so the fix was dropped. The race needs a flood in the last 35 minutes, an abort, and a
 copy of the connection's first segment within microseconds of it.
 
+## A lost race counted as a flood
+
+When two cores added to one row of the SYN cache at once, the loser reported a lost handshake. That made the gate unsure for 35 minutes with no flood: it took cookies on their own, and a drain
+ran to its deadline. Yet the loser's SYN is dropped and gets no cookie, so nothing is lost. The simulation has one thread and could not see it, and the test with four threads looked only for missing
+entries. It now counts reports too: 47,848 in 400,000 additions before the fix, and none after.
+
+We found it by asking how the independent check could see a closed connection opened again with no flood (seed 1332789291), since that takes an unsure gate. It also takes a lost grave, and we did not show that either happened there.
+
 ## The chances, measured
 
 | Event | Calculated | Trials | Expected | Counted |

@@ -81,7 +81,7 @@ class alignas(64) SynRow {
 
   // What add() did.
   struct Addition {
-    bool added = false;        // Otherwise another core came first.
+    bool added = false;        // Otherwise another core came first, and nothing was pushed out.
     uint32_t lost_for_ms = 0;  // How long the handshake that it pushed out had left.
   };
 
@@ -94,7 +94,7 @@ class alignas(64) SynRow {
       const uint32_t left = held.is_pending(now_ms) ? cookie_lifetime_ms - held.age_ms(now_ms) : 0;
       if (left < least_left) victim = held, least_left = left;
     }
-    return change(victim, handshake) ? Addition{true, least_left} : Addition{false, cookie_lifetime_ms};
+    return change(victim, handshake) ? Addition{true, least_left} : Addition{};
   }
 
   // Marks the other handshakes of `latest`'s flow.

@@ -206,15 +206,18 @@ TEST(SynRow, AnEntryFromACoreWhoseClockIsAheadCountsAndASweptOneNeverComesBack) 
   EXPECT_FALSE(holds(row, 1, 1005 + (1 << 23)));
 }
 
-TEST(SynRow, CoresThatShareARowLoseNothingInSilence) {
+TEST(SynRow, CoresThatShareARowWithRoomLoseNothingAndReportNoLoss) {
   SynRow row{};
   std::atomic<uint32_t> missing = 0;
+  std::atomic<uint32_t> reported = 0;
   std::vector<std::jthread> cores;
   cores.reserve(4);
   for (uint64_t core = 0; core < 4; ++core) {
     cores.emplace_back([&, core] {
       for (uint64_t number = core; number < 400'000; number += 4) {
-        if (!row.add(answered_at(number, 1), 1).added) continue;
+        const SynRow::Addition addition = row.add(answered_at(number, 1), 1);
+        reported += addition.lost_for_ms != 0 ? 1 : 0;
+        if (!addition.added) continue;
         row.sweep(1);
         missing += holds(row, number, 1) ? 0 : 1;
         row.forget(answered_at(number, 1));
@@ -223,6 +226,7 @@ TEST(SynRow, CoresThatShareARowLoseNothingInSilence) {
   }
   cores.clear();
   EXPECT_EQ(missing, 0);
+  EXPECT_EQ(reported, 0);
   EXPECT_EQ(row.sweep(1), 0);
 }
 
