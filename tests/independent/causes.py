@@ -109,7 +109,7 @@ def causes(record, call, journey):
     if last.place in ("balancer", "bounce"):
         found += [fault for hop in journey.hops if hop.place == "balancer"
                   for fault in balancer_faults(record, hop.node, homes, last.at)]
-    if not found and last.place == "balancer" and spent_lookup(record, call, homes, last):
+    if not found and not needs_no_process and last.place == "balancer" and spent_lookup(record, call, homes, last):
         return [SPENT]
     return [fault for index, fault in enumerate(found) if fault not in found[:index]]
 
