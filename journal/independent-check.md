@@ -3,7 +3,98 @@
 Models that had read neither the product nor the lab wrote it from the documents. [Its manual](../tests/independent/README.md) lists the
 promises and the rule for each. This page has what its trials taught. Every trial of 0.2.0 and 0.3.0 is in this file at the tag `v0.3.0`.
 
-## The trials of 0.4.0
+## The last trials of 0.4.0
+
+A second checker, also a model that had read neither the product nor the lab, reviewed the first one's changes to the rules and ran new seeds, each with 60 s of faults.
+They shared a 32-core virtual machine with other work, whose load is in the tables.
+
+**On 3e7201c, 13 of 19 passed,** four at a time. They made 880,088 connections through 1,854 faults, and no tap missed a packet. No covered connection was reset, closed early
+or given a wrong byte. The rules in *italics* were mended during the batch; each of those trials fails for another cause too.
+
+| Promise | Evidence | Breaches |
+| --- | --- | --- |
+| 1 | 2,113,202 answers. One old cookie was accepted afresh, where the documented chance allows 9.1 | A closed connection was opened again. One trial had 9,428 waits over 10 s, and a phone still waiting at the end; another had one wait of 10.4 s |
+| Gone connections | 4,959 packets after a close and 406 after a reboot | 2 phones were not reset |
+| 2 | 40,312 closed at a deadline, the latest 4.8 s after it. 40 deadlines passed without a quorum, and 27 undrains went unheard | None |
+| 3 | 14,271 phones sent after their backend's crash | None. Four segments of other connections reached a wrong host, and not its kernel; they were not traced |
+| 4 | 663 changes, none lost. An old set was last used 2.5 s after one | None |
+| 5 | The worst share was 4.3% off. Starved or cut-off balancers sent 21 late SYNs, as documented | In the trial of long waits, 4,064 phones took over 10 s to connect |
+
+| Seed | Faults | Engine | Stamps | Round trip, loss | Load | Causes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3205937991 | gates | udp | on | 60 ms, 2% | 54 | pass |
+| 778079639 | floods | xdp | off | 100 ms, 2% | 53 | pass |
+| 2937040113 | stale | xdp | on | 30 ms | 52 | pass |
+| 2829340811 | all | xdp | on | | 54 | half a cookie, *device's MTU*, *devices* |
+| 1984123836 | deploys | udp | on | 100 ms, 1% | 129 | pass |
+| 821581981 | all | udp | off | 30 ms | 136 | late gate, *devices* |
+| 1147185913 | stale | udp | off | | 229 | pass |
+| 390144670 | floods | udp | on | 200 ms | 152 | pass |
+| 2776768887 | deploys | xdp | switch | | 127 | slow router |
+| 1016268263 | all | xdp | switch | 100 ms, 2% | 116 | slow router, dropped |
+| 1332789291 | gates | xdp | switch | 100 ms, 1% | 192 | slow router, twice opened |
+| 1160037281 | all | udp | on | 60 ms, 1% | 60 | backoff |
+| 2816519684 | all | xdp | on | | 59 | pass |
+| 1010256872 | gates | udp | on | 60 ms, 2% | 46 | pass |
+| 2871363347 | stale | xdp | on | 30 ms | 38 | pass |
+| 2656319880 | floods | xdp | off | 100 ms, 2% | 27 | pass |
+| 1795594000 | deploys | udp | on | 100 ms, 1% | 29 | pass |
+| 3399520627 | gates | xdp | switch | 100 ms, 1% | 42 | pass |
+| 4216663900 | all | udp | off | 30 ms | 38 | pass |
+
+**On 17a11a9, after one more fix, 1 of 3 new seeds passed,** two at a time, again with no covered connection reset and no stray or lost change. 1332789291 passed too, at a load of 70, which clears nothing.
+
+| Seed | Faults | Engine | Stamps | Round trip, loss | Load | Causes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2228442449 | all | xdp | on | | 68 | backoff, late SYNs |
+| 853675226 | floods | xdp | off | 100 ms, 2% | 28 | pass |
+| 618263498 | all | udp | on | 60 ms, 1% | 43 | lost folder |
+
+### What they found
+
+| Cause | What happens | Outcome |
+| --- | --- | --- |
+| twice opened | With no flood and no fault of its gate at the time, a server aborted a connection. A late copy of its first segment was reset 2 s later, and another opened it again after 8 s. The server read the first message twice | 17 connections with such copies, in an idle lab, did not repeat it. 9478a3e mends a likely cause, which was not proved for this trial |
+| lost folder | 181 phones with stamps were not reset after a reboot. Nearly all had received no byte, and their gate had since lost its folder. On a backend that kept its folder, all 201 silent phones with stamps were reset | Open; the mechanism was not traced, nor was one late reset on another backend |
+| half a cookie | After a reboot and a SYN flood, a gate answers a lookup for a stamped phone with "a handshake of mine", and then drops the packet. The phone hangs | Documented |
+| late gate | In a RST flood, a balancer that had started while a gate was down dropped two tries 1.0 and 1.2 s after that gate's start | Open; a delay |
+| dropped | Balancers dropped 7 tries and a handshake's ACK. The two tries whose stories were read came 2 s after a gate's restart and 0.8 s after a blocked port | Open; a delay, not traced |
+| late SYNs | A balancer that was restarted while a data port was blocked sent it 6 SYNs after 2 s. Others held the network lock for most of that time | Open |
+| backoff | Three tries in a row each met another fault of a balancer, and the wait was 10.3 or 10.4 s | As the guarantees say. The rule is the lab's, and stays |
+| slow router | The lab's router held packets for up to 0.4, 3 and 22 s in these three trials, and lost some | The lab's, on a busy machine. Most of these breaches were not read |
+| spent lookup | A lookup that a gate misses asks after 0, 0.04 and 0.5 s, and ends at 0.7 s. A packet that joins it after the last ask is dropped with it, though the gate is back. Seen in a lab of one backend, by sending at 50 ms steps across a restart | Documented |
+
+With stamps off, up to 8% of phones with timestamps that sent within 0.6 ms of connecting waited 0.2 s for an answer, in no fault. The fleet's counters showed every packet
+delivered, so we guess that the kernel drops a segment that races the handshake's ACK. None did with stamps on, or without timestamps, in 1,500 tries each.
+
+### The trial of `make test` can fail with no fault of the product
+
+Seed 1 passed three of four runs, two on each engine; the loads that we noted were 29 and 87. In the other, a dragged phone without timestamps had kept a backoff of 13 s, and lost one burst to a balancer's kill.
+At loads of 380 to 450 it failed three of three, with thousands of long waits but no reset, wrong byte, stray or lost change. No limit or workload was changed for either.
+
+### The review of the rules
+
+| The first checker's change | Verdict |
+| --- | --- |
+| *twin*, *held*, *later segment*, the network lock, a reset after a forced removal | Kept. Twins are now counted |
+| *small floods* | Kept, now that the documents state the budget |
+| The default engine is XDP | Kept, as it is the product's. The batch runs both |
+| No source for a change | Narrowed. It excused the balancer's whole cut; now the 3 s begin when the gate is back |
+| *unwritten* | Narrowed. Any halt just after a connection opened excused it, however long the gate ran afterwards |
+| A changed MTU | Replaced, by *device's MTU* below |
+
+An older excuse was narrowed too: a pause or cut excused a balancer for the whole of a backend's trouble. Now it has 2 s from when it can poll, and starvation counts alike.
+
+The second checker changed these after failures, and someone else read each. The last four cleared their breaches on the same record.
+
+- Three [documented limits](../tests/independent/README.md#documented-limits) are counted apart. The reader found that the one for spent lookups excused stamped packets too. That was mended for the last trials; the records of earlier
+  passes had gone. It had excused no try in any, but its use for a handshake's ACK is not counted.
+- *device's MTU*: a socket's own segment size stood in for the gate's offer, and trails it when the MTU rises. The offer is now held to the MTU in force.
+- *devices*: taps on the devices that merge an upload made a RST that a firewall dropped look delivered.
+- The phones' own exit, at the end of a trial, was taken for a deadline's close.
+- A gate's start, which renews its budget of repeats, was missed when the network lock moved it. That may be the cause of *repeats* below.
+
+## The first trials of 0.4.0
 
 Twelve new seeds on 3cb7e96, by `python3 -m tests.independent.batch --at-once 3`, each with 60 s of faults. They shared a 32-core AMD EPYC virtual machine with
 other work, whose load is in the table. A trial used 1.9 to 3.3 cores and took 118 to 197 s. They made 570,021 connections through 1,175 faults, and no tap missed a packet.
