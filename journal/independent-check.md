@@ -61,7 +61,7 @@ or given a wrong byte. The rules in *italics* were mended during the batch; each
 | dropped | Balancers dropped 7 tries and a handshake's ACK. The two tries whose stories were read came 2 s after a gate's restart and 0.8 s after a blocked port | Open; a delay, not traced |
 | late SYNs | A balancer that was restarted while a data port was blocked sent it 6 SYNs after 2 s. Others held the network lock for most of that time | Open |
 | backoff | Three tries in a row each met another fault of a balancer, and the wait was 10.3 or 10.4 s | As the guarantees say. The rule is the lab's, and stays |
-| slow router | The lab's router held packets for up to 0.4, 3 and 22 s in these three trials, and lost some | The lab's, on a busy machine. Most of these breaches were not read |
+| slow router | The lab's router held packets for 0.4, 3 and 22 s in stories from these three trials, and lost some | The lab's, on a busy machine. Most of these breaches were not read |
 | spent lookup | A lookup that a gate misses asks after 0, 0.04 and 0.5 s, and ends at 0.7 s. A packet that joins it after the last ask is dropped with it, though the gate is back. Seen in a lab of one backend, by sending at 50 ms steps across a restart | Documented |
 
 With stamps off, up to 8% of phones with timestamps that sent within 0.6 ms of connecting waited 0.2 s for an answer, in no fault. The fleet's counters showed every packet
@@ -85,7 +85,7 @@ At loads of 380 to 450 it failed three of three, with thousands of long waits bu
 
 An older excuse was narrowed too: a pause or cut excused a balancer for the whole of a backend's trouble. Now it has 2 s from when it can poll, and starvation counts alike.
 
-The second checker changed these after failures, and someone else read each. The last four cleared their breaches on the same record.
+The second checker changed these after failures. Someone else read all but 3297ab5, which has the first form of the limits on old cookies and late SYNs. The last four cleared their breaches on the same record.
 
 - Three [documented limits](../tests/independent/README.md#documented-limits) are counted apart. The reader found that the one for spent lookups excused stamped packets too. That was mended for the last trials; the records of earlier
   passes had gone. It had excused no try in any, but its use for a handshake's ACK is not counted.
