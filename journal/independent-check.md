@@ -55,7 +55,7 @@ or given a wrong byte. The rules in *italics* were mended during the batch; each
 | Cause | What happens | Outcome |
 | --- | --- | --- |
 | twice opened | With no flood and no fault of its gate at the time, a server aborted a connection. A late copy of its first segment was reset 2 s later, and another opened it again after 8 s. The server read the first message twice | 17 connections with such copies, in an idle lab, did not repeat it. 9478a3e mends a likely cause, which was not proved for this trial |
-| lost folder | 181 phones with stamps were not reset after a reboot. Nearly all had received no byte, and their gate had since lost its folder. On a backend that kept its folder, all 201 silent phones with stamps were reset | Open; the mechanism was not traced, nor was one late reset on another backend |
+| lost folder | 181 phones with stamps were not reset after a reboot. Nearly all had received no byte, and their gate had since lost its folder. On a backend that kept its folder, all 201 silent phones with stamps were reset | The folder was a wrong guess. In the captures both boots' SYN-ACKs have the count 254, which happens after one reboot in 32, and SYN floods followed. So the gate could not tell these phones from handshakes that its cache had lost, and rightly reset none. Documented; a count kept on disk would avoid it, and was not built. One late reset on another backend was not traced |
 | half a cookie | After a reboot and a SYN flood, a gate answers a lookup for a stamped phone with "a handshake of mine", and then drops the packet. The phone hangs | Documented |
 | late gate | In a RST flood, a balancer that had started while a gate was down dropped two tries 1.0 and 1.2 s after that gate's start | Open; a delay |
 | dropped | Balancers dropped 7 tries and a handshake's ACK. The two tries whose stories were read came 2 s after a gate's restart and 0.8 s after a blocked port | Open; a delay, not traced |
