@@ -85,7 +85,7 @@ At loads of 380 to 450 it failed three of three, with thousands of long waits bu
 
 An older excuse was narrowed too: a pause or cut excused a balancer for the whole of a backend's trouble. Now it has 2 s from when it can poll, and starvation counts alike.
 
-The second checker changed these after failures. Someone else read all but 3297ab5, which has the first form of the limits on old cookies and late SYNs. The last four cleared their breaches on the same record.
+The second checker changed these after failures. Someone else read each, though of 3297ab5 only the limits on old cookies and late SYNs. The last four cleared their breaches on the same record.
 
 - Three [documented limits](../tests/independent/README.md#documented-limits) are counted apart. The reader found that the one for spent lookups excused stamped packets too. That was mended for the last trials; the records of earlier
   passes had gone. It had excused no try in any, but its use for a handshake's ACK is not counted.
