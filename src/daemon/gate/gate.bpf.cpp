@@ -264,15 +264,15 @@ HOVER_INLINE int send_to_merger(__sk_buff* buffer, uint64_t now_ms) {
 }
 
 // `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST, so the
-// packet is tied to it. That costs a route lookup, which an established socket is spared: only an abort could end it so
-// soon, and its grave would then send the same RST.
+// packet is tied to it. That costs a route lookup.
 HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Work& work) {
   const Packet& packet = work.in.packet;
   if (work.judgement.action == Action::open) {
     if (!assign_new_socket(buffer, socket, work)) return drop(Drop::not_opened);
-  } else if (!work.judgement.replaced && is_mid_stream(work.socket, packet)) {
+  } else if (!work.judgement.replaced && is_mid_stream(work.socket, packet) && is_part_of_upload(work.socket, packet) &&
+             send_to_merger(buffer, work.now_us / 1000) == TC_ACT_REDIRECT) {
     count(&GateCounts::delivered);
-    return is_part_of_upload(work.socket, packet) ? send_to_merger(buffer, work.now_us / 1000) : TC_ACT_OK;
+    return TC_ACT_REDIRECT;
   } else if (packet.kind == PacketKind::segment && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
     return drop(Drop::out_of_order);
   }
@@ -351,8 +351,7 @@ HOVER_INLINE int take_merged(__sk_buff* buffer) {
   bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
   if (socket == nullptr) return drop(Drop::out_of_order);
   if (socket->state != BPF_TCP_LISTEN) view_open_socket(socket, work.socket);
-  const bool taken = work.socket.owns(Numbers::of(packet)) &&
-                     (is_mid_stream(work.socket, packet) || call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) == 0);
+  const bool taken = work.socket.owns(Numbers::of(packet)) && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) == 0;
   call<long>(BPF_FUNC_sk_release, socket);
   return taken && call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST) == 0 ? TC_ACT_OK : drop(Drop::out_of_order);
 }
