@@ -116,13 +116,15 @@ FleetConfig load_config(const std::filesystem::path& path) { return parse_config
 std::string format_config(const FleetConfig& config) {
   const Service& service = config.service;
   std::string text =
-      "# One Windhover fleet. [service] and mtu are only its first settings: change them with `hover "
-      "settings`.\n\n[service]\n";
-  if (service.ipv4) text += fmt::format("ipv4 = \"{}\"\n", service.ipv4);
-  if (service.ipv6) text += fmt::format("ipv6 = \"{}\"\n", service.ipv6);
-  text += fmt::format("ports = [{}]\ndrain_deadline_s = {}\n",
-                      fmt::join(std::begin(service.ports), std::ranges::find(service.ports, 0), ", "),
-                      config.drain_deadline / 1s);
+      "# One Windhover fleet. [service] and mtu are only its first settings: change them with `hover settings`.\n";
+  if (service.ipv4 || service.ipv6) {
+    text += "\n[service]\n";
+    if (service.ipv4) text += fmt::format("ipv4 = \"{}\"\n", service.ipv4);
+    if (service.ipv6) text += fmt::format("ipv6 = \"{}\"\n", service.ipv6);
+    text += fmt::format("ports = [{}]\ndrain_deadline_s = {}\n",
+                        fmt::join(std::begin(service.ports), std::ranges::find(service.ports, 0), ", "),
+                        config.drain_deadline / 1s);
+  }
   text += fmt::format("\n[network]\nmtu = {}\ncontrollers = {}\nbalancers = {}\n", config.mtu,
                       format_nodes(config.controllers), format_nodes(config.balancers));
   if (!config.routers.empty()) text += fmt::format("routers = {}\n", format_nodes(config.routers));
