@@ -111,6 +111,8 @@ void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port,
   if (!census_ended_) return;
   ++stats_.polls;
   follow_standing(now);  // So that the programs do what the answer says.
+  // Or a new door would pass for one that is served.
+  if (!health_.watches(tables_.service)) examine(now);
   take_notices(now);
   PollAnswer answer{poll.serial, member_.version(), status(now)};
   if (poll.wants_claims) {

@@ -26,10 +26,14 @@ std::optional<Ill> Health::Watched::ill() const {
   return std::nullopt;
 }
 
+bool Health::watches(const Service& service) const {
+  return std::ranges::equal(doors_of(service), doors_, {}, {}, &Watched::door);
+}
+
 void Health::examine(const Service& service, bool may_knock) {
-  if (const std::vector<Door> doors = doors_of(service); !std::ranges::equal(doors, doors_, {}, {}, &Watched::door)) {
+  if (!watches(service)) {
     std::vector<Watched> next;
-    for (const Door door : doors) {
+    for (const Door door : doors_of(service)) {
       const auto known = std::ranges::find(doors_, door, &Watched::door);
       next.push_back(known != doors_.end() ? *known : Watched{door});
     }

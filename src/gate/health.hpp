@@ -27,6 +27,8 @@ class Health {
   [[nodiscard]] std::vector<Ailment> ailments() const;
   [[nodiscard]] bool serves_any() const { return ailments().size() < doors_.size(); }
   [[nodiscard]] bool listens() const;
+  // Whether these are the doors that it last examined.
+  [[nodiscard]] bool watches(const Service& service) const;
 
  private:
   struct Watched {
