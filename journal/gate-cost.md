@@ -31,10 +31,14 @@ From four more rounds, two of them disturbed by the machine's host:
 
 | Change | Gain |
 | --- | --- |
-| No `bpf_sk_assign` for an established socket, so that the kernel uses the socket's cached route | 7 to 15% of a connection, in every round |
 | Fewer helper calls: none to resize a SYN that fits its answer, to restate IPv4's type, or to read an address | None that can be told from noise. On a busy machine it had seemed to be 8% |
 
-Assigning kept the kernel from answering with a RST if the socket closed in the microsecond after the judgement. An established socket with no timeouts can end so soon only by a reset or an abort, and its grave would send the same RST. Any other socket is still assigned.
+## What was kept and then taken back
+
+With no `bpf_sk_assign` for an established socket, the kernel uses the socket's cached route. That saved 7 to 15% of a connection, in every round, and this page's 1.3 times the kernel's was measured with it.
+We reasoned that only an abort could end such a socket in the microsecond after the judgement, and that its grave would send the same RST. But the rule is that a listener never sees a segment that
+it would reset, and `test_segments_that_race_an_abort_never_reach_the_listener` holds that. It passed when the change landed. Repeated under load it failed 10 times in 48, and with the assignment back, never in 48.
+A connection then cost 52 µs (45-55) against the kernel's 33 (30-34), on a busy machine.
 
 ## What lost
 
