@@ -1,9 +1,10 @@
-# A drain's first try undoes a later undrain
+# A drain's first try undid a later undrain
 
 - **Found by:** A model tester, on 7e18cb0.
-- **Promise:** D4, and commands.md's "safe to repeat".
-- **How it showed:** A proxy held up a drain's request after TLS's first exchange, and no other controller was within reach. The command failed with "it is safe to run this again". It was run again, and then `undrain`. When the first request arrived, it was committed, and the backend drained again. With that request lost, it stayed active.
-- **Cause:** Each run has a new `request_id` (`ApiClient::change`, `src/cli/api_client.cpp`), and a controller takes a request for 30 s after the connection's start, while the command gives up after 5 s.
-- **Fix to try:** Have the command send how long its request is good for, counted from the connection's start, and refuse one that comes later.
+- **How it showed:** A proxy held up a drain's request after TLS's first exchange. The command failed with "it is safe to run this again". It was run again, and then `undrain`. When the first request arrived, it was committed, and the backend drained again.
+- **Cause:** Each run has a new `request_id`, and a controller took a request for 30 s after the connection's start, while the command gives up after 5 s.
+- **Fix:** A request says how long its sender will still wait (`Hover-Patience-Ms`). The client takes that as it writes, after TLS's handshake, and the server counts it from before its own part of that handshake. So the server's expiry is never the later one, and no clocks need agree. The committer begins no call to etcd for it after that. A call that is already under way compares the log's head, so it comes before any later request or not at all. Every change and restore gets this. It is a header, since earlier controllers refuse unknown fields.
+- **Options that lost:** A fence on the version that the command has read. It needs no clock, but an `undrain` that finds nothing to undo makes no version, and each clash costs a retry.
+- **Cost:** The third controller that a command tries has 1 s to commit, and had 3 s that nobody waited for.
+- **What is left:** A command that is interrupted by a signal leaves its request good for the rest of its 5 s.
 - **Test:** `tests/finds/operator/test_late_first_try_undoes_undrain.py`.
-- **Status:** Open.

@@ -378,8 +378,10 @@ void Balancer::report(Instant now) {
   report_at_ = now + report_interval;
   const NodeReport report{std::string(release()), engine_, fault().substr(0, NodeReport::max_fault),
                           health_.out_of_reach(NodeReport::max_gates)};
+  const std::vector<Reach> pages = poller_.reach();
   for (const Ipv4 controller : uplink_.controllers()) {
     channel_.send(controller, report);
+    for (const Reach& page : pages) channel_.send(controller, page);
     channel_.send(controller, AskRoll{exchange_.version()});
   }
 }

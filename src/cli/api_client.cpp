@@ -147,12 +147,12 @@ ApiAccess find_api(const std::filesystem::path& config_path) {
 
 json::object ApiClient::call(HttpRequest request, Duration head_start, Duration stale_patience) {
   request.token = access_.token;
+  Instant deadline = request.expires = now() + patience;
   const auto race = std::make_shared<Race>(access_, request);
   const std::size_t count = access_.controllers.size();
   std::vector<std::string> errors(count, "no answer");
   std::set<std::size_t> tried;
   std::optional<Attempt> fallback;
-  Instant deadline = now() + patience;
   for (std::size_t started = 0; now() < deadline;) {
     if (started < count) race->start((preferred_ + started++) % count, 0s);
     std::optional<Attempt> result = race->next(started < count ? now() + head_start : deadline);

@@ -43,7 +43,8 @@ json::object make_change(ApiClient& api, const std::string& op, const ChangeFlag
   if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
   if (flags.force) request["force"] = true;
   json::object outcome = api.change(std::move(request));
-  if (!flags.wait) check_in_force(outcome);
+  // A backend that is removed by force has gone from the list at once, so there is no confirmation to wait for.
+  if (!flags.wait || (op == "remove" && flags.force)) check_in_force(outcome);
   if (!flags.wait || flags.dry_run) return outcome;
   if (op == "add" || op == "undrain") {
     wait_until_serving(api, addresses, flags.timeout_s * 1s);

@@ -62,6 +62,8 @@ struct Change {
   std::string request_id;  // The same for each retry of one request. May be empty.
   std::string who;
   Duration waited{};  // Since it was first sent. A drain's deadline counts from then.
+  // Its sender gives up then, and may go on to ask for the opposite. So it is not taken to the store any later.
+  Instant expires = Instant::max();
 };
 
 // A backend's state and weight, before or after a change.

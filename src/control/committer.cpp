@@ -26,8 +26,9 @@ void Committer::submit(Ticket ticket, std::optional<Change> change, Instant now)
   if (change && change->request_id.empty()) change->request_id = new_request_id();
   // A read that waits in vain holds up its client's others, and a backup may be among those.
   const bool in_vain = failing_since_ && now - *failing_since_ > longest_election;
-  const Instant deadline = now + (change ? change_patience : in_vain ? Duration{} : read_patience);
-  waiting_.push_back({ticket, std::move(change), deadline});
+  const Instant deadline =
+      change ? std::min(now + change_patience, change->expires) : now + (in_vain ? Duration{} : read_patience);
+  waiting_.push_back({ticket, std::move(change), now, deadline});
 }
 
 std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant now, uint64_t unix_seconds) {
@@ -111,7 +112,7 @@ bool Committer::handle_reply(const StoreReply& reply, Instant now) {
   std::erase_if(waiting_, [&](Request& request) {
     std::optional<Outcome> outcome = std::exchange(request.outcome, std::nullopt);
     if (!outcome || !(request.change ? matched : caught_up)) return false;
-    if (request.change) request.change->waited += now - (request.deadline - change_patience);
+    if (request.change) request.change->waited += now - request.arrived;
     finished_.push_back({request.ticket, std::move(request.change), std::move(*outcome)});
     return true;
   });

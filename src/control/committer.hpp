@@ -42,7 +42,7 @@ class Committer {
   void submit(Ticket ticket, std::optional<Change> change, Instant now);
   // Such a read, for a caller that can wait longer. It is never turned away.
   void read_within(Ticket ticket, Duration patience, Instant now) {
-    waiting_.push_back({ticket, std::nullopt, now + patience});
+    waiting_.push_back({ticket, std::nullopt, now, now + patience});
   }
 
   // The call to make now, if any. There will be no other until handle_reply().
@@ -64,6 +64,7 @@ class Committer {
   struct Request {
     Ticket ticket = 0;
     std::optional<Change> change;
+    Instant arrived;
     Instant deadline;
     std::optional<Outcome> outcome;  // If it is part of the call in flight: its answer, should that match.
   };

@@ -25,8 +25,9 @@ std::vector<Ipv4> stopped_by(const Change& change, const BackendSet& set) {
   return gates;
 }
 
-// The drains whose deadline counts from this request. An `apply` lists backends that others are draining, too.
+// The backends whose drain this request may have begun. An `apply` lists backends that others are draining, too.
 std::vector<Ipv4> timed_by(const Change& change, const Effect& effect) {
+  if (effect.count == 0) return {};
   if (change.op == Op::drain || change.op == Op::remove) return named_by(change);
   std::vector<Ipv4> gates;
   for (const auto& [address, before, after] : effect.changed) {
@@ -50,7 +51,7 @@ void Confirmations::add(Ticket ticket, const std::optional<Change>& change, Outc
     outcome.unconfirmed = stopped_by(*change, set);
     closing = spared_by(*change);
     for (const Ipv4 gate : timed_by(*change, outcome.effect)) {
-      gates_.backdate(gate, outcome.version.counter, now - change->waited);
+      gates_.backdate(gate, outcome.version.counter, change->deadline_s, now - change->waited);
     }
   }
   outcome.version = served;

@@ -63,6 +63,11 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
   ask_for_signature(now);
 }
 
+void Controller::recall(Recollection recollection, Instant at) {
+  gates_.recall(std::move(recollection.gates), at);
+  balancers_.note_running(recollection.balancers);
+}
+
 void Controller::ask_for_signature(Instant now) {
   if (rekeying_ || signed_with_ == set_keys_) return;
   rekeying_ = set_keys_;
@@ -132,6 +137,8 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                    [&](const PollAnswer& answer) { gates_.handle(from, answer, now); },
                    [&](const Checkup& checkup) { gates_.handle(from, checkup); },
                    [&](const NodeReport& report) { handle_report(from, report); },
+                   [&](const Reach& reach) { gates_.handle(reach, balancers_.note_reach(from, now), now); },
+                   [&](const Roll& roll) { balancers_.note_running(roll.balancers); },
                    [&](const AskRoll& ask) { channel_.reply(*received, balancers_.roll_for(from, ask.version, now)); },
                    [&](const PhoneFound& found) { phone_search_.handle(found); },
                    [&](const AskDrain& ask) { notary_.ask(*received, ask); },
@@ -174,6 +181,7 @@ void Controller::tick(Instant now) {
     report_at_ = now + report_interval;
     introduce(now);
     gates_.set_blocked(balancers_.blocked_gates(now));
+    gates_.set_reach_is_told(balancers_.all_tell_reach(now));
   }
   std::erase_if(unsurveyed_, [&](Arrival& arrival) {
     if (!gates_.has_surveyed(now) && now < arrival.at + Committer::change_patience) return false;
@@ -235,7 +243,9 @@ void Controller::introduce(Instant now) {
   const NodeReport report{release()};
   controllers_.handle(address_, report);
   for (const Ipv4 controller : config_.controllers) {
-    if (controller != address_) channel_.send(controller, report);
+    if (controller == address_) continue;
+    channel_.send(controller, report);
+    channel_.send(controller, Roll{balancers_.known_to_run()});
   }
   // A balancer greets only the controllers that it knows of, and this one may be at a new address.
   for (const Ipv4 balancer : balancers_.down(now)) channel_.send(balancer, greeting(now));

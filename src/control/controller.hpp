@@ -14,7 +14,7 @@
 
 namespace hover {
 
-// One controller, without sockets, clocks or disks. It keeps nothing that it cannot learn again.
+// One controller, without sockets, clocks or disks. It keeps nothing that it cannot do without.
 //
 // Give it requests, datagrams and the store's replies as they come. After each round of those, and at least every
 // `tick_interval`, call tick() and act on poll_store(), take_datagrams() and take_answers(). Every request is answered
@@ -44,6 +44,9 @@ class Controller {
   // for one. Keep this between starts, and recall it: nodes still hold the set as it was signed then.
   [[nodiscard]] const Bytes& signed_with() const { return signed_with_; }
   void recall_signature(Bytes signed_with) { signed_with_ = std::move(signed_with); }
+  // Keep this between starts too. Recall it before the first tick, with the time at which it was true.
+  [[nodiscard]] Recollection recollect(Instant now) const { return {gates_.recollect(now), balancers_.known_to_run()}; }
+  void recall(Recollection recollection, Instant at);
 
   // Answered with an Outcome once it is committed and the gates concerned have confirmed or had their time.
   void submit(Ticket ticket, Change change, Instant now);

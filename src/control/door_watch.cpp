@@ -8,8 +8,6 @@ namespace hover {
 namespace {
 
 constexpr uint32_t well_after_answers = 3;  // One lost checkup cures nothing.
-// After this, the port is taken to have been moved to other backends on purpose.
-constexpr Duration expected_for = 1h;
 
 }  // namespace
 
@@ -33,6 +31,16 @@ void DoorWatch::hear_answer(uint32_t serial, std::span<const Door> doors, Instan
 void DoorWatch::forget_moved_doors(Instant in_service_since, Instant now) {
   std::erase_if(served_,
                 [&](const Served& served) { return now - std::max(served.at, in_service_since) > expected_for; });
+}
+
+std::vector<Door> DoorWatch::served() const {
+  std::vector<Door> doors(served_.size());
+  std::ranges::transform(served_, doors.begin(), &Served::door);
+  return doors;
+}
+
+void DoorWatch::recall(std::span<const Door> served, Instant at) {
+  for (const Door door : served) served_.push_back({door, at});
 }
 
 bool DoorWatch::has_fault() const {

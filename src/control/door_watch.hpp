@@ -11,11 +11,19 @@ namespace hover {
 // Backends need not all serve the same ports, so a door with no listener is a fault only if it has lately been served.
 class DoorWatch {
  public:
+  // After this, a door is taken to have been moved to other backends on purpose.
+  static constexpr Duration expected_for = 1h;
+
   void hear(const Checkup& checkup);
   // The answer to a poll. `doors` are those that the gate is known to have checked.
   void hear_answer(uint32_t serial, std::span<const Door> doors, Instant now);
   // Time spent out of service does not count, so that a deploy must bring back every door.
   void forget_moved_doors(Instant in_service_since, Instant now);
+
+  [[nodiscard]] std::vector<Door> served() const;
+  void recall(std::span<const Door> served, Instant at);
+  // Forgets all but the doors that were served.
+  void start_over() { checkup_ = {}; }
 
   [[nodiscard]] const std::string& release() const { return checkup_.release; }
   [[nodiscard]] const std::vector<Ailment>& ailments() const { return checkup_.ailments; }

@@ -19,6 +19,8 @@ constexpr Duration closing_time = 15s;  // For a live gate to close what is left
 // A draining gate does not try its server, and balancers do not poll a stranger. Each finds a fault in 2 s once it
 // does, and a balancer reports within another.
 constexpr Duration trial_time = 3s;
+constexpr Duration reach_interval = 1s;  // Between a balancer's reports.
+constexpr Duration shunned_until_cut_off = 2s;
 constexpr Duration first_survey_time = 1s;
 constexpr Duration word_lapse = word_life + 50ms;  // For a gate's slow clock, and the resets that it is just sending.
 constexpr Duration id_rest = 3h;  // Longer than TCP retransmits, or by default stays silent before its keepalives fail.
@@ -46,14 +48,20 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   if (gate.silent()) return {GateHealth::silent};
   if (!gate.status) return {GateHealth::unknown};
   HealthSurvey::Entry found{gate.doors.has_fault() ? GateHealth::ailing : GateHealth::up, gate.doors.ailments()};
-  if (blocked_.contains(gate.backend.address)) {
+  const bool is_blocked = blocked_.contains(gate.backend.address);
+  if (is_blocked || (gate.cut_off && reach_is_told_)) {
     found.health = GateHealth::ailing;
     for (const Door door : doors_) {
-      if (!ails(found.ailments, door)) found.ailments.push_back({door, Ill::data_path});
+      if (!ails(found.ailments, door)) found.ailments.push_back({door, is_blocked ? Ill::data_path : Ill::cut_off});
     }
   }
   if (!gate.status->listening) found.health = GateHealth::not_listening;
   return found;
+}
+
+bool GateWatch::is_serving(const Gate& gate) const {
+  if (!gate.well_since || gate.status_at - *gate.well_since < trial_time) return false;
+  return !reach_is_told_ || gate.reached_at - *gate.well_since >= trial_time - reach_interval;
 }
 
 void GateWatch::tell_news(Gate& gate) {
@@ -88,7 +96,12 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
     if (gate.backend.address != backend.address || !gate.backend.is_member()) {
       if (find(gate.backend.address) == &gate) index_.erase(gate.backend.address);
       index_[backend.address] = index;
-      gate = {.polled = gate.polled, .answered = gate.polled};
+      Gate former = std::exchange(gate, {.polled = gate.polled, .answered = gate.polled});
+      if (former.backend.address == backend.address) {
+        gate.drain_seen = former.drain_seen;
+        gate.doors = std::move(former.doors);
+        gate.doors.start_over();
+      }
     }
     if (gate.backend.drain != backend.drain) gate.drain_seen = now;
     if (drain_ended || backend.state != BackendState::active) gate.well_since.reset();
@@ -96,6 +109,41 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
     gate.backend = backend;
     gate.entry_seen = now;
     judge(gate, now);
+  }
+  apply_recollection();
+}
+
+void GateWatch::apply_recollection() {
+  const auto [recalled, at] = std::exchange(recalled_, {});
+  for (const auto& [address, drain, served] : recalled) {
+    Gate* gate = find(address);
+    if (gate == nullptr) continue;
+    if (drain.drain != 0 && drain.drain == gate->backend.drain) drain.backdate(gate->drain_seen, at);
+    gate->doors.recall(served, at);
+  }
+}
+
+std::vector<Recollection::Gate> GateWatch::recollect(Instant now) const {
+  std::vector<Recollection::Gate> known;
+  for (const Gate& gate : gates_) {
+    if (is_note(gate.backend) || (!gate.backend.is_member() && now - gate.entry_seen > DoorWatch::expected_for))
+      continue;
+    known.push_back({gate.backend.address, DrainAge::since(gate.backend.drain, now - gate.drain_age(now), now),
+                     gate.doors.served()});
+  }
+  return known;
+}
+
+// A gate that has only been down is not blamed for the reports that are still on their way.
+void GateWatch::handle(const Reach& reach, uint64_t counter, Instant now) {
+  for (size_t bit = 0; bit < 8 * reach.bits.size() && index_of(reach.first) + bit < gates_.size(); ++bit) {
+    Gate& gate = gates_[index_of(reach.first) + bit];
+    if (counter < gate.backend.changed_at) continue;
+    const bool is_reached = (reach.bits[bit / 8] >> bit % 8 & 1) != 0;
+    const bool is_shunned = !is_reached && gate.status && gate.missed < silent_after_turns;
+    if (is_reached) gate.reached_at = now;
+    gate.shunned_since = is_shunned ? gate.shunned_since.value_or(now) : std::optional<Instant>();
+    gate.cut_off = gate.shunned_since && now - *gate.shunned_since >= shunned_until_cut_off;
   }
 }
 
@@ -179,9 +227,10 @@ void GateWatch::poll_hurried(Instant now) {
   }
 }
 
-void GateWatch::backdate(Ipv4 address, uint64_t counter, Instant requested) {
+void GateWatch::backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t> deadline_s, Instant requested) {
   Gate* gate = find(address);
-  if (gate != nullptr && drain_counter(gate->backend.drain) <= counter)
+  if (gate == nullptr || drain_counter(gate->backend.drain) != counter) return;
+  if (deadline_of(gate->backend.drain, fleet_deadline_) == (deadline_s ? *deadline_s * 1s : fleet_deadline_))
     gate->drain_seen = std::min(gate->drain_seen, requested);
 }
 
@@ -220,7 +269,7 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     BackendView& view = views.emplace_back(gate.backend, health, gate.status, std::nullopt, gate.drained());
     view.release = gate.doors.release();
     view.ailments = std::move(ailments);
-    view.serving = health == GateHealth::up && gate.well_since && gate.status_at - *gate.well_since >= trial_time;
+    view.serving = health == GateHealth::up && is_serving(gate);
     view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
     if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
   }

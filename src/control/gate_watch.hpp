@@ -10,6 +10,7 @@
 #include "control/door_watch.hpp"
 #include "control/last_server.hpp"
 #include "control/news.hpp"
+#include "control/recollection.hpp"
 #include "fleet/channel.hpp"
 #include "fleet/in_force.hpp"
 
@@ -25,6 +26,15 @@ class GateWatch {
   // The gates whose data port no balancer reaches.
   void set_blocked(absl::flat_hash_set<Ipv4> gates) { blocked_ = std::move(gates); }
 
+  // Whether every balancer that is up says which gates it reaches, as those before 0.5.0 do not.
+  void set_reach_is_told(bool is_told) { reach_is_told_ = is_told; }
+
+  // What an earlier process knew at `at`. It applies to the first set.
+  void recall(std::vector<Recollection::Gate> gates, Instant at) { recalled_ = {std::move(gates), at}; }
+  [[nodiscard]] std::vector<Recollection::Gate> recollect(Instant now) const;
+
+  // From a balancer that holds the set `counter`.
+  void handle(const Reach& reach, uint64_t counter, Instant now);
   void handle(Ipv4 from, const Checkup& checkup);
   void handle(Ipv4 from, const PollAnswer& answer, Instant now);
   void tick(Instant now);
@@ -38,8 +48,9 @@ class GateWatch {
   // Polls it ahead of its turn, if it is a gate. All such polls share one budget, and a gate waits for it only once.
   void hurry(Ipv4 address);
 
-  // Counts the gate's drain from `requested`, and polls will tell it so. A drain begun after `counter` is left alone.
-  void backdate(Ipv4 address, uint64_t counter, Instant requested);
+  // Counts the gate's drain from `requested`, and polls will tell it so. That is, if it began at `counter` and has
+  // that deadline, or else the fleet's. Any other is another request's.
+  void backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t> deadline_s, Instant requested);
 
   // The hosts that have crashed, then the removals that are complete. A removal is given at each turn until it is made.
   [[nodiscard]] std::vector<Change> take_changes();
@@ -62,10 +73,13 @@ class GateWatch {
     std::optional<Instant> drain_ended;  // When it last learnt that a drain or a departure may have been called off.
     std::optional<GateStatus> status;
     Instant status_at;
-    std::optional<Instant> well_since;  // Its answers have shown it accepting, with no fault, from then on.
-    uint32_t polled = 0;                // The serial of the last poll,
-    uint32_t answered = 0;              // and of the one that `status` answers.
-    uint32_t missed = 0;                // Turns since then.
+    std::optional<Instant> well_since;     // Its answers have shown it accepting, with no fault, from then on.
+    uint32_t polled = 0;                   // The serial of the last poll,
+    uint32_t answered = 0;                 // and of the one that `status` answers.
+    uint32_t missed = 0;                   // Turns since then.
+    Instant reached_at;                    // When a balancer last said that it reaches the gate.
+    std::optional<Instant> shunned_since;  // From then on they have said no, though it answers here.
+    bool cut_off = false;
     bool crashed = false;
     DoorWatch doors;
     HealthSurvey::Entry logged;
@@ -78,10 +92,12 @@ class GateWatch {
 
   [[nodiscard]] Gate* find(Ipv4 address);
   [[nodiscard]] const Gate* find(Ipv4 address) const;
+  void apply_recollection();
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
   void tell_news(Gate& gate);
+  [[nodiscard]] bool is_serving(const Gate& gate) const;
   [[nodiscard]] HealthSurvey::Entry examine(const Gate& gate) const;
 
   Channel& channel_;
@@ -89,6 +105,8 @@ class GateWatch {
   Duration fleet_deadline_{};
   std::vector<Door> doors_;
   absl::flat_hash_set<Ipv4> blocked_;
+  bool reach_is_told_ = false;
+  std::pair<std::vector<Recollection::Gate>, Instant> recalled_;
   SharedSet set_;
   Instant surveyed_at_;
   uint16_t members_ = 0;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration down_after = 2s;
 constexpr Duration forget_after = 10min;
+constexpr Duration reach_lapse = 5s;
 constexpr Duration sample_interval = 1s;
 constexpr size_t max_history = 16'384;
 
@@ -25,6 +26,7 @@ void NodeWatch::handle(Ipv4 from, const Greeting& greeting, Instant now) {
   const bool first = !node.view.greeting;
   node.view.address = from;
   node.view.greeting = greeting;
+  node.has_run = true;
   node.heard_at = now;
   if (!first && now - node.sampled_at < sample_interval) return;
 
@@ -43,6 +45,27 @@ void NodeWatch::handle(Ipv4 from, const Greeting& greeting, Instant now) {
 bool NodeWatch::handle(Ipv4 from, const NodeReport& report) {
   const auto node = nodes_.find(from);
   return node != nodes_.end() && std::exchange(node->second.view.report, report).fault != report.fault;
+}
+
+uint64_t NodeWatch::note_reach(Ipv4 from, Instant now) {
+  const auto node = nodes_.find(from);
+  if (node == nodes_.end()) return 0;
+  node->second.tells_reach_until = now + reach_lapse;
+  return node->second.view.greeting.value_or(Greeting{}).version.counter;
+}
+
+std::vector<Ipv4> NodeWatch::known_to_run() const {
+  std::vector<Ipv4> nodes;
+  for (const auto& [address, node] : nodes_) {
+    if (node.configured && node.has_run && nodes.size() < Roll::max_balancers) nodes.push_back(address);
+  }
+  return nodes;
+}
+
+void NodeWatch::note_running(std::span<const Ipv4> addresses) {
+  for (const Ipv4 address : addresses) {
+    if (const auto node = nodes_.find(address); node != nodes_.end()) node->second.has_run = true;
+  }
 }
 
 void NodeWatch::published(const Version& version, Instant now) {
@@ -120,6 +143,12 @@ absl::flat_hash_set<Ipv4> NodeWatch::blocked_gates(Instant now) const {
   return gates;
 }
 
+bool NodeWatch::all_tell_reach(Instant now) const {
+  const auto nodes = up(now);
+  return !nodes.empty() &&
+         std::ranges::all_of(nodes, [&](const auto& node) { return now < nodes_.at(node.first).tells_reach_until; });
+}
+
 bool NodeWatch::all_heard() const {
   return std::ranges::all_of(nodes_, [](const auto& entry) { return entry.second.view.greeting.has_value(); });
 }
@@ -135,7 +164,7 @@ std::vector<Ipv4> NodeWatch::ready_without(const Version& version) const {
   std::vector<Ipv4> nodes;
   for (const auto& [address, node] : nodes_) {
     const std::optional<Greeting>& greeting = node.view.greeting;
-    if (greeting && greeting->ready && greeting->version < version) nodes.push_back(address);
+    if (greeting ? greeting->ready && greeting->version < version : node.has_run) nodes.push_back(address);
   }
   return nodes;
 }

@@ -19,6 +19,11 @@ class NodeWatch {
   void handle(Ipv4 from, const Greeting& greeting, Instant now);
   // Returns whether the node is listed here and its fault has changed.
   bool handle(Ipv4 from, const NodeReport& report);
+  // Notes that the node says which gates it reaches. Returns the counter of its set, or 0.
+  uint64_t note_reach(Ipv4 from, Instant now);
+  // The configured nodes that any controller has ever heard. Controllers tell each other, and remember.
+  [[nodiscard]] std::vector<Ipv4> known_to_run() const;
+  void note_running(std::span<const Ipv4> addresses);
   // This controller has just learnt of `version`. A node's lag is timed from that.
   void published(const Version& version, Instant now);
   void tick(Instant now);
@@ -34,10 +39,13 @@ class NodeWatch {
   // The gates that every node that is ready reaches only on their control port.
   [[nodiscard]] absl::flat_hash_set<Ipv4> blocked_gates(Instant now) const;
   [[nodiscard]] Roll roll_for(Ipv4 asker, const Version& version, Instant now) const;
+  // Whether some nodes are up, and each of them says which gates it reaches.
+  [[nodiscard]] bool all_tell_reach(Instant now) const;
   [[nodiscard]] bool all_heard() const;
   // Whether every listed node, up or not, has said that it holds `version` or a later one.
   [[nodiscard]] bool all_hold(const Version& version) const;
-  // The nodes, up or not, whose last word was that they were ready, on a set older than `version`.
+  // The nodes, up or not, that may be in service on a set older than `version`. One that has run, and has not
+  // been heard by this process, may be.
   [[nodiscard]] std::vector<Ipv4> ready_without(const Version& version) const;
   [[nodiscard]] std::vector<NodeView> view(Instant now) const;
 
@@ -45,7 +53,9 @@ class NodeWatch {
   struct Node {
     NodeView view;
     bool configured = false;
+    bool has_run = false;
     Instant heard_at;
+    Instant tells_reach_until;
     BalancerLoad sample;  // Rates are taken between samples about a second apart.
     Instant sampled_at;
 

@@ -22,6 +22,7 @@ constexpr std::array<Words, static_cast<size_t>(last_of(Ill{})) + 1> words{{
      "NAT on the backend sends phones elsewhere, as for a container's published port; use the host's network"},
     {"not_wired", "the gate cannot set up its host; see its log, or run `hover doctor` there"},
     {"data_path", "the gate answers on UDP port 6081, but packets to port 6080 do not reach it"},
+    {"cut_off", "no balancer reaches the gate"},
 }};
 
 }  // namespace

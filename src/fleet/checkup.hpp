@@ -17,8 +17,9 @@ enum class Ill : uint8_t {
   diverted,       // Something other than the host's own TCP answers it.
   not_wired,      // The gate cannot set the host up.
   data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
+  cut_off,        // Only a controller finds this: it hears the gate, and no balancer does.
 };
-constexpr Ill last_of(Ill /*tag*/) { return Ill::data_path; }
+constexpr Ill last_of(Ill /*tag*/) { return Ill::cut_off; }
 
 // A word for metrics and JSON, and a phrase for people.
 [[nodiscard]] const char* to_string(Ill ill);

@@ -52,7 +52,8 @@ struct NodeReport {
   std::vector<Ipv4> data_path;  // Gates that answer it on their control port only.
 };
 
-// Which backends the sending balancer reaches directly: bit i of `bits` is the backend `first + i`.
+// For peers and controllers. Which backends the sending balancer reaches directly:
+// bit i of `bits` is the backend `first + i`.
 struct Reach {
   static constexpr uint32_t max_bits = 8192;
   static constexpr uint32_t peers_per_greeting = 16;  // They take turns, since a detour needs only one fresh one.
@@ -83,7 +84,7 @@ struct AskRoll {
 struct Roll {
   static constexpr size_t max_balancers = 300;
 
-  std::vector<Ipv4> balancers;  // That are up.
+  std::vector<Ipv4> balancers;  // That are up. Between controllers, those that have ever been.
   // The fewest gates that are out of reach of another balancer, which is ready and on that version or a later one.
   uint16_t least_lost = UINT16_MAX;
 };

@@ -25,18 +25,18 @@ void Drain::follow(uint64_t drain) {
   doomed_ = {};
 }
 
-std::vector<Flow> Drain::tick(bool must_close, Duration elapsed, Instant now) {
-  must_close_ = must_close;
+std::vector<Flow> Drain::tick(Instant close_until, Duration elapsed, Instant now) {
+  must_close_ = now < close_until;
   ++ticks_;
   if (now >= count_at_) {
     count_at_ = now + (drain_ != 0 && !is_empty() ? draining_count_interval : count_interval);
-    if (must_close && !opens_nothing_) forget_handshakes();
+    if (must_close_ && !opens_nothing_) forget_handshakes();
     count_handshakes();
     // By the second tick, a SYN that another core was answering as the drain began is in the cache.
     const bool opened_nothing = std::exchange(opens_nothing_, drain_ != 0 && ticks_ > 1 && handshakes_ == 0);
     if (opens_nothing_ && !opened_nothing) forget_handshakes();  // Those that it does not wait for.
   }
-  return is_closing() ? close_some(elapsed) : std::vector<Flow>{};
+  return is_closing() ? close_some(elapsed, close_until) : std::vector<Flow>{};
 }
 
 void Drain::count_handshakes() {
@@ -61,11 +61,11 @@ void Drain::finish_census(std::span<const Sighting> sockets) {
   all_doomed_ = doomed_.size();
 }
 
-std::vector<Flow> Drain::close_some(Duration elapsed) {
+std::vector<Flow> Drain::close_some(Duration elapsed, Instant until) {
   const size_t due =
       std::clamp<size_t>(all_doomed_ * elapsed / closing_time, least_closed_at_once, most_closed_at_once);
   std::vector<Flow> closed;
-  for (size_t done = 0; done < due && !doomed_.empty(); ++done, doomed_.pop_back()) {
+  for (size_t done = 0; done < due && !doomed_.empty() && !host_.has_passed(until); ++done, doomed_.pop_back()) {
     const Flow& flow = doomed_.back();
     if (host_.destroy_socket(gate_.tables->service.address_for(flow), flow)) closed.push_back(flow);
   }

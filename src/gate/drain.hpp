@@ -18,8 +18,8 @@ class Drain {
   // `drain` names the drain, or is zero. Call it once the gate refuses SYNs.
   void follow(uint64_t drain);
 
-  // `must_close` says that the deadline has passed, and has just been confirmed. Returns those that it closed.
-  std::vector<Flow> tick(bool must_close, Duration elapsed, Instant now);
+  // The deadline has passed, by a word that is good until `close_until`. Returns those that it closed.
+  std::vector<Flow> tick(Instant close_until, Duration elapsed, Instant now);
 
   void begin_census() { census_is_final_ = opens_nothing_; }
   void finish_census(std::span<const Sighting> sockets);
@@ -38,7 +38,7 @@ class Drain {
   [[nodiscard]] bool is_empty() const { return empty_censuses_ >= 2; }
   void count_handshakes();
   void forget_handshakes();
-  std::vector<Flow> close_some(Duration elapsed);
+  std::vector<Flow> close_some(Duration elapsed, Instant until);
 
   GateView gate_;
   Host& host_;

@@ -191,7 +191,7 @@ Instant Gate::tick(Instant now) {
   claims_.tick(host_.clock_ms(), now);
   reminders_.tick(elapsed, now);
   // The notices of so many resets may be lost, and one whose server had sent a FIN would then pass for an orderly end.
-  for (const Flow& flow : drain_.tick(member_.must_close(now) && now >= caught_up_at_, elapsed, now))
+  for (const Flow& flow : drain_.tick(now >= caught_up_at_ ? member_.close_until(now) : Instant::min(), elapsed, now))
     claims_.take({.flow = flow, .kind = Notice::Kind::aborted});
   return now + (drain_.is_closing() ? closing_tick_interval : tick_interval);
 }

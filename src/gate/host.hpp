@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "fleet/time.hpp"
 #include "packet/bare_segment.hpp"
 #include "packet/examination.hpp"
 #include "packet/gate_tables.hpp"
@@ -23,6 +24,9 @@ class Host {
 
   // The clock that the programs read.
   [[nodiscard]] virtual uint64_t clock_ms() = 0;
+
+  // Whether `time` has come since the call began. Only a real process can be paused in the middle of one.
+  [[nodiscard]] virtual bool has_passed(Instant /*time*/) { return false; }
 
   // Of the way in. Phones are invited to send no more than fits it, whatever the fleet's setting.
   [[nodiscard]] virtual uint32_t device_mtu() { return UINT32_MAX; }

@@ -54,6 +54,10 @@ class Member {
   [[nodiscard]] bool is_draining() const { return standing_.entry.drain != 0; }
   // Only on a quorum's fresh word: the drain may have been called off without its knowing.
   [[nodiscard]] bool must_close(Instant now) const;
+  // When the word that says so lapses. That is in the past if there is none.
+  [[nodiscard]] Instant close_until(Instant now) const {
+    return must_close(now) ? seeker_.good_until() : Instant::min();
+  }
   // The entry's drain. A backend that has left the set without one is drained too, while a quorum says that it has.
   [[nodiscard]] uint64_t drain(Instant now) const;
   [[nodiscard]] DrainAge drain_age(Instant now) const;

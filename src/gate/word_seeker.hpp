@@ -26,6 +26,7 @@ class WordSeeker {
   void take(const DrainStands& word, std::span<const VerifyingKey> keys, Instant now);
 
   [[nodiscard]] bool has_word(uint64_t drain, Instant now) const { return drain == vouched_ && now < good_until_; }
+  [[nodiscard]] Instant good_until() const { return good_until_; }
 
  private:
   struct Asked {

@@ -20,6 +20,8 @@ struct HttpRequest {
   std::map<std::string, std::string> query;  // Not percent-encoded: the wrapper does that.
   std::string token;                         // Of "Authorization: Bearer".
   std::string body;
+  // When the client gives up, on the clock of the side that holds this. The server's is never later than the client's.
+  Instant expires = Instant::max();
 };
 
 struct HttpResponse {

@@ -37,12 +37,12 @@ class HttpClient::Connection {
       : host_(std::move(host)), port_(std::to_string(port)), tls_(tls ? load_tls(*tls) : nullptr) {}
 
   HttpResponse send(const HttpRequest& request, Duration timeout) {
-    const WireRequest message = compose(request, authority());
+    WireRequest message = compose(request, authority());
     const Instant deadline = Instant::clock::now() + timeout;
     for (;;) {
       const bool reused = plain_.has_value();
       try {
-        return run(exchange(message, deadline));
+        return run(exchange(message, deadline, request.expires));
       } catch (const boost::system::system_error& error) {
         close();
         if (error.code() == beast::error::timeout) throw HttpFailure("{} did not answer in time", authority());
@@ -72,8 +72,11 @@ class HttpClient::Connection {
     return result;
   }
 
-  asio::awaitable<HttpResponse> exchange(const WireRequest& message, Instant deadline) {
+  asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, Instant expires) {
     if (!plain_) co_await connect(deadline);
+    if (expires != Instant::max()) {
+      message.set(patience_header, std::to_string(std::max(expires - Instant::clock::now(), Duration{}) / 1ms));
+    }
     plain_->expires_at(deadline);
     if (secure_) co_return co_await exchange_on(*secure_, message);
     co_return co_await exchange_on(*plain_, message);

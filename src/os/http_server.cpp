@@ -11,6 +11,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 #include <boost/url/parse.hpp>
+#include <charconv>
 #include <mutex>
 #include <thread>
 
@@ -33,6 +34,8 @@ struct Connection {
   beast::tcp_stream plain;
   std::string address;
   uint64_t guest = 0;
+  // The client writes its next request after this, since it waits for TLS's handshake or for the last response.
+  Instant spoken_at = Instant::clock::now();
 };
 
 // One request, from its first byte until its response has been sent.
@@ -68,6 +71,16 @@ std::optional<HttpRequest> read_head(const http::request<http::string_body>& mes
     request.token = authorization.substr(bearer.size());
   }
   return request;
+}
+
+// None if the header is not a number.
+std::optional<Instant> expiry_of(const http::request<http::string_body>& message, Instant spoken_at) {
+  const std::string_view text = message[patience_header];
+  if (text.empty()) return Instant::max();
+  uint32_t milliseconds = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), milliseconds);
+  if (error != std::errc{} || end != text.end()) return std::nullopt;
+  return spoken_at + milliseconds * 1ms;
 }
 
 template <typename Stream>
@@ -191,6 +204,7 @@ class HttpServer::Listener {
       HttpResponse response = co_await answer(std::move(exchange.request));
       // A place bounds memory, so a client that is slow to read a small answer need not hold one.
       if (response.body.size() <= small_body_bytes) exchange.place.reset();
+      connection.spoken_at = Instant::clock::now();
       co_await write_response(stream, std::move(response), keep_alive);
     }
   }
@@ -210,6 +224,9 @@ class HttpServer::Listener {
     auto head = read_head(parser.get());
     if (!head) co_return error_response(400, "the request's target is not a valid path");
     if (auto refused = options_.screen ? options_.screen(*head) : std::nullopt) co_return refused;
+    const std::optional<Instant> expires = expiry_of(parser.get(), connection.spoken_at);
+    if (!expires) co_return error_response(400, fmt::format("{}: must be a number of milliseconds", patience_header));
+    head->expires = *expires;
 
     const std::string client = options_.screen ? connection.address + " " + head->token : connection.address;
     guests_.recognise(connection.guest, client);

@@ -23,6 +23,8 @@ using Tcp = asio::ip::tcp;
 using TlsStream = beast::ssl_stream<beast::tcp_stream&>;
 
 inline constexpr std::string_view bearer = "Bearer ";
+// For how many milliseconds the client will still wait, as it writes the request.
+inline constexpr std::string_view patience_header = "Hover-Patience-Ms";
 
 inline std::shared_ptr<asio::ssl::context> load_tls(const TlsFiles& files) {
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);

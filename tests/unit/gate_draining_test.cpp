@@ -12,7 +12,7 @@ struct Draining : GatePart {
   }
   void run_for(Duration time, bool must_close = false) {
     for (const Instant end = bench.now + time; bench.now < end; bench.now += 100ms) {
-      drain.tick(must_close, 100ms, bench.now);
+      drain.tick(must_close ? Instant::max() : Instant::min(), 100ms, bench.now);
       if (!drain.needs_census()) continue;
       drain.begin_census();
       drain.finish_census(bench.host.census());
@@ -74,7 +74,7 @@ TEST_F(Draining, ACensusThatBeganWhileAHandshakeCouldFinishIsNotFinal) {
   }
   drain.begin_census();
   EXPECT_EQ(phone.say("hello"), opened);
-  drain.tick(false, 100ms, bench.now + 1s);
+  drain.tick(Instant::min(), 100ms, bench.now + 1s);
   drain.finish_census({});
   EXPECT_FALSE(is_drained());
 }

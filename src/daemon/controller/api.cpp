@@ -209,6 +209,7 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   const std::optional<Token> token = holder(request);
   if (!token || !token->write) return respond(error_response(401, "token: it has just been withdrawn"));
   change.who = token->name;
+  change.expires = request.expires;
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome,
                                                                    const std::vector<Ipv4>& silent) {
     if (outcome.effect.ruling != Ruling::done) return refusal(outcome.effect);

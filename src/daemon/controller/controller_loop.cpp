@@ -15,6 +15,7 @@ ControllerLoop::ControllerLoop(const Controller::Options& options, UdpSocket soc
     : signed_with_path_(state_dir / "signed-with"),
       signed_with_(read_file(signed_with_path_, size_t{1} << 20).value_or(Bytes{})),
       controller_(options, now()),
+      recollection_(state_dir / "recollection", controller_),
       in_file_(settings_in(options.fleet)),
       socket_(std::move(socket)),
       metrics_("controller", options.address, options.keys),
@@ -103,6 +104,7 @@ void ControllerLoop::turn() {
   controller_.tick(time);
   notice_settings();
   note_signature();
+  recollection_.tend(time);
   if (time >= news_at_) {
     news_at_ = time + 1s;
     for (const std::string& line : controller_.take_news()) spdlog::info("{}", line);

@@ -8,6 +8,7 @@
 
 #include "control/controller.hpp"
 #include "daemon/controller/etcd_member.hpp"
+#include "daemon/controller/recollection_file.hpp"
 #include "daemon/metrics.hpp"
 #include "os/udp.hpp"
 #include "os/wait.hpp"
@@ -49,6 +50,7 @@ class ControllerLoop {
   std::filesystem::path signed_with_path_;
   Bytes signed_with_;  // As that file has it.
   Controller controller_;
+  RecollectionFile recollection_;
   std::optional<ServiceSettings> in_file_;
   uint64_t settings_changed_at_ = 0;
   UdpSocket socket_;

@@ -6,10 +6,7 @@ The control goes by `drain` and `undrain`.
 import time
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Fleet
-
-pytestmark = known_issue("Misleading tools")
 
 
 @CASES

@@ -8,10 +8,7 @@ import threading
 import time
 from contextlib import suppress
 
-from known import known_issue
 from operator_kit import CASES, Plane
-
-pytestmark = known_issue("Drains")
 
 
 def copy(source, target, mended=None):

@@ -3,10 +3,7 @@
 """
 
 import pytest
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones, served
-
-pytestmark = known_issue("Health")
 
 
 @CASES

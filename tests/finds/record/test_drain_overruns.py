@@ -8,7 +8,6 @@ import pytest
 
 from conftest import eventually
 from record_kit import TRIGGER, small_fleet  # noqa: F401
-from known import known_issue
 
 
 def held(wire, phones):
@@ -46,7 +45,6 @@ def test_a_drain_waits_for_a_quorum_and_then_ends(small_fleet, phones, trigger):
     check_ended(small_fleet, phones, deadline, 15)
 
 
-@known_issue("Drains")
 @TRIGGER
 def test_a_drain_ends_on_time_though_every_node_restarts(small_fleet, phones, trigger):  # noqa: F811
     deadline = drain(small_fleet, "drain", 25)

@@ -7,10 +7,7 @@ import signal
 import time
 from pathlib import Path
 
-from known import known_issue
 from record_kit import TRIGGER, many_phones, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Drains")
 
 RST = 4
 TRIES = 4  # The pause may fall between two batches.

@@ -4,10 +4,7 @@ trying. Meanwhile an operator drains the same backend with 12 s. The script's re
 
 import time
 
-from known import known_issue
 from record_kit import TRIGGER, change, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Drains")
 
 DEADLINE_S = 12
 

@@ -1,0 +1,20 @@
+// What a controller knows of the fleet that no node may be able to tell it again after a restart. It keeps this on its
+// own disk. Without it a drain ends late, and a lost port or a balancer that is cut off goes unnoticed.
+#pragma once
+
+#include "fleet/messages.hpp"
+
+namespace hover {
+
+struct Recollection {
+  struct Gate {
+    Ipv4 address;
+    DrainAge drain;
+    std::vector<Door> served;
+  };
+
+  std::vector<Gate> gates;
+  std::vector<Ipv4> balancers;  // The listed ones that any controller has ever heard.
+};
+
+}  // namespace hover

@@ -1,0 +1,74 @@
+#include "daemon/controller/recollection_file.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "os/files.hpp"
+#include "os/wait.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Duration write_interval = 1s;
+constexpr size_t max_file_size = size_t{2} << 20;
+
+struct Snapshot {
+  uint64_t boot = 0;
+  uint64_t clock_ms = 0;  // That boot's, when the ages were taken.
+  Recollection recollection;
+};
+
+// A damaged age could cut a drain short.
+struct Stored {
+  Digest checksum{};
+  Tail snapshot;
+};
+
+std::optional<Snapshot> read_snapshot(const std::filesystem::path& path) {
+  try {
+    const std::optional<Bytes> bytes = read_file(path, max_file_size);
+    if (!bytes) return std::nullopt;
+    const auto stored = decode<Stored>(*bytes);
+    if (!stored || digest(stored->snapshot.bytes) != stored->checksum) throw Error("{} is damaged", path.string());
+    return decode<Snapshot>(stored->snapshot.bytes);
+  } catch (const Error& error) {
+    spdlog::warn("starting without what it last knew of the fleet: {}", error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+RecollectionFile::RecollectionFile(std::filesystem::path path, Controller& controller)
+    : path_(std::move(path)), controller_(controller) {
+  std::optional<Snapshot> snapshot = read_snapshot(path_);
+  if (!snapshot) return;
+  // How long the host was down is not known, so it counts for nothing.
+  const Instant taken = snapshot->boot == boot_id() ? Instant(snapshot->clock_ms * 1ms) : Instant::max();
+  controller_.recall(std::move(snapshot->recollection), std::min(taken, now()));
+}
+
+void RecollectionFile::tend(Instant now) {
+  if (now < due_at_ || writing_ || !controller_.set()) return;
+  due_at_ = now + write_interval;
+  Recollection recollection = controller_.recollect(now);
+  if (const Bytes bytes = encode(recollection); std::exchange(written_, bytes) == bytes && !failed_) return;
+  const auto clock_ms = static_cast<uint64_t>(now.time_since_epoch() / 1ms + 1);  // Rounded up.
+  writing_ = true;
+  boost::asio::post(thread_, [this, snapshot = encode(Snapshot{boot_id(), clock_ms, std::move(recollection)})] {
+    write(encode(Stored{digest(snapshot), {snapshot}}));
+  });
+}
+
+void RecollectionFile::write(const Bytes& bytes) {
+  try {
+    replace_file(path_, bytes);
+    failed_ = false;
+  } catch (const Error& error) {
+    if (!failed_.exchange(true)) spdlog::warn("{}", error.what());
+  }
+  writing_ = false;
+}
+
+}  // namespace hover
