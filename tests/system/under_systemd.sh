@@ -163,7 +163,7 @@ exercise() {
   [ "$(ip netns exec gate sysctl -n net.mptcp.enabled)" = 0 ]
   ip netns exec gate hover doctor --address 10.1.0.1 | grep '^ok *filters'
 
-  eventually hover backend drain 10.1.0.1 --deadline-s 1
+  eventually hover backend drain 10.1.0.1 --deadline-s 1 --force
   hear_the_end
   echo "a drain's deadline closed the connections"
 
