@@ -21,21 +21,25 @@ void LoadChecker::sends(const Datagram& datagram, Instant now) {
   Reader(datagram.bytes).read(envelope);
   const bool relayed = envelope.from != balancer_;
   if (relayed) ++tally_["messages relayed"];
-  if (envelope.type == message_type<Poll> || envelope.type == message_type<PollAnswer>) count_poll(now);
+  if (envelope.type == message_type<Poll> || envelope.type == message_type<PollAnswer>) count_poll(relayed, now);
   if (envelope.type == message_type<Lookup> && !relayed) {
     count_question(envelope.to, std::get<Lookup>(peek(datagram.bytes).value().message));
   }
 }
 
-void LoadChecker::count_poll(Instant now) {
-  polls_.push_back(now);
-  while (polls_.front() <= now - window) polls_.pop_front();
+void LoadChecker::count_poll(bool relayed, Instant now) {
+  (relayed ? relays_ : polls_).push_back(now);
+  for (std::deque<Instant>* sent : {&polls_, &relays_}) {
+    while (!sent->empty() && sent->front() <= now - window) sent->pop_front();
+  }
   while (!members_.empty() && members_.front().until <= now - window) members_.pop_front();
   const size_t members = members_.empty() ? 0 : std::ranges::max(members_, {}, &Members::count).count;
   const size_t quiet = std::max<size_t>(members, 1) * (window / quiet_interval);
-  if (polls_.size() <= 2 * quiet) return;
+  // One whose own polls are at their quiet rate has no trouble, and may be its peers' only way to the gates.
+  const bool is_calm = polls_.size() <= quiet + quiet / 20;
+  if (is_calm || polls_.size() + relays_.size() <= 2 * quiet) return;
   throw Violation(Violation::budget, "{} sent {} polls and relays in 5 s, and sends {} when all is quiet", balancer_,
-                  polls_.size(), quiet);
+                  polls_.size() + relays_.size(), quiet);
 }
 
 void LoadChecker::count_question(Ipv4 gate, const Lookup& lookup) {

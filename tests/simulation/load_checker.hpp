@@ -23,13 +23,14 @@ class LoadChecker {
     Instant until;
   };
 
-  void count_poll(Instant now);
+  void count_poll(bool relayed, Instant now);
   void count_question(Ipv4 gate, const Lookup& lookup);
 
   Ipv4 balancer_;
   Tally& tally_;
   std::deque<Members> members_;
   std::deque<Instant> polls_;
+  std::deque<Instant> relays_;
   std::map<uint64_t, uint64_t> lookups_;           // Their numbers, by serial.
   std::map<std::pair<uint64_t, Ipv4>, int> asks_;  // By lookup and gate.
 };
