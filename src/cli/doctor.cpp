@@ -284,7 +284,21 @@ class Doctor {
     return std::move(*metrics);
   }
 
-  std::string process() const { return own_metrics(), "it is running"; }
+  std::string process() const {
+    const std::string metrics = own_metrics();
+    if (keys_ && !runs_on(metrics, *keys_)) {
+      throw Error("it has not loaded the keys in node.toml. Run: systemctl reload windhover-{}", patient_.role);
+    }
+    return "it is running";
+  }
+
+  static bool runs_on(const std::string& metrics, const NodeKeys& keys) {
+    std::vector<std::string> accepted;
+    boost::find_all(accepted, metrics, R"(use="accepts")");
+    const auto accepts = [&](const ControlKey& key) { return shows_key(metrics, "accepts", fingerprint(key)); };
+    return shows_key(metrics, "signs", fingerprint(keys.control.front())) && accepted.size() == keys.control.size() &&
+           std::ranges::all_of(keys.control, accepts);
+  }
 
   // A port on which nothing listens is left to other backends, as long as this one serves some other.
   std::string server() const {

@@ -8,10 +8,7 @@ import time
 import hosts
 from conftest import eventually
 from hosts import BACKENDS, BALANCERS, CONTROLLERS, NEW_FLEET
-from known import known_issue
 from operator_kit import CASES
-
-pytestmark = known_issue("Misleading tools")
 site = hosts.site
 
 NODES = {"controller": CONTROLLERS, "balancer": BALANCERS, "gate": BACKENDS}
