@@ -30,10 +30,10 @@ def test_an_acknowledged_request_outlasts_a_returning_balancer(tmp_path, op, opp
 
         if not trigger:
             plane.change("weight", [other], weight=2)
-        said = plane.hover("backend", op, target)
+        said = plane.change(op, [target])  # The command would exit 1, since the balancer has not confirmed a drain.
         plane.start_balancers()
         eventually(lambda: plane.read("/v1/status")["balancers"][0]["up"])
         time.sleep(3)
 
         found = plane.members()[target]["state"]
-        assert found == state, f"BROKEN: it is {found} after `hover backend {op}` said: {said}"
+        assert found == state, f"BROKEN: it is {found} after `{op}` was answered with {said}"
