@@ -1,0 +1,8 @@
+# A second upgrade brings back the former address and deadline
+
+- **Found by:** A model tester. [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) names it as not covered, but the manual does not.
+- **Promise:** K6.
+- **How it showed:** A fleet went back to 0.3.0, where `fleet.toml` moved it from 192.0.2.1 to 192.0.2.77 and raised its deadline to an hour. After the next upgrade the set had 192.0.2.1 and 600 s. Upgraded balancers and gates go by the set, so they would stop serving the address that phones call; that part was not run.
+- **Cause:** The first visit's settings stay in the set, and `note_file_settings` takes over only the ports and families that the file has gained.
+- **Fix:** None yet. It could take over whatever has changed in the file. Or the manual could say to check `hover settings` once the controllers are upgraded again, before any balancer.
+- **Test:** `tests/finds/operator/test_second_upgrade_moves_the_service.py`.
