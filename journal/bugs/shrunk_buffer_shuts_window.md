@@ -1,0 +1,8 @@
+# A spliced phone stops sending once its server has shrunk its buffer
+
+- **Found by:** A model tester, on 0.5.0 before its release.
+- **Promise:** C1, C10.
+- **How it showed:** A backend had a firewall and Linux 6.12's default `tcp_rmem`. Its server set `SO_RCVBUF` to 1,024 after `accept`, and all 4 phones that then uploaded 80 kB hung. Callers that passed the same firewall but no gate were served. With 2,048, 200 kB took about 40 s, against 0.3 s with no gate.
+- **Cause:** `Splice::window_for_phone` (`src/packet/splice.hpp`) rounds a window of under 1,024 bytes down to nothing, unless the host's first window was small too. This one's was not, and no later one reaches 1,024.
+- **Test:** `tests/finds/clients/test_shrunk_buffer_shuts_window.py`.
+- **Status:** Open. See [rounded_window_deadlocks.md](rounded_window_deadlocks.md) for why it is not always rounded up.
