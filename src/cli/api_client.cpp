@@ -60,12 +60,16 @@ Attempt attempt(const ApiAccess& access, std::size_t controller, const HttpReque
 // Attempts in flight. Each has a thread that shares the race, so that the caller can leave the slow ones behind.
 class Race : public std::enable_shared_from_this<Race> {
  public:
-  Race(ApiAccess access, HttpRequest request) : access_(std::move(access)), request_(std::move(request)) {}
+  Race(ApiAccess access, ApiClient::Compose compose, Instant expires)
+      : access_(std::move(access)), compose_(std::move(compose)), expires_(expires) {}
 
   void start(std::size_t controller, Duration delay) {
     std::thread([race = shared_from_this(), controller, delay] {
       std::this_thread::sleep_for(delay);
-      Attempt result = attempt(race->access_, controller, race->request_);
+      HttpRequest request = race->compose_();
+      request.token = race->access_.token;
+      request.expires = race->expires_;
+      Attempt result = attempt(race->access_, controller, request);
       const std::scoped_lock lock(race->mutex_);
       race->finished_.push_back(std::move(result));
       race->news_.notify_one();
@@ -82,7 +86,8 @@ class Race : public std::enable_shared_from_this<Race> {
 
  private:
   const ApiAccess access_;
-  const HttpRequest request_;
+  const ApiClient::Compose compose_;
+  const Instant expires_;
   std::mutex mutex_;
   std::condition_variable news_;
   std::deque<Attempt> finished_;
@@ -98,6 +103,10 @@ HttpFailure unanswered(const ApiAccess& access, const HttpRequest& request, cons
                      request.method == "GET" ? "nothing has changed. Start them, or run `hover doctor` on each"
                                              : "the change may have been committed, and it is safe to run this again",
                      text);
+}
+
+ApiClient::Compose always(HttpRequest request) {
+  return [request = std::move(request)] { return request; };
 }
 
 std::optional<std::string> environment(const char* name) {
@@ -145,10 +154,9 @@ ApiAccess find_api(const std::filesystem::path& config_path) {
   return access;
 }
 
-json::object ApiClient::call(HttpRequest request, Duration head_start, Duration stale_patience) {
-  request.token = access_.token;
-  Instant deadline = request.expires = now() + patience;
-  const auto race = std::make_shared<Race>(access_, request);
+json::object ApiClient::call(const Compose& compose, Duration head_start, Duration stale_patience) {
+  Instant deadline = now() + patience;
+  const auto race = std::make_shared<Race>(access_, compose, deadline);
   const std::size_t count = access_.controllers.size();
   std::vector<std::string> errors(count, "no answer");
   std::set<std::size_t> tried;
@@ -172,31 +180,35 @@ json::object ApiClient::call(HttpRequest request, Duration head_start, Duration 
     tried.insert(result->controller);
     if (fallback && tried.size() == count) deadline = std::min(deadline, now() + 2 * read_head_start);
   }
-  if (!fallback) throw unanswered(access_, request, errors);
+  if (!fallback) throw unanswered(access_, compose(), errors);
   preferred_ = fallback->controller;
   return std::move(fallback->body);
 }
 
 json::object ApiClient::get(std::string path, std::map<std::string, std::string> query) {
-  return call({.path = std::move(path), .query = std::move(query)}, read_head_start, quorum_head_start);
+  return call(always({.path = std::move(path), .query = std::move(query)}), read_head_start, quorum_head_start);
 }
 
 json::object ApiClient::get_newest(std::string path) {
-  return call({.path = std::move(path)}, read_head_start, patience);
+  return call(always({.path = std::move(path)}), read_head_start, patience);
 }
 
 // A read finds one quickly, so that the write after it usually goes to just one.
 void ApiClient::find_working_controller() { (void)get("/v1/status", {{"backends", "false"}}); }
 
 json::object ApiClient::post(std::string path, std::string body) {
-  return call({.method = "POST", .path = std::move(path), .body = std::move(body)}, write_head_start);
+  return call(always({.method = "POST", .path = std::move(path), .body = std::move(body)}), write_head_start);
 }
 
 json::object ApiClient::change(json::object request, Instant first_sent) {
   find_working_controller();
   request.emplace("request_id", fmt::format("{:016x}{:016x}", random_seed(), random_seed()));
-  request["waited_ms"] = (now() - first_sent) / 1ms;
-  return call({.method = "POST", .path = "/v1/changes", .body = json::serialize(request)}, write_head_start);
+  const auto compose = [request = std::move(request), first_sent] {
+    json::object body = request;
+    body["waited_ms"] = (now() - first_sent) / 1ms;
+    return HttpRequest{.method = "POST", .path = "/v1/changes", .body = json::serialize(body)};
+  };
+  return call(compose, write_head_start);
 }
 
 }  // namespace hover

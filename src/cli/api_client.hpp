@@ -33,6 +33,9 @@ struct ApiAccess {
 // not waited for. Throws the API's message if the request is refused, and HttpFailure if nobody answers.
 class ApiClient {
  public:
+  // Makes the request afresh for each attempt, on any thread.
+  using Compose = std::function<HttpRequest()>;
+
   explicit ApiClient(ApiAccess access) : access_(std::move(access)) {}
 
   [[nodiscard]] boost::json::object get(std::string path, std::map<std::string, std::string> query = {});
@@ -48,7 +51,7 @@ class ApiClient {
 
  private:
   void find_working_controller();
-  boost::json::object call(HttpRequest request, Duration head_start, Duration stale_patience = {});
+  boost::json::object call(const Compose& compose, Duration head_start, Duration stale_patience = {});
 
   ApiAccess access_;
   std::size_t preferred_ = 0;

@@ -34,6 +34,24 @@ void check_in_force(const json::object& outcome) {
       names(outcome.at("unconfirmed")), names(*behind));
 }
 
+// Brings an outcome up to date, once the controllers may have given up the gates that are still `unconfirmed`.
+void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, json::object& outcome) {
+  if (!outcome.contains("balancers_behind") || outcome.at("balancers_behind").as_array().empty()) return;
+  const auto strike = [&](const char* list, const auto& is_done) {
+    json::array& names = outcome.at(list).as_array();
+    names.erase(std::remove_if(names.begin(), names.end(), is_done), names.end());
+  };
+  const auto counter = [](const json::value& of) { return of.at("version").at("counter").to_number<uint64_t>(); };
+  const json::object status = api.get("/v1/status", {{"backends", "false"}});
+  strike("unconfirmed", [&](const json::value& gate) { return !unconfirmed.contains(std::string(gate.as_string())); });
+  strike("balancers_behind", [&](const json::value& address) {
+    return outcome.at("unconfirmed").as_array().empty() ||
+           std::ranges::any_of(status.at("balancers").as_array(), [&](const json::value& balancer) {
+             return balancer.at("address") == address && counter(balancer) >= counter(outcome);
+           });
+  });
+}
+
 json::object make_change(ApiClient& api, const std::string& op, const ChangeFlags& flags) {
   std::set<std::string> addresses;
   for (const Ipv4 address : node_addresses("ADDRESS", flags.backends)) addresses.insert(to_string(address));
@@ -43,14 +61,13 @@ json::object make_change(ApiClient& api, const std::string& op, const ChangeFlag
   if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
   if (flags.force) request["force"] = true;
   json::object outcome = api.change(std::move(request));
-  // A backend that is removed by force has gone from the list at once, so there is no confirmation to wait for.
-  if (!flags.wait || (op == "remove" && flags.force)) check_in_force(outcome);
-  if (!flags.wait || flags.dry_run) return outcome;
-  if (op == "add" || op == "undrain") {
+  if (flags.dry_run) return outcome;
+  if (flags.wait && (op == "add" || op == "undrain")) {
     wait_until_serving(api, addresses, flags.timeout_s * 1s);
-  } else {
-    wait_until_empty(api, addresses);
+  } else if (flags.wait) {
+    strike_confirmed(api, wait_until_empty(api, addresses), outcome);
   }
+  check_in_force(outcome);
   return outcome;
 }
 

@@ -22,7 +22,8 @@ struct Remainder {
   size_t silent = 0;
   uint64_t connections = 0;
   uint64_t handshakes = 0;
-  size_t unconfirmed = 0;
+  std::set<std::string> unconfirmed;
+  std::set<std::string> confirmed;
   std::optional<uint64_t> deadline_s;
 
   [[nodiscard]] std::string text() const {
@@ -30,7 +31,7 @@ struct Remainder {
         fmt::format("Connections left: {}, on {} backend{}", connections, backends, backends == 1 ? "" : "s");
     if (silent > 0) line += fmt::format(" ({} not answering)", silent);
     if (handshakes > 0) line += fmt::format("; unanswered handshakes, which may be real phones': {}", handshakes);
-    if (unconfirmed > 0) line += fmt::format("; gates yet to confirm the drain: {}", unconfirmed);
+    if (!unconfirmed.empty()) line += fmt::format("; gates yet to confirm the drain: {}", unconfirmed.size());
     if (deadline_s) line += *deadline_s > 0 ? fmt::format("; deadline in {} s", *deadline_s) : "; past the deadline";
     return line;
   }
@@ -42,12 +43,12 @@ Remainder remainder_of(const boost::json::object& listing, const std::set<std::s
     const std::string address(backend.at("address").as_string());
     if (!wanted.contains(address)) continue;
     if (backend.at("state") == "active") throw Error("{} has been made active again; see `hover log`", address);
+    (backend.at("drain_left_s").is_null() ? left.unconfirmed : left.confirmed).insert(address);
     if (backend.at("state") == "draining" && backend.at("drained") == true) continue;
     ++left.backends;
     if (backend.at("health") == "silent") ++left.silent;
     if (const auto& held = backend.at("connections"); !held.is_null()) left.connections += held.to_number<uint64_t>();
     if (const auto& held = backend.at("handshakes"); !held.is_null()) left.handshakes += held.to_number<uint64_t>();
-    if (backend.at("drain_left_s").is_null()) ++left.unconfirmed;
     if (const auto& seconds = backend.at("drain_left_s"); !seconds.is_null()) {
       left.deadline_s = std::max(left.deadline_s.value_or(0), seconds.to_number<uint64_t>());
     }
@@ -114,11 +115,13 @@ void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, D
   }
 }
 
-void wait_until_empty(ApiClient& api, const std::set<std::string>& backends) {
+std::set<std::string> wait_until_empty(ApiClient& api, const std::set<std::string>& backends) {
+  std::set<std::string> unconfirmed = backends;
   Instant heard = now();
   Instant next_report = now();
   for (;; std::this_thread::sleep_for(poll_interval)) {
     const std::optional<Remainder> left = ask(api, backends);
+    if (left) std::erase_if(unconfirmed, [&](const std::string& address) { return left->confirmed.contains(address); });
     if (left && left->backends == 0) break;
     if (left && left->silent < left->backends) heard = now();
     if (now() - heard > longest_silence) {
@@ -131,6 +134,7 @@ void wait_until_empty(ApiClient& api, const std::set<std::string>& backends) {
     }
   }
   std::cerr << "Connections left: 0\n";
+  return unconfirmed;
 }
 
 }  // namespace hover

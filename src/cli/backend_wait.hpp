@@ -9,7 +9,8 @@ namespace hover {
 
 // Returns once each backend is drained, or has left the set if it is leaving. Shows on stderr what is left.
 // Throws if one is made active again, or if for a long time nothing is heard of any that remain.
-void wait_until_empty(ApiClient& api, const std::set<std::string>& backends);
+// Returns those whose gate it never saw confirm the drain.
+std::set<std::string> wait_until_empty(ApiClient& api, const std::set<std::string>& backends);
 
 // Returns once each backend serves. Throws, with the reason, if one does not after `timeout`.
 void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, Duration timeout);

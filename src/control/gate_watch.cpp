@@ -199,7 +199,9 @@ bool GateWatch::unconfirmed(Ipv4 address) const {
   if (gate == nullptr) return false;
   if (gate->backend.state == BackendState::active || gate->backend.state == BackendState::removed) return false;
   if (gate->backend.is_member()) return !gate->drain_confirmed();
-  return !gate->status || gate->status->accepting;
+  if (!gate->status || gate->status->accepting) return true;
+  // A gate that last refused only because it was unwell may have recovered.
+  return gate->status->drain.drain == 0 && gate->status->applied < gate->backend.changed_at;
 }
 
 // A word answers a question from before the quorum's read, and is good for `word_life` from the asking.
