@@ -7,9 +7,6 @@
 namespace hover {
 namespace {
 
-// Drains are named by counters and gates compare bare ones, so those that a lost store gave out are skipped.
-constexpr uint64_t counters_missed = 1'000'000;
-
 Digest content_of(const Change& change) {
   Bytes bytes;
   Writer writer(bytes);
@@ -32,104 +29,51 @@ Digest content_of(const Change& change) {
   return digest(bytes);
 }
 
+// All the controllers report these, and a repeat does no harm.
+bool is_routine(const Change& change) { return change.op == Op::finish || change.op == Op::crashed; }
+
 template <typename Versioned>
 std::pair<uint64_t, uint64_t> age_of(const Versioned& value) {
   return {value.epoch, value.counter};
 }
 
-// Of the changes of settings from the counter `since` on.
-std::vector<Effect> settings_effects(const auto& log, uint64_t since) {
-  std::vector<Effect> effects;
+// Releases before 0.5.0 do not date a switch of stamps, so the log does, or else the last change of any setting.
+// None of them skips counters: a set that has was given its note then, if it needed one.
+uint64_t switched_at(const BackendSet& set, bool is_noted, const auto& log) {
+  uint64_t unlogged = log.empty() || log.size() >= Ledger::max_log ? set.counter : 0;
+  uint64_t logged = 0;
+  Footing footing;
   for (const LogEntry& entry : log) {
-    if (entry.op == Op::stamps && entry.counter >= since && entry.effect.ruling == Ruling::done)
-      effects.push_back(entry.effect);
+    footing = footing_after(footing, entry);
+    if (is_adoption(entry)) unlogged = entry.counter;
+    const Effect& effect = entry.effect;
+    const bool switched = entry.op == Op::stamps && effect.stamps_before != effect.stamps_after;
+    if (switched && effect.stamps_after == set.settings.stamps && (!is_noted || entry.epoch == set.epoch))
+      logged = entry.counter;
   }
-  return effects;
+  if (is_noted) return logged;
+  if (!log.empty() && footing.loss == StoreLoss::none) unlogged = std::min(unlogged, footing.own_since - 1);
+  unlogged = set.settings.changed_at < counters_missed ? std::min(unlogged, set.settings.changed_at) : 0;
+  const uint64_t date = std::max(logged, unlogged);
+  return date > 1 ? date : set.settings.stamps ? 0 : 1;
 }
 
-bool alters_settings(const Effect& effect) {
-  return effect.stamps_before != effect.stamps_after || !effect.reason.empty();
+History history_of(Roster roster, const auto& log) {
+  Dates dates = dates_in(roster.set);
+  const uint64_t switched = switched_at(roster.set, dates.contains(subject::stamps), log);
+  if (switched > date_of(dates, subject::stamps)) dates[subject::stamps] = switched;
+  return {std::move(roster), std::move(dates)};
 }
 
-bool is_restore(const LogEntry& entry) { return entry.op == Op::restore && entry.effect.ruling == Ruling::done; }
-
-// Where the store's history left that of a backup that is no newer.
-struct Parting {
-  uint64_t shared = 0;                       // The store has had all of the backup's changes up to this counter.
-  uint64_t opened = 0;                       // Its own begin at this one.
-  absl::flat_hash_set<uint64_t> recoveries;  // The counters since at which it only took changes from backups.
-  std::vector<Effect> settings;              // Of its own requests for settings.
-
-  void note(const LogEntry& own) {
-    if (own.op == Op::stamps) settings.push_back(own.effect);
-    if (own.effect.count == 0) return;
-    if (own.op == Op::restore && own.effect.source == Source::store) {
-      recoveries.insert(own.counter);
-    } else {
-      recoveries.erase(own.counter);
-    }
-  }
-};
-
-// The counter at which `fork` left the epoch before. Releases before 0.5.0 skipped none.
-uint64_t counter_before(const LogEntry& fork, const std::deque<LogEntry>& log) {
-  const auto left = std::ranges::find_if(
-      log, [&](const LogEntry& entry) { return footing_in(entry) && entry.force && entry.epoch + 1 == fork.epoch; });
-  return left != log.end() ? left->counter : fork.counter - 1;
-}
-
-// A request that is in both logs was made here, or came with an earlier restore.
+// The last request of this epoch that the backup has seen too.
 uint64_t last_in_common(const Ledger& ledger, const Record& backup) {
   uint64_t counter = 0;
   for (const LogEntry& entry : backup.log) {
     const LogEntry* known = footing_in(entry) ? nullptr : ledger.find(entry.request);
-    if (known != nullptr && entry.epoch == backup.epoch && age_of(*known) == age_of(entry))
+    if (known != nullptr && entry.epoch == ledger.roster().set.epoch && age_of(*known) == age_of(entry))
       counter = std::max(counter, entry.counter);
   }
   return counter;
-}
-
-Parting parting_of(const Ledger& ledger, const Record& backup) {
-  const auto& log = ledger.log();
-  absl::flat_hash_set<Digest> theirs;
-  for (const LogEntry& entry : backup.log) theirs.insert(entry.request);
-
-  // A store that was founded afresh shares nothing with the backup, until it takes a set from elsewhere.
-  const auto founding = std::ranges::find_if(log, [&](const LogEntry& entry) {
-    return is_restore(entry) && entry.counter == 1 && !theirs.contains(entry.request);
-  });
-  const auto adoption = std::find_if(founding, log.end(), [](const LogEntry& entry) {
-    return is_restore(entry) && entry.effect.source != Source::store;
-  });
-  const bool refounded = founding != log.end();
-  const auto is_later = [&](const LogEntry& entry) { return is_restore(entry) && entry.epoch > backup.epoch; };
-  auto fork = std::find_if(refounded ? adoption : log.begin(), log.end(), is_later);
-  if (refounded && adoption == log.end()) fork = founding;
-  if (fork == log.end()) return {.shared = backup.counter};
-
-  Parting parting{std::max(counter_before(*fork, log), last_in_common(ledger, backup)), fork->counter};
-  const auto is_own = [&](const LogEntry& entry) {
-    return entry.effect.ruling == Ruling::done && !theirs.contains(entry.request) &&
-           (refounded || entry.epoch >= fork->epoch);
-  };
-  for (const LogEntry& entry : log) {
-    if (is_own(entry)) parting.note(entry);
-  }
-  return parting;
-}
-
-std::optional<std::string> first_conflict(Roster roster, const std::vector<Change>& changes) {
-  const uint64_t counter = roster.set.counter + 1;
-  for (const Change& change : changes) {
-    Effect effect = apply_change(roster, change, counter);
-    if (effect.ruling == Ruling::conflict) return std::move(effect.reason);
-  }
-  return std::nullopt;
-}
-
-std::vector<Change> joined(std::vector<Change> first, const std::vector<Change>& second) {
-  first.insert(first.end(), second.begin(), second.end());
-  return first;
 }
 
 // The signed set does not say which members have crashed, so that is kept from `known` where it still fits.
@@ -173,11 +117,8 @@ Outcome Batch::add(const Change& change) {
   if (footing_.loss != StoreLoss::none && change.op != Op::restore && would_succeed(change)) {
     open_epoch(change.request_id + "/epoch");
   }
-  Effect effect = change.op == Op::restore ? restore(change) : apply_change(roster_, change, counter_);
-  // All the controllers report these, and a repeat does no harm.
-  const bool routine = change.op == Op::finish || change.op == Op::crashed;
-  if (!routine && effect.ruling == Ruling::done) confirm_targets(change);
-  if (!routine || effect.count > 0) {
+  Effect effect = change.op == Op::restore ? restore(change) : edit(change);
+  if (!is_routine(change) || effect.count > 0) {
     std::tie(entry.epoch, entry.counter) = age_of(roster_.set);
     entry.effect = effect;
     entry.effect.changed.resize(std::min<size_t>(effect.count, LogEntry::max_differences));
@@ -221,122 +162,84 @@ bool Batch::is_stranger(const Record& backup) const {
   });
 }
 
-// What the store has acknowledged and a newer set knows nothing of. If the store has lost nothing, that is all that it
-// has taken since it was cut off from that set. Otherwise the set may well be its own future, so it takes proof.
-std::vector<Change> Batch::changes_to_keep(const BackendSet& newer, Source source) const {
-  const BackendSet& ours = roster_.set;
-  const bool whole = footing_.loss == StoreLoss::none;
-  const auto is_unknown = [&](const Backend& entry) {
-    // The last record of a lone disk may never have been committed.
-    return (footing_.loss != StoreLoss::likely || entry.changed_at < ours.counter) && never_had(newer, entry);
-  };
-  uint64_t since = whole || std::ranges::any_of(ours.backends, is_unknown) ? footing_.blind_since : 0;
-  if (whole && since == 0 && source == Source::backup) {
-    for (const LogEntry& entry : ledger_.log()) {
-      if (is_restore(entry)) since = entry.counter;
-    }
+Effect Batch::edit(const Change& change) {
+  const bool names_settings = change.op == Op::settings || change.op == Op::stamps;
+  const BackendSet before = names_settings ? roster_.set : BackendSet{};
+  Effect effect = apply_change(roster_, change, counter_);
+  if (!is_routine(change) && effect.ruling == Ruling::done) {
+    date_request(roster_, before, change, footing_.own_since, counter_);
   }
-  if (since == 0) return changes_for(ours, is_unknown);
-  return joined(changes_for(ours, [&](const Backend& entry) { return entry.changed_at >= since; }),
-                settings_for(ours, settings_effects(ledger_.log(), since), {}));
+  return effect;
 }
 
-// What a backup holds that the store never had. Whatever the store has been asked since they parted is later.
-// Throws Error if that cannot be told.
-std::vector<Change> Batch::changes_to_recover(const Record& backup) const {
-  const BackendSet& ours = roster_.set;
-  const Parting parting = parting_of(ledger_, backup);
-  Roster theirs;
-  replay(backup, theirs);
-  const auto is_missing = [&](const Backend& entry) {
-    const Backend* known = ours.find(entry.address);
-    if (known == nullptr) {
-      // No address is forgotten until ids are used again.
-      return entry.is_member() && (ours.backends.size() < max_backends || entry.changed_at > parting.shared);
-    }
-    const bool asked = known->changed_at >= parting.opened && !parting.recoveries.contains(known->changed_at);
-    return entry.changed_at > parting.shared && !asked;
-  };
-  std::vector<Effect> done;
-  if (parting.shared < backup.counter) done = settings_effects(backup.log, parting.shared + 1);
-  std::vector<Change> changes =
-      joined(changes_for(theirs.set, is_missing), settings_for(theirs.set, done, parting.settings));
-
-  Roster trial = roster_;
-  for (const Change& change : changes) {
-    const Effect effect = apply_change(trial, change, counter_);
-    // The log does not say which setting such a request named.
-    if (effect.ruling == Ruling::done && alters_settings(effect) &&
-        !std::ranges::all_of(parting.settings, alters_settings)) {
-      throw Error(
-          "data: the backup would change {}, but a later request may have asked for the present value; change that "
-          "by hand, and back again if it is right now, then restore",
-          effect.reason.empty() ? "stamps" : effect.reason);
-    }
+// The newer set of the two gives the ids, since connections carry those.
+void Batch::Restoring::take(const History& theirs, Source from, uint64_t seen_by_them) {
+  const bool is_newer = age_of(theirs.roster.set) > age_of(ours.roster.set);
+  const std::optional<uint64_t> own = later_since(footing, ours, theirs, from);
+  const uint64_t since = own ? std::max(*own, seen_by_them + 1) : UINT64_MAX;
+  const bool they_seeded_first = seeded_at(ours.roster.set) >= since;
+  const bool overtakes = is_newer || std::ranges::any_of(theirs.dates, [&](const auto& one) {
+                           return one.second >= since && one.second > date_of(ours.dates, one.first);
+                         });
+  counter = std::max(counter, theirs.roster.set.counter + 1);
+  if (overtakes && std::ranges::any_of(ours.dates, [&](const auto& one) { return one.second >= since; })) {
+    put_last(since, theirs.roster.set.counter + counters_missed);
+  } else if (overtakes) {
+    footing = {StoreLoss::likely, is_newer ? 0 : footing.blind_since};
   }
-  return changes;
+
+  const uint64_t opening = counter + (footing.loss != StoreLoss::none ? counters_missed : 0);
+  Merged merged = is_newer ? merge(theirs, ours, false, opening) : merge(ours, theirs, they_seeded_first, opening);
+  ours = std::move(merged.history);
+  altered = altered || merged.altered;
+  if (!merged.left_out.empty()) left_out = std::move(merged.left_out);
+  if (is_newer) source = from;
 }
 
-// A request that finds a backend as it asks must still count as later than any backup from before this epoch.
-void Batch::confirm_targets(const Change& change) {
-  if (roster_.set.epoch < 2 || change.targets.empty()) return;
-  const auto opened_at = [](const auto& log) -> uint64_t {
-    const auto found = std::find_if(log.rbegin(), log.rend(), is_restore);
-    return found == log.rend() ? 0 : found->counter;
-  };
-  const uint64_t opened = restored_ ? opened_at(log_) : opened_at(ledger_.log());
-  absl::flat_hash_set<Ipv4> named;
-  for (const Target& target : change.targets) named.insert(target.address);
-  for (Backend& entry : roster_.set.backends) {
-    if (entry.changed_at > opened || is_note(entry) || !named.contains(entry.address)) continue;
-    entry.changed_at = roster_.set.counter = counter_;
-  }
+// Moves all dates from `since` on to `first` or beyond, and keeps their order.
+void Batch::Restoring::put_last(uint64_t since, uint64_t first) {
+  const uint64_t step = std::max(first, since) - since;
+  for (auto& [named, date] : ours.dates) date += date >= since ? step : 0;
+  if (footing.blind_since >= since) footing.blind_since += step;
+  footing.own_since = std::max(footing.own_since, since) + step;
+  counter = std::max(counter, ours.roster.set.counter + 1 + step);
+  altered = true;
 }
 
-// Going back to a backup's own set would cut off every backend added since, so the newest set wins wherever it is.
+// Going back to a backup's own set would cut off every backend added since, so whatever is on offer is merged.
 Effect Batch::restore(const Change& change) {
   const Record* backup = change.backup.get();
   if (backup != nullptr && !change.backup_is_ours && is_stranger(*backup)) {
     return {Ruling::conflict,
             "data: this backup does not name its fleet, and has no backend or change in common with this one"};
   }
-  Roster newest = roster_;
-  Source source = Source::store;
-  if (backup != nullptr && age_of(*backup) > age_of(newest.set)) {
-    newest = {};
-    replay(*backup, newest);
-    source = Source::backup;
-  }
-  if (fleet_ && age_of(fleet_->set) > age_of(newest.set)) {
-    newest = roster_from(fleet_->set, newest);
-    source = Source::fleet;
-  }
-
-  std::vector<Change> kept;
-  if (source != Source::store) {
-    kept = changes_to_keep(newest.set, source);
-  } else if (backup != nullptr) {
-    try {
-      kept = changes_to_recover(*backup);
-    } catch (const Error& error) {
-      return {Ruling::conflict, error.what()};
-    }
+  Restoring work{history_of(roster_, ledger_.log()), footing_, counter_};
+  if (fleet_ && age_of(fleet_->set) > age_of(roster_.set)) {
+    work.take(history_of(roster_from(fleet_->set, roster_), std::span<LogEntry>()), Source::fleet, 0);
   }
   if (backup != nullptr) {
-    if (const std::optional<std::string> reason = first_conflict(newest, kept)) {
-      return {Ruling::conflict, "data: the backup's changes and the controllers' do not fit together: " + *reason};
+    Roster theirs;
+    replay(*backup, theirs);
+    work.take(history_of(std::move(theirs), backup->log), Source::backup, last_in_common(ledger_, *backup));
+    if (!work.left_out.empty()) {
+      return {Ruling::conflict,
+              fmt::format("data: with the backup's changes there is no room for {}; remove some first", work.left_out)};
     }
     recover_log(*backup);
   }
-  const BackendSet before = std::exchange(roster_, std::move(newest)).set;
-  counter_ = std::max({counter_, roster_.set.counter + 1, fleet_ ? fleet_->set.counter + 1 : 0});
+  const BackendSet before = std::exchange(roster_, std::move(work.ours.roster)).set;
+  footing_ = work.footing;
+  counter_ = std::max(work.counter, fleet_ ? fleet_->set.counter + 1 : 0);
   restored_ = true;
-  if (source != Source::store) footing_ = {StoreLoss::likely};
-  if (!blind_ || change.force || !kept.empty() || roster_.set.epoch == 0) raise_epoch();
-  for (const Change& again : kept) apply_change(roster_, again, counter_);
+  if (!blind_ || change.force || work.altered || roster_.set.epoch == 0) {
+    raise_epoch();
+    write_dates(roster_, work.ours.dates);
+  }
 
   Effect effect = compare_sets(before, roster_.set);
-  effect.source = source;
+  effect.source = work.source;
+  if (!work.left_out.empty())
+    effect.reason += (effect.reason.empty() ? "no room for " : "; no room for ") + work.left_out;
   return effect;
 }
 
@@ -351,14 +254,11 @@ void Batch::recover_log(const Record& backup) {
 
 // Gates compare bare counters, so the counter rises across epochs too, and every gate is concerned.
 void Batch::raise_epoch() {
-  if (roster_.set.epoch > 0) {
-    log_.push_back(entry_for(footing_, roster_.set.epoch, roster_.set.counter));
-    log_.back().force = true;
-  }
-  if (blind_ && footing_.loss != StoreLoss::none) counter_ += counters_missed;
+  if (footing_.loss != StoreLoss::none) footing_.own_since = counter_ += counters_missed;
   ++roster_.set.epoch;
   roster_.set.counter = roster_.set.settings.changed_at = counter_;
-  footing_ = {.blind_since = !blind_ ? 0 : footing_.blind_since != 0 ? footing_.blind_since : counter_};
+  footing_.loss = StoreLoss::none;
+  footing_.blind_since = !blind_ ? 0 : footing_.blind_since != 0 ? footing_.blind_since : counter_;
 }
 
 StoreCall Batch::call() const {
@@ -373,8 +273,8 @@ StoreCall Batch::call() const {
                        age_of<LogEntry>);
   record.log.insert(record.log.end(), log_.begin(), log_.end());
   Footing logged = ledger_.footing();
-  for (const LogEntry& entry : record.log) logged = footing_in(entry).value_or(logged);
-  if (footing_ != logged || (whole && footing_ != Footing{})) {
+  for (const LogEntry& entry : record.log) logged = footing_after(logged, entry);
+  if (footing_ != logged || whole) {
     record.log.push_back(entry_for(footing_, roster_.set.epoch, roster_.set.counter));
   }
   if (record.log.size() > Ledger::max_log) record.log.erase(record.log.begin(), record.log.end() - Ledger::max_log);

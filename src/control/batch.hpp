@@ -19,7 +19,7 @@ class Batch {
   void open_epoch(const std::string& request_id);
 
   // Every listed balancer has been heard, and none holds a set that the store lacks.
-  void end_doubt() { footing_ = {}; }
+  void end_doubt() { footing_ = {.own_since = footing_.own_since}; }
 
   // Gives the set these settings, unless it has some. Nobody asked for that, so it is not logged.
   void seed(const ServiceSettings& first);
@@ -28,12 +28,24 @@ class Batch {
   [[nodiscard]] StoreCall call() const;
 
  private:
+  // A restore under way, which may yet be refused.
+  struct Restoring {
+    History ours;
+    Footing footing;
+    uint64_t counter = 0;
+    Source source = Source::store;  // Of the newest set.
+    bool altered = false;           // From that.
+    std::string left_out;
+
+    // `seen_by_them` is the counter of the store's last request that `theirs` is known to have had.
+    void take(const History& theirs, Source from, uint64_t seen_by_them);
+    void put_last(uint64_t since, uint64_t first);
+  };
+
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
   [[nodiscard]] bool would_succeed(const Change& change) const;
   [[nodiscard]] bool is_stranger(const Record& backup) const;
-  [[nodiscard]] std::vector<Change> changes_to_keep(const BackendSet& newer, Source source) const;
-  [[nodiscard]] std::vector<Change> changes_to_recover(const Record& backup) const;
-  void confirm_targets(const Change& change);
+  Effect edit(const Change& change);
   Effect restore(const Change& change);
   void recover_log(const Record& backup);
   void raise_epoch();

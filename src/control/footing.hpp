@@ -1,14 +1,16 @@
-// What the store knows of its own past: whether the fleet may hold a set that it has never seen.
+// What the store knows of its own past: whether the fleet may hold a set that it has never seen, and which of its own
+// requests are later than all in such a set, whatever the counters say.
 //
 // A new epoch overrules every such set. So while a listed balancer is silent none is opened until a change needs it,
-// and if a newer set turns up even later, the changes since are made again on top of that one (journal/refounding.md).
+// and a newer set that turns up even later is merged with the changes since (journal/refounding.md).
 #pragma once
 
-#include <functional>
-
-#include "control/roster.hpp"
+#include "control/merge.hpp"
 
 namespace hover {
+
+// An epoch that follows a loss skips this many counters, so that it dates nothing before what the lost store did.
+inline constexpr uint64_t counters_missed = 1'000'000;
 
 // Of changes, from the store. Anything but `none` ends before the next change is taken.
 enum class StoreLoss : uint8_t {
@@ -22,19 +24,15 @@ struct Footing {
   StoreLoss loss = StoreLoss::none;
   // The counter that opened an epoch without a word from every listed balancer. 0 once all have been heard.
   uint64_t blind_since = 0;
+  // The counter that opened the first epoch after the last loss. All that is dated from then on was asked of this
+  // store.
+  uint64_t own_since = 1;
 
   friend bool operator==(const Footing&, const Footing&) = default;
 };
 
-// Changes that give any roster those of this set's backends that `chosen` picks.
-[[nodiscard]] std::vector<Change> changes_for(const BackendSet& set, const std::function<bool(const Backend&)>& chosen);
-
-// Changes that give any roster those of this set's settings that the `done` effects altered and the `later` ones did
-// not.
-[[nodiscard]] std::vector<Change> settings_for(const BackendSet& set, std::span<const Effect> done,
-                                               std::span<const Effect> later);
-
-// Whether `newer` cannot have come from a set that had this entry.
-[[nodiscard]] bool never_had(const BackendSet& newer, const Backend& entry);
+// The date from which the store's requests are known to be later than all of `theirs`, if there is one.
+[[nodiscard]] std::optional<uint64_t> later_since(const Footing& footing, const History& ours, const History& theirs,
+                                                  Source source);
 
 }  // namespace hover

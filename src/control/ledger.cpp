@@ -18,6 +18,12 @@ bool well_ordered(const Record& record) {
   return true;
 }
 
+// As much of a footing as fits in place of a digest.
+struct Doubt {
+  StoreLoss loss = StoreLoss::none;
+  uint64_t blind_since = 0;
+};
+
 struct RecordStart {
   uint32_t format = 0;
   bool whole = false;
@@ -55,22 +61,33 @@ Record read_record(ByteView bytes) {
 }
 
 LogEntry entry_for(const Footing& footing, uint64_t epoch, uint64_t counter) {
-  LogEntry entry{.op = Op::finish, .epoch = epoch, .counter = counter};
-  std::ranges::copy(encode(footing), entry.content.begin());
+  LogEntry entry{.unix_seconds = footing.own_since, .op = Op::finish, .epoch = epoch, .counter = counter};
+  std::ranges::copy(encode(Doubt{footing.loss, footing.blind_since}), entry.content.begin());
   return entry;
 }
 
 std::optional<Footing> footing_in(const LogEntry& entry) {
   if (entry.request != Digest{}) return std::nullopt;
-  Footing footing;
-  Reader(entry.content).read(footing);
-  return footing;
+  Doubt doubt;
+  Reader(entry.content).read(doubt);
+  return Footing{doubt.loss, doubt.blind_since, entry.unix_seconds};
+}
+
+bool is_adoption(const LogEntry& entry) {
+  return entry.op == Op::restore && entry.effect.ruling == Ruling::done && entry.effect.source != Source::store;
+}
+
+Footing footing_after(Footing footing, const LogEntry& entry) {
+  if (is_adoption(entry)) footing.own_since = entry.counter;
+  Footing noted = footing_in(entry).value_or(footing);
+  if (noted.own_since == 0) noted.own_since = std::max(footing.own_since, noted.blind_since);
+  return noted;
 }
 
 Bytes recovered(ByteView whole, StoreLoss loss) {
   Record record = read_record(whole);
   Footing footing;
-  for (const LogEntry& entry : record.log) footing = footing_in(entry).value_or(footing);
+  for (const LogEntry& entry : record.log) footing = footing_after(footing, entry);
   footing.loss = std::max(footing.loss, loss);
   record.log.push_back(entry_for(footing, record.epoch, record.counter));
   return encode(record);
@@ -90,15 +107,7 @@ void replay(const Record& record, Roster& roster) {
   roster.set.epoch = record.epoch;
   roster.set.counter = record.counter;
   roster.set.settings = record.settings;
-  for (const auto& [backend, crashed] : record.entries) {
-    const size_t index = index_of(backend.id);
-    if (index >= roster.crashed.size()) {
-      roster.set.backends.resize(index + 1);
-      roster.crashed.resize(index + 1);
-    }
-    roster.set.backends[index] = backend;
-    roster.crashed[index] = crashed;
-  }
+  for (const auto& [backend, crashed] : record.entries) put_entry(roster, backend, crashed);
 }
 
 bool Ledger::append(ByteView bytes) {
@@ -114,7 +123,7 @@ bool Ledger::append(ByteView bytes) {
   head_ = {record.follows.sequence + 1, digest(bytes)};
   replay(record, roster_);
   for (LogEntry& entry : record.log) {
-    footing_ = footing_in(entry).value_or(footing_);
+    footing_ = footing_after(footing_, entry);
     const LogEntry& kept = log_.emplace_back(std::move(entry));
     requests_[kept.request] = &kept;
     if (log_.size() <= max_log) continue;

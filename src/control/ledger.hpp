@@ -26,9 +26,13 @@ struct LogEntry {
 };
 
 // A footing is stored as an entry that belongs to no request and alters nothing, which older releases keep and never
-// show. One with `force` also gives the version at which an epoch was left.
+// show.
 [[nodiscard]] LogEntry entry_for(const Footing& footing, uint64_t epoch, uint64_t counter);
 [[nodiscard]] std::optional<Footing> footing_in(const LogEntry& entry);
+// Whether the store took its set from a backup or a balancer.
+[[nodiscard]] bool is_adoption(const LogEntry& entry);
+// An older release notes no footing, so what it did is read from its entries.
+[[nodiscard]] Footing footing_after(Footing footing, const LogEntry& entry);
 
 // One commit, as it is stored: the difference from the record before it or, if it is whole, from nothing.
 // A backup is a whole record. Its fields are encoded in order (fleet/codec.hpp).

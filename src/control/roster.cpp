@@ -137,33 +137,20 @@ class Edit {
         former.address);
   }
 
+  [[noreturn]] void refuse_as_full() const {
+    throw Error("backends: the set holds {} at most, those still leaving included; remove some first",
+                max_backends - std::ranges::count_if(after_.set.backends, is_note));
+  }
+
   std::vector<BackendId> take_ids(size_t count) {
     std::vector<BackendId> ids = free_ids(after_.set, count);
-    if (ids.size() < count) {
-      throw Error("backends: the set holds {} at most, those still leaving included; remove some first",
-                  max_backends - std::ranges::count_if(after_.set.backends, is_note));
-    }
+    if (ids.size() < count) refuse_as_full();
     for (const BackendId id : ids) {
       const size_t size = std::max<size_t>(after_.set.backends.size(), index_of(id) + 1);
       after_.set.backends.resize(size);
       after_.crashed.resize(size);
     }
     return ids;
-  }
-
-  // Notes that are left over stay, and are ignored.
-  void write_notes(const ServiceSettings& settings) {
-    std::vector<Backend> notes = notes_for(settings);
-    for (Backend& old : after_.set.backends) {
-      if (is_note(old) && old.weight <= notes.size()) old.address = std::exchange(notes[old.weight - 1].address, {});
-    }
-    std::erase_if(notes, [](const Backend& note) { return !note.address; });
-    const std::vector<BackendId> ids = take_ids(notes.size());
-    for (size_t i = 0; i < ids.size(); ++i) {
-      notes[i].id = ids[i];
-      entry(ids[i]) = notes[i];
-      after_.crashed[index_of(ids[i])] = true;
-    }
   }
 
   void edit_settings() {
@@ -175,7 +162,7 @@ class Edit {
     if (wanted == settings_) return;
     if (settings_ && wanted.drain_deadline_s != settings_->drain_deadline_s) check_drains_have_deadlines();
     if (change_.settings.ipv4 && wanted.ipv4) check_not_a_node("the service", {load32(wanted.ipv4.data())});
-    write_notes(wanted);
+    if (!put_settings(after_, wanted)) refuse_as_full();
     settings.changed_at = counter_;
   }
 
@@ -276,6 +263,34 @@ Effect compare_sets(const BackendSet& before, const BackendSet& after) {
   const ServiceSettings none;
   effect.reason = describe_difference(settings_in(before).value_or(none), settings_in(after).value_or(none));
   return effect;
+}
+
+void put_entry(Roster& roster, const Backend& entry, bool crashed) {
+  const size_t index = index_of(entry.id);
+  if (index >= roster.crashed.size()) {
+    roster.set.backends.resize(index + 1);
+    roster.crashed.resize(index + 1);
+  }
+  roster.set.backends[index] = entry;
+  roster.crashed[index] = crashed;
+}
+
+// Notes that are left over stay, and are ignored.
+bool put_settings(Roster& roster, const ServiceSettings& settings) {
+  Roster after = roster;
+  std::vector<Backend> notes = notes_for(settings);
+  for (Backend& old : after.set.backends) {
+    if (is_note(old) && old.weight <= notes.size()) old.address = std::exchange(notes[old.weight - 1].address, {});
+  }
+  std::erase_if(notes, [](const Backend& note) { return !note.address; });
+  const std::vector<BackendId> ids = free_ids(after.set, notes.size());
+  if (ids.size() < notes.size()) return false;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    notes[i].id = ids[i];
+    put_entry(after, notes[i], true);
+  }
+  roster = std::move(after);
+  return true;
 }
 
 std::vector<BackendId> free_ids(const BackendSet& set, size_t count) {

@@ -21,6 +21,11 @@ Effect apply_change(Roster& roster, const Change& change, uint64_t counter);
 // How the members and settings of two sets differ.
 [[nodiscard]] Effect compare_sets(const BackendSet& before, const BackendSet& after);
 
+// Puts the entry at its id.
+void put_entry(Roster& roster, const Backend& entry, bool crashed);
+// Spells the settings in the set's notes. Returns false, and changes nothing, if too few ids are free.
+[[nodiscard]] bool put_settings(Roster& roster, const ServiceSettings& settings);
+
 // The next `count` ids for new addresses, or all that are free if there are fewer: the unused, then the removed, and
 // last the abandoned. Of each kind, the one that has been free the longest comes first.
 [[nodiscard]] std::vector<BackendId> free_ids(const BackendSet& set, size_t count);

@@ -69,8 +69,4 @@ std::string describe_difference(const ServiceSettings& before, const ServiceSett
   return fmt::to_string(fmt::join(parts, "; "));
 }
 
-bool names_field(const std::string& difference, std::string_view field) {
-  return ("; " + difference).find(fmt::format("; {} ", field)) != std::string::npos;
-}
-
 }  // namespace hover

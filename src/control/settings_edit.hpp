@@ -22,7 +22,5 @@ struct SettingsEdit {
 
 // Such as "ports 443 -> 443, 8883; mtu 1500 -> 9000". Empty if they are the same.
 [[nodiscard]] std::string describe_difference(const ServiceSettings& before, const ServiceSettings& after);
-// Whether such a description has this field.
-[[nodiscard]] bool names_field(const std::string& difference, std::string_view field);
 
 }  // namespace hover

@@ -368,7 +368,8 @@ TEST_F(Controllers, ChangesAfterARecoveryOutlastABalancerThatReturnsWithALongerH
   cut.clear();
   run(2s);
   EXPECT_NE(balancer().set()->set.find(second), nullptr);
-  EXPECT_EQ(controller().ledger().footing(), Footing{});
+  const Footing& footing = controller().ledger().footing();
+  EXPECT_EQ(std::pair(footing.loss, footing.blind_since), std::pair(StoreLoss::none, uint64_t{0}));
 }
 
 TEST_F(Controllers, ChangesAfterABlindFoundingAreMadeAgainOnTheFleetsSet) {
@@ -479,12 +480,13 @@ TEST_F(Forked, NewestBackupWinsInAnyOrder) {
   EXPECT_FALSE(controller().set()->set.settings.stamps);
 }
 
-TEST_F(Forked, BackupIsRefusedIfItMightUndoARequestForASetting) {
+TEST_F(Forked, BackupUndoesNoRequestThatFoundASettingAsItAsked) {
   commit({.op = Op::stamps, .stamps = false});
   const Change restore = restore_of_now();
   come_back();
   commit({.op = Op::stamps, .stamps = true});
-  EXPECT_EQ(commit(restore).effect.ruling, Ruling::conflict);
+  EXPECT_EQ(commit(restore).effect.ruling, Ruling::done);
+  EXPECT_TRUE(controller().set()->set.settings.stamps);
   for (const bool stamps : {false, true}) commit({.op = Op::stamps, .stamps = stamps});
   EXPECT_EQ(commit(restore).effect.ruling, Ruling::done);
   EXPECT_TRUE(controller().set()->set.settings.stamps);

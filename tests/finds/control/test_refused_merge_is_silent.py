@@ -3,7 +3,6 @@ the backup's 60 backends weigh 1,000 each, not 100, so the two lists together ar
 and the two are gone without a word or a drain. To refuse it would be right too."""
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
 
 
@@ -25,7 +24,6 @@ def test_a_restore_that_cannot_keep_acknowledged_adds_does_not_succeed(tmp_path,
         assert not lost, f"BROKEN: {len(lost)} of 2 acknowledged adds are gone after: {restore.stdout}"
 
 
-@known_issue("Recovery")
 @CASES
 def test_a_returning_balancer_drops_no_acknowledged_adds(tmp_path, trigger):
     """The same with a balancer for the backup, so that there is no request to refuse."""

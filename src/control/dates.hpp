@@ -1,0 +1,45 @@
+// When each backend and each setting was last asked for. The signed set carries this, so that it survives wherever the
+// set does, and any two sets can be merged (control/merge.hpp).
+//
+// A date is a counter. A backend's is its entry's `changed_at`. Anything else has a note of its own, which is made when
+// it is first asked for: the address says what it dates, and a weight of 1,000 keeps it out of the settings' text.
+#pragma once
+
+#include <map>
+
+#include "control/roster.hpp"
+
+namespace hover {
+
+// What a request can name: a backend's address, or one of these.
+namespace subject {
+inline constexpr Ipv4 list{0xef000001};  // `apply`, which names every backend, even by leaving it out.
+inline constexpr Ipv4 stamps{0xef000002};
+inline constexpr Ipv4 ipv4{0xef000003};
+inline constexpr Ipv4 ipv6{0xef000004};
+inline constexpr Ipv4 drain_deadline{0xef000005};
+inline constexpr Ipv4 mtu{0xef000006};
+[[nodiscard]] constexpr Ipv4 port(uint16_t number) { return {0xef010000U | number}; }
+[[nodiscard]] constexpr bool is_backend(Ipv4 subject) { return subject.value >> 24 != list.value >> 24; }
+}  // namespace subject
+
+// What is missing was never asked for.
+using Dates = std::map<Ipv4, uint64_t>;
+
+// For a backend, that is no earlier than the last `apply`.
+[[nodiscard]] uint64_t date_of(const Dates& dates, Ipv4 subject);
+
+// Releases before 0.5.0 make no such notes. What they changed is dated by the notes that spell it, except for stamps.
+[[nodiscard]] Dates dates_in(const BackendSet& set);
+
+// The counter at which the set took its first settings from fleet.toml, or 0.
+[[nodiscard]] uint64_t seeded_at(const BackendSet& set);
+
+// Dates all that a request has named, once it has turned `before` into `roster`. What it found as it asks is dated only
+// if it is from before `own_since`, so a repeat makes no new version.
+void date_request(Roster& roster, const BackendSet& before, const Change& change, uint64_t own_since, uint64_t counter);
+
+// Only for the first set of an epoch, which every node fetches whole.
+void write_dates(Roster& roster, const Dates& dates);
+
+}  // namespace hover

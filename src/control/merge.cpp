@@ -1,0 +1,162 @@
+#include "control/merge.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+using Entries = absl::flat_hash_map<Ipv4, Backend>;
+
+Entries entries_of(const BackendSet& set) {
+  Entries entries;
+  for (const Backend& entry : set.backends) {
+    if (!is_note(entry)) entries.insert_or_assign(entry.address, entry);
+  }
+  return entries;
+}
+
+// An address that the set lacks, and that was last asked for before this, may have left and lost its id to another.
+uint64_t forgotten_before(const BackendSet& set) {
+  if (set.backends.size() < max_backends) return 0;
+  uint64_t oldest = set.counter + 1;
+  for (const Backend& entry : set.backends) {
+    if (entry.state == BackendState::removed) oldest = std::min(oldest, entry.changed_at);
+  }
+  return oldest;
+}
+
+bool lists(const std::vector<uint16_t>& ports, uint16_t port) { return std::ranges::count(ports, port) > 0; }
+
+class Merger {
+ public:
+  Merger(const History& base, const History& other, bool other_seeded_first, uint64_t counter)
+      : base_(base), other_(other), other_seeded_first_(other_seeded_first), counter_(counter), merged_{base} {}
+
+  Merged run() && {
+    for (const auto& [named, date] : other_.dates) {
+      if (!subject::is_backend(named) && other_wins(named)) merged_.history.dates[named] = date;
+    }
+    if (other_wins(subject::stamps)) roster().set.settings.stamps = other_.roster.set.settings.stamps;
+    merge_known_backends();
+    admit_others(true);
+    admit_others(false);
+    merge_settings();
+    merged_.altered = roster().set != base_.roster.set || merged_.history.dates != base_.dates;
+    return std::move(merged_);
+  }
+
+ private:
+  [[nodiscard]] bool other_wins(Ipv4 named) const { return date_of(other_.dates, named) > date_of(base_.dates, named); }
+  [[nodiscard]] bool other_sets(Ipv4 named) const {
+    return other_wins(named) || (other_seeded_first_ && date_of(base_.dates, named) == 0);
+  }
+
+  void merge_known_backends() {
+    const Entries theirs = entries_of(other_.roster.set);
+    for (Backend& entry : roster().set.backends) {
+      if (is_note(entry) || !other_wins(entry.address)) continue;
+      const auto found = theirs.find(entry.address);
+      take(entry, found != theirs.end() ? found->second : Backend{.state = BackendState::removed});
+    }
+  }
+
+  // Former members come too while there is room, since their dates keep older backups from bringing them back.
+  void admit_others(bool members) {
+    const Entries known = entries_of(base_.roster.set);
+    const uint64_t forgotten = forgotten_before(base_.roster.set);
+    for (const Backend& theirs : other_.roster.set.backends) {
+      if (is_note(theirs) || theirs.is_member() != members || known.contains(theirs.address)) continue;
+      if (!other_wins(theirs.address) || date_of(other_.dates, theirs.address) < forgotten) continue;
+      if (!members && roster().set.backends.size() == max_backends) return;
+      const std::vector<BackendId> ids = free_ids(roster().set, 1);
+      if (ids.empty()) {
+        merged_.left_out = fmt::format("the backend {}", theirs.address);
+        return;
+      }
+      Backend entry{ids.front(), theirs.address, theirs.weight, theirs.state};
+      if (members) take(entry, theirs);
+      merged_.history.dates[entry.address] = date_of(other_.dates, entry.address);
+      put_entry(roster(), entry, other_.roster.crashed[index_of(theirs.id)]);
+    }
+  }
+
+  void take(Backend& entry, const Backend& wanted) {
+    merged_.history.dates[entry.address] = date_of(other_.dates, entry.address);
+    if (wanted.is_member()) {
+      entry.weight = wanted.weight;
+      entry.state = wanted.state;
+      // Under an old name a drain could end early, since nodes remember when that began.
+      if (wanted.drain != entry.drain) entry.drain = wanted.drain == 0 ? 0 : new_drain(wanted.drain, other_);
+    } else if (entry.is_member()) {
+      entry.state = BackendState::leaving;
+      if (entry.drain == 0) entry.drain = new_drain(0, base_);
+    }
+  }
+
+  [[nodiscard]] uint64_t new_drain(uint64_t like, const History& source) const {
+    const std::optional<ServiceSettings> settings = settings_in(source.roster.set);
+    const Duration deadline = deadline_of(like, settings ? settings->drain_deadline_s * 1s : 0s);
+    if (deadline == 0s && (like & drain_has_deadline) == 0) return drain_id({base_.roster.set.epoch, counter_});
+    return drain_id({base_.roster.set.epoch, counter_}, static_cast<uint32_t>(deadline / 1s));
+  }
+
+  void merge_settings() {
+    const std::optional<ServiceSettings> ours = settings_in(base_.roster.set);
+    const std::optional<ServiceSettings> theirs = settings_in(other_.roster.set);
+    if (!theirs) return;
+    // Settings that nobody has asked for are no reason to overrule a silent balancer with a new epoch.
+    if (!ours && std::ranges::none_of(other_.dates, [](const auto& one) { return !subject::is_backend(one.first); }))
+      return;
+    const ServiceSettings wanted = ours ? merged_settings(*ours, *theirs) : *theirs;
+    if (wanted != ours && !put_settings(roster(), wanted)) merged_.left_out = "the settings";
+  }
+
+  // The service keeps an address and a port, even if each side has taken away the one that the other kept.
+  ServiceSettings merged_settings(const ServiceSettings& ours, const ServiceSettings& theirs) {
+    ServiceSettings wanted = ours;
+    if (other_sets(subject::ipv4)) wanted.ipv4 = theirs.ipv4;
+    if (other_sets(subject::ipv6)) wanted.ipv6 = theirs.ipv6;
+    if (!wanted.ipv4 && !wanted.ipv6) std::tie(wanted.ipv4, wanted.ipv6) = std::tie(ours.ipv4, ours.ipv6);
+    if (other_sets(subject::drain_deadline)) wanted.drain_deadline_s = theirs.drain_deadline_s;
+    if (other_sets(subject::mtu)) wanted.mtu = theirs.mtu;
+
+    const auto closes = [&](uint16_t port) { return other_sets(subject::port(port)) && !lists(theirs.ports, port); };
+    const auto opens = [&](uint16_t port) { return other_sets(subject::port(port)) && !lists(ours.ports, port); };
+    std::erase_if(wanted.ports, closes);
+    std::ranges::copy_if(theirs.ports, std::back_inserter(wanted.ports), opens);
+    if (wanted.ports.empty()) wanted.ports = ours.ports;
+    if (wanted.ports.size() > Service::max_ports) {
+      merged_.left_out = fmt::format("the port {}", wanted.ports.back());
+      wanted.ports.resize(Service::max_ports);
+    }
+
+    std::vector<uint16_t>& removed = wanted.removed_ports;
+    std::ranges::copy_if(theirs.removed_ports, std::back_inserter(removed), [&](uint16_t port) {
+      return other_wins(subject::port(port)) && !lists(ours.removed_ports, port) && !lists(ours.ports, port);
+    });
+    std::ranges::copy(ours.ports, std::back_inserter(removed));
+    std::erase_if(removed, [&](uint16_t port) { return lists(wanted.ports, port); });
+    while (wanted.ports.size() + removed.size() > Service::max_ports) removed.erase(removed.begin());
+    return wanted;
+  }
+
+  Roster& roster() { return merged_.history.roster; }
+
+  const History& base_;
+  const History& other_;
+  bool other_seeded_first_;
+  uint64_t counter_;
+  Merged merged_;
+};
+
+}  // namespace
+
+Merged merge(const History& base, const History& other, bool other_seeded_first, uint64_t counter) {
+  return Merger(base, other, other_seeded_first, counter).run();
+}
+
+}  // namespace hover

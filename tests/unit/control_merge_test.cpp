@@ -1,0 +1,227 @@
+// Requests, losses of the store, recoveries and restores in random order, against a model that knows the true time of
+// every request. Whatever the store has been given, each backend and setting must be as it was last asked to be.
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "control/batch.hpp"
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+using enum BackendState;
+
+constexpr uint32_t backends = 6;
+constexpr uint16_t ports = 4;  // Beside 443, which stays.
+const ServiceSettings first_settings{.ipv4 = *parse_address("192.0.2.10"), .ports = {443, 1}};
+
+// The last request for one subject. Zero means gone, or off.
+struct Asked {
+  int time = 0;
+  uint64_t value = 0;
+};
+using Model = std::map<Ipv4, Asked>;
+
+// A backup, a disk or a balancer's set.
+struct Copy {
+  Record record;
+  Model model;
+};
+
+uint64_t value_in(const BackendSet& set, Ipv4 named) {
+  const ServiceSettings settings = settings_in(set).value_or(ServiceSettings{});
+  if (named == subject::stamps) return set.settings.stamps ? 1 : 0;
+  if (named == subject::ipv4) return settings.ipv4.tail;
+  if (named == subject::ipv6) return settings.ipv6.tail;
+  if (named == subject::drain_deadline) return settings.drain_deadline_s;
+  if (named == subject::mtu) return settings.mtu;
+  if (!subject::is_backend(named)) return std::ranges::count(settings.ports, static_cast<uint16_t>(named.value));
+  const Backend* entry = set.find(named);
+  if (entry == nullptr || entry->state > draining) return 0;
+  return 2 * entry->weight + (entry->state == draining ? 1 : 0);
+}
+
+class World {
+ public:
+  explicit World(uint32_t seed) : random_(seed) { found(); }
+
+  void step() {
+    const uint32_t kind = draw(20);
+    if (kind < 11) ask();
+    if (kind >= 11 && kind < 14) copies_.push_back({ledger_.whole(), model_});
+    if (kind >= 14 && kind < 17) restore();
+    if (kind == 17 || kind == 18) lose_store();
+    if (kind == 19) cut_power();
+  }
+
+  // The fleet is founded again, and knows nothing of its past.
+  void found() {
+    ledger_ = {};
+    model_ = {};
+    ++foundings_;
+    commit(nullptr, true, [&](Batch& batch) {
+      batch.open_epoch(request_id());
+      batch.seed(first_settings);
+    });
+  }
+
+  void ask() {
+    Change change = draw_change();
+    change.request_id = request_id();
+    change.force = change.op != Op::remove || draw(2) == 0;
+    if (commit(nullptr, draw(2) == 0, [&](Batch& batch) { return batch.add(change); })) note(change);
+    story_ += fmt::format("{} at {}\n", to_string(change.op), set().counter);
+  }
+
+  // From a backup, or from a balancer that returns.
+  void restore() {
+    if (copies_.empty()) return;
+    const Copy& copy = copies_[draw(copies_.size())];
+    const bool is_newer = std::pair(copy.record.epoch, copy.record.counter) > std::pair(set().epoch, set().counter);
+    take(copy, is_newer && draw(2) == 0);
+  }
+
+  [[nodiscard]] testing::AssertionResult holds() const {
+    for (const auto& [named, asked] : model_) {
+      if (value_in(set(), named) == asked.value) continue;
+      return testing::AssertionFailure() << to_string(named) << " is " << value_in(set(), named) << ", not "
+                                         << asked.value << ", after\n"
+                                         << story_;
+    }
+    return testing::AssertionSuccess();
+  }
+
+ private:
+  uint32_t draw(size_t choices) { return random_() % choices; }
+  std::string request_id() { return std::to_string(++time_); }
+  [[nodiscard]] const BackendSet& set() const { return ledger_.roster().set; }
+
+  bool commit(const SharedSet& fleet, bool blind, const auto& fill) {
+    Batch batch(ledger_, fleet, 0, blind);
+    bool done = true;
+    if constexpr (std::is_void_v<decltype(fill(batch))>) {
+      fill(batch);
+    } else {
+      done = fill(batch).effect.ruling == Ruling::done;
+    }
+    const uint64_t epoch = set().epoch;
+    if (const Bytes record = batch.call().record; !record.empty()) ledger_.append(record);
+    if (set().epoch != epoch && ledger_.footing().loss == StoreLoss::none) this_epoch_ = copies_.size();
+    return done;
+  }
+
+  Change draw_change() {
+    const Target target{{1 + draw(backends)}, 1 + draw(3)};
+    const auto port = static_cast<uint16_t>(1 + draw(ports));
+    const std::array<Address, 2> ipv4 = {first_settings.ipv4, *parse_address("192.0.2.11")};
+    const std::array<Address, 2> ipv6 = {Address{}, *parse_address("2001:db8::1")};
+    switch (draw(12)) {
+      case 0:
+        return {.op = Op::drain, .targets = {{target.address}}};
+      case 1:
+        return {.op = Op::undrain, .targets = {{target.address}}};
+      case 2:
+        return {.op = Op::remove, .targets = {{target.address}}};
+      case 3:
+        return {.op = Op::stamps, .stamps = draw(2) == 0};
+      case 4:
+        return {.op = Op::settings, .settings = {.mtu = 1500 + draw(2), .add_ports = {port}}};
+      case 5:
+        return {.op = Op::settings, .settings = {.drain_deadline_s = 300 + draw(2), .remove_ports = {port}}};
+      case 6:
+        return {.op = Op::settings, .settings = {.ipv4 = ipv4.at(draw(2))}};
+      case 7:
+        return {.op = Op::settings, .settings = {.ipv6 = ipv6.at(draw(2))}};
+      case 8:
+        return {.op = draw(3) == 0 ? Op::apply : Op::weight, .targets = {target}};
+      default:
+        return {.op = Op::add, .targets = {target}};
+    }
+  }
+
+  void note(const Change& change) {
+    const SettingsEdit& edit = change.settings;
+    std::set<Ipv4> named;
+    for (const Target& target : change.targets) named.insert(target.address);
+    for (uint32_t address = 1; change.op == Op::apply && address <= backends; ++address) named.insert({address});
+    if (change.op == Op::stamps) named.insert(subject::stamps);
+    if (edit.ipv4) named.insert(subject::ipv4);
+    if (edit.ipv6) named.insert(subject::ipv6);
+    if (edit.mtu) named.insert({subject::mtu, subject::port(edit.add_ports.at(0))});
+    if (edit.drain_deadline_s) named.insert({subject::drain_deadline, subject::port(edit.remove_ports.at(0))});
+    for (const Ipv4 one : named) model_[one] = {time_, value_in(set(), one)};
+  }
+
+  void take(const Copy& copy, bool from_balancer) {
+    Roster roster;
+    replay(copy.record, roster);
+    const SharedSet fleet = from_balancer ? sign_set(roster.set, SigningKey{{7}}) : nullptr;
+    const Change change{.op = Op::restore,
+                        .backup = from_balancer ? nullptr : std::make_shared<Record>(copy.record),
+                        .backup_is_ours = true,
+                        .request_id = request_id()};
+    EXPECT_TRUE(commit(fleet, draw(2) == 0, [&](Batch& batch) { return batch.add(change); }));
+    for (const auto& [named, asked] : copy.model) {
+      if (asked.time > model_[named].time) model_[named] = asked;
+    }
+    story_ += fmt::format("{} {}.{} gives {}.{}\n", from_balancer ? "balancer" : "backup", copy.record.epoch,
+                          copy.record.counter, set().epoch, set().counter);
+  }
+
+  // Whatever it comes back from may lag, but has seen the present epoch begin. Nothing else orders two epochs.
+  void lose_store() {
+    if (this_epoch_ >= copies_.size() || foundings_ > 1) return;
+    const Copy copy = copies_[this_epoch_ + draw(copies_.size() - this_epoch_)];
+    ledger_ = {};
+    model_ = {};
+    story_ += "lost\n";
+    if (draw(3) > 0) return take(copy, draw(2) == 0);
+    ledger_.append(recovered(encode(copy.record), StoreLoss::likely));
+    model_ = copy.model;
+    story_ += fmt::format("disk {}.{}\n", set().epoch, set().counter);
+  }
+
+  void cut_power() {
+    if (foundings_ > 1) return;
+    ledger_.append(recovered(encode(ledger_.whole()), StoreLoss::possible));
+    story_ += "power cut\n";
+    if (ledger_.footing().loss == StoreLoss::likely || draw(2) == 0) return;
+    commit(nullptr, false, [](Batch& batch) { batch.end_doubt(); });
+    story_ += "all heard\n";
+  }
+
+  std::mt19937 random_;
+  Ledger ledger_;
+  Model model_;
+  std::vector<Copy> copies_;
+  size_t this_epoch_ = 0;  // The first of the copies that were made in it.
+  int foundings_ = 0;
+  int time_ = 0;
+  std::string story_;
+};
+
+TEST(Merge, LastRequestWinsThroughAnyLossesAndRestores) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    World world(seed);
+    for (int step = 0; step < 80; ++step) {
+      world.step();
+      ASSERT_TRUE(world.holds()) << "seed " << seed;
+    }
+  }
+}
+
+TEST(Merge, LastRequestWinsAfterAFoundingThatKnewNothing) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    World world(seed);
+    for (uint32_t step = 0; step < 80; ++step) {
+      if (step == 10 + seed % 50) world.found();
+      world.step();
+      ASSERT_TRUE(world.holds()) << "seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hover
