@@ -178,7 +178,9 @@ void Batch::Restoring::take(const History& theirs, Source from, uint64_t seen_by
   const std::optional<uint64_t> own = later_since(footing, ours, theirs, from);
   const uint64_t since = own ? std::max(*own, seen_by_them + 1) : UINT64_MAX;
   const bool they_seeded_first = seeded_at(ours.roster.set) >= since;
-  const bool overtakes = is_newer || std::ranges::any_of(theirs.dates, [&](const auto& one) {
+  // Two foundings can give an epoch the same number, and the logs of both must not pass for one.
+  const bool is_namesake = theirs.roster.set.epoch == ours.roster.set.epoch && own && seen_by_them == 0;
+  const bool overtakes = is_newer || is_namesake || std::ranges::any_of(theirs.dates, [&](const auto& one) {
                            return one.second >= since && one.second > date_of(ours.dates, one.first);
                          });
   counter = std::max(counter, theirs.roster.set.counter + 1);
