@@ -80,7 +80,8 @@ class World {
     if (copies_.empty()) return;
     const Copy& copy = copies_[draw(copies_.size())];
     const bool is_newer = std::pair(copy.record.epoch, copy.record.counter) > std::pair(set().epoch, set().counter);
-    take(copy, is_newer && draw(2) == 0);
+    const bool may_return = foundings_ == 1 || ledger_.footing().blind_since != 0;  // Or all have been heard since.
+    take(copy, is_newer && may_return && draw(2) == 0);
   }
 
   [[nodiscard]] testing::AssertionResult holds() const {
