@@ -36,7 +36,8 @@ bool missed_epoch(const History& ours, const History& theirs, uint64_t opened, S
 std::optional<uint64_t> later_since(const Footing& footing, const History& ours, const History& theirs, Source source) {
   const bool whole = footing.loss == StoreLoss::none;
   const bool blind = footing.blind_since != 0;
-  if (blind && missed_epoch(ours, theirs, footing.blind_since, footing.loss)) return footing.blind_since;
+  if (blind && missed_epoch(ours, theirs, footing.blind_since, footing.loss))
+    return whole ? std::min(footing.blind_since, footing.own_since) : footing.blind_since;
   if (whole && (blind || source == Source::backup || missed_epoch(ours, theirs, footing.own_since, footing.loss)))
     return footing.own_since;
   return std::nullopt;
