@@ -74,7 +74,10 @@ std::optional<RouteFacts> route_to_address(const Address& destination, const Add
   nlmsghdr* request =
       netlink.begin(RTM_GETROUTE, NLM_F_ACK, rtmsg{.rtm_family = AF_INET6, .rtm_dst_len = 128, .rtm_src_len = 128});
   mnl_attr_put(request, RTA_DST, destination.size(), destination.data());
-  if (source) mnl_attr_put(request, RTA_SRC, source.size(), source.data());
+  if (source) {
+    mnl_attr_put(request, RTA_SRC, source.size(), source.data());
+    mnl_attr_put_u16(request, RTA_SPORT, htons(1));  // A gate's rule asks for some port.
+  }
   return read_route(netlink);
 }
 

@@ -37,19 +37,15 @@ std::vector<Address> addresses_on(unsigned device) {
   });
 }
 
-struct Rule {
-  Address source;
-  bool only_own;  // It takes only what the host itself sends. Release 0.4.0's did not say so.
-};
-
-std::vector<Rule> rules_into(uint32_t table) {
+std::vector<SourceRule> rules_into(uint32_t table) {
   const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}); };
-  return list_whole<Rule>("list the routing rules", ask, [&](const nlmsghdr& answer, auto& rules) {
+  return list_whole<SourceRule>("list the routing rules", ask, [&](const nlmsghdr& answer, auto& rules) {
     const auto find = [&](uint16_t type) { return find_attribute<fib_rule_hdr>(answer, type); };
     const auto is_table = [&](uint16_t type) { return find(type) != nullptr && mnl_attr_get_u32(find(type)) == table; };
     if (is_ip(header_of<fib_rule_hdr>(answer).family) && is_table(FRA_TABLE) && is_table(FRA_PRIORITY) &&
         find(FRA_SRC) != nullptr) {
-      rules.push_back({address_in(find(FRA_SRC)), find(FRA_IIFNAME) != nullptr});
+      const Capture portless = find(FRA_IIFNAME) != nullptr ? Capture::own : Capture::all;
+      rules.push_back({address_in(find(FRA_SRC)), find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless});
     }
   });
 }
@@ -126,7 +122,7 @@ void DeviceRouting::capture_to(const Address& destination) {
   finish("route the service into");
 }
 
-void DeviceRouting::capture_from(const Address& source, uint32_t table) {
+void DeviceRouting::capture_from(const Address& source, uint32_t table, Capture capture) {
   const rtmsg route{.rtm_family = family_of(source), .rtm_protocol = RTPROT_STATIC, .rtm_type = RTN_UNICAST};
   nlmsghdr* request = netlink_.begin(RTM_NEWROUTE, add_flags, route);
   mnl_attr_put_u32(request, RTA_TABLE, table);
@@ -135,28 +131,31 @@ void DeviceRouting::capture_from(const Address& source, uint32_t table) {
   constexpr std::array<uint8_t, 16> link_local{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   if (!source.is_ipv4()) mnl_attr_put(request, RTA_GATEWAY, link_local.size(), link_local.data());
   finish("add a route through");
-  edit_rule(Edit::add, source, table, true);
+  edit_rule(Edit::add, source, table, capture);
 }
 
 // A rule goes after its address, and an older rule only once its successor is there.
-void DeviceRouting::keep_only(std::span<const Address> addresses, uint32_t table) {
-  const auto is_kept = [&](const Address& address) { return std::ranges::find(addresses, address) != addresses.end(); };
+void DeviceRouting::keep_only(std::span<const SourceRule> kept, uint32_t table) {
+  const auto kept_for = [&](const Address& address) { return std::ranges::find(kept, address, &SourceRule::source); };
   for (const Address& address : addresses_on(index_)) {
-    if (!is_kept(address)) edit_address(Edit::remove, address);
+    if (kept_for(address) == kept.end()) edit_address(Edit::remove, address);
   }
-  const std::vector<Rule> rules = rules_into(table);
-  for (const Rule& rule : rules) {
-    const auto succeeds = [&](const Rule& other) { return other.source == rule.source && other.only_own; };
-    if (!is_kept(rule.source) || (!rule.only_own && std::ranges::any_of(rules, succeeds)))
-      edit_rule(Edit::remove, rule.source, table, rule.only_own);
+  const std::vector<SourceRule> rules = rules_into(table);
+  for (const SourceRule& rule : rules) {
+    const auto wanted = kept_for(rule.source);
+    if (wanted == kept.end() || (rule != *wanted && std::ranges::find(rules, *wanted) != rules.end()))
+      edit_rule(Edit::remove, rule.source, table, rule.capture);
   }
 }
 
-void DeviceRouting::edit_rule(Edit edit, const Address& source, uint32_t table, bool only_own) {
+void DeviceRouting::edit_rule(Edit edit, const Address& source, uint32_t table, Capture capture) {
   const bool adds = edit == Edit::add;
   const fib_rule_hdr rule{.family = family_of(source), .src_len = prefix_length(source), .action = FR_ACT_TO_TBL};
   nlmsghdr* request = netlink_.begin(adds ? RTM_NEWRULE : RTM_DELRULE, adds ? add_flags : NLM_F_ACK, rule);
-  if (only_own) mnl_attr_put_strz(request, FRA_IIFNAME, "lo");
+  // The two are never joined: Linux would then route a packet that a firewall has changed without its ports.
+  constexpr fib_rule_port_range ports{1, 65'534};
+  if (capture == Capture::by_port) mnl_attr_put(request, FRA_SPORT_RANGE, sizeof ports, &ports);
+  if (capture == Capture::own) mnl_attr_put_strz(request, FRA_IIFNAME, "lo");
   mnl_attr_put(request, FRA_SRC, source.size(), source.data());
   mnl_attr_put_u32(request, FRA_TABLE, table);
   mnl_attr_put_u32(request, FRA_PRIORITY, table);

@@ -12,6 +12,21 @@ namespace hover {
 [[nodiscard]] unsigned device_index(const std::string& device);
 
 // Configures one network device. Each call can be repeated without harm, and throws Error if the kernel refuses.
+// What a rule takes of all that comes from an address. Neither of the first two takes a program's question for a route,
+// which is asked in a device's name and with no source port.
+enum class Capture : uint8_t {
+  by_port,  // What has a source port. A firewall's reverse-path check has none. Linux lets no rule name port 65535.
+  own,      // What the host itself sends.
+  all,      // As release 0.4.0's did.
+};
+
+struct SourceRule {
+  Address source;
+  Capture capture = Capture::own;
+
+  friend bool operator==(const SourceRule&, const SourceRule&) = default;
+};
+
 class DeviceRouting {
  public:
   explicit DeviceRouting(const std::string& device);
@@ -24,12 +39,11 @@ class DeviceRouting {
   // Makes the device a point-to-point link from `own` to `peer`.
   void add_link(const Address& own, const Address& peer);
 
-  // Sends all that this host sends from `source` through the device, by a rule and a routing table numbered `table`.
-  // A program that asks for a route in a device's name passes the rule by.
-  void capture_from(const Address& source, uint32_t table);
+  // Sends what comes from `source` through the device, by a rule and a routing table numbered `table`.
+  void capture_from(const Address& source, uint32_t table, Capture capture = Capture::own);
 
-  // Undoes add_address() and capture_from() for every address but these.
-  void keep_only(std::span<const Address> addresses, uint32_t table);
+  // Undoes add_address() and capture_from() for all but these.
+  void keep_only(std::span<const SourceRule> kept, uint32_t table);
 
   // Routes all packets for `destination` into the device.
   void capture_to(const Address& destination);
@@ -38,7 +52,7 @@ class DeviceRouting {
   enum class Edit : uint8_t { add, remove };
 
   void edit_address(Edit edit, const Address& address);
-  void edit_rule(Edit edit, const Address& source, uint32_t table, bool only_own);
+  void edit_rule(Edit edit, const Address& source, uint32_t table, Capture capture);
   void finish(std::string_view what, Edit edit = Edit::add);
 
   std::string device_;

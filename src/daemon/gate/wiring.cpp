@@ -5,7 +5,6 @@
 
 #include "daemon/bpf_frame.hpp"
 #include "os/host_facts.hpp"
-#include "os/routing.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {
@@ -68,6 +67,7 @@ Wiring::Plan Wiring::plan() const {
   Plan plan{tables.service.ipv4, tables.service.ipv6, tables.mtu, {ways_in_.begin(), ways_in_.end()}};
   for (const auto& way : programs_.local().ways_out) plan.ways_out.insert(way.get());
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
+  if (tables.service.has_port(UINT16_MAX)) plan.ipv6_capture = Capture::own;
   return plan;
 }
 
@@ -102,10 +102,10 @@ Wiring::Outcome Wiring::set_up() {
     open_device();
     attach_filters(devices);
     overtake_filters(devices);
-    attempt(faults.ipv4, [&] { route_service(plan_.ipv4); });
-    attempt(faults.ipv6, [&] { route_service(plan_.ipv6); });
-    attempt(lesser,
-            [&] { DeviceRouting(gate_device).keep_only(std::array{plan_.ipv4, plan_.ipv6}, gate_routing_table); });
+    const std::array<SourceRule, 2> rules{{{plan_.ipv4, Capture::own}, {plan_.ipv6, plan_.ipv6_capture}}};
+    attempt(faults.ipv4, [&] { route_service(rules[0]); });
+    attempt(faults.ipv6, [&] { route_service(rules[1]); });
+    attempt(lesser, [&] { DeviceRouting(gate_device).keep_only(rules, gate_routing_table); });
     attempt(lesser, [&] { tend_other_devices(devices); });
   });
   const bool whole = faults.general.empty();
@@ -219,12 +219,13 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
 }
 
 // The route comes before the address, so that no packet from the service ever leaves by another way.
-void Wiring::route_service(const Address& address) const {
+void Wiring::route_service(const SourceRule& rule) const {
+  const Address& address = rule.source;
   if (!address) return;
   if (!address.is_ipv4()) set_own("ipv6", "disable_ipv6", 0);
   if (!address.is_ipv4() && options_.fleet.routers.empty()) allow_route_lookups("ipv6");
   DeviceRouting routing(gate_device);
-  routing.capture_from(address, gate_routing_table);
+  routing.capture_from(address, gate_routing_table, rule.capture);
   routing.add_address(address);
 }
 

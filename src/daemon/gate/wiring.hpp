@@ -12,6 +12,7 @@
 #include "gate/families.hpp"
 #include "os/links.hpp"
 #include "os/route_watch.hpp"
+#include "os/routing.hpp"
 #include "os/traffic_control.hpp"
 #include "os/tun.hpp"
 
@@ -32,6 +33,8 @@ class Wiring {
     std::set<unsigned> ways_in;   // Devices by which balancers' datagrams have reached the process.
     std::set<unsigned> ways_out;  // Devices by which the programs have sent packets.
     std::array<unsigned, 2> probe_ways{};
+    // Not for IPv4, where Linux files a path's MTU under the route that it finds without ports.
+    Capture ipv6_capture = Capture::by_port;
 
     friend bool operator==(const Plan&, const Plan&) = default;
   };
@@ -67,7 +70,7 @@ class Wiring {
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
   void tend_other_devices(std::span<const Link> devices) const;
-  void route_service(const Address& address) const;
+  void route_service(const SourceRule& rule) const;
 
   const NodeOptions& options_;
   GatePrograms& programs_;

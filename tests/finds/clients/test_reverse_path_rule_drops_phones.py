@@ -8,15 +8,13 @@ import pytest
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
 from known import known_issue
 
-pytestmark = known_issue("Backend hosts")
-
 FIREWALL = "nft 'table inet host { chain in { type filter hook prerouting priority 10; %s drop; }; }'"
 RULES = {"firewalld": FIREWALL % "meta nfproto ipv6 fib saddr . mark . iif oif missing",
          "both-families": FIREWALL % "fib saddr . iif oif missing"}
 
 
 @TRIGGER
-@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("rule", ["firewalld", pytest.param("both-families", marks=known_issue("Backend hosts"))])
 def test_phones_pass_a_firewall_that_checks_the_way_back(fleet, rule, trigger):  # noqa: F811
     """The control's rule asks only for some way back. Either lets in a caller that passes no gate."""
     site = fleet()
