@@ -6,7 +6,13 @@
 #include "daemon/gate/bpf_queue.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming)
-struct nf_hook_entries;
+struct nf_hook_entry {
+  void* priv;
+};
+struct nf_hook_entries {
+  uint16_t num_hook_entries;
+  nf_hook_entry hooks[];
+};
 struct hlist_head {
   hlist_node* first;
 };
@@ -51,10 +57,20 @@ HOVER_INLINE const sk_buff* kernel_buffer(__sk_buff* buffer) {
   return static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(buffer));
 }
 
+// AppArmor, which Debian turns on, has a hook after routing in every namespace. It acts only on marks that a firewall
+// has set. A firewall's own hook carries its rules.
+HOVER_INLINE bool has_rules(const nf_hook_entries* list) {
+  if (list == nullptr) return false;
+  const auto* entries = struct_around<nf_hook_entries>(list);
+  const auto* first = struct_around<nf_hook_entry>(reinterpret_cast<const uint8_t*>(list) +
+                                                   HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET));
+  return HOVER_FIELD(entries->num_hook_entries) > 1 || HOVER_FIELD(first->priv) != nullptr;
+}
+
 HOVER_INLINE bool has_hooks(const net* host, bool ipv4) {
   if (!HOVER_HAS(host->nf)) return false;
   const auto any = [](nf_hook_entries* const* hooks) __attribute__((always_inline)) {
-    return hooks[0] != nullptr || hooks[1] != nullptr || hooks[3] != nullptr || hooks[4] != nullptr;  // Not forwarding.
+    return hooks[0] != nullptr || hooks[1] != nullptr || hooks[3] != nullptr || has_rules(hooks[4]);  // Not forwarding.
   };
   if (ipv4) return any(HOVER_FIELD(&host->nf.hooks_ipv4[0]));
   asm volatile("");  // Or the compiler merges the two, and the verifier cannot tell the field.
