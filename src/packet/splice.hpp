@@ -22,13 +22,15 @@ struct Splice {
   uint8_t host_scale = Offer::no_scale;
   uint32_t host_isn = 0;
   uint32_t host_clock = 0;
-  uint32_t host_window = 0;
+  uint16_t phone_window = 0;
+  Shared<uint16_t> is_awaited;  // The phone's segment has gone before any answer came.
   uint32_t socket_isn = 0;
   Shared<uint32_t> answers;
 
-  HOVER_INLINE void begin(const Judgement& opening, uint32_t phone_ack, uint32_t first_stamp) {
+  HOVER_INLINE void begin(const Judgement& opening, const Packet& packet, uint32_t first_stamp) {
     phone_isn = opening.phone_isn;
-    cookie = phone_ack - 1;
+    cookie = packet.ack - 1;
+    phone_window = packet.window;
     clock = opening.terms.stamped ? first_stamp : opening.terms.clock;
     options = opening.terms.options;
     stamped = opening.terms.stamped;
@@ -40,7 +42,6 @@ struct Splice {
     if (!is_answered()) {
       host_isn = socket_isn = syn_ack.seq;
       host_clock = syn_ack.timestamp;
-      host_window = syn_ack.window;
       host_scale = scale;
     }
     answers.increment();
@@ -80,11 +81,19 @@ struct Splice {
     return socket.state == SocketState::handshake ? host_clock : now_ms + (1U << 30);
   }
 
-  // It is rounded down, unless the host's buffer is so small that it may never offer a whole unit.
-  [[nodiscard]] HOVER_INLINE uint16_t window_for_phone(uint16_t window) const {
+  // It is rounded down, unless that leaves no room for a segment where the host has some, or can offer no more. A phone
+  // puts a smaller one into such a window only when a timer tells it to, five times a second.
+  [[nodiscard]] HOVER_INLINE uint16_t window_for_phone(uint16_t window, uint32_t buffer, uint32_t segment_size) const {
+    constexpr uint32_t unit = 1U << own_window_scale;
+    constexpr uint32_t usual_segment = 1460;
+    constexpr uint32_t tiny_buffer = 8 * unit;
     if (options.scale == Offer::no_scale) return window;
-    const uint16_t scaled = rescale(window, host_scale == Offer::no_scale ? 0 : host_scale, own_window_scale);
-    return scaled == 0 && window != 0 && host_window < 2U << own_window_scale ? 1 : scaled;
+    const uint32_t scale = host_scale == Offer::no_scale ? 0 : host_scale % 16;
+    const uint32_t bytes = uint32_t{window} << scale;
+    const uint32_t whole = bytes - bytes % unit;
+    const bool is_cramped = whole != bytes && (whole < usual_segment || whole < segment_size);
+    const bool widens = is_cramped && (bytes >= segment_size || buffer < tiny_buffer);
+    return rescale(window, scale, own_window_scale) + (widens ? 1 : 0);
   }
   [[nodiscard]] HOVER_INLINE uint16_t window_for_host(uint16_t window) const {
     const bool declined = options.scale != Offer::no_scale && host_scale == Offer::no_scale;
@@ -100,13 +109,19 @@ struct Splice {
   }
 
   // If the host answered with a cookie of its own, the echo holds the options. Otherwise it would time a round trip.
-  [[nodiscard]] HOVER_INLINE BareSegment last_ack(uint16_t phone_window, bool echoes) const {
+  [[nodiscard]] HOVER_INLINE BareSegment last_ack(uint16_t window, bool echoes) const {
     return {.seq = phone_isn + 1,
             .ack = host_isn + 1,
             .echo = host_clock,
             .options = {.timestamps = echoes && host_clock != 0},
-            .window = window_for_host(phone_window),
+            .window = window_for_host(window),
             .flags = tcp::ack};
+  }
+
+  // What follows an answer that is awaited, as behind a firewall that asks a program in user space. The phone may have
+  // nothing more to send. `is_kept` says that the answer came from a half-open socket.
+  [[nodiscard]] HOVER_INLINE BareSegment after_late_answer(bool is_kept) const {
+    return is_kept && answers.get() == 1 ? syn() : last_ack(phone_window, !is_kept);
   }
 
  private:
@@ -157,7 +172,7 @@ HOVER_INLINE bool go_on_splicing(const Splice* splice, const SocketView& socket,
   if (socket.state == SocketState::none && answers && in.step == splicing::sent_syn) {
     judgement.replace(Action::deliver, splice->last_ack(packet.window, true), splicing::sent_ack);
   } else {
-    judgement.drop(Drop::not_opened);  // As the firewall or the kernel did.
+    judgement.drop(Drop::not_opened);  // As the firewall or the kernel did, unless the SYN is only held up.
     if (has_sent_ack && in.step != splicing::last)
       judgement.again = Step{static_cast<uint8_t>(static_cast<uint8_t>(in.step) + 1)};
   }

@@ -4,6 +4,7 @@
 #include "lab/fleet/child.hpp"
 #include "os/links.hpp"
 #include "os/socket.hpp"
+#include "packet/splice.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {
@@ -184,6 +185,77 @@ TEST_F(GateSplice, AFirewallSeesNoSegmentBeyondTheHostsWindow) {
     for (const Packet& heard : phone.hear()) EXPECT_EQ(heard.flags, tcp::ack);
     EXPECT_EQ(phone.say("hello"), delivered);
     EXPECT_EQ(bench.received(phone.flow), "hello");
+  });
+}
+
+TEST_F(GateSplice, AnAckBeyondTheHostsWindowKeepsItsSackBlocks) {
+  for_each_phone([&](Phone& phone) {
+    set_option(bench.listener_fd(), SOL_SOCKET, SO_RCVBUF, 4096);
+    phone.connect();
+    for (int segment = 0; segment < 5; ++segment) bench.write(phone.flow, "0123456789");
+    Segment sack = phone.shifted(30'000, 0);
+    sack.options = {tcp_option::nop, tcp_option::nop, 5, 10, 0, 0, 0, 0, 0, 0, 0, 0};
+    store32(&sack.options[4], phone.server_seq + 20);
+    store32(&sack.options[8], phone.server_seq + 30);
+    EXPECT_EQ(phone.send(sack), delivered);
+    EXPECT_EQ(info(phone).tcpi_sacked, 1);
+  });
+}
+
+TEST_F(GateSplice, AWindowThatOpensIsHeardOfFromBeyondTheHostsOwn) {
+  for (const std::string_view text : {"", "more"}) {
+    for_each_phone([&](Phone& phone) {
+      phone.flow.phone_port += text.size();
+      set_option(bench.listener_fd(), SOL_SOCKET, SO_RCVBUF, 4096);
+      phone.connect();
+      Segment shut = phone.shifted(500, 0);
+      shut.window = 0;
+      EXPECT_EQ(phone.send(shut), delivered);
+      ASSERT_EQ(info(phone).tcpi_snd_wnd, 0);
+      Segment open = phone.next(text);
+      open.seq += 30'000;
+      EXPECT_EQ(phone.send(open), delivered);
+      EXPECT_GT(info(phone).tcpi_snd_wnd, 0);
+    });
+  }
+}
+
+TEST_F(GateSplice, ADamagedSegmentBeyondTheHostsWindowAcknowledgesNothing) {
+  for_each_phone([&](Phone& phone) {
+    set_option(bench.listener_fd(), SOL_SOCKET, SO_RCVBUF, 4096);
+    phone.connect();
+    bench.write(phone.flow, "unheard");
+    Segment far = phone.next("later");
+    far.seq += 30'000;
+    Bytes damaged = build_segment(far);
+    store32(&damaged[parsed(damaged).transport_at + 8], far.ack + 7);
+    EXPECT_EQ(phone.send(damaged), dropped(Drop::bad_checksum));
+    EXPECT_EQ(info(phone).tcpi_unacked, 1);
+  });
+}
+
+TEST(SplicedWindow, HoldsASegmentIfTheHostsDoesAndIsOtherwiseRoundedDown) {
+  constexpr uint32_t roomy = 131'072;
+  const Splice splice{.options = {.scale = 7}, .host_scale = 0};
+  EXPECT_EQ(splice.window_for_phone(1408, 8192, 1408), 2);
+  EXPECT_EQ(splice.window_for_phone(1536, roomy, 1024), 2);
+  EXPECT_EQ(splice.window_for_phone(8948, roomy, 8948), 9);
+  EXPECT_EQ(splice.window_for_phone(576, 2304, 1408), 1);
+  EXPECT_EQ(splice.window_for_phone(2816, 8192, 1408), 2);
+  EXPECT_EQ(splice.window_for_phone(1400, roomy, 1408), 1);
+  EXPECT_EQ(splice.window_for_phone(900, roomy, 1408), 0);
+  EXPECT_EQ(splice.window_for_phone(0, 2304, 0), 0);
+}
+
+// BBR paces by the least round trip, and TCP waits for a quarter of it before it takes a late segment for lost.
+TEST_F(GateSplice, TheLeastRoundTripIsThePhones) {
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    bench.write(phone.flow, "welcome");
+    phone.listen();
+    bench.pass(30ms);
+    EXPECT_EQ(phone.say(""), delivered);
+    EXPECT_GE(info(phone).tcpi_min_rtt, 20'000);
   });
 }
 

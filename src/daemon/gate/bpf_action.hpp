@@ -161,7 +161,8 @@ HOVER_INLINE int act(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& 
     judgement.action = Action::drop;
     judgement.again = Step::waited;
   }
-  if (needs_checksum(judgement) && is_damaged(buffer, work) != 0) return drop(Drop::bad_checksum);
+  if ((needs_checksum(judgement) || work.overshoot != 0) && is_damaged(buffer, work) != 0)
+    return drop(Drop::bad_checksum);
   const Action action = judgement.action;
   if (action == Action::drop && judgement.again != Step::none) return queue_copy(buffer, work), TC_ACT_SHOT;
   if (action == Action::drop) return drop(judgement.reason);

@@ -15,7 +15,16 @@ HOVER_STEP(view_sender) {
   if (sender == nullptr || sender->type != stream || sender->state == BPF_TCP_LISTEN)
     return splice_answer(buffer, work);
   view_open_socket(sender, work.socket);
+  work.segment_size = segment_size_of(sender);
   return splice_outbound(buffer, work, follow_open_splice(sender, work.in.hash, work.socket));
+}
+
+// Returns TC_ACT_OK if the splice goes on, with `work.judgement.segment`.
+HOVER_STEP(take_late_answer) {
+  const Splice* splice = recent_splice(work.in.hash);
+  if (splice == nullptr) return TC_ACT_SHOT;
+  work.judgement.segment = splice->after_late_answer(answering_port(buffer) != 0);
+  return TC_ACT_OK;
 }
 
 HOVER_STEP(stamp_segment) {
@@ -81,6 +90,10 @@ inline constexpr int lost = TC_ACT_STOLEN;
 
 HOVER_INLINE int lose(Drop reason) { return drop(reason), lost; }
 
+HOVER_INLINE int answer_host(__sk_buff* buffer, Work& work) {
+  return put_next_segment(buffer, work) == TC_ACT_OK ? send_inward(buffer) : lost;
+}
+
 // `stamped` says that the gate's process made the packet, and it is finished.
 HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamped) {
   Work work;
@@ -91,15 +104,14 @@ HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamp
   if (fault != Drop::none) return lose(fault);
   if (packet.kind == PacketKind::too_big || packet.opens()) return lose(Drop::not_service);
   if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
-  if (!stamped && is_probe(packet.outbound_flow())) {
-    const bool goes_on = take_probe_answer(buffer, work) == TC_ACT_OK && put_probe(buffer, work) == TC_ACT_OK;
-    return goes_on ? send_inward(buffer) : lost;
-  }
+  if (!stamped && is_probe(packet.outbound_flow()))
+    return take_probe_answer(buffer, work) == TC_ACT_OK ? answer_host(buffer, work) : lost;
   work.in.hash = hash_flow(tables.key, packet.outbound_flow());
   const uint32_t kernels_seq = packet.seq;
-  if (!stamped && packet.kind == PacketKind::segment &&
-      (view_sender(buffer, work) != TC_ACT_OK || stamp_segment(buffer, work) != TC_ACT_OK)) {
-    return lost;
+  if (!stamped && packet.kind == PacketKind::segment) {
+    const int viewed = view_sender(buffer, work);
+    if (viewed == TC_ACT_REDIRECT && take_late_answer(buffer, work) == TC_ACT_OK) return answer_host(buffer, work);
+    if (viewed != TC_ACT_OK || stamp_segment(buffer, work) != TC_ACT_OK) return lost;
   }
   count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
   int action = send_outbound(buffer, work);

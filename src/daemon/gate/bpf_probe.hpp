@@ -14,8 +14,8 @@ HOVER_INLINE uint16_t answering_port(__sk_buff* buffer) {
   return request != nullptr ? HOVER_FIELD(detail::struct_around<sock_common>(request)->skc_num) : 0;
 }
 
-// Turns the host's answer into the probe's next segment.
-HOVER_STEP(put_probe) {
+// Turns the host's answer into the handshake's next segment.
+HOVER_STEP(put_next_segment) {
   const Packet& packet = work.in.packet;
   const BarePacket next(packet.source, packet.outbound_flow(), work.judgement.segment);
   return replace_packet(buffer, next) ? TC_ACT_OK : TC_ACT_SHOT;

@@ -26,11 +26,15 @@ struct sock {
   socket_wq* sk_wq;
   sock_reuseport* sk_reuseport_cb;
   int sk_rcvbuf;
+  uint8_t sk_userlocks : 4;
   uint32_t sk_ack_backlog, sk_max_ack_backlog;
 };
 struct inet_connection_sock {
   request_sock_queue icsk_accept_queue;
   uint8_t icsk_retransmits, icsk_probes_out;
+  struct {
+    uint16_t rcv_mss;
+  } icsk_ack;
 };
 struct minmax_sample {
   uint32_t v;
@@ -84,6 +88,12 @@ struct tcp_request_sock {
 #define HOVER_TYPE_ID(value) sizeof(value)
 #endif
 
+// A field of a few bits, within one byte.
+#define HOVER_BITS(whole, field)                                                         \
+  detail::read_bits(whole, HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_BYTE_OFFSET), \
+                    HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_LSHIFT_U64),         \
+                    HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_RSHIFT_U64))
+
 // SocketView::count_shift, for the few sockets that have one. The next process takes it over.
 extern "C" {
 [[gnu::section(".maps")]] SocketWord hover_shifts_1;  // NOLINT(misc-definitions-in-headers)
@@ -92,12 +102,14 @@ extern "C" {
 namespace hover {
 namespace detail {
 
+HOVER_INLINE uint64_t read_bits(const void* whole, uint32_t offset, uint32_t left_shift, uint32_t right_shift) {
+  const uint8_t* at = static_cast<const uint8_t*>(whole) + offset;
+  asm("" : "+r"(at));  // libbpf refuses to move a load whose field has another type in the running kernel.
+  return uint64_t{*at} << left_shift >> right_shift;
+}
+
 HOVER_INLINE SocketClock read_clock(const tcp_sock* tcp) {
-  const auto* at =
-      reinterpret_cast<const uint8_t*>(tcp) + HOVER_FIELD_INFO(tcp->tcp_usec_ts, BPF_CORE_FIELD_BYTE_OFFSET);
-  const uint64_t in_microseconds = uint64_t{*at} << HOVER_FIELD_INFO(tcp->tcp_usec_ts, BPF_CORE_FIELD_LSHIFT_U64) >>
-                                   HOVER_FIELD_INFO(tcp->tcp_usec_ts, BPF_CORE_FIELD_RSHIFT_U64);
-  return {in_microseconds != 0 ? 1U : 1000U, HOVER_FIELD(tcp->tsoffset)};
+  return {HOVER_BITS(tcp, tcp_usec_ts) != 0 ? 1U : 1000U, HOVER_FIELD(tcp->tsoffset)};
 }
 
 HOVER_INLINE void read_recovery(const tcp_sock* tcp, uint32_t tick_us, Recovery& recovery) {
@@ -134,6 +146,19 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   detail::read_recovery(tcp, view.clock.tick_us, view.recovery);
   view.may_end = socket->state != BPF_TCP_ESTABLISHED || view.recovery.timeouts > 1 ||
                  HOVER_FIELD(tcp->inet_conn.icsk_probes_out) > 1;
+}
+
+// Of the phone's full segments, as the kernel has measured them.
+HOVER_INLINE uint16_t segment_size_of(bpf_sock* socket) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  return tcp != nullptr ? HOVER_FIELD(tcp->inet_conn.icsk_ack.rcv_mss) : 0;
+}
+
+// Whether a server made it with TCP_REPAIR, to go on with another socket's connection. Only then was it bound by name.
+HOVER_INLINE bool is_restored(bpf_sock* socket) {
+  constexpr uint64_t has_bound_port = 8;  // SOCK_BINDPORT_LOCK
+  const auto* whole = call<sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  return whole != nullptr && (HOVER_BITS(whole, sk_userlocks) & has_bound_port) != 0;
 }
 
 // If there is no memory for it, the phone's next segment asks again.

@@ -74,8 +74,11 @@ HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, 
   auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL);
   if (splice == nullptr) {
     splice = recent_splice(hash);
-    if (splice == nullptr || !splice->made(view)) return nullptr;
-    if (view.bytes_acked == 0) splice->socket_isn = view.own_isn();
+    if (splice == nullptr || !splice->is_answered()) return nullptr;
+    if (!is_restored(socket)) {
+      if (!splice->made(view)) return nullptr;
+      if (view.bytes_acked == 0) splice->socket_isn = view.own_isn();
+    }
     call<void*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, splice, uint64_t{BPF_SK_STORAGE_GET_F_CREATE});
   } else if (view.may_end && recent_splice(hash) == nullptr) {
     call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &hash.bits, splice, uint64_t{BPF_NOEXIST});
@@ -96,17 +99,21 @@ HOVER_INLINE Splice* follow_splice(bpf_sock* socket, const FlowHash& hash, Socke
 
 // The phone may have been offered a wider window than the host's. Its firewall would take a segment that starts beyond
 // that for a stranger's, and may reset the phone.
-HOVER_INLINE bool outruns_host(bpf_sock* socket, const Packet& packet) {
+HOVER_INLINE uint32_t overshoot_of(bpf_sock* socket, const Packet& packet) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
-  return tcp != nullptr && packet.kind == PacketKind::segment && may_answer_cookie(packet) &&
-         after(packet.seq, HOVER_FIELD(tcp->rcv_wup) + HOVER_FIELD(tcp->rcv_wnd)) &&
-         after(packet.seq, HOVER_FIELD(tcp->rcv_nxt));
+  if (tcp == nullptr || packet.kind != PacketKind::segment || !may_answer_cookie(packet)) return 0;
+  const uint32_t offered = HOVER_FIELD(tcp->rcv_wup) + HOVER_FIELD(tcp->rcv_wnd);
+  const uint32_t next = HOVER_FIELD(tcp->rcv_nxt);
+  const uint32_t edge = after(next, offered) ? next : offered;
+  return after(packet.seq, edge) ? packet.seq - edge : 0;
 }
 
-// In such a segment's place. Without its ACK, a server that writes before it reads on would wait for good.
+// Without such a segment's ACK, a server that writes before it reads on would wait for good. So that is passed on at
+// the window's edge: TCP ignores the window of a segment that starts before the last one did. A bare ACK is only moved,
+// and keeps its options.
 HOVER_SPLICE_STEP(pass_ack_alone) {
-  if (splice == nullptr) return 0;
-  work.judgement.replace(Action::deliver, {.seq = work.socket.receive_next,
+  if (splice == nullptr || work.in.packet.end_seq() == work.in.packet.seq) return 0;
+  work.judgement.replace(Action::deliver, {.seq = work.in.packet.seq - work.overshoot,
                                            .ack = splice->seq_for_host(work.in.packet.ack),
                                            .window = splice->window_for_host(work.in.packet.window),
                                            .flags = tcp::ack});
@@ -131,7 +138,7 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
     return forget_splice(work.in.hash);
   }
   Splice splice{};
-  splice.begin(work.judgement, work.in.packet.ack, Stamp{tables.id, 0}.write(work.in.hash));
+  splice.begin(work.judgement, work.in.packet, Stamp{tables.id, 0}.write(work.in.hash));
   if (call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, &splice, uint64_t{BPF_ANY}) != 0) {
     work.judgement.again = Step::none;
     return work.judgement.drop(Drop::not_opened);
@@ -146,7 +153,12 @@ HOVER_STEP(open_by_either_way) { return choose_opening(buffer, *gate.tables, wor
 HOVER_STEP(open_by_splice) { return choose_opening(buffer, *gate.tables, work, true), 0; }
 
 // Returns 0 if the segment is for judge().
-HOVER_SPLICE_STEP(judge_splice) { return go_on_splicing(splice, work.socket, work.in, work.judgement) ? 1 : 0; }
+HOVER_SPLICE_STEP(judge_splice) {
+  if (!go_on_splicing(splice, work.socket, work.in, work.judgement)) return 0;
+  if (work.in.step != splicing::sent_syn || work.judgement.action != Action::drop) return 1;
+  if (Splice* unanswered = recent_splice(work.in.hash)) unanswered->is_awaited.set(1);
+  return 1;
+}
 
 namespace detail {
 
@@ -200,6 +212,7 @@ HOVER_SPLICE_STEP(splice_inbound) {
   if (!packet.has(tcp::ack)) return TC_ACT_OK;
   const uint32_t echo = work.judgement.echo;
   const bool rewritten =
+      rewrite_tcp_word(buffer, packet, packet.transport_at + 4, packet.seq, packet.seq - work.overshoot) &&
       rewrite_tcp_word(buffer, packet, packet.transport_at + 8, packet.ack, splice->seq_for_host(packet.ack)) &&
       detail::rewrite_window(buffer, packet, splice->window_for_host(packet.window)) &&
       (packet.timestamp_at == 0 || rewrite_tcp_word(buffer, packet, packet.echo_at(), echo,
@@ -217,7 +230,8 @@ HOVER_SPLICE_STEP(splice_outbound) {
   const uint32_t timestamp = splice->clock_for_phone(packet.timestamp);
   const bool rewritten =
       rewrite_tcp_word(buffer, packet, packet.transport_at + 4, packet.seq, seq) &&
-      detail::rewrite_window(buffer, packet, splice->window_for_phone(packet.window)) &&
+      detail::rewrite_window(buffer, packet,
+                             splice->window_for_phone(packet.window, work.socket.buffer, work.segment_size)) &&
       (packet.timestamp_at == 0 || rewrite_tcp_word(buffer, packet, packet.timestamp_at, packet.timestamp, timestamp));
   packet.seq = seq;
   if (packet.timestamp_at != 0) packet.timestamp = timestamp;
@@ -236,14 +250,16 @@ HOVER_STEP(read_syn_ack) {
   return TC_ACT_OK;
 }
 
-// For a segment that the host sends with no open socket. Returns TC_ACT_SHOT if it is for the gate and not the phone.
+// For a segment that the host sends with no open socket. Returns TC_ACT_SHOT if it is for the gate and not the phone,
+// or TC_ACT_REDIRECT if it is an answer that was awaited.
 HOVER_STEP(splice_answer) {
   const Packet& packet = work.in.packet;
   Splice* splice = recent_splice(work.in.hash);
   const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_ns) / 1'000'000;
   const bool is_opening = gate.syns(work.in.hash).has_flow(work.in.hash, now_ms);
   if (packet.has(tcp::syn)) {
-    if (splice != nullptr && splice->take_answer(packet, work.judgement.terms.options.scale)) return TC_ACT_SHOT;
+    if (splice != nullptr && splice->take_answer(packet, work.judgement.terms.options.scale))
+      return splice->is_awaited.get() != 0 ? TC_ACT_REDIRECT : TC_ACT_SHOT;
     // The SYN that ends a remnant is answered too.
     if (!is_opening) forget_splice(work.in.hash);
     return TC_ACT_OK;
@@ -253,6 +269,7 @@ HOVER_STEP(splice_answer) {
   if (splice != nullptr && is_opening && packet.has(tcp::rst) && packet.has(tcp::ack) &&
       packet.ack == splice->phone_isn + 1) {
     splice->answers.set(0);
+    splice->is_awaited.set(0);
     return splice_outbound(buffer, work, splice);
   }
   if (splice != nullptr && !splice->is_answered()) return TC_ACT_SHOT;

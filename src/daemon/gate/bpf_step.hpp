@@ -39,7 +39,9 @@ struct Work {
   Finish finish;
   Judgement judgement;
   uint64_t now_us = 0;
-  uint32_t room = 0;  // On the way out, for a packet that is too long.
+  uint16_t room = 0;          // On the way out, for a packet that is too long.
+  uint16_t segment_size = 0;  // On the way out, that of the phone's full segments.
+  uint32_t overshoot = 0;     // On the way in, for a segment that starts this far beyond a spliced socket's window.
 };
 
 // Where a core keeps its work on a frame that has come in, so that the steps have the stack.
