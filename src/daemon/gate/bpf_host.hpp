@@ -24,7 +24,7 @@ struct netns_packet {
   hlist_head sklist;
 };
 struct netns_ipv4 {
-  uint8_t sysctl_tcp_syncookies, sysctl_tcp_timestamps, sysctl_tcp_window_scaling, sysctl_tcp_sack;
+  uint8_t sysctl_tcp_syncookies, sysctl_tcp_timestamps, sysctl_tcp_window_scaling, sysctl_tcp_sack, sysctl_tcp_retries2;
 };
 struct net {
   netns_ipv4 ipv4;

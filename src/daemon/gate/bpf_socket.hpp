@@ -32,6 +32,7 @@ struct sock {
 struct inet_connection_sock {
   request_sock_queue icsk_accept_queue;
   uint8_t icsk_retransmits, icsk_probes_out;
+  uint32_t icsk_user_timeout;
   struct {
     uint16_t rcv_mss;
   } icsk_ack;
@@ -62,6 +63,9 @@ struct hlist_node {
 struct sock_common {
   hlist_node skc_node;
   uint16_t skc_num;
+  struct {
+    struct net* net;
+  } skc_net;
   uint32_t skc_tw_rcv_nxt, skc_tw_snd_nxt;
 };
 struct inet_timewait_sock {

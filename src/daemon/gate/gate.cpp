@@ -11,6 +11,7 @@
 #include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/mender.hpp"
 #include "daemon/gate/merger.hpp"
+#include "daemon/gate/patience.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/gate/ready_check.hpp"
 #include "daemon/node_loop.hpp"
@@ -68,6 +69,7 @@ class GateDaemon {
     wiring_alarm_.set(fault);
     set_wired(wired);
     mender_.emplace([this](const Wiring::Plan& plan) { return mend(plan); }, wired);
+    const std::jthread patience = succeeds_a_gate_ ? keep_limiting_patience() : std::jthread();
     spdlog::info("gate {} is up", options_.address);
 
     for (bool stops = false; !stops;) {

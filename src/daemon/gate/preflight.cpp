@@ -16,15 +16,21 @@ namespace {
 
 bool is_on(const std::string& setting) { return sysctl_value(setting).value_or(0) != 0; }
 
-}  // namespace
-
-std::optional<std::string> kernel_fault() {
+std::string kernel_release() {
   utsname system{};
   checked(uname(&system), "read the kernel's version");
-  if (strverscmp(system.release, "6.9") < 0) {
+  return system.release;
+}
+
+}  // namespace
+
+bool is_kernel_before(const char* version) { return strverscmp(kernel_release().c_str(), version) < 0; }
+
+std::optional<std::string> kernel_fault() {
+  if (is_kernel_before("6.9")) {
     return fmt::format(
         "a gate needs Linux 6.9 or later, and this is {}; on Debian 12, install linux-image-6.12-amd64 and reboot",
-        system.release);
+        kernel_release());
   }
   if (!std::filesystem::exists("/sys/kernel/btf/vmlinux")) {
     return "a gate needs /sys/kernel/btf/vmlinux; mount /sys, and use a kernel that is built with "
