@@ -51,8 +51,9 @@ def accept(listener, phone):
 def talk(phone, server):
     phone.settimeout(10)
     server.settimeout(10)
+    both_ways = (phone, server), (server, phone)
     try:
-        return all(one.send(b"hello") and other.recv(99) == b"hello" for one, other in ((phone, server), (server, phone)))
+        return all(one.send(b"hello") and other.recv(99) == b"hello" for one, other in both_ways)
     except OSError:
         return False
 
