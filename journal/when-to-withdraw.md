@@ -8,7 +8,7 @@ and a useless one could stay. Now a balancer compares itself with the others, an
 | Fault | It withdraws |
 | --- | --- |
 | In some families or ports | if the sound peers outnumber the other faulty ones |
-| In all of them | if any peer is sound |
+| In all of them | if any peer is sound and gets traffic |
 | No link, or no device | always |
 
 Peers tell of their faults in `Hints`. An earlier release sends none, and is sound if it is ready. For 6 s after the service's address or ports change nobody yields, since a peer that has yet
@@ -19,12 +19,33 @@ family, that family's phones hang on those, and the other family is untouched.
 
 ## Cuts
 
-"It reaches no gate" is no reason to leave: when every gate's process is down, their programs still carry connections. So it leaves only if it has lost over half of the gates, and another ready balancer has not.
-The first version also left for a single gate if it heard no peer. That emptied ECMP when the better peers were out of the routers' reach. That must last for a round and 3 s, since the other may be slower to notice a crash. The best balancer can never meet this rule.
+"It reaches no gate" is no reason to leave: when every gate's process is down, their programs still carry connections. So it compares, and counts only balancers that get traffic.
 
-It learns of the others from their `Reach`, and from the controllers' `Roll`, which also introduces balancers that no file lists.
+| It has lost | It withdraws |
+| --- | --- |
+| Over half of the gates | if another balancer has not |
+| Fewer | if at least half of the fleet reach every gate that it does, and more |
 
-What is left: a balancer with no detour that has lost under half of the gates stays. A ready peer is taken to get traffic, though no router may send to it. And a `Roll` has no age.
+Either must last for a round and 3 s, since the others may be slower to notice a crash. The best balancer can never meet these rules. The first version left for a single gate to any ready peer, and that emptied ECMP when the peers were out of the routers' reach.
+
+The second rule has four guards:
+
+- It compares sets and not counts, so a balancer that alone reaches some gate stays.
+- A gate counts as reached only on a recent answer. A balancer that loses its answers never finds a gate silent, and would otherwise look the best.
+- The wait starts again whenever a lost gate answers, so lossy gates take nobody out.
+- Half must do better, because they then carry everything. One gate's phones are not worth overloading the rest.
+
+A balancer that has left for its losses still relays. Otherwise a peer that reached a gate through it would lose that gate, and the two would take turns.
+
+It learns of the others from their `Reach` and `Fitness`, and from the controllers' `BetterBalancers` and `Roll`, which also introduces balancers that no file lists.
+
+What is left:
+
+- A balancer that hears only gates cannot tell a cut from the crash of everything else, and stays.
+- If each balancer lacks a gate and none can detour, no choice of balancers serves everyone.
+- A BGP session passes for traffic, even if a filter keeps the route out. So does BFD in a fleet without BGP.
+- A peer that sends no `Fitness`, as an earlier release does, is taken to get traffic if it is ready. It never counts for the second rule.
+- A `Roll` has no age.
 
 ## Detours
 
@@ -35,5 +56,5 @@ What is left: a balancer with no detour that has lost under half of the gates st
 
 ## With 0.4.0
 
-Polls and claim pages are unchanged for an asker that sets no flag in its cursor, and a 0.4.0 gate ignores the flags in a first cursor. `Hints`, `AskRoll`, `Roll`, `Locate` and `Located` are new types, which
+Polls and claim pages are unchanged for an asker that sets no flag in its cursor, and a 0.4.0 gate ignores the flags in a first cursor. `Hints`, `AskRoll`, `Roll`, `Locate`, `Located`, `Fitness`, `Losses` and `BetterBalancers` are new types, which
 0.4.0 counts as `bad_message` and otherwise ignores.

@@ -2,7 +2,7 @@
 
 - **Found by:** The model that made the fix beside it, as that fix's limit.
 - **How it showed:** 8 of 100 connections hung. With a peer in reach, none did.
-- **Cause:** A balancer [withdraws](../when-to-withdraw.md) only when it has lost most gates, since withdrawing for less [emptied ECMP](yields_to_unrouted_peer.md).
-- **Fix to try:** Let balancers say whether a router sends to them. Both this and [its opposite](lost_balancer_yields_to_nobody.md) need that.
-- **Test:** `tests/finds/balancer/test_partly_cut_balancer_stays.py`.
-- **Status:** Open.
+- **Cause:** A balancer withdrew only when it had lost most gates, since withdrawing for less [emptied ECMP](yields_to_unrouted_peer.md).
+- **Fix:** Now that balancers [say whether they get traffic](lost_balancer_yields_to_nobody.md), it leaves if half of the fleet do, and reach all its gates and more. See [When to withdraw](../when-to-withdraw.md).
+- **Test:** `tests/finds/balancer/test_partly_cut_balancer_stays.py`, `tests/unit/balancer_withdrawal_test.cpp`, and `hover-sim --partition`.
+- **Cost:** A balancer that has lost a gate asks each controller one more question a second.

@@ -29,6 +29,7 @@ constexpr Duration time_to_try_service = 6s;
 constexpr Duration time_to_try_host = 2500ms;
 
 constexpr Duration longest_outdone = 3s;
+constexpr uint32_t tellings_of_a_change = 3;
 constexpr const char* outdone_fault = "it has no way to gates that another balancer reaches";
 
 // Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.
@@ -80,6 +81,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   std::visit(Match{
                  [&](const Hello&) {
                    poller_.take_hello(*received, now);
+                   if (std::ranges::count(config_.controllers, from) != 0) report(now);
                    if (!poller_.member_at(from)) channel_.reply(*received, stats().greeting);
                  },
                  [&](const Greeting& greeting) { hear_greeting(*received, greeting, now); },
@@ -89,6 +91,8 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                    poller_.take(hints);
                  },
                  [&](const Roll& roll) { peers_.hear(from, roll, now); },
+                 [&](const Fitness& theirs) { peers_.hear(from, theirs, now); },
+                 [&](const BetterBalancers& better) { peers_.hear(from, better, now); },
                  [&](const SetRequest& request) { exchange_.serve(*received, request); },
                  [&](const SetPart& part) {
                    if (exchange_.take(*received, part, now)) follow_set(now);
@@ -116,7 +120,10 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 
 // A poll pays for its answer's way back.
 std::optional<uint16_t> Balancer::relay_port(const Envelope& envelope) {
-  if (envelope.type == message_type<Poll>) return poller_.relay_poll(envelope.from, envelope.to);
+  if (envelope.type == message_type<Poll>) {
+    router_watch_.note_relaying(last_ran_);
+    return poller_.relay_poll(envelope.from, envelope.to);
+  }
   const bool answers_poll = envelope.type == message_type<PollAnswer> || envelope.type == message_type<Checkup>;
   return answers_poll || relays_.spend_share(envelope.from) ? std::optional(control_port) : std::nullopt;
 }
@@ -252,12 +259,19 @@ void Balancer::tick(Instant now) {
     greet_routers_at_ = greet_peers_at_ = now;
   if (const bool yields = must_yield(now); yields != std::exchange(yields_, yields))
     greet_routers_at_ = greet_peers_at_ = now;
+  router_watch_.note_forwarded(engine_counts_.forwarded, now);
+  if (const RouterSign sign = router_watch_.sign(now); sign != std::exchange(router_sign_, sign)) {
+    peers_.note_own(sign);
+    retellings_ = tellings_of_a_change;
+    report_at_ = now;
+  }
   if (now >= greet_routers_at_) {
     note_solitude();
     note_standing(now);
   }
+  // So that no controller takes it for ready on an earlier process's fitness.
+  if (std::exchange(was_ready_, ready()) != ready() || now >= report_at_) report(now);
   greet(now);
-  if (now >= report_at_) report(now);
 }
 
 // Outlines cannot tell a phone from a fake. So from the first news of a flood a balancer leaves the phones to its peers
@@ -300,22 +314,41 @@ bool Balancer::must_yield(Instant now) const {
   return sound > (fault_.extent == HostFault::Extent::some_doors ? faulty : 0);
 }
 
-// It leaves the phones only to a balancer that does better, so the best always stay. That one may be out of the
-// routers' reach, so it goes only when it can serve few phones anyway.
-bool Balancer::is_outdone(Instant now) const {
+bool Balancer::has_fault() const {
+  return fault_.extent != HostFault::Extent::none || last_ran_ < started_at_ + time_to_try_host;
+}
+
+Fitness Balancer::fitness() const {
+  std::vector<BackendId> unproven = poller_.unproven(last_ran_);
+  const bool is_complete = unproven.size() <= Losses::max_gates;
+  if (!is_complete) unproven.clear();
+  return {router_sign_, is_complete && !has_fault(), outdone_ && can_relay(), exchange_.version(), std::move(unproven)};
+}
+
+// It can serve few phones, so one balancer that can serve most is enough to leave them to.
+bool Balancer::is_far_behind(Instant now) const {
   const size_t members = poller_.members();
   return 2 * poller_.unreached() > members && 2 * peers_.least_lost(members, now) <= members;
 }
 
+// It leaves the phones only to balancers that do better, so the best always stay. For the sake of a few gates that must
+// be half of the fleet, which has to carry everything, and the gates must stay lost: one that comes and goes is lossy.
 // The others may take a round longer to find that a gate has crashed.
 void Balancer::note_standing(Instant now) {
-  outdone_for_ = is_outdone(now) ? outdone_for_ + router_greeting_interval : Duration{};
-  const bool outdone = outdone_for_ != Duration{} && (outdone_ || outdone_for_ > poller_.interval() + longest_outdone);
-  if (std::exchange(outdone_, outdone) != outdone) greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
+  if (std::exchange(losses_, poller_.losses()).gates.empty() && !losses_.gates.empty()) report_at_ = now;
+  if (std::exchange(regained_, poller_.regained()) != poller_.regained()) behind_for_ = {};
+  const bool is_behind = !losses_.gates.empty() && 2 * peers_.count_better(losses_, now) > peers_.count();
+  behind_for_ = is_behind ? behind_for_ + router_greeting_interval : Duration{};
+  far_behind_for_ = is_far_behind(now) ? far_behind_for_ + router_greeting_interval : Duration{};
+  const Duration patience = outdone_ ? Duration{} : poller_.interval() + longest_outdone;
+  const bool outdone = std::max(behind_for_, far_behind_for_) > patience;
+  if (std::exchange(outdone_, outdone) == outdone) return;
+  retellings_ = tellings_of_a_change;
+  greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
 }
 
 void Balancer::handle_lost_answers() {
-  if (!outdone_) outdone_for_ = {};
+  behind_for_ = far_behind_for_ = {};
   poller_.excuse_misses();
   unanswered_greetings_ = 0;
 }
@@ -361,12 +394,16 @@ void Balancer::greet_peers(const Greeting& greeting) {
   const std::vector<Ipv4> peers = peers_.addresses();
   const std::vector<Reach> pages = poller_.reach();
   Hints news = poller_.take_hints();
-  news.has_fault = fault_.extent != HostFault::Extent::none || last_ran_ < started_at_ + time_to_try_host;
+  news.has_fault = has_fault();
+  const Fitness own = fitness();
+  const bool retells = retellings_ != 0;
+  if (retells) --retellings_;
   const bool is_news = std::exchange(told_of_fault_, news.has_fault) || news.has_fault || !news.hints.empty();
   for (size_t place = 0; place < peers.size(); ++place) {
     const Ipv4 peer = peers[(next_briefed_ + place) % peers.size()];
     const bool is_briefed = place < Reach::peers_per_greeting;
     if (is_briefed || is_news) channel_.send(peer, news);
+    if (is_briefed || retells) channel_.send(peer, own);
     channel_.send(peer, greeting);
     if (!is_briefed) continue;
     for (const Reach& page : pages) channel_.send(peer, page);
@@ -379,9 +416,12 @@ void Balancer::report(Instant now) {
   const NodeReport report{std::string(release()), engine_, fault().substr(0, NodeReport::max_fault),
                           health_.out_of_reach(NodeReport::max_gates)};
   const std::vector<Reach> pages = poller_.reach();
+  const Fitness own = fitness();
   for (const Ipv4 controller : uplink_.controllers()) {
     channel_.send(controller, report);
     for (const Reach& page : pages) channel_.send(controller, page);
+    channel_.send(controller, own);
+    if (!losses_.gates.empty()) channel_.send(controller, losses_);
     channel_.send(controller, AskRoll{exchange_.version()});
   }
 }

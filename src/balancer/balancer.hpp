@@ -5,6 +5,7 @@
 #include "balancer/fragments.hpp"
 #include "balancer/host_fault.hpp"
 #include "balancer/lookups.hpp"
+#include "balancer/router_watch.hpp"
 #include "balancer/steering.hpp"
 #include "balancer/uplink.hpp"
 #include "fleet/set_exchange.hpp"
@@ -74,14 +75,13 @@ class Balancer {
   [[nodiscard]] std::vector<std::string> take_news() { return health_.take_news(); }  // For the log.
 
   // Whether it wants traffic.
-  [[nodiscard]] bool ready() const {
-    return !catch_up_ && !awaits_filter_ && !withdrawn_ && !yields_ && !cut_off_ && !outdone_;
-  }
+  [[nodiscard]] bool ready() const { return can_relay() && !outdone_; }
   // The host's fault, or this balancer's being cut off from the fleet. Empty if there is none.
   [[nodiscard]] std::string fault() const;
 
   void set_keys(const NodeKeys& keys);
   void set_engine(std::string_view name) { engine_ = name; }
+  void set_sessions(RouterWatch::Sessions sessions) { router_watch_.set_sessions(sessions); }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
@@ -97,7 +97,10 @@ class Balancer {
   void note_solitude();
   void note_company(Instant now);
   [[nodiscard]] bool must_yield(Instant now) const;
-  [[nodiscard]] bool is_outdone(Instant now) const;
+  [[nodiscard]] bool can_relay() const { return !catch_up_ && !awaits_filter_ && !withdrawn_ && !yields_ && !cut_off_; }
+  [[nodiscard]] bool has_fault() const;
+  [[nodiscard]] Fitness fitness() const;
+  [[nodiscard]] bool is_far_behind(Instant now) const;
   void note_standing(Instant now);
   void start_over(Instant now);
   void greet(Instant now);
@@ -118,6 +121,7 @@ class Balancer {
   ClaimIndex claims_;
   ClaimSync claim_sync_{claims_};
   Peers peers_;
+  RouterWatch router_watch_;
   Uplink uplink_;
   HealthBoard health_;
   Poller poller_;
@@ -130,7 +134,12 @@ class Balancer {
   Digest table_digest_{};
   PacketCounts engine_counts_;
   SharedBudget relays_;
-  Duration outdone_for_{};  // Counted in greetings, and so only while this balancer runs.
+  Duration far_behind_for_{};  // These two are counted in greetings, and so only while this balancer runs.
+  Duration behind_for_{};
+  Losses losses_;
+  uint64_t regained_ = 0;
+  RouterSign router_sign_ = RouterSign::none;
+  uint32_t retellings_ = 0;  // Greetings that are yet to tell every peer of its fitness.
   Instant last_tick_;
   Instant last_ran_;
   Instant greet_routers_at_;
@@ -142,6 +151,7 @@ class Balancer {
   Instant service_changed_at_ = Instant::min();
   size_t next_briefed_ = 0;
   uint32_t unanswered_greetings_ = 0;
+  bool was_ready_ = false;
   bool awaits_filter_ = false;
   bool yields_ = false;  // For its host's fault.
   bool told_of_fault_ = false;

@@ -31,6 +31,8 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
+  const Fitness* fitness = known.fitness.at(now);
+  known.relays_until = greeting.ready || (fitness != nullptr && fitness->is_outdone) ? now + greeting_lifetime : now;
   if (now < known.counted_at + shortest_count) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(known.counted_at, now)).count();
   const uint64_t before = std::exchange(known.dropped, greeting.load.dropped);
@@ -49,7 +51,18 @@ void Peers::hear(Ipv4 controller, const Roll& roll, Instant now) {
   for (const Ipv4 address : roll.balancers) {
     if (address != self_) peers_[address].known_until = now + unlisted_lifetime;
   }
-  rolls_[controller] = {roll.least_lost, now + roll_lifetime};
+  least_lost_[controller] = {roll.least_lost, now + roll_lifetime};
+}
+
+void Peers::hear(Ipv4 controller, const BetterBalancers& better, Instant now) {
+  better_[controller] = {better.count, now + roll_lifetime};
+}
+
+void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
+  Peer& known = peers_[peer];
+  known.known_until = now + unlisted_lifetime;
+  known.fitness.hear(fitness, now);
+  router_test_.note(fitness.router);
 }
 
 void Peers::hear(Ipv4 peer, const Hints& hints, Instant now) {
@@ -65,7 +78,7 @@ Peers::Faults Peers::count_faults(Instant now) const {
   for (const auto& [address, peer] : peers_) {
     const bool faulty = peer.has_fault && now < peer.hinted_at + longest_without_hints;
     faults.faulty += faulty ? 1 : 0;
-    faults.sound += !faulty && now < peer.alive_until ? 1 : 0;
+    faults.sound += !faulty && gets_traffic(peer, now) ? 1 : 0;
   }
   return faults;
 }
@@ -96,23 +109,33 @@ bool Peers::most_are_out(Instant now) const {
   return 2 * alive <= peers_.size();
 }
 
-bool Peers::is_alive(Ipv4 peer, Instant now) const {
+bool Peers::can_relay(Ipv4 peer, Instant now) const {
   const auto found = peers_.find(peer);
-  return found != peers_.end() && now < found->second.alive_until;
+  return found != peers_.end() && now < found->second.relays_until;
 }
 
 size_t Peers::least_lost(size_t members, Instant now) const {
   size_t least = SIZE_MAX;
-  for (const auto& [controller, roll] : rolls_) {
-    if (now < roll.good_until) least = std::min(least, roll.least_lost);
+  for (const auto& [controller, told] : least_lost_) {
+    if (now < told.good_until) least = std::min(least, told.number);
   }
   for (const auto& [address, peer] : peers_) {
-    if (now >= peer.alive_until) continue;
+    if (!gets_traffic(peer, now)) continue;
     size_t reached = 0;
     for (size_t at = 0; at < peer.reach.size(); at += 8) reached += std::popcount(load<uint64_t>(&peer.reach[at]));
     least = std::min(least, members - std::min(reached, members));
   }
   return least;
+}
+
+size_t Peers::count_better(const Losses& losses, Instant now) const {
+  size_t most = std::ranges::count_if(peers_, [&](const auto& entry) {
+    return now < entry.second.alive_until && entry.second.fitness.does_better_than(losses, router_test_, now);
+  });
+  for (const auto& [controller, told] : better_) {
+    if (now < told.good_until) most = std::max(most, told.number);
+  }
+  return most;
 }
 
 uint16_t Peers::port_for_polls(Ipv4 peer, Instant now) const {
@@ -142,7 +165,7 @@ Ipv4 Peers::meeting_point(uint64_t key, Instant now) const {
 }
 
 bool Peers::Peer::reaches(BackendId backend, Instant now) const {
-  return now < alive_until && (reach[index_of(backend) / 8] >> index_of(backend) % 8 & 1) != 0;
+  return now < relays_until && (reach[index_of(backend) / 8] >> index_of(backend) % 8 & 1) != 0;
 }
 
 }  // namespace hover

@@ -15,6 +15,9 @@ class Peers {
   void hear(Ipv4 peer, const Reach& reach);
   void hear(Ipv4 controller, const Roll& roll, Instant now);
   void hear(Ipv4 peer, const Hints& hints, Instant now);
+  void hear(Ipv4 peer, const Fitness& fitness, Instant now);
+  void hear(Ipv4 controller, const BetterBalancers& better, Instant now);
+  void note_own(RouterSign sign) { router_test_.note(sign); }
 
   // Forgets those that are not listed and have long been silent, and returns them.
   [[nodiscard]] std::vector<Ipv4> take_retired(Instant now);
@@ -32,15 +35,18 @@ class Peers {
   [[nodiscard]] bool are_flooded(Instant now) const { return now < flooded_until_; }
 
   struct Faults {
-    size_t sound = 0;   // And in service.
+    size_t sound = 0;   // And getting traffic.
     size_t faulty = 0;  // And running.
   };
   [[nodiscard]] Faults count_faults(Instant now) const;
 
-  [[nodiscard]] bool is_alive(Ipv4 peer, Instant now) const;
+  [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
 
-  // The fewest of `members` that one in service is known to have lost. More than `members` if there is none.
+  // The fewest of `members` that one with traffic is known to have lost. More than `members` if there is none.
   [[nodiscard]] size_t least_lost(size_t members, Instant now) const;
+
+  // How many in service do better, by their own word or a controller's.
+  [[nodiscard]] size_t count_better(const Losses& losses, Instant now) const;
 
   // Where `peer` takes a poll that it is to relay. Since 0.5.0 that is where it takes phones' packets.
   [[nodiscard]] uint16_t port_for_polls(Ipv4 peer, Instant now) const;
@@ -58,6 +64,8 @@ class Peers {
     bool listed = false;
     Instant known_until;
     Instant alive_until;
+    Instant relays_until;
+    HeardFitness fitness;
     Instant hinted_at = Instant::min();
     bool has_fault = false;
     uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
@@ -67,13 +75,20 @@ class Peers {
     [[nodiscard]] bool reaches(BackendId backend, Instant now) const;
   };
 
-  struct Rolled {
-    size_t least_lost = 0;
+  // A number that a controller has given.
+  struct Told {
+    size_t number = 0;
     Instant good_until;
   };
 
+  [[nodiscard]] bool gets_traffic(const Peer& peer, Instant now) const {
+    return now < peer.alive_until && !peer.fitness.lacks_router(router_test_, now);
+  }
+
   Ipv4 self_;
-  absl::btree_map<Ipv4, Rolled> rolls_;  // By controller.
+  RouterTest router_test_;
+  absl::btree_map<Ipv4, Told> least_lost_;  // By controller.
+  absl::btree_map<Ipv4, Told> better_;
   absl::btree_map<Ipv4, Peer> peers_;
   Instant flooded_until_;
 };

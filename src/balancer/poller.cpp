@@ -24,6 +24,9 @@ constexpr double calm_miss_share = 0.05;
 // A detoured gate's turns are this much rarer, since each costs a poll by both ways and the relay's work.
 constexpr double detour_stretch = 2.5;
 
+// After a gate's next turn.
+constexpr Duration proof_grace = 1500ms;
+
 // A gate that is told of a change needs a round trip to fetch it.
 constexpr Duration fetch_time = 20ms;
 
@@ -94,7 +97,9 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
   health_.forget(id);
   hearsay_.forget(id);
   gate = {.address = address, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
-  if (address) gate.joined_at = now;
+  if (!address) return;
+  gate.joined_at = now;
+  members_since_ = set_->version;
 }
 
 void Poller::tick(Duration elapsed, Instant now) {
@@ -215,7 +220,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
     hearsay_.see(id, health_.of(id));
   }
   // A gate's programs outlive its process, so its packets keep to the last way that worked while that way is there.
-  const bool relay_is_out = gate.unreached && gate.via && !peers_.is_alive(gate.via, now);
+  const bool relay_is_out = gate.unreached && gate.via && !peers_.can_relay(gate.via, now);
   if (std::exchange(gate.relay_is_out, relay_is_out) != relay_is_out) routes_stale_ = true;
   tally_.sent += gate.unreached ? 0 : 1;
   if (!gate.unreached && gate.misses != 0) {
@@ -279,6 +284,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
 
 void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   Watched& gate = gates_[index_of(id)];
+  regained_ += gate.unreached ? 1 : 0;
   gate.unreached = gate.probe_answered = false;
   gate.misses = 0;
   const Backend& entry = set_->set.backends[index_of(id)];
@@ -288,6 +294,7 @@ void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   };
   plan_retry(id, about_to_accept ? now + fetch_time : gate.via ? detoured(rota_.step()) : Instant::max());
   gate.rests_until = gate.via ? detoured(rota_.round()) : gate.polled_at() + rota_.step();
+  gate.proven_until = std::max(gate.rests_until, now + rota_.round()) + proof_grace;
 }
 
 void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_way) {
@@ -398,6 +405,23 @@ std::vector<Reach> Poller::reach() const {
 }
 
 size_t Poller::unreached() const { return std::ranges::count_if(gates_, &Watched::unreached); }
+
+Losses Poller::losses() const {
+  Losses losses{members_since_};
+  for (uint32_t index = 0; index < gates_.size() && losses.gates.size() < Losses::max_gates; ++index) {
+    if (gates_[index].unreached) losses.gates.push_back(backend_id(index));
+  }
+  return losses;
+}
+
+std::vector<BackendId> Poller::unproven(Instant now) const {
+  std::vector<BackendId> ids;
+  for (uint32_t index = 0; index < gates_.size(); ++index) {
+    const Watched& gate = gates_[index];
+    if (gate.address && (gate.unreached || now >= gate.proven_until)) ids.push_back(backend_id(index));
+  }
+  return ids;
+}
 
 void Poller::describe(BalancerLoad& load) const {
   load.silent_backends = std::ranges::count_if(gates_, &Watched::silent);

@@ -59,6 +59,11 @@ class Poller {
   [[nodiscard]] size_t members() const { return members_.size(); }
   // How many answer by no way that phones' packets could take.
   [[nodiscard]] size_t unreached() const;
+  [[nodiscard]] Losses losses() const;
+  // How many times one of those has come back.
+  [[nodiscard]] uint64_t regained() const { return regained_; }
+  // Those, and any whose answer is long due: a balancer that loses answers excuses its misses, but proves nothing.
+  [[nodiscard]] std::vector<BackendId> unproven(Instant now) const;
   [[nodiscard]] const PollTally& tally() const { return tally_; }
 
   // Sends to a member's gate by the way that works. Returns false if the id is not a member's. A repeat goes to
@@ -95,6 +100,7 @@ class Poller {
     bool unreached = false;  // It has missed too many polls.
     bool has_turn = false;   // The rota has passed it since its last poll.
     Instant joined_at = Instant::min();
+    Instant proven_until = Instant::min();
     Instant rests_until;
     Instant retry_at = Instant::max();  // A poll before its turn, if the spare budget allows.
 
@@ -174,6 +180,8 @@ class Poller {
   Budget calm_;                   // Each missed poll draws on it.
   SharedBudget relayed_{10'000};  // Enough for 16 peers that are cut off from all the gates of Kestrel's fleet.
   PollTally tally_;
+  Version members_since_;
+  uint64_t regained_ = 0;
   size_t last_turn_ = 0;
   bool any_silent_ = false;
   bool routes_stale_ = false;

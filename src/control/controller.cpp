@@ -140,6 +140,8 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                    [&](const Reach& reach) { gates_.handle(reach, balancers_.note_reach(from, now), now); },
                    [&](const Roll& roll) { balancers_.note_running(roll.balancers); },
                    [&](const AskRoll& ask) { channel_.reply(*received, balancers_.roll_for(from, ask.version, now)); },
+                   [&](const Fitness& fitness) { balancers_.handle(from, fitness, now); },
+                   [&](const Losses& losses) { channel_.reply(*received, balancers_.better_than(from, losses, now)); },
                    [&](const PhoneFound& found) { phone_search_.handle(found); },
                    [&](const AskDrain& ask) { notary_.ask(*received, ask); },
                    [&](const SeekQuorum& probe) {

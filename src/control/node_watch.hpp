@@ -24,6 +24,7 @@ class NodeWatch {
   // The configured nodes that any controller has ever heard. Controllers tell each other, and remember.
   [[nodiscard]] std::vector<Ipv4> known_to_run() const;
   void note_running(std::span<const Ipv4> addresses);
+  void handle(Ipv4 from, const Fitness& fitness, Instant now);
   // This controller has just learnt of `version`. A node's lag is timed from that.
   void published(const Version& version, Instant now);
   void tick(Instant now);
@@ -41,6 +42,7 @@ class NodeWatch {
   [[nodiscard]] Roll roll_for(Ipv4 asker, const Version& version, Instant now) const;
   // Whether some nodes are up, and each of them says which gates it reaches.
   [[nodiscard]] bool all_tell_reach(Instant now) const;
+  [[nodiscard]] BetterBalancers better_than(Ipv4 asker, const Losses& losses, Instant now) const;
   [[nodiscard]] bool all_heard() const;
   // Whether every listed node, up or not, has said that it holds `version` or a later one.
   [[nodiscard]] bool all_hold(const Version& version) const;
@@ -56,13 +58,18 @@ class NodeWatch {
     bool has_run = false;
     Instant heard_at;
     Instant tells_reach_until;
+    HeardFitness fitness;
     BalancerLoad sample;  // Rates are taken between samples about a second apart.
     Instant sampled_at;
 
     [[nodiscard]] bool up(Instant now) const;
+    [[nodiscard]] bool ready(Instant now) const { return view.greeting && view.greeting->ready && up(now); }
   };
 
+  [[nodiscard]] bool expects_router_signs(Instant now) const;
+
   absl::btree_map<Ipv4, Node> nodes_;
+  RouterTest router_test_;
   std::deque<std::pair<Version, Instant>> history_;
 };
 

@@ -30,6 +30,7 @@ struct NodeView {
   bool up = false;
   std::optional<Greeting> greeting;  // Its last. What follows means nothing without one.
   NodeReport report;
+  bool is_passed_over = false;  // It wants traffic, but the routers send only to others.
   Duration silent_for{};
   uint64_t lag = 0;     // Versions that it is behind.
   Duration lag_time{};  // How long it has lacked the oldest of them.

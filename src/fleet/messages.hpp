@@ -6,6 +6,7 @@
 #include "fleet/backend_set.hpp"
 #include "fleet/checkup.hpp"
 #include "fleet/claim_messages.hpp"
+#include "fleet/fitness.hpp"
 #include "fleet/time.hpp"
 #include "fleet/word.hpp"
 #include "packet/numbers.hpp"
@@ -86,6 +87,7 @@ struct Roll {
 
   std::vector<Ipv4> balancers;  // That are up. Between controllers, those that have ever been.
   // The fewest gates that are out of reach of another balancer, which is ready and on that version or a later one.
+  // One that says that no router sends to it does not count.
   uint16_t least_lost = UINT16_MAX;
 };
 
@@ -284,9 +286,10 @@ struct QuorumPath {
 };
 
 // A message's type on the wire is its place in this list.
-using Message = std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer,
-                             Explain, Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup,
-                             NodeReport, FindPhone, PhoneFound, Hints, AskRoll, Roll, Locate, Located>;
+using Message =
+    std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer, Explain,
+                 Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup, NodeReport, FindPhone,
+                 PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses, BetterBalancers>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

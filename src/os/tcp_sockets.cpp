@@ -58,6 +58,22 @@ std::vector<Sighting> TcpSockets::list(const Service& service) {
   return sockets;
 }
 
+bool TcpSockets::has_connection_on(uint16_t port) {
+  bool found = false;
+  for (const uint8_t family : {AF_INET, AF_INET6}) {
+    for (const auto end : {&inet_diag_sockid::idiag_sport, &inet_diag_sockid::idiag_dport}) {
+      inet_diag_req_v2 request{
+          .sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_states = 1U << BPF_TCP_ESTABLISHED};
+      request.id.*end = htons(port);
+      netlink_.begin(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP, request);
+      const int error = netlink_.finish([&](const nlmsghdr& /*answer*/) { found = true; });
+      if (found) return true;
+      if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
+    }
+  }
+  return false;
+}
+
 // The socket is named by its cookie. By its 5-tuple alone, one that had just closed would leave the listener to be
 // found. An IPv4 request also finds a dual-stack socket.
 bool TcpSockets::destroy(const Address& service, const Flow& flow, unsigned bound_device) {

@@ -92,6 +92,7 @@ void BalancerNode::refer(const Referral& referral) {
 void BalancerNode::tick() {
   if (flooded) view_.credits().best_effort.set(0);
   if (empty_out(static_cast<Queue>(Lane::poll_answers))) balancer_->handle_lost_answers();
+  balancer_->set_sessions({.bfd = balancer_->ready() && world.network.joins(address(), router_address)});
   balancer_->tick(clock.now());
   for (const std::string& line : balancer_->take_news()) world.time.trace("{} logs: {}", address(), line);
   flush();
@@ -106,7 +107,10 @@ void BalancerNode::flush() {
   std::vector<Datagram> datagrams = balancer_->take_datagrams();
   const int copies = world.plan.sabotage == Sabotage::eager_retries && is_starved() ? 3 : 1;
   for (int copy = 0; copy < copies; ++copy) {
-    for (const Datagram& datagram : datagrams) load_->sends(datagram, world.time.now());
+    for (const Datagram& datagram : datagrams) {
+      if (!world.plan.partition || peek(datagram.bytes).value().from == address())
+        load_->sends(datagram, world.time.now());
+    }
   }
   send(Port::control, std::move(datagrams));
   send(Port::data, balancer_->take_packets());

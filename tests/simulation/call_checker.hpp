@@ -48,6 +48,7 @@ class CallChecker {
   void may_lose_id(Ipv4 backend);
   void take_back(Ipv4 backend) { given_up_.at(number_of(backend)) = leaving_.at(number_of(backend)) = false; }
 
+  [[nodiscard]] Ipv4 backend_of(Tag tag) const { return calls_[tag].backend; }
   // Whether the call must not fail. That begins when its phone takes a SYN-ACK.
   [[nodiscard]] bool promised(Tag tag) const;
   // Whether its connection is gone, and the fleet has what it takes to prove that.

@@ -104,7 +104,8 @@ bool checker_catches(const SabotageCase& broken) {
 
 bool run_quick_set() {
   return run_campaign({.seeds = 300}) && run_campaign({.seeds = 2, .settings = {.length = 1h}}) &&
-         seeds_replay_exactly() && std::ranges::all_of(sabotages, checker_catches);
+         run_campaign({.seeds = 100, .settings = {.partition = true}}) && seeds_replay_exactly() &&
+         std::ranges::all_of(sabotages, checker_catches);
 }
 
 int run_command_line(int argc, char** argv) {
@@ -122,6 +123,7 @@ int run_command_line(int argc, char** argv) {
       ->check(CLI::Range(1, 10'000));
   app.add_option("--jobs", campaign.jobs, "Threads (default: the cores, up to 8)")->check(CLI::Range(1, 1024));
   app.add_option("--sabotage", sabotage, "Break the product on purpose")->check(CLI::IsMember(names));
+  app.add_flag("--partition", campaign.settings.partition, "Hold one set of random cuts, and time the phones' waits");
   app.add_flag("--trace", campaign.settings.trace, "Print every fault, change and packet");
   CLI11_PARSE(app, argc, argv);
   campaign.settings.length = hours * 1h;

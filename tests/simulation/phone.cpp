@@ -24,7 +24,7 @@ void Phone::dial() {
   TcpSocket::Setup setup{header_, static_cast<uint32_t>(dice.next())};
   if (dice.chance(0.8)) setup.timestamp_offset = dice.next();
   socket_.emplace(setup, world_.time.now());
-  connected_ = answered_ = vanished_ = false;
+  connected_ = answered_ = vanished_ = waits_ = false;
   meddling_ = Meddling::none;
   timer_at_ = Instant::max();
   spoke_at_ = world_.time.now();
@@ -104,6 +104,7 @@ void Phone::follow_socket() {
     connected_ = true;
     world_.calls.connected(tag_, socket_->peer_isn());
   }
+  if (!std::exchange(waits_, is_retrying()) || acked_ != socket_->acked()) waits_since_ = world_.time.now();
   if (std::exchange(acked_, socket_->acked()) != acked_) world_.calls.progressed(tag_);
   if (const uint32_t bytes = socket_->read()) {
     owed_ -= bytes;

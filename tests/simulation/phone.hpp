@@ -24,6 +24,8 @@ class Phone {
   void say_goodbye();
   [[nodiscard]] bool is_done() const { return !socket_ || (owed_ == 0 && !socket_->is_closing()); }
   [[nodiscard]] bool is_retrying() const { return socket_ && socket_->due() != Instant::max(); }
+  // For how long what it has sent has gone unacknowledged.
+  [[nodiscard]] Duration waited() const { return is_retrying() ? world_.time.now() - waits_since_ : Duration{}; }
   [[nodiscard]] Tag tag() const { return tag_; }
 
  private:
@@ -49,8 +51,10 @@ class Phone {
   uint32_t acked_ = 0;
   Instant timer_at_;
   Instant spoke_at_;
+  Instant waits_since_;
   Meddling meddling_ = Meddling::none;
   uint32_t echo_shift_ = 0;
+  bool waits_ = false;
   bool connected_ = false;
   bool answered_ = false;
   bool vanished_ = false;

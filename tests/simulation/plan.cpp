@@ -14,7 +14,7 @@ std::vector<Ipv4> hosts(uint32_t first, uint32_t count) {
 
 }  // namespace
 
-Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage) {
+Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), partition(settings.partition) {
   const bool brief = settings.length == Duration{};
   fleet.service = {*parse_address("192.0.2.10"), *parse_address("2001:db8::10"), {first_port}};
   drain_deadline = brief ? dice.between(2, 8) * 1s : 10min;
@@ -63,6 +63,10 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage) {
   changes_settings = dice.chance(0.3);
   loses_store = dice.chance(0.1);
   least_round = dice.one_of<Duration>({0s, 0s, 1200ms, Poll::longest_round});
+  if (!partition) return;
+  least_round = {};
+  changes_settings = false;  // Or some phones would dial a port that nobody has opened.
+  longest_silence = 4s;
 }
 
 }  // namespace hover::sim

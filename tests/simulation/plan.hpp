@@ -24,6 +24,7 @@ enum class Sabotage : uint8_t {
 struct Settings {
   Duration length{};  // Of the faults. Zero is a short, dense trial; any other runs at Kestrel's pace.
   Sabotage sabotage = Sabotage::none;
+  bool partition = false;  // One lasting set of cuts, in place of the faults and changes.
   bool trace = false;
 };
 
@@ -94,6 +95,7 @@ struct Plan {
   bool stamps;
   bool switches_stamps;
   bool changes_settings;
+  bool partition;
   bool loses_store;  // At the end, the store goes back to an old or empty disk.
 };
 

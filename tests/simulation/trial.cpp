@@ -2,6 +2,7 @@
 
 #include "simulation/convergence.hpp"
 #include "simulation/faults.hpp"
+#include "simulation/partition.hpp"
 
 namespace hover::sim {
 namespace {
@@ -19,9 +20,14 @@ class Trial {
     if (world_.plan.gates_come_late) world_.gates_answer_from = world_.time.now() + 1s;
     for (Phone& phone : fleet_.router.phones()) world_.time.after(world_.dice.spell(2s), [&phone] { phone.dial(); });
     const MemoryStore old_store = fleet_.store.records;
-    staff_.start();
-    faults_.start();
-    world_.time.run_for(world_.plan.length);
+    if (world_.plan.partition) {
+      world_.time.run_for(5s);
+      run_partition(world_, fleet_);
+    } else {
+      staff_.start();
+      faults_.start();
+      world_.time.run_for(world_.plan.length);
+    }
 
     world_.time.trace("the faults stop");
     faults_.stop();

@@ -74,6 +74,7 @@ class BalancerRig {
     node.machine.emplace(config_, keys_, Balancer::Identity{balancer_at(i), ++starts_, least_round_}, node.view, set_,
                          now);
     node.machine->handle_table(table_);
+    node.machine->set_sessions({.bfd = true});
   }
 
   // Makes the next set, which the balancers fetch from the controller.

@@ -14,6 +14,20 @@ struct Withdrawal : ::testing::Test, BalancerRig {
   void afflict(size_t count, HostFault::Extent extent) {
     for (size_t node = 0; node < count; ++node) nodes[node].machine->set_fault({extent, "a fault"});
   }
+  // Nothing that the first `count` balancers send reaches the first `lost` gates, or a balancer.
+  void cut_off(size_t count, size_t lost) {
+    network = [=](Ipv4 from, Ipv4 to) {
+      const bool is_cut = from.value >= balancer_at(0).value && from.value < balancer_at(count).value &&
+                          to.value >= balancer_at(0).value && to.value < gate_at(lost).value;
+      return is_cut ? std::nullopt : std::optional(Duration{});
+    };
+  }
+  void leave_routed(size_t count) {
+    for (size_t node = 0; node < nodes.size(); ++node) nodes[node].machine->set_sessions({.bfd = node < count});
+  }
+  void expect_all_stay() {
+    for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 4);
+  }
 };
 
 TEST_F(Withdrawal, AFaultOfOneFamilyTakesOutAtMostHalfOfTheBalancers) {
@@ -37,6 +51,68 @@ TEST_F(Withdrawal, OneThatCanSendNothingLeavesAndComesBack) {
   EXPECT_EQ(ready_after(5s), 3);
   network = [](Ipv4, Ipv4) { return Duration{}; };
   EXPECT_EQ(ready_after(2s), 4);
+}
+
+TEST_F(Withdrawal, OneThatLacksAGateAndADetourLeavesWhileOthersGetTraffic) {
+  cut_off(1, 1);
+  EXPECT_EQ(ready_after(5s), 3);
+  EXPECT_FALSE(nodes[0].machine->ready());
+  leave_routed(1);
+  EXPECT_EQ(ready_after(1s), 4);
+}
+
+TEST_F(Withdrawal, MostBalancersDoNotLeaveForOneGate) {
+  cut_off(3, 1);
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, NobodyYieldsToBalancersThatGetNoTraffic) {
+  leave_routed(1);
+  cut_off(1, 7);
+  expect_all_stay();
+  afflict(1, HostFault::Extent::every_door);
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, BfdAloneIsNoSignOfARouterInAFleetWithBgp) {
+  nodes[0].machine->set_sessions({.bfd = true, .bgp = true});
+  cut_off(1, 7);
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, PacketsStandInForASession) {
+  leave_routed(0);
+  cut_off(1, 1);
+  for (uint64_t packets = 1; packets <= 5; ++packets) {
+    for (Node& node : nodes) node.machine->set_engine_counts({.forwarded = packets});
+    run_for(1s);
+  }
+  EXPECT_FALSE(nodes[0].machine->ready());
+}
+
+TEST_F(Withdrawal, OneThatAloneReachesAGateStays) {
+  network = [](Ipv4 from, Ipv4 to) {
+    const bool is_first = from == balancer_at(0);
+    const bool is_cut = is_first ? to.value > balancer_at(0).value && to.value < gate_at(2).value : to == gate_at(2);
+    return is_cut ? std::nullopt : std::optional(Duration{});
+  };
+  expect_all_stay();
+}
+
+// They never find the gate silent.
+TEST_F(Withdrawal, NobodyYieldsToBalancersThatLoseTheirAnswers) {
+  gates[0].up = false;
+  for (int spell = 0; spell < 200; ++spell) {
+    for (size_t node = 1; node < nodes.size(); ++node) nodes[node].machine->handle_lost_answers();
+    ASSERT_EQ(ready_after(100ms), 4);
+  }
+}
+
+TEST_F(Withdrawal, NobodyLeavesForLossyGates) {
+  network = [draws = uint64_t{0}](Ipv4 /*from*/, Ipv4 to) mutable {
+    return to.value >= gate_at(4).value && remix(++draws) % 10 < 8 ? std::nullopt : std::optional(Duration{});
+  };
+  expect_all_stay();
 }
 
 // The gates' programs go on carrying connections.

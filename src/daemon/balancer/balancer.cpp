@@ -185,6 +185,7 @@ class BalancerDaemon {
     balancer_.set_engine_counts(counts);
     balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
+    balancer_.set_sessions(forwarding_.sessions());
     balancer_.tick(time);
     forwarding_.tend(balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {

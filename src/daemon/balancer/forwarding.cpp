@@ -90,6 +90,12 @@ void Forwarding::describe(Metrics& metrics) const {
   }
 }
 
+RouterWatch::Sessions Forwarding::sessions() const {
+  const uint64_t now_ns = monotonic_ns();
+  const auto is_up = [&](const Session& one) { return one.asked_within(RouterWatch::sign_lifetime / 1ns, now_ns); };
+  return {.bfd = std::ranges::any_of(pulse().sessions, is_up), .bgp = report_.speaks_bgp};
+}
+
 PacketCounts Forwarding::counts() {
   PacketCounts counts = threads_ ? threads_->counts() : PacketCounts{};
   if (xdp_) counts += xdp_->counts();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "balancer/router_watch.hpp"
 #include "daemon/balancer/hello_thread.hpp"
 #include "daemon/balancer/socket_engine.hpp"
 #include "daemon/balancer/upkeep.hpp"
@@ -30,6 +31,7 @@ class Forwarding {
   [[nodiscard]] const HostFault& fault() const { return report_.fault; }
 
   [[nodiscard]] std::string_view engine_name() const { return report_.in_xdp ? "xdp" : "threads"; }
+  [[nodiscard]] RouterWatch::Sessions sessions() const;
   [[nodiscard]] PacketCounts counts();
   void describe(Metrics& metrics) const;
 

@@ -26,7 +26,8 @@ class Upkeep {
 
   struct Report {
     bool in_xdp = false;
-    HostFault fault;  // What it could not mend, if anything.
+    HostFault fault;          // What it could not mend, if anything.
+    bool speaks_bgp = false;  // Its host has a session.
   };
 
   // Makes the first round before it returns.

@@ -103,7 +103,7 @@ json::object node_json(const NodeView& node) {
   return {{"address", address_json(node.address)},
           {"up", node.up},
           {"release", text_json(node.report.release)},
-          {"ready", node.up && greeting.ready},
+          {"ready", node.up && greeting.ready && !node.is_passed_over},
           {"version", version_json(greeting.version)},
           {"lag", known_if(node.greeting.has_value(), node.lag)},
           {"lag_ms", known_if(node.greeting.has_value(), node.lag_time / 1ms)},
@@ -114,7 +114,8 @@ json::object balancer_json(const NodeView& node) {
   const Greeting greeting = node.greeting.value_or(Greeting{});
   json::object object = node_json(node);
   object["engine"] = text_json(node.report.engine);
-  object["fault"] = text_json(node.up ? node.report.fault : "");
+  const std::string fault = node.is_passed_over ? "no router sends to it" : node.report.fault;
+  object["fault"] = text_json(node.up ? fault : "");
   object["blocked_backends"] = list_of(node.up ? node.report.data_path : std::vector<Ipv4>(), address_json);
   object["table"] = known_if(node.greeting.has_value(), short_hex(greeting.table_digest));
   object["packets_per_s"] = known_if(node.up, std::llround(node.forwarded_per_s));

@@ -5,9 +5,6 @@ cannot tell a controller that they are ready."""
 import time
 
 from balancer_kit import TRIGGER, fates, own_fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Partitions")
 
 
 @TRIGGER

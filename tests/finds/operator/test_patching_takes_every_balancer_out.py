@@ -8,10 +8,7 @@ import time
 import hosts
 from conftest import eventually
 from hosts import BALANCERS, IPV4, IPV6, NEW_FLEET
-from known import known_issue
 from operator_kit import CASES, MqttPhones, within
-
-pytestmark = known_issue("Commands and upgrades")
 
 site = hosts.site
 
