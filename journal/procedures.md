@@ -38,6 +38,7 @@ that each answer's `before` was the weight last acknowledged. *Passed* means tha
 | A copy of the script with `--force`, on 6.12 | All passed |
 | That copy, upgrading from 0.3.0 | All passed |
 | A longer copy: from 0.4.0, a rotation, a certificate, a token, a recovery, back to 0.4.0 and up again | No connection failed. `enable --now` left the newer gate running. The last `hover status` said `NO QUORUM`, under emulation on a busy machine; three such rounds on the tests' hosts did not show that |
+| The command as it stands on 4fb4ba6, with the kernel named and the script mended | All passed |
 
 ## Not reached
 
