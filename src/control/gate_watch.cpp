@@ -93,16 +93,7 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
     if (gate.backend == backend) continue;
     const bool was_closable = gate.backend.drain != 0 || !gate.backend.is_member();
     const bool drain_ended = skipped || (was_closable && (gate.backend.drain != backend.drain || backend.drain == 0));
-    if (gate.backend.address != backend.address || !gate.backend.is_member()) {
-      if (find(gate.backend.address) == &gate) index_.erase(gate.backend.address);
-      index_[backend.address] = index;
-      Gate former = std::exchange(gate, {.polled = gate.polled, .answered = gate.polled});
-      if (former.backend.address == backend.address) {
-        gate.drain_seen = former.drain_seen;
-        gate.doors = std::move(former.doors);
-        gate.doors.start_over();
-      }
-    }
+    if (gate.backend.address != backend.address || !gate.backend.is_member()) start_over(index, backend.address);
     if (gate.backend.drain != backend.drain) gate.drain_seen = now;
     if (drain_ended || backend.state != BackendState::active) gate.well_since.reset();
     if (drain_ended) gate.drain_ended = now;
@@ -111,6 +102,18 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
     judge(gate, now);
   }
   apply_recollection();
+}
+
+// A backend that returns is still expected to serve the ports that it did.
+void GateWatch::start_over(size_t index, Ipv4 address) {
+  Gate& gate = gates_[index];
+  if (find(gate.backend.address) == &gate) index_.erase(gate.backend.address);
+  index_[address] = index;
+  Gate former = std::exchange(gate, {.polled = gate.polled, .answered = gate.polled});
+  if (former.backend.address != address) return;
+  gate.drain_seen = former.drain_seen;
+  gate.doors = std::move(former.doors);
+  gate.doors.start_over();
 }
 
 void GateWatch::apply_recollection() {

@@ -92,6 +92,7 @@ class GateWatch {
 
   [[nodiscard]] Gate* find(Ipv4 address);
   [[nodiscard]] const Gate* find(Ipv4 address) const;
+  void start_over(size_t index, Ipv4 address);
   void apply_recollection();
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
