@@ -97,6 +97,7 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
     if (gate.backend.drain != backend.drain) gate.drain_seen = now;
     if (drain_ended || backend.state != BackendState::active) gate.well_since.reset();
     if (drain_ended) gate.drain_ended = now;
+    gate.drain_before = skipped ? 0 : gate.backend.drain;
     gate.backend = backend;
     gate.entry_seen = now;
     judge(gate, now);
@@ -203,8 +204,9 @@ bool GateWatch::unconfirmed(Ipv4 address) const {
   if (gate->backend.state == BackendState::active || gate->backend.state == BackendState::removed) return false;
   if (gate->backend.is_member()) return !gate->drain_confirmed();
   if (!gate->status || gate->status->accepting) return true;
-  // A gate that last refused only because it was unwell may have recovered.
-  return gate->status->drain.drain == 0 && gate->status->applied < gate->backend.changed_at;
+  // An older refusal counts only if it was for the drain that the removal ended. Any other cause may have passed.
+  const bool was_drained = gate->drain_before != 0 && gate->status->drain.drain == gate->drain_before;
+  return !was_drained && gate->status->applied < gate->backend.changed_at;
 }
 
 // A word answers a question from before the quorum's read, and is good for `word_life` from the asking.

@@ -68,6 +68,7 @@ class GateWatch {
  private:
   struct Gate {
     Backend backend;
+    uint64_t drain_before = 0;  // Of the entry that `backend` replaced, if that is known.
     Instant drain_seen;  // When this controller learnt of `backend.drain`, even 0, or knows that it was asked for.
     Instant entry_seen;  // When it learnt of `backend`.
     std::optional<Instant> drain_ended;  // When it last learnt that a drain or a departure may have been called off.

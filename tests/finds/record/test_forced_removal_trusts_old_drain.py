@@ -5,10 +5,7 @@ has been undrained since. Its old refusal now passes for a confirmation, and it 
 import time
 
 from conftest import eventually
-from known import known_issue
 from record_kit import TRIGGER, ask, small_fleet  # noqa: F401
-
-pytestmark = known_issue("Drains")
 
 
 @TRIGGER
