@@ -59,7 +59,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       uplink_(identity.address, config.controllers, channel_, peers_),
       health_(view.tables()),
       poller_(view.tables(), channel_, claim_sync_, peers_, health_, {identity.seed, identity.least_round}),
-      lookups_(view, claims_, poller_, outbox_),
+      lookups_(view, claims_, poller_, peers_, channel_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
       relays_(relays_per_second),
@@ -108,6 +108,8 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                  [&](const Located& place) {
                    if (const auto gate = poller_.member_at(from)) lookups_.take(*gate, place);
                  },
+                 [&](const Recall& request) { lookups_.answer(*received, request); },
+                 [&](const Recalled& memory) { lookups_.take(memory); },
                  [&](const Explain& request) { channel_.reply(*received, explain(request)); },
                  [&](const FindPhone& request) {
                    if (!exchange_.set()) return;

@@ -20,7 +20,7 @@ void ClaimSync::reset(BackendId id, bool is_member, bool keeps_claims) {
   end_hurry(gate);
   gate = {.complete_at = is_member ? Instant::min() : Instant::max()};
   if (is_member) gate.cursor = index_.await(id);
-  complete_at_ = Instant::min();
+  complete_at_ = heard_at_ = Instant::min();
 }
 
 void ClaimSync::fill(BackendId id, Poll& poll) {
@@ -45,9 +45,13 @@ void ClaimSync::take(BackendId id, const PollAnswer& answer, std::optional<Insta
   if (asked_at) gate.complete_at = *asked_at;
 }
 
-void ClaimSync::tick(Instant now) {
-  complete_at_ = now;
-  for (const Source& gate : gates_) complete_at_ = std::min(complete_at_, gate.complete_at);
+void ClaimSync::tick(Instant now, absl::FunctionRef<bool(BackendId)> is_excused) {
+  complete_at_ = heard_at_ = now;
+  for (uint32_t index = 0; index < gates_.size(); ++index) {
+    const Instant at = gates_[index].complete_at;
+    complete_at_ = std::min(complete_at_, at);
+    if (at < heard_at_ && !is_excused(backend_id(index))) heard_at_ = at;
+  }
 }
 
 // A rescue costs about what a page does. A flood's lookups find no owner, so it cannot hold the claims back.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "balancer/claim_index.hpp"
@@ -20,7 +22,7 @@ class ClaimSync {
   // poll was sent, if that is known.
   void fill(BackendId id, Poll& poll);
   void take(BackendId id, const PollAnswer& answer, std::optional<Instant> asked_at);
-  void tick(Instant now);
+  void tick(Instant now, absl::FunctionRef<bool(BackendId)> is_excused);
   // Call before each tick, with how many lookups have found an owner since the last. Phones go before pages.
   void make_way_for(uint32_t rescues);
 
@@ -46,6 +48,8 @@ class ClaimSync {
   [[nodiscard]] bool has_enough(BackendId id) const { return gates_[index_of(id)].has_enough; }
   // Every member has given all the claims that it had at this time. It stands still while one is silent.
   [[nodiscard]] Instant complete_at() const { return complete_at_; }
+  // The same, but for the members that were excused at the last tick.
+  [[nodiscard]] Instant heard_at() const { return heard_at_; }
 
  private:
   struct Source {
@@ -72,6 +76,7 @@ class ClaimSync {
   std::array<uint32_t, 2> hurried_{};            // Polls from the queues that are in flight.
   uint32_t pages_left_ = 0;                      // In this tick, of those that are not urgent.
   Instant complete_at_ = Instant::min();
+  Instant heard_at_ = Instant::min();
 };
 
 }  // namespace hover

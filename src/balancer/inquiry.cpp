@@ -12,12 +12,11 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   named_.clear();
   for_each_cookie_owner(hash_, packet, true, [&](BackendId gate) { named_.push_back(gate); });
 
-  if (carries_stamp(view.tables(), arrival)) {
-    timestamp_echo_ = packet.timestamp_echo;
-    consider(view, Stamp::read(packet.timestamp_echo, hash_).backend, &Candidate::stamped);
-  }
+  echo_ = packet.timestamp_echo;
+  if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
   if (const Tracked entry = find_tracked(view, hash_, Numbers::of(packet))) {
     consider(view, entry.backend(), &Candidate::tracked);
+    if (entry.fits_ack(packet.ack)) recall(view, entry.backend());
     if (entry.is_foreign()) foreign_to_ = entry.backend();
   }
   if (const Verdict placed = place_syn(view.tables(), arrival); placed.next_hop) {
@@ -31,13 +30,23 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   reopen(serial);
 }
 
+void Inquiry::recall(const TableView& view, BackendId gate) {
+  if (Candidate* candidate = consider(view, gate, &Candidate::tracked)) candidate->fits_entry = true;
+}
+
+void Inquiry::heed_stamp(const TableView& view) {
+  if (!Stamp::is_one(echo_, hash_)) return;
+  stamp_ = echo_;
+  consider(view, Stamp::read(echo_, hash_).backend, &Candidate::stamped);
+}
+
 // Any ACK names some gate. If that were enough to ask it, a blind ACK would have to guess only the cookie's seal.
 void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
   const uint16_t edition = claims.edition(hash_.high());
   if (std::exchange(gathered_, edition) == edition) return;
   claims.for_each_claimant(hash_.high(), [&](BackendId gate, bool exact) {
     ends_handshake_ = ends_handshake_ || (!exact && is_named(gate));
-    if (exact || wide_ || is_named(gate)) consider(view, gate, exact ? &Candidate::claims : nullptr);
+    if (exact || wide_ || is_named(gate)) consider(view, gate, exact ? &Candidate::claims : &Candidate::claims_bucket);
   });
   if (std::exchange(has_outlined_, true)) return;
   claims.for_each_outlined(hash_.high(), [&](BackendId gate, uint8_t weight) {
@@ -45,7 +54,7 @@ void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
   });
 }
 
-Inquiry::Candidate* Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::* reason) {
+Inquiry::Candidate* Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::*reason) {
   const bool is_evidence =
       reason == &Candidate::claims || reason == &Candidate::stamped || reason == &Candidate::tracked;
   if (!view.tables().route(gate).next_hop && !(is_evidence && poller_->has_departed(gate))) return nullptr;
@@ -109,6 +118,14 @@ bool Inquiry::is_told_of_orphan(const Candidate& candidate) const {
   return any(&Candidate::has_evidence) ? candidate.has_evidence() : is_named(candidate.gate);
 }
 
+bool Inquiry::all_rivals_answered(const TableView& view) const {
+  if (!any(&Candidate::has_record)) return all_answered();
+  return !any([&](const Candidate& one) {
+    return !one.answered &&
+           (one.has_evidence() || one.claims_bucket || one.outlined || !view.tables().route(one.gate).silent);
+  });
+}
+
 bool Inquiry::may_be_orphan() const {
   return expects_reply_ && any([&](const Candidate& candidate) { return is_told_of_orphan(candidate); });
 }
@@ -117,7 +134,7 @@ void Inquiry::report_orphan(Poller& poller) const {
   for (const Candidate& candidate : candidates_) {
     if (!is_told_of_orphan(candidate)) continue;
     poller.tell(candidate.gate,
-                Orphan{question_.flow, question_.seq, question_.ack, timestamp_echo_, candidate.tracked && !unsure_});
+                Orphan{question_.flow, question_.seq, question_.ack, stamp_, candidate.tracked && !unsure_});
   }
 }
 

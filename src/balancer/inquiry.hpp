@@ -20,6 +20,7 @@ class Inquiry {
     bool answered = false;
     bool half_open = false;
     bool remnant = false;
+    bool claims_bucket = false;
     bool long_odds = false;  // Only the table points to it, and not the packet.
     bool outlined = false;   // It has connections near this one, and its claims have yet to come.
     uint8_t weight = 0;      // Of those connections, as in PatchSketch.
@@ -27,7 +28,10 @@ class Inquiry {
     bool claims = false;
     bool stamped = false;
     bool tracked = false;
+    bool fits_entry = false;  // In both numbers.
 
+    // Whether the evidence is of this very connection, as a grave is, and not just of its 5-tuple or its timestamp.
+    [[nodiscard]] bool has_record() const { return fits_entry || (stamped && claims); }
     [[nodiscard]] bool has_evidence() const { return claims || stamped || tracked; }
     [[nodiscard]] bool is_only_outlined() const { return outlined && !has_evidence(); }
   };
@@ -44,6 +48,11 @@ class Inquiry {
     wide_ = true;
     gathered_.reset();
   }
+
+  // Takes in the gate of a peer's tracking entry.
+  void recall(const TableView& view, BackendId gate);
+  // Takes in the gate that the echo names. A socket goes on stamping after stamps are turned off.
+  void heed_stamp(const TableView& view);
 
   // Asks everyone again.
   void reopen(uint64_t serial);
@@ -66,6 +75,9 @@ class Inquiry {
 
   [[nodiscard]] bool any(auto test) const { return std::ranges::any_of(candidates_, test); }
   [[nodiscard]] bool all_answered() const { return std::ranges::all_of(candidates_, &Candidate::answered); }
+  // The same, but given a record a silent gate need not answer if only chance or the table points to it.
+  [[nodiscard]] bool all_rivals_answered(const TableView& view) const;
+  [[nodiscard]] bool expects_reply() const { return expects_reply_; }
   [[nodiscard]] bool ends_handshake() const { return ends_handshake_; }
   [[nodiscard]] bool may_be_orphan() const;
   [[nodiscard]] bool is_wide() const { return wide_; }
@@ -75,14 +87,15 @@ class Inquiry {
 
  private:
   // Only members are candidates, and with evidence those that have lately departed. Returns null for another.
-  Candidate* consider(const TableView& view, BackendId gate, bool Candidate::* reason = nullptr);
+  Candidate* consider(const TableView& view, BackendId gate, bool Candidate::*reason = nullptr);
   [[nodiscard]] bool is_named(BackendId gate) const { return std::ranges::count(named_, gate) != 0; }
   [[nodiscard]] bool is_told_of_orphan(const Candidate& candidate) const;
 
   const Poller* poller_;
   Lookup question_;
   FlowHash hash_;
-  uint32_t timestamp_echo_ = 0;
+  uint32_t echo_ = 0;
+  uint32_t stamp_ = 0;                       // The latest echo that was taken for one.
   absl::InlinedVector<BackendId, 4> named_;  // By the cookie that the question would answer.
   absl::InlinedVector<Candidate, 2> candidates_;
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.

@@ -30,6 +30,9 @@ constexpr double proofs_per_second = 20'000;
 constexpr double long_shots_per_second = 1'000;
 // With less left, as in a flood, a bucket's claimants are not even counted.
 constexpr double least_to_widen = 64;
+// Questions a second to peers. They are spared while so many lookups have nothing to speak for them, as in a flood.
+constexpr double recalls_per_second = 2'000;
+constexpr size_t most_unknown_to_recall = 256;
 
 // Fair shares. An upload brings a whole window of packets in one round trip, and an abort a burst of RSTs.
 // A flow is sure of room for the first few packets of its first few lookups in each second.
@@ -53,17 +56,21 @@ uint64_t key_for(const Arrival& arrival) {
 
 }  // namespace
 
-Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, Outbox& outbox)
+Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, const Peers& peers, Channel& channel,
+                 Outbox& outbox)
     : view_(view),
       claims_(claims),
       poller_(poller),
+      peers_(peers),
+      channel_(channel),
       outbox_(outbox),
       rooms_{Room{4'096, 2 << 20}, Room{32'768, 12 << 20}},
       by_gate_(max_backends),
       by_flow_(flow_slots),
       repeats_(repeats_per_second),
       proofs_(proofs_per_second),
-      long_shots_(long_shots_per_second) {}
+      long_shots_(long_shots_per_second),
+      recalls_(recalls_per_second) {}
 
 // Only a phone's first segment matches a cookie, so an earlier segment begins the lookup anew. So does one that finds
 // the lookup waiting on past its questions.
@@ -237,8 +244,20 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer, Instant now) {
   if (const auto owner = pending.inquiry.weak_owner()) finish(found, owner, now);
 }
 
+void Lookups::take(const Recalled& memory) {
+  const auto found = pending_.find(memory.serial >> edition_bits);
+  if (found != pending_.end()) found->second.inquiry.recall(view_, memory.gate);
+}
+
+void Lookups::answer(const Received& message, const Recall& request) {
+  const Lookup& question = request.question;
+  const FlowHash hash = hash_flow(view_.tables().key, question.flow);
+  const Tracked entry = find_tracked(view_, hash, {Proof::seq_and_ack, question.seq, question.ack});
+  if (entry && entry.fits_ack(question.ack)) channel_.reply(message, Recalled{question.serial, entry.backend()});
+}
+
 void Lookups::tick(Duration elapsed, Instant now) {
-  for (Budget* budget : {&repeats_, &proofs_, &long_shots_}) budget->earn(elapsed);
+  for (Budget* budget : {&repeats_, &proofs_, &long_shots_, &recalls_}) budget->earn(elapsed);
   if (now >= next_second_) {
     next_second_ = now + 1s;
     std::ranges::fill(by_flow_, 0);
@@ -264,15 +283,18 @@ bool Lookups::play_round(Pending& pending) {
   if (!inquiry.is_wide() && !inquiry.weak_owner()) widen(pending);
   inquiry.gather(view_, claims_);
   if (pending.rounds >= weak_owner_rounds && inquiry.weak_owner()) return false;
+  if (pending.rounds > rounds_until_long_shot && !pending.has_asked_peers) seek_evidence(pending);
   ask(pending, true);
 
   // What stands for such a gate's answer may be its absence, or the word of the last to have its id.
   const auto is_newcomer = [&](const Candidate& one) { return poller_.has_joined_since(one.gate, pending.began); };
-  const bool seeks_proof =
-      inquiry.may_be_orphan() && !inquiry.weak_owner() && !poller_.any_silent() && !inquiry.any(is_newcomer);
-  wants_vouch_ = wants_vouch_ || (seeks_proof && inquiry.all_answered() && vouched_at_ <= pending.began);
-  const bool knows_every_claimant = poller_.claims_complete_at() > pending.began && vouched_at_ > pending.began;
-  if (seeks_proof && knows_every_claimant && inquiry.is_wide() && inquiry.all_answered() && proofs_.spend()) {
+  const bool seeks_proof = may_prove_orphan(inquiry) && !inquiry.weak_owner() && !inquiry.any(is_newcomer);
+  const bool is_disowned = seeks_proof && inquiry.all_rivals_answered(view_);
+  wants_vouch_ = wants_vouch_ || (is_disowned && vouched_at_ <= pending.began);
+  const Instant claims_at =
+      inquiry.any(&Candidate::has_record) ? poller_.claims_heard_at() : poller_.claims_complete_at();
+  const bool knows_every_claimant = claims_at > pending.began && vouched_at_ > pending.began;
+  if (is_disowned && knows_every_claimant && inquiry.is_wide() && proofs_.spend()) {
     inquiry.report_orphan(poller_);
     return false;
   }
@@ -285,10 +307,32 @@ bool Lookups::play_round(Pending& pending) {
   return pending.rounds < (seeks_proof || inquiry.any(may_yet_answer) ? most_rounds : usual_rounds);
 }
 
+// A silent gate may have opened a later connection on the 5-tuple, which only a record tells from the one that has
+// gone.
+bool Lookups::may_prove_orphan(const Inquiry& inquiry) const {
+  return inquiry.may_be_orphan() && (!poller_.any_silent() || inquiry.any(&Candidate::has_record));
+}
+
+// A gate that crashes loses the connections that it has yet to write down, but the balancer that carried them does not.
+void Lookups::seek_evidence(Pending& pending) {
+  Inquiry& inquiry = pending.inquiry;
+  const auto is_enough = poller_.any_silent() ? &Candidate::has_record : &Candidate::has_evidence;
+  const auto is_awaited = [&](const Candidate& one) {
+    return !one.answered && (one.has_evidence() || !is_silent(one.gate));
+  };
+  if (!inquiry.expects_reply() || inquiry.any(is_enough) || inquiry.any(is_awaited)) return;
+  inquiry.heed_stamp(view_);
+  if (inquiry.any(is_enough)) return;
+  pending.has_asked_peers = true;
+  if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
+  if (!recalls_.spend(static_cast<double>(peers_.count()))) return;
+  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, Recall{inquiry.question()});
+}
+
 // A bucket has several claimants at any time, and one that the cookie does not name is rarely the owner.
 void Lookups::widen(Pending& pending) {
   Inquiry& inquiry = pending.inquiry;
-  const bool for_proof = inquiry.may_be_orphan() && inquiry.all_answered() && !poller_.any_silent();
+  const bool for_proof = may_prove_orphan(inquiry) && inquiry.all_rivals_answered(view_);
   if (!for_proof && pending.rounds != rounds_until_long_shot) return;
   Budget& budget = for_proof ? proofs_ : long_shots_;
   if (!budget.has(least_to_widen)) return;

@@ -16,11 +16,14 @@ namespace hover {
 // The likely owners are asked at once. Every further question draws on a budget, so silence cannot multiply them.
 class Lookups {
  public:
-  Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, Outbox& outbox);
+  Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, const Peers& peers, Channel& channel,
+          Outbox& outbox);
 
   void hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void take(BackendId gate, const LookupAnswer& answer, Instant now);
   void take(BackendId gate, const Located& place);
+  void take(const Recalled& memory);
+  void answer(const Received& message, const Recall& request);
   void tick(Duration elapsed, Instant now);
 
   // No set was newer than this balancer's at `time`. When the news came proves nothing, since it may have been delayed.
@@ -59,6 +62,7 @@ class Lookups {
     Instant posed_at;
     bool is_extra = false;  // Its flow has had the lookups that are sure of room.
     uint8_t rounds = 0;
+    bool has_asked_peers = false;
     bool reserved = false;
     bool likely_real = false;  // The packet path gave one of its packets a reserved lookup.
   };
@@ -88,7 +92,9 @@ class Lookups {
   [[nodiscard]] bool may_yet_own(const Inquiry::Candidate& one) const;
   [[nodiscard]] const Inquiry::Candidate* next_outlined(const Pending& pending, bool is_new_round);
   void ask(Pending& pending, bool is_new_round = false);
+  [[nodiscard]] bool may_prove_orphan(const Inquiry& inquiry) const;
   void widen(Pending& pending);
+  void seek_evidence(Pending& pending);
   [[nodiscard]] bool play_round(Pending& pending);
   void expire(PendingMap::iterator found, Instant now);
   void finish(PendingMap::iterator found, std::optional<BackendId> owner, Instant now);
@@ -98,6 +104,8 @@ class Lookups {
   TableView view_;
   const ClaimIndex& claims_;
   Poller& poller_;
+  const Peers& peers_;
+  Channel& channel_;
   Outbox& outbox_;
   PendingMap pending_;
   std::deque<Timer> timers_;
@@ -108,6 +116,7 @@ class Lookups {
   Budget repeats_;
   Budget proofs_;
   Budget long_shots_;
+  Budget recalls_;
   Instant vouched_at_ = Instant::min();
   uint64_t started_ = 0;
   uint32_t rescues_ = 0;

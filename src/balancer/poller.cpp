@@ -137,7 +137,8 @@ void Poller::tick(Duration elapsed, Instant now) {
     if (now >= entry.second.until) claims_.forget(entry.first);
     return now >= entry.second.until;
   });
-  claims_.tick(now);
+  claims_.tick(
+      now, [&](BackendId id) { return gates_[index_of(id)].silent() && !gates_[index_of(id)].has_former_cookies(); });
   poll_queued(now);
   if (routes_stale_) publish_routes();
 }

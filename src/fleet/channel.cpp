@@ -32,7 +32,9 @@ std::optional<Message> decode_message(const Opened& opened) {
 Lane lane_of(const Envelope& envelope, Ipv4 self) {
   if (envelope.to != self) return Lane::relays;
   if (envelope.type == message_type<PollAnswer> || envelope.type == message_type<Checkup>) return Lane::poll_answers;
-  return envelope.type == message_type<LookupAnswer> ? Lane::lookup_answers : Lane::changes;
+  const bool is_for_lookup = envelope.type == message_type<LookupAnswer> || envelope.type == message_type<Recall> ||
+                             envelope.type == message_type<Recalled>;
+  return is_for_lookup ? Lane::lookup_answers : Lane::changes;
 }
 
 }  // namespace

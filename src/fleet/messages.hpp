@@ -206,6 +206,17 @@ struct Orphan {
   bool tracked = false;  // The gate once told this balancer that it owned the connection.
 };
 
+// Asks a peer whether it has tracked a connection that no gate owns.
+struct Recall {
+  Lookup question;
+};
+
+// The gate of its tracking entry. Only a peer with one that fits both numbers answers.
+struct Recalled {
+  uint64_t serial = 0;
+  BackendId gate = {};
+};
+
 // Asks where a connection stands, when fakes with its 5-tuple have used up its lookups.
 struct Locate {
   Flow flow;
@@ -289,7 +300,7 @@ struct QuorumPath {
 using Message =
     std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer, Explain,
                  Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup, NodeReport, FindPhone,
-                 PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses, BetterBalancers>;
+                 PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses, BetterBalancers, Recall, Recalled>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

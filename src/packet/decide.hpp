@@ -93,10 +93,10 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, const Arrival& arrival, con
 
 // The entry for a segment, which it moves along as the connection does. A 5-tuple's next connection often begins near
 // the last one's sequence number, so only the two numbers together tell them apart. But an ACK can leap by a whole
-// window, so for a gate that can answer no lookup the one number must do.
+// window, so for a gate that can answer no lookup the one number must do. The entry does not follow such a leap, since
+// it may be another connection's.
 template <typename View>
 HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers& numbers) {
-  constexpr int max_steps = 4;
   if (numbers.proof > Proof::seq) return {};
   TrackingBucket& bucket = bucket_of(view, hash);
   uint64_t place = 0;
@@ -109,16 +109,15 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers
   }
   place = bounded(place, TrackingBucket::ways);
   const Tracked found = bucket.get(place);
-  if (!found || found.hash_high() != hash.high()) return {};
-  const int seq_steps = found.seq_steps_to(numbers.seq);
-  const int ack_steps = found.ack_steps_to(numbers.ack);
-  if (seq_steps < -max_steps || seq_steps > max_steps) return {};
-  if (numbers.proof == Proof::seq || ack_steps < -1 || ack_steps > max_steps) [[unlikely]] {
+  if (!found || found.hash_high() != hash.high() || !found.fits_seq(numbers.seq)) return {};
+  Numbers next = numbers;
+  if (numbers.proof == Proof::seq || !found.fits_ack(numbers.ack)) [[unlikely]] {
     if (!view.tables().route(found.backend()).silent) return {};
     if (numbers.proof == Proof::seq) return found;
+    next.ack = uint32_t{found.ack} << 16;
   }
-  if (seq_steps > 0 || ack_steps > 0) [[unlikely]]
-    bucket.replace(place, found, Tracked::make(hash, numbers, found.backend(), found.is_foreign()));
+  if (found.seq_steps_to(next.seq) > 0 || found.ack_steps_to(next.ack) > 0) [[unlikely]]
+    bucket.replace(place, found, Tracked::make(hash, next, found.backend(), found.is_foreign()));
   return found;
 }
 
@@ -146,17 +145,19 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   const bool former = view.tables().has_met_former_gate.get() != 0;
   bool member = false;
   bool is_likely = false;
-  for_each_cookie_owner(arrival.hash, arrival.packet, former, [&](BackendId gate) __attribute__((always_inline)) {
-    if (!view.tables().route(gate).next_hop) return;
-    member = true;
-    is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
-                 has_or_had_slot(view.tables(), arrival.hash, gate);
-  });
+  for_each_cookie_owner(
+      arrival.hash, arrival.packet, former, [&](BackendId gate) __attribute__((always_inline)) {
+        if (!view.tables().route(gate).next_hop) return;
+        member = true;
+        is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
+                     has_or_had_slot(view.tables(), arrival.hash, gate);
+      });
   if (!member || is_likely) return is_likely;
   const BackendId placed = place_syn(view.tables(), arrival).label.backend;
   bool is_placed = false;
-  for_each_cookie_owner(arrival.hash, arrival.packet, former,
-                        [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
+  for_each_cookie_owner(
+      arrival.hash, arrival.packet,
+      former, [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
   return is_placed;
 }
 

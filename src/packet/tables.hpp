@@ -94,6 +94,8 @@ enum class Engine : uint8_t { sockets, xdp };
 
 // A tracking entry: a gate or its cookie said that the connection with this hash, near these numbers, is its own.
 struct Tracked {
+  static constexpr int max_steps = 4;
+
   // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | 1 |
   uint64_t word = 0;
   uint16_t ack = 0;  // The acknowledgement number / 65,536.
@@ -115,6 +117,13 @@ struct Tracked {
   }
   [[nodiscard]] HOVER_INLINE int ack_steps_to(uint32_t number) const {
     return static_cast<int16_t>((number >> 16) - ack);
+  }
+
+  [[nodiscard]] HOVER_INLINE bool fits_seq(uint32_t number) const {
+    return seq_steps_to(number) >= -max_steps && seq_steps_to(number) <= max_steps;
+  }
+  [[nodiscard]] HOVER_INLINE bool fits_ack(uint32_t number) const {
+    return ack_steps_to(number) >= -1 && ack_steps_to(number) <= max_steps;
   }
 };
 

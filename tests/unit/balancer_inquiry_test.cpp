@@ -5,7 +5,7 @@ namespace hover::testing {
 namespace {
 
 struct InquiryTest : ::testing::Test, BalancerRig {
-  InquiryTest() : BalancerRig(1, 40) {}
+  explicit InquiryTest(size_t balancers = 1) : BalancerRig(balancers, 40) {}
 
   // The first segment after `gate`'s SYN-ACK, which is the only one that the gate recognises.
   Segment answer_cookie(size_t gate) {
@@ -200,7 +200,7 @@ TEST_F(InquiryTest, ABareResetReachesTheTablesChoice) {
 
 // `first` has rebooted, and still claims the connection. `second` claims its bucket.
 struct Orphans : InquiryTest {
-  Orphans() {
+  explicit Orphans(size_t balancers = 1) : InquiryTest(balancers) {
     gates[first].claims.hold(claim_of(packet));
     claim_bucket(second);
     run_for(500ms);
@@ -329,6 +329,83 @@ TEST_F(Orphans, FiveThousandAtOnceAreAllReportedInThreeSeconds) {
   run_for(500ms);
   for (uint32_t phone = 1; phone < phones; ++phone) send(segment(phone));
   EXPECT_EQ(orphans_after(packet), phones);
+}
+
+// What tells a connection that has gone from its 5-tuple's next.
+struct Records : Orphans {
+  Records() : Orphans(2) { gates[first].bounces = true; }
+
+  void track_at(size_t node, const Segment& sent) {
+    const Tracked entry = Tracked::make(hash_of(sent), {Proof::seq_and_ack, sent.seq, sent.ack}, backend_id(first));
+    bucket_of(nodes[node].view, hash_of(sent)).set(0, entry);
+  }
+  void stamp(Segment& sent) const { sent.timestamp = {1, Stamp{backend_id(first), 1}.write(hash_of(sent))}; }
+  void silence(size_t gate) {
+    gates[gate].up = false;
+    run_for(3s);
+  }
+
+  size_t third = other_gate(packet, 3);
+  Segment unclaimed = segment(1);
+};
+
+TEST_F(Records, APeersEntryIsEvidence) {
+  track_at(1, unclaimed);
+  ASSERT_EQ(orphans_after(unclaimed), 1);
+  EXPECT_TRUE(gates[first].orphans.at(0).tracked);
+}
+
+TEST_F(Records, APeersEntryThatFitsOneNumberIsNone) {
+  track_at(1, unclaimed);
+  unclaimed.ack += 1 << 20;
+  EXPECT_EQ(orphans_after(unclaimed), 0);
+}
+
+TEST_F(Records, AStampIsEvidenceAfterStampsAreTurnedOff) {
+  nodes[0].view.tables().stamps.set(0);
+  stamp(unclaimed);
+  EXPECT_EQ(orphans_after(unclaimed), 1);
+}
+
+TEST_F(Records, AnEntryNeedsNoAnswerFromASilentGate) {
+  silence(third);
+  track_at(1, packet);
+  EXPECT_EQ(orphans_after(packet), 1);
+}
+
+TEST_F(Records, AStampDoesUnlessItsGateClaimsTheConnection) {
+  silence(third);
+  stamp(unclaimed);
+  EXPECT_EQ(orphans_after(unclaimed), 0);
+  stamp(packet);
+  EXPECT_EQ(orphans_after(packet), 1);
+}
+
+TEST_F(Records, ASilentGateThatClaimedTheBucketStillBlocksIt) {
+  silence(second);
+  track_at(0, packet);
+  EXPECT_EQ(orphans_after(packet), 0);
+}
+
+TEST_F(Records, ASilentGateThatClaimedTheConnectionStillBlocksIt) {
+  own(third, packet);
+  run_for(500ms);
+  silence(third);
+  track_at(0, packet);
+  EXPECT_EQ(orphans_after(packet), 0);
+}
+
+// A device with a fixed port and first number dials again while its first backend is down, and the second falls silent.
+TEST_F(Records, AnEntryDoesNotTakeOnTheNextConnectionsNumbers) {
+  track_at(0, packet);
+  silence(first);
+  own(third, packet);
+  silence(third);
+  packet.ack += 1 << 24;
+  send(packet);
+  gates[first].up = true;
+  run_for(3s);
+  EXPECT_EQ(orphans_after(packet), 0);
 }
 
 }  // namespace

@@ -129,8 +129,16 @@ TEST_P(Resets, AGateThatLostItsTablesOpensWhatItHadAnswered) {
   EXPECT_TRUE(its_host.sockets.contains(waiting.flow));
 }
 
-TEST_P(Resets, AfterARebootThatLosesTheDiskOnlyAStampIsProof) {
+TEST_P(Resets, AfterARebootThatLosesTheDiskAPeersEntryIsProof) {
   reboot(call.backend, false);
+  start_balancer(1);
+  run_for(2s);
+  EXPECT_TRUE(is_reset_by(call.from_phone()));
+}
+
+TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
+  reboot(call.backend, false);
+  start_balancer(0);
   start_balancer(1);
   run_for(2s);
   EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
@@ -143,11 +151,27 @@ TEST_P(Resets, AResetDrawsNone) {
   EXPECT_FALSE(is_reset_by(call.from_phone(tcp::rst | tcp::ack)));
 }
 
-TEST_P(Resets, SilenceOfAnotherMemberProvesNothing) {
+TEST_P(Resets, ARecordNeedsNoAnswerFromASilentMember) {
   backends[1 - call.backend].machine.reset();
   reboot(call.backend);
   run_for(2s);
-  EXPECT_FALSE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_phone()));
+}
+
+// The same device dials again from the same port and number, and one balancer never hears the new owner's claims.
+TEST_P(Resets, SilenceOfAnotherMemberProvesNothing) {
+  reboot(call.backend);
+  run_for(2s);
+  set_state(call.backend, BackendState::draining);
+  Call next = connect(Call(0, GetParam()));
+  ASSERT_NE(next.backend, call.backend);
+  next.phone_seq += 40;
+  backends[next.backend].machine.reset();
+  start_balancer(1);
+  run_for(4s);
+  EXPECT_FALSE(is_reset_by(next.from_phone()));
+  next.timestamps = false;
+  EXPECT_FALSE(is_reset_by(next.from_phone()));
 }
 
 TEST_P(Resets, AGateThatLostItsFilesResetsNobody) {

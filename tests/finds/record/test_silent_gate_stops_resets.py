@@ -3,10 +3,7 @@ are not reset, since that takes an answer from every gate. In the control the ot
 
 import time
 
-from known import known_issue
 from record_kit import TRIGGER, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER
