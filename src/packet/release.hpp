@@ -63,8 +63,9 @@ struct Release {
     count = grave != nullptr ? grave->stamp_count : 0;
   } else if (socket.may_end || packet.has(tcp::fin | tcp::rst)) {
     bury(gate, socket, hash, now_ms);
-    if (packet.has(tcp::fin | tcp::rst))
-      release.notice = packet.has(tcp::rst) ? Notice::Kind::aborted : Notice::Kind::closing;
+    if (packet.has(tcp::fin)) release.notice = Notice::Kind::closing;
+    if (packet.has(tcp::rst) || (socket.finished && socket.recovery.timeouts != 0))
+      release.notice = Notice::Kind::aborted;
   }
 
   if (stamped && !gate.tables->has_id) release.reason = Drop::no_id;

@@ -83,6 +83,7 @@ struct SocketView {
   Recovery recovery;
   SocketClock clock;
   uint32_t count_shift = 0;  // See shift_past_echo().
+  bool finished = false;     // Its server has no more to send, and the phone has yet to acknowledge that.
 
   [[nodiscard]] HOVER_INLINE uint32_t phone_isn() const { return receive_next - bytes_received - 1; }
   [[nodiscard]] HOVER_INLINE uint32_t own_isn() const { return send_unacked - bytes_acked - 1; }
@@ -99,6 +100,7 @@ struct SocketView {
   }
 
   // If one number is the very one that is expected, the other may lag by a whole window (RFC 5961, 5.2).
+  // A RST in answer to a keepalive may acknowledge that one's number, which is one before the first byte.
   [[nodiscard]] HOVER_INLINE bool owns(const Numbers& numbers) const {
     const auto lags = [](uint32_t by, uint64_t so_far, uint32_t widest_window) __attribute__((always_inline)) {
       return by <= (so_far < widest_window ? so_far : widest_window);
@@ -106,7 +108,8 @@ struct SocketView {
     if (state == SocketState::none) return false;
     if (position().fits(numbers)) return true;
     return numbers.proof == Proof::seq_and_ack &&
-           ((numbers.seq == receive_next && lags(send_unacked - numbers.ack, bytes_acked, 16 << 20)) ||
+           ((numbers.seq == receive_next &&
+             lags(send_unacked - numbers.ack, bytes_acked != 0 ? bytes_acked : 1, 16 << 20)) ||
             (numbers.ack == send_unacked && lags(receive_next - numbers.seq, bytes_received, 64 << 20)));
   }
 };

@@ -201,7 +201,8 @@ SocketView TcpSocket::view() const {
           .bytes_acked = acked_ - isn() - 1,
           .recovery = {.timeouts = static_cast<uint32_t>(retries_),
                        .first_copy_at = retries_ != 0 ? first_timeout : 0,
-                       .first_timeout_at = first_timeout}};
+                       .first_timeout_at = first_timeout},
+          .finished = closing_ && !peer_closed_ && acked_ != written_ + 1};
 }
 
 uint32_t TcpSocket::timestamp(Instant now) const {

@@ -32,7 +32,7 @@ struct sock {
 struct inet_connection_sock {
   request_sock_queue icsk_accept_queue;
   uint8_t icsk_retransmits, icsk_probes_out;
-  uint32_t icsk_user_timeout;
+  uint32_t icsk_probes_tstamp, icsk_user_timeout;
   struct {
     uint16_t rcv_mss;
   } icsk_ack;
@@ -126,6 +126,13 @@ HOVER_INLINE void read_recovery(const tcp_sock* tcp, uint32_t tick_us, Recovery&
   recovery.least_round_trip = HOVER_FIELD(tcp->rtt_min.s[0].v) / tick_us;
 }
 
+// With a TCP_USER_TIMEOUT the first retransmission may be the last, and so may any probe of a shut window.
+HOVER_INLINE bool may_time_out(const tcp_sock* tcp, uint32_t timeouts) {
+  if (timeouts > 1 || HOVER_FIELD(tcp->inet_conn.icsk_probes_out) > 1) return true;
+  return HOVER_FIELD(tcp->inet_conn.icsk_user_timeout) != 0 &&
+         (timeouts | HOVER_FIELD(tcp->inet_conn.icsk_probes_tstamp)) != 0;
+}
+
 }  // namespace detail
 
 HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
@@ -148,8 +155,8 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.all_timeouts = HOVER_FIELD(tcp->total_rto);
   asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
   detail::read_recovery(tcp, view.clock.tick_us, view.recovery);
-  view.may_end = socket->state != BPF_TCP_ESTABLISHED || view.recovery.timeouts > 1 ||
-                 HOVER_FIELD(tcp->inet_conn.icsk_probes_out) > 1;
+  view.may_end = socket->state != BPF_TCP_ESTABLISHED || detail::may_time_out(tcp, view.recovery.timeouts);
+  view.finished = socket->state == BPF_TCP_FIN_WAIT1;
 }
 
 // Of the phone's full segments, as the kernel has measured them.

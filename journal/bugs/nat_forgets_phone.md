@@ -1,0 +1,17 @@
+# A phone that its NAT has forgotten is not told
+
+- **Found by:** A model tester.
+- **How it showed:** A NAT gave 20 idle phones new ports. Plain Linux resets such a phone at once. Behind the fleet they retransmit until they time out.
+- **Cause:** A reset needs evidence that some backend opened the connection, and none opened this 5-tuple.
+- **Why there is no fix:** Every kind of evidence is keyed by the flow's hash, which the new port changes. The stamp's check and the cookie's mask then read as noise, and no claim, entry or grave is found.
+
+  | Tried on paper | Why not |
+  | --- | --- |
+  | Reset when every gate has said no | A live connection looks the same if it is on a server that has yet to join the fleet, as in a migration, or on one that left it. So does every fake ACK, whose RST would go to the forged address |
+  | Try the stamp under each of the 65,536 ports | A stamp has 24 bits. With 1,800 backends, seven ports pass for any timestamp |
+  | The same, and ask for a claim too | It costs 65,536 hashes for each unknown packet, misses a new address and phones without stamps, and lets a flood use up the balancer |
+  | Look the socket up by its two numbers | That needs a second copy of every socket's numbers, kept current, and a question to every gate |
+
+- **What helps:** Keepalives that are more frequent than the NAT's timeout, and a `TCP_USER_TIMEOUT` on the phone.
+- **Test:** `tests/finds/clients/test_nat_forgets_phone.py`.
+- **Status:** Open, with no fix that keeps to proof of ownership.
