@@ -2,14 +2,17 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 namespace hover {
 namespace {
 
 constexpr Duration time_to_tell_phone = 1h;
+// Beyond as many as were ever open at once, so that a deadline pushes out none.
 constexpr size_t most_gone_in_one_boot = 65'536;
 
 // "WHO", then 2. To the end of the file, each hash follows with the seconds for which it is still to be claimed.
+// One that is there twice counts for the longer time.
 constexpr uint32_t stored_format = 0x57484f02;
 constexpr uint32_t format_without_times = 0x57484f01;
 // A start takes those times as they are, so the file follows them.
@@ -19,6 +22,12 @@ constexpr Duration stored_times_interval = 1min;
 constexpr uint8_t misses_until_gone = 2;
 
 Claim claim_for(uint64_t hash) { return Claim::exact(FlowHash{hash}.high()); }
+
+void write_record(Bytes& bytes, uint64_t hash, Duration left) {
+  Writer writer(bytes);
+  writer.write(hash);
+  writer.write(static_cast<uint16_t>(std::chrono::ceil<std::chrono::seconds>(left).count()));
+}
 
 }  // namespace
 
@@ -36,7 +45,10 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
     held.emplace_back(std::min<uint16_t>(seconds, time_to_tell_phone / 1s), hash);
   }
   std::ranges::sort(held);
-  for (const auto& [seconds, hash] : held) keep_for_phone(hash, find_or_claim({hash}), now + seconds * 1s);
+  for (const auto& [seconds, hash] : held | std::views::reverse) {
+    if (!entries_.contains(hash)) keep_for_phone(hash, find_or_claim({hash}), now + seconds * 1s);
+  }
+  std::ranges::reverse(gone_);
   most_gone_ = gone_.size() + most_gone_in_one_boot;
   unstored_ = false;
   tables_.answered.has_news.set(1);
@@ -45,13 +57,17 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
 Claims::Entry& Claims::find_or_claim(FlowHash hash) {
   const auto [place, is_new] = entries_.try_emplace(hash.bits);
   if (is_new) log_.hold(claim_for(hash.bits));
-  unstored_ = unstored_ || is_new || place->second.state == State::gone;
+  if (is_new || place->second.state == State::gone) {
+    unstored_ = true;
+    if (has_stored_) write_record(additions_, hash.bits, time_to_tell_phone);
+  }
   return place->second;
 }
 
 void Claims::enter(Entry& entry, State state) {
   open_ += (state == State::open ? 1 : 0) - (entry.state == State::open ? 1 : 0);
   entry.state = state;
+  most_open_ = std::max(most_open_, open_);
 }
 
 void Claims::keep_for_phone(uint64_t hash, Entry& entry, Instant until) {
@@ -103,7 +119,7 @@ bool Claims::is_still_gone(const Gone& gone) const {
 }
 
 void Claims::tick(uint64_t clock_ms, Instant now) {
-  for (; !gone_.empty() && (gone_.front().until <= now || gone_.size() > most_gone_); gone_.pop_front()) {
+  for (; !gone_.empty() && (gone_.front().until <= now || gone_.size() > most_gone_ + most_open_); gone_.pop_front()) {
     if (!is_still_gone(gone_.front())) continue;
     log_.release(claim_for(gone_.front().hash));
     entries_.erase(gone_.front().hash);
@@ -141,21 +157,18 @@ void Claims::follow_buckets() {
 std::optional<Bytes> Claims::store(Instant now) {
   if (!unstored_ && (!stored_times_are_old_ || now - stored_at_ < stored_times_interval)) return std::nullopt;
   unstored_ = stored_times_are_old_ = false;
+  has_stored_ = true;
+  additions_.clear();
   stored_at_ = now;
   Bytes bytes;
   bytes.reserve(sizeof stored_format + entries_.size() * (sizeof(uint64_t) + sizeof(uint16_t)));
-  Writer writer(bytes);
-  writer.write(stored_format);
-  const auto write = [&](uint64_t hash, Duration left) {
-    writer.write(hash);
-    writer.write(static_cast<uint16_t>(std::chrono::ceil<std::chrono::seconds>(left).count()));
-  };
+  Writer(bytes).write(stored_format);
   // Those that are closing too: a reboot can come before the phone hears of it, or after its 5-tuple is used again.
   for (const auto& [hash, entry] : entries_) {
-    if (entry.state != State::gone) write(hash, time_to_tell_phone);
+    if (entry.state != State::gone) write_record(bytes, hash, time_to_tell_phone);
   }
   for (const Gone& gone : gone_) {
-    if (gone.until > now && is_still_gone(gone)) write(gone.hash, gone.until - now);
+    if (gone.until > now && is_still_gone(gone)) write_record(bytes, gone.hash, gone.until - now);
   }
   return bytes;
 }

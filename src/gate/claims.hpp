@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <span>
+#include <utility>
 
 #include "gate/claim_log.hpp"
 #include "gate/host.hpp"
@@ -37,6 +38,8 @@ class Claims {
 
   // The hashes, for the next boot. Nothing if the last that it gave will still do.
   [[nodiscard]] std::optional<Bytes> store(Instant now);
+  // Those that are new since either last gave any, to go after what store() gave.
+  [[nodiscard]] Bytes take_additions() { return std::exchange(additions_, {}); }
 
  private:
   enum class State : uint8_t {
@@ -70,6 +73,9 @@ class Claims {
   std::vector<uint64_t> buckets_ = std::vector<uint64_t>(AnsweredBuckets::words);  // The bits that are claimed.
   uint32_t census_ = 0;
   uint32_t open_ = 0;
+  uint32_t most_open_ = 0;
+  Bytes additions_;
+  bool has_stored_ = false;  // Until then the file may be of another format, or cut short.
   bool unstored_ = false;
   bool stored_times_are_old_ = false;
   Instant stored_at_;

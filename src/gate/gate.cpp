@@ -232,6 +232,11 @@ std::optional<Bytes> Gate::take_opened(Instant now) {
   return bytes;
 }
 
+Bytes Gate::take_newly_opened(Instant now) {
+  take_notices(now);
+  return claims_.take_additions();
+}
+
 void Gate::set_keys(const NodeKeys& keys) {
   channel_.set_keys(keys.control);
   member_.set_keys(keys);

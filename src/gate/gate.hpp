@@ -70,6 +70,8 @@ class Gate {
   [[nodiscard]] std::optional<Bytes> take_seals() { return seals_.take_to_store(host_.clock_ms()); }
   // For Stored::opened. Losing it costs only that some phones are not reset after a reboot.
   [[nodiscard]] std::optional<Bytes> take_opened(Instant now);
+  // To be added to the end of that, as soon as may be.
+  [[nodiscard]] Bytes take_newly_opened(Instant now);
 
   // Those whose packets the host is set up to carry.
   void set_wired(Families wired) { wired_ = wired; }

@@ -20,11 +20,15 @@ Fd open_sparse(const std::filesystem::path& path, size_t size) {
   return file;
 }
 
+void write_whole(const Fd& file, ByteView bytes, const std::string& what) {
+  while (!bytes.empty()) bytes = bytes.subspan(checked(write(file.get(), bytes.data(), bytes.size()), what));
+}
+
 void write_and_rename(const std::filesystem::path& path, ByteView bytes, unsigned mode, bool durably) {
   const std::string what = fmt::format("write {}", path.string());
   const std::filesystem::path draft = path.string() + ".new";
   const Fd file = open_path(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
-  while (!bytes.empty()) bytes = bytes.subspan(checked(write(file.get(), bytes.data(), bytes.size()), what));
+  write_whole(file, bytes, what);
   if (durably) checked(fsync(file.get()), what);
   checked(rename(draft.c_str(), path.c_str()), what);
   if (durably) checked(fsync(open_path(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
@@ -58,6 +62,10 @@ void replace_file(const std::filesystem::path& path, ByteView bytes, unsigned mo
 
 void replace_file_lazily(const std::filesystem::path& path, ByteView bytes) {
   write_and_rename(path, bytes, 0600, false);
+}
+
+void append_to_file(const std::filesystem::path& path, ByteView bytes) {
+  write_whole(open_path(path, O_WRONLY | O_APPEND), bytes, fmt::format("write {}", path.string()));
 }
 
 Fd claim_folder(const std::filesystem::path& path) {

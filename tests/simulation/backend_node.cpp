@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kernel_tick_interval = 100ms;
 constexpr Duration longest_census = 200ms;
+constexpr Duration longest_write = 100ms;
 
 }  // namespace
 
@@ -36,6 +37,7 @@ void BackendNode::begin(Disk disk) {
     world.changes.gate_lost_disk(address());
     world.calls.lost_records(address());
   }
+  unwritten_.clear();
   const Plan& plan = world.plan;
   gate_.emplace(plan.node_file, plan.keys, Gate::Identity{address(), boot_, world.dice.next(), world.dice.next()},
                 Gate::Stored{disk_.standing, disk_.opened, disk_.seals}, host_->tables(), *host_, clock.now());
@@ -66,7 +68,7 @@ void BackendNode::tick_gate() {
   if (gate_->begin_census(clock.now())) take_census();
   disk_.seals = gate_->take_seals().value_or(disk_.seals);
   if (auto opened = gate_->take_opened(clock.now())) {
-    after(world.dice.spell(100ms), [this, bytes = std::move(*opened)] { disk_.opened = bytes; });
+    write_later([this, bytes = std::move(*opened)] { disk_.opened = bytes; });
   }
   flush();
   after(next - clock.now(), [this] { tick_gate(); });
@@ -94,6 +96,17 @@ void BackendNode::flush() {
     if (version < std::exchange(newest_, version)) throw Violation(4, "{} went back to an older set", address());
   }
   send(Port::control, gate_->take_datagrams());
+  if (Bytes more = gate_->take_newly_opened(clock.now()); !more.empty()) {
+    write_later([this, more = std::move(more)] { disk_.opened.insert(disk_.opened.end(), more.begin(), more.end()); });
+  }
+}
+
+void BackendNode::write_later(std::function<void()> write) {
+  unwritten_.push_back(std::move(write));
+  after(world.dice.spell(longest_write), [this] {
+    unwritten_.front()();
+    unwritten_.pop_front();
+  });
 }
 
 }  // namespace hover::sim

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <functional>
+
 #include "gate/gate.hpp"
 #include "simulation/gated_host.hpp"
 #include "simulation/process.hpp"
@@ -38,12 +41,14 @@ class BackendNode : public Process {
   void take_census();
   void tick_kernel();
   void flush();
+  void write_later(std::function<void()> write);
 
   std::shared_ptr<GatedHost> host_;
   uint64_t boot_ = 0;
   Version newest_;  // That it has acted on, since it last lost its disk.
   Files disk_;
   Files old_disk_;
+  std::deque<std::function<void()>> unwritten_;  // In the order in which they reach the disk.
   std::optional<Gate> gate_;
 };
 

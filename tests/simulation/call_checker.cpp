@@ -8,7 +8,7 @@ namespace {
 constexpr Duration settling_time = 2500ms;  // For a router to notice a death, or a balancer to find a detour.
 
 // For a gate to write down a new connection. If its notice is lost it waits for a census too, which may take 2.4 s.
-Duration recording_time(const Plan& plan) { return plan.notice_room < plan.phones ? 4s : 2s; }
+Duration recording_time(const Plan& plan) { return plan.notice_room < plan.phones ? 3s : 300ms; }
 
 // A call may need a second try to get past a lookup, and a third if it must first reset its 5-tuple's last user.
 constexpr int most_calm_tries = 3;
@@ -76,7 +76,7 @@ void CallChecker::timed_out(Tag tag) {
   call.calm_tries = (is_awaited(tag) || may_connect) && is_calm_for(call) ? call.calm_tries + 1 : 0;
   if (call.calm_tries <= most_calm_tries) return;
   // Without a stamp, one call in 130 passes for a handshake that a gate has lost.
-  if (call.gone && !goes_by_stamp(call) && overflowed_ && ++untold_ <= 2 + gone_unstamped_ / 40) {
+  if (call.gone && !goes_by_stamp(call) && overflowed_.any() && ++untold_ <= 2 + gone_unstamped_ / 40) {
     ++tally_["calls that were not reset, since they passed for a lost handshake"];
     call.passed_for_handshake = true;
     return;
@@ -186,6 +186,7 @@ void CallChecker::give_up(Ipv4 backend) {
 }
 
 void CallChecker::crashed(Ipv4 backend) {
+  overflowed_.reset(number_of(backend));
   for (Call& call : calls_) {
     if (call.held && call.backend == backend) end(call);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 
@@ -35,7 +36,7 @@ class CallChecker {
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
   void drew_reset(Tag tag, Ipv4 backend) const;
-  void syn_cache_overflowed() { overflowed_ = true; }
+  void syn_cache_overflowed(Ipv4 backend) { overflowed_.set(number_of(backend)); }
   void socket_ended(Tag tag) { calls_[tag].held = false; }
   void lost_sockets(Ipv4 backend);
   void lost_records(Ipv4 backend);
@@ -97,7 +98,7 @@ class CallChecker {
   std::array<bool, max_hosts> given_up_{};
   std::array<bool, max_hosts> leaving_{};
   Tag last_tag_ = 0;
-  bool overflowed_ = false;
+  std::bitset<max_hosts> overflowed_;  // Since the backend last booted.
   int gone_unstamped_ = 0;
   int untold_ = 0;
 };

@@ -66,7 +66,7 @@ void GatedHost::act(Ipv4 source, Admission& admission) {
         ++world_.tally["SYNs that met another's handshake"];
         return send(std::move(admission.bytes));
       }
-      if (gate_.is_unsure(admission.in.hash, clock_ms())) world_.calls.syn_cache_overflowed();
+      if (gate_.is_unsure(admission.in.hash, clock_ms())) world_.calls.syn_cache_overflowed(address_);
       world_.changes.took_syn(address_, packet.destination_port);
       world_.calls.answered(packet.window, address_, judgement.segment.seq);
       return send(std::move(admission.bytes));

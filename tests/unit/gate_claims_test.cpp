@@ -35,6 +35,57 @@ TEST_F(GateClaims, AConnectionThatReusesAClosingOnesTupleIsStoredForTheNextBoot)
   EXPECT_TRUE(next_boot_claims_it());
 }
 
+TEST_F(GateClaims, ANewConnectionIsAddedToWhatWasStored) {
+  claims.take({{flow.phone, 1, flow.service_port}, {}, Notice::Kind::opened});
+  EXPECT_TRUE(claims.take_additions().empty());
+  disk = claims.store({}).value();
+  claims.take({flow, {}, Notice::Kind::opened});
+  std::ranges::copy(claims.take_additions(), std::back_inserter(disk));
+  EXPECT_TRUE(next_boot_claims_it());
+}
+
+TEST_F(GateClaims, AHashThatIsStoredTwiceIsClaimedForTheLongerTime) {
+  take(Notice::Kind::aborted);
+  for (int census = 0; census < 3; ++census) {
+    claims.begin_census();
+    claims.finish_census({}, {});
+  }
+  claims.tick(0, Instant{59min});
+  disk = claims.store(Instant{59min}).value();
+  claims.take({flow, {}, Notice::Kind::opened});
+  std::ranges::copy(claims.take_additions(), std::back_inserter(disk));
+  Claims next(tables, 3, disk, {});
+  next.tick(0, Instant{30min});
+  EXPECT_TRUE(next.includes(hash_flow(tables.key, flow)));
+}
+
+TEST_F(GateClaims, ADenseBackendsDeadlinePushesOutNoClaim) {
+  take(Notice::Kind::aborted);
+  for (uint64_t phone = 1; phone <= 100'000; ++phone) {
+    if (phone <= 3) {
+      claims.begin_census();
+      claims.finish_census({}, {});
+    }
+    claims.take({{{0xb80d0120, phone}, 1, flow.service_port}, {}, Notice::Kind::opened});
+  }
+  for (int census = 0; census < 3; ++census) {
+    claims.begin_census();
+    claims.finish_census({}, {});
+  }
+  claims.tick(0, {});
+  EXPECT_TRUE(claims.includes(hash_flow(tables.key, flow)));
+}
+
+TEST_F(GateClaims, AFinThatIsSentAgainMayNotBeHeard) {
+  const SocketView socket{.state = SocketState::open, .may_end = true, .finished = true};
+  SocketView unanswered = socket;
+  unanswered.recovery.timeouts = 1;
+  Packet fin;
+  fin.flags = tcp::fin | tcp::ack;
+  EXPECT_EQ(release(memory.view(), socket, fin, {}, 0).notice, Notice::Kind::closing);
+  EXPECT_EQ(release(memory.view(), unanswered, fin, {}, 0).notice, Notice::Kind::aborted);
+}
+
 TEST_F(GateClaims, AHandshakeThatCameRoundTheGateIsClaimedThoughItsNoticeIsLost) {
   Bytes syn_ack = build_segment({.source = *parse_address("192.0.2.10"),
                                  .destination = flow.phone,

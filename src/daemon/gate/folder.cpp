@@ -13,6 +13,7 @@ namespace hover {
 namespace {
 
 constexpr size_t max_stored_size = 128 << 20;
+constexpr size_t max_tail_size = 1 << 20;  // Of what waits to be added to one file.
 constexpr Duration patience_at_start = 3s;
 constexpr Duration patience_at_end = 2s;
 constexpr Duration retry_interval = 200ms;
@@ -45,11 +46,13 @@ class GateFolder::Clerk {
   void keep_writing() {
     std::unique_lock lock(mutex_);
     for (bool last = false; !last;) {
-      changed_.wait(lock, [&] { return stopping_ || !drafts_.empty(); });
+      changed_.wait(lock, [&] { return stopping_ || !drafts_.empty() || !tails_.empty(); });
       last = stopping_;
       const Drafts drafts = drafts_;
+      const Tails tails = std::exchange(tails_, {});
       lock.unlock();
-      const bool written = alarm_.attempt([&] { write_all(drafts); });
+      const bool written = drafts.empty() || alarm_.attempt([&] { write_all(drafts); });
+      if (written) append_all(tails);
       lock.lock();
       if (!written) changed_.wait_for(lock, retry_interval, [&] { return stopping_; });
     }
@@ -61,6 +64,14 @@ class GateFolder::Clerk {
   void add(const std::string& name, Bytes bytes, Haste haste) {
     const std::scoped_lock lock(mutex_);
     drafts_[name] = std::make_shared<const Draft>(Draft{std::move(bytes), haste});
+    tails_.erase(name);
+    changed_.notify_all();
+  }
+
+  void add_tail(const std::string& name, ByteView bytes) {
+    const std::scoped_lock lock(mutex_);
+    Bytes& tail = tails_[name];
+    if (tail.size() < max_tail_size) tail.insert(tail.end(), bytes.begin(), bytes.end());
     changed_.notify_all();
   }
 
@@ -82,10 +93,10 @@ class GateFolder::Clerk {
     Haste haste;
   };
   using Drafts = std::map<std::string, std::shared_ptr<const Draft>>;
+  using Tails = std::map<std::string, Bytes>;
 
   // One that fails keeps no other from the disk.
   void write_all(const Drafts& drafts) {
-    if (drafts.empty()) return;
     if (!claim_) claim_ = claim_folder(path_);
     std::string fault;
     for (const auto& [name, draft] : drafts) {
@@ -101,12 +112,21 @@ class GateFolder::Clerk {
     if (!fault.empty()) throw Error("{}; no drain is confirmed until it is on disk", fault);
   }
 
+  void append_all(const Tails& tails) const {
+    try {
+      for (const auto& [name, tail] : tails) append_to_file(path_ / name, tail);
+    } catch (const Error& error) {
+      spdlog::debug("left for the next whole write: {}", error.what());
+    }
+  }
+
   std::filesystem::path path_;
   Fd claim_;
   Alarm alarm_{"the state folder can be written again"};
   std::mutex mutex_;
   std::condition_variable changed_;
   Drafts drafts_;
+  Tails tails_;
   bool stopping_ = false;
   bool stopped_ = false;
 };
@@ -137,6 +157,10 @@ GateFolder::~GateFolder() { clerk_->stop(); }
 
 void GateFolder::write(const std::string& name, Bytes bytes, Haste haste) {
   clerk_->add(name, std::move(bytes), haste);
+}
+
+void GateFolder::append(const std::string& name, ByteView bytes) {
+  if (!bytes.empty()) clerk_->add_tail(name, bytes);
 }
 
 bool GateFolder::is_writing(const std::string& name) const { return clerk_->has(name); }

@@ -25,6 +25,8 @@ class GateFolder {
   [[nodiscard]] Bytes take_stored(const std::string& name) { return std::move(stored_[name]); }
 
   void write(const std::string& name, Bytes bytes, Haste haste = Haste::durably);
+  // Adds to what write() last gave, with one try. A later write() must include it.
+  void append(const std::string& name, ByteView bytes);
   [[nodiscard]] bool is_writing(const std::string& name) const;
 
  private:

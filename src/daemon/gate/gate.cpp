@@ -83,6 +83,7 @@ class GateDaemon {
       if (auto standing = gate_.take_standing()) folder_.write("standing", std::move(*standing));
       gate_.set_storing(folder_.is_writing("standing"));
       control_.send(gate_.take_datagrams());
+      survive([&] { folder_.append("opened", gate_.take_newly_opened(now())); });
     }
   }
 
