@@ -94,26 +94,24 @@ bool ClaimBucket::erase(Holder holder, Claim claim) {
 
 // Connections wander over all the buckets, so whatever spare room one may keep, in time they all do.
 void ClaimBucket::trim() {
-  if (size_ == 0) {
-    *this = {};
-  } else if (capacity_ > room_for(room_for(size_))) {
-    reallocate(size_);
-  }
+  if (is_allocated() && (size_ <= own_room || capacity_ > room_for(room_for(size_)))) reallocate(size_);
 }
 
 void ClaimBucket::replace(size_t at, size_t size, ByteView with) {
   const size_t new_size = size_ - size + with.size();
   if (new_size > capacity_) reallocate(room_for(new_size));
-  std::memmove(bytes_.get() + at + with.size(), bytes_.get() + at + size, size_ - at - size);
-  std::ranges::copy(with, bytes_.get() + at);
+  std::memmove(data() + at + with.size(), data() + at + size, size_ - at - size);
+  std::ranges::copy(with, data() + at);
   size_ = new_size;
 }
 
 void ClaimBucket::reallocate(size_t capacity) {
-  auto bytes = std::make_unique_for_overwrite<uint8_t[]>(capacity);
-  std::copy_n(bytes_.get(), size_, bytes.get());
-  bytes_ = std::move(bytes);
-  capacity_ = capacity;
+  Room room{};
+  if (capacity > own_room) room.allocated = new uint8_t[capacity];
+  std::copy_n(data(), size_, capacity > own_room ? room.allocated : room.own.data());
+  free_room();
+  room_ = room;
+  capacity_ = std::max(capacity, own_room);
 }
 
 }  // namespace hover

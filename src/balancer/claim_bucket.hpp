@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <array>
 
 #include "fleet/claim_messages.hpp"
 
@@ -12,6 +12,10 @@ namespace hover {
 //   | holder: 18 bits | size: 6 bits | that many bytes of gaps |
 class ClaimBucket {
  public:
+  ClaimBucket() = default;
+  ClaimBucket(const ClaimBucket&) = delete;
+  ~ClaimBucket() { free_room(); }
+
   // A gate's id, and four bits of the index's own.
   using Holder = uint32_t;
 
@@ -53,20 +57,27 @@ class ClaimBucket {
     }
   }
 
-  HOVER_INLINE void prefetch_end() const { __builtin_prefetch(bytes_.get() + size_); }
+  HOVER_INLINE void prefetch_end() const { __builtin_prefetch(data() + size_); }
   HOVER_INLINE void prefetch() const {
-    for (size_t at = 0; at < size_; at += 64) __builtin_prefetch(&bytes_[at]);
+    for (size_t at = 0; at < size_; at += 64) __builtin_prefetch(data() + at);
   }
 
   // Gives back the room that it does not need.
   void trim();
 
-  [[nodiscard]] size_t size() const { return size_; }  // In bytes, as is the next.
-  [[nodiscard]] size_t capacity() const { return capacity_; }
+  [[nodiscard]] size_t size() const { return size_; }                               // In bytes, as is the next.
+  [[nodiscard]] size_t capacity() const { return is_allocated() ? capacity_ : 0; }  // Beyond the object itself.
 
  private:
   static constexpr size_t header_size = 3;
   static constexpr size_t most_gap_bytes = 63;
+  // A SYN flood has gates claim every bucket whole. This holds two such claims, so that they allocate nothing.
+  static constexpr size_t own_room = sizeof(uint8_t*);
+
+  union Room {
+    std::array<uint8_t, own_room> own;
+    uint8_t* allocated;
+  };
 
   struct Run {
     Holder holder;
@@ -77,8 +88,15 @@ class ClaimBucket {
   class RunWriter;
 
   [[nodiscard]] Run run_at(size_t at) const {
-    const uint32_t header = bytes_[at] | bytes_[at + 1] << 8 | bytes_[at + 2] << 16;
-    return {header >> 6, {bytes_.get() + at + header_size, header & most_gap_bytes}};
+    const uint8_t* run = data() + at;
+    const uint32_t header = run[0] | run[1] << 8 | run[2] << 16;
+    return {header >> 6, {run + header_size, header & most_gap_bytes}};
+  }
+  [[nodiscard]] bool is_allocated() const { return capacity_ > own_room; }
+  [[nodiscard]] const uint8_t* data() const { return is_allocated() ? room_.allocated : room_.own.data(); }
+  [[nodiscard]] uint8_t* data() { return is_allocated() ? room_.allocated : room_.own.data(); }
+  void free_room() const {
+    if (is_allocated()) delete[] room_.allocated;
   }
   [[nodiscard]] std::optional<size_t> find_run(Holder holder, auto test) const;
   [[nodiscard]] std::optional<size_t> find(Holder holder, Mark mark) const;
@@ -86,9 +104,9 @@ class ClaimBucket {
   void reallocate(size_t capacity);
 
   // A vector would take half as much again for each of the 2^18 buckets.
-  std::unique_ptr<uint8_t[]> bytes_;
+  Room room_{};
   uint32_t size_ = 0;
-  uint32_t capacity_ = 0;
+  uint32_t capacity_ = own_room;
 };
 
 }  // namespace hover
