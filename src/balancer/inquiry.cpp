@@ -54,7 +54,7 @@ void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
   });
 }
 
-Inquiry::Candidate* Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::*reason) {
+Inquiry::Candidate* Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::* reason) {
   const bool is_evidence =
       reason == &Candidate::claims || reason == &Candidate::stamped || reason == &Candidate::tracked;
   if (!view.tables().route(gate).next_hop && !(is_evidence && poller_->has_departed(gate))) return nullptr;

@@ -87,7 +87,7 @@ class Inquiry {
 
  private:
   // Only members are candidates, and with evidence those that have lately departed. Returns null for another.
-  Candidate* consider(const TableView& view, BackendId gate, bool Candidate::*reason = nullptr);
+  Candidate* consider(const TableView& view, BackendId gate, bool Candidate::* reason = nullptr);
   [[nodiscard]] bool is_named(BackendId gate) const { return std::ranges::count(named_, gate) != 0; }
   [[nodiscard]] bool is_told_of_orphan(const Candidate& candidate) const;
 
