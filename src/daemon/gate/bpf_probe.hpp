@@ -6,12 +6,23 @@
 
 namespace hover {
 
-// The port that a half-open socket sent this from, before any NAT. Zero if the answer is a cookie or a SYN proxy's.
-HOVER_INLINE uint16_t answering_port(__sk_buff* buffer) {
-  bpf_sock* sender = buffer->sk;
-  if (sender == nullptr || sender->state != BPF_TCP_NEW_SYN_RECV) return 0;
-  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, sender);
-  return request != nullptr ? HOVER_FIELD(detail::struct_around<sock_common>(request)->skc_num) : 0;
+// The half-open socket that sent this. Null if the answer is a cookie or a SYN proxy's.
+HOVER_INLINE const bpf_sock* half_open_sender(__sk_buff* buffer) {
+  const bpf_sock* sender = buffer->sk;
+  return sender != nullptr && sender->state == BPF_TCP_NEW_SYN_RECV ? sender : nullptr;
+}
+
+// Whether NAT has given it other addresses or ports than its socket's. The gate would not find such a socket.
+HOVER_INLINE bool is_translated(const volatile bpf_sock& sender, const Packet& packet) {
+  const auto differs = [](const Address& address, const volatile uint32_t* words) __attribute__((always_inline)) {
+    return address.head != (words[0] | uint64_t{words[1]} << 32) ||
+           address.tail != (words[2] | uint64_t{words[3]} << 32);
+  };
+  if (sender.src_port != packet.source_port || __builtin_bswap16(sender.dst_port) != packet.destination_port)
+    return true;
+  if (!packet.source.is_ipv4())
+    return differs(packet.source, sender.src_ip6) || differs(packet.destination, sender.dst_ip6);
+  return packet.source.tail >> 32 != sender.src_ip4 || packet.destination.tail >> 32 != sender.dst_ip4;
 }
 
 // Turns the host's answer into the handshake's next segment.
@@ -38,11 +49,11 @@ HOVER_STEP(take_probe_answer) {
   local->probe_ways[packet.destination.is_ipv4() ? 0 : 1].set(route.ifindex);
   ProbeAnswer answer = ProbeAnswer::answered;
   if (packet.has(tcp::syn)) {
-    const uint16_t port = answering_port(buffer);
+    const bpf_sock* sender = half_open_sender(buffer);
     local->segment_limits.set(tables.service, packet.outbound_flow(), work.judgement.terms.options.mss, packet.window);
-    if (buffer->ingress_ifindex != 0 || (port != 0 && port != packet.source_port)) {
+    if (buffer->ingress_ifindex != 0 || (sender != nullptr && is_translated(*sender, packet))) {
       answer = ProbeAnswer::diverted;
-    } else if (port != 0) {  // A cookie would take no ACK but the true one.
+    } else if (sender != nullptr) {  // A cookie would take no ACK but the true one.
       work.judgement.segment = {.seq = packet.ack - 1, .ack = packet.seq + 1, .window = 1024, .flags = tcp::ack};
       return TC_ACT_OK;
     }

@@ -137,12 +137,17 @@ std::vector<Link> Wiring::devices_in() const {
   return devices;
 }
 
-// The programs tell TCP of a segment that is too long for a device, but the kernel shows them a route's own MTU only if
-// that is locked. So the routes that most replies take are asked here.
+// The programs tell TCP of a segment that is too long for a device, but a firewall may drop that error, and the kernel
+// shows them a route's own MTU only if it is locked. So the routes that most replies take are asked here.
 uint32_t Wiring::room() const {
   uint32_t room = plan_.mtu;
+  const std::vector<Link> links = list_links();
   const auto follow = [&](const std::optional<RouteFacts>& route, uint32_t overhead) {
-    if (route && route->mtu > overhead) room = std::min(room, route->mtu - overhead);
+    if (!route) return;
+    const auto link = std::ranges::find(links, route->device, &Link::name);
+    for (const uint32_t mtu : {route->mtu, link != links.end() && link->name != gate_device ? link->mtu : 0}) {
+      if (mtu > overhead) room = std::min(room, mtu - overhead);
+    }
   };
   for (const Ipv4 router : options_.fleet.routers) follow(route_to(router, options_.address), outer_size);
   if (options_.fleet.routers.empty() && plan_.ipv4) follow(route_to(any_phone), 0);

@@ -9,9 +9,6 @@ import time
 import pytest
 
 from gate_kit import TRIGGER, fleet, report  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 # Accepts every packet of queue 0.
 DECIDER = """

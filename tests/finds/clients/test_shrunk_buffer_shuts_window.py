@@ -6,9 +6,6 @@ import socket
 import time
 
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 FIREWALL = "nft 'table inet host { chain in { type filter hook input priority 0; ct state established accept; }; }'"
 UPLOAD = "size " + "x" * 80_000  # A little more than the first window.

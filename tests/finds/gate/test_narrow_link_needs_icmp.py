@@ -5,10 +5,7 @@ import socket
 import time
 
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
 from wire import Call
-
-pytestmark = known_issue("Backend hosts")
 
 FIREWALL = """nft 'table inet host { chain in { type filter hook input priority 0;
     meta l4proto { icmp, icmpv6 } drop; }; }'"""

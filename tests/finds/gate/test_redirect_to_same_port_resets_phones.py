@@ -7,9 +7,6 @@ import time
 import pytest
 
 from gate_kit import TRIGGER, fleet, report  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 NAT = "nft 'table ip host { chain in { type nat hook %s; tcp dport 5222 %s; }; }'"
 RULES = {"redirect": NAT % ("prerouting priority dstnat", "redirect"),
