@@ -62,6 +62,17 @@ void give_each_core_one_queue(const std::string& device, int queues) {
   run_tool({"unshare", "--mount", "sh", "-c", script});
 }
 
+// A veth's queue is served by the core that woke it, until it is empty. A detour wakes one balancer's from another's,
+// so under load they all gather on one core, and none is ever empty again. Threads are spread by the scheduler, but on
+// a busy machine they wait for a core, so only a lab that needs them has them.
+void receive_in_threads(const NetNamespace& space) {
+  const NetNamespace::Visit visit(space);
+  // The setting needs queues, which GRO makes, and then holds for those that XDP makes.
+  run_tool({"unshare", "--mount", "sh", "-ec",
+            "mount -t sysfs sysfs /sys; ethtool -K eth0 gro on; echo 1 >/sys/class/net/eth0/threaded; "
+            "ethtool -K eth0 gro off"});
+}
+
 std::string text_of(const Mac& mac) { return fmt::format("{:02x}", fmt::join(mac, ":")); }
 
 sockaddr_ll link_address_of(Node host) {
@@ -154,6 +165,7 @@ void Network::configure(const FabricHost& host) const {
     }
     run_tool({"tc", "-batch", "-"}, queues);
     give_each_core_one_queue(device, queues_of(host.node, plan_));
+    if (plan_.receive_threads) receive_in_threads(space);
   }
 }
 

@@ -41,6 +41,7 @@ void Plan::save(const Folder& folder) const {
                       {"weight_cycles", weight_cycles},
                       {"socket_buckets", socket_buckets},
                       {"checked", checked},
+                      {"receive_threads", receive_threads},
                       {"engine", engine},
                       {"rival", rival}}
        << '\n'
@@ -59,6 +60,7 @@ Plan Plan::load(const Folder& folder) {
           .weight_cycles = table["weight_cycles"].value<int>().value(),
           .socket_buckets = table["socket_buckets"].value<int>().value(),
           .checked = table["checked"].value<bool>().value(),
+          .receive_threads = table["receive_threads"].value<bool>().value(),
           .engine = table["engine"].value<std::string>().value(),
           .rival = table["rival"].value<std::string>().value()};
 }

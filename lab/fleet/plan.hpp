@@ -19,10 +19,11 @@ struct Plan {
   // Backends are dealt out one place of the weights' cycle after another, so that no machine gets all the heavy ones.
   int weight_cycle = 1;
   int weight_cycles = 0;
-  int socket_buckets = 8192;   // in each host's table of TCP connections
-  bool checked = false;        // `run` checks and so needs records; `up` does not
-  std::string engine = "xdp";  // the balancers'
-  std::string rival;           // empty for the product
+  int socket_buckets = 8192;     // in each host's table of TCP connections
+  bool checked = false;          // `run` checks and so needs records; `up` does not
+  bool receive_threads = false;  // Each balancer's XDP program runs in kernel threads of its own.
+  std::string engine = "xdp";    // the balancers'
+  std::string rival;             // empty for the product
 
   [[nodiscard]] int machine_of(Node node) const;
   [[nodiscard]] bool is_local(Node node) const { return machine_of(node) == machine; }

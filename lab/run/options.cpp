@@ -17,7 +17,8 @@ constexpr double router_packets_per_s = 12'500;  // It is preempted by whatever 
 constexpr double linked_router_packets_per_s = 25'000;
 constexpr double router_connections = 100'000;
 constexpr double daemon_packets_per_s = 60'000;
-constexpr double core_packets_per_s = 1'500;  // From phone to server and back.
+constexpr double core_packets_per_s = 1'500;              // From phone to server and back.
+constexpr double receiving_core_packets_per_s = 100'000;  // From a balancer's device to the server's socket.
 constexpr int most_routers_per_machine = 48;
 constexpr int most_balancer_threads = 4;
 constexpr int least_backend_connections = 4000;
@@ -83,6 +84,8 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
                connections / router_connections);
   plan.socket_buckets =
       std::max(plan.socket_buckets, enough_for(connections / scenario.fleet.backends, most_socket_buckets));
+  plan.receive_threads = traffic.packets_per_s > receiving_core_packets_per_s &&
+                         std::ranges::count(scenario.events, Action::partition, &Event::action) != 0;
   const int shared = plan.machines - plan.balancer_machines;
   const int most_routers = std::clamp(max_lab_routers / shared, 1, most_routers_per_machine);
   plan.routers = shared * (options.routers > 0 ? options.routers : enough_for(need / shared, most_routers));

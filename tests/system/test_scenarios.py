@@ -13,7 +13,7 @@ from known import known_issue
 
 # These are about size or take minutes, and a small copy would show nothing that the others do not.
 FULL_SIZE_ONLY = {"flood-aftermath", "kestrel-eighth", "kestrel-peak", "long-silence", "million", "storm",
-                  "eighth-under-attack", "soak"}
+                  "eighth-under-attack", "soak", "one-way-cut-at-load"}
 NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY - {"overload"})
 VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "off")]
 EVERY_VARIANT = bool(os.environ.get("HOVER_EVERY_VARIANT"))
