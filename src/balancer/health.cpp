@@ -9,15 +9,17 @@ namespace hover {
 namespace {
 
 // A door's SYNs go to all the backends of the best rank that any has. So if none is well, health is ignored: the fault
-// is more likely the observer's. Even then a backend with no listener is no use.
-enum class Rank : uint8_t { well, may_listen, deaf };
+// is more likely the observer's. Even then a backend with no listener is no use, and one that has not crashed is a
+// better bet than one that may have.
+enum class Rank : uint8_t { well, answers, may_listen, deaf };
 
 Rank rank_at(Door door, const Condition& condition) {
   const auto ailment = std::ranges::find(condition.ailments, door, &Ailment::door);
   const bool ails = ailment != condition.ailments.end();
   if (!condition.listening || (ails && ailment->ill == Ill::no_listener)) return Rank::deaf;
   const bool answers = condition.contact == Condition::Contact::answers && !condition.doubted;
-  return !ails && condition.accepting && answers ? Rank::well : Rank::may_listen;
+  if (!answers) return Rank::may_listen;
+  return !ails && condition.accepting ? Rank::well : Rank::answers;
 }
 
 }  // namespace

@@ -64,6 +64,15 @@ TEST_F(HealthTest, ADoorThatNobodyServesIgnoresHealthByItself) {
   EXPECT_EQ(spread(chat).size(), 99);
 }
 
+TEST_F(HealthTest, EvenThenACrashedBackendIsPassedOver) {
+  gates[0].up = false;
+  run_for(2s);
+  afflict(1, {mqtt, Ill::not_ready});
+  const auto got = spread(mqtt);
+  EXPECT_EQ(got.size(), 99);
+  EXPECT_FALSE(got.contains(0));
+}
+
 TEST_F(HealthTest, EvenThenABackendWithNoListenerIsPassedOver) {
   gates[0].ailments = {{mqtt, Ill::not_ready}};
   afflict(1, {mqtt, Ill::no_listener});
