@@ -68,9 +68,9 @@ void give_each_core_one_queue(const std::string& device, int queues) {
 void receive_in_threads(const NetNamespace& space) {
   const NetNamespace::Visit visit(space);
   // The setting needs queues, which GRO makes, and then holds for those that XDP makes.
-  run_tool({"unshare", "--mount", "sh", "-ec",
-            "mount -t sysfs sysfs /sys; ethtool -K eth0 gro on; echo 1 >/sys/class/net/eth0/threaded; "
-            "ethtool -K eth0 gro off"});
+  run_tool({"ethtool", "-K", "eth0", "gro", "on"});
+  run_tool({"unshare", "--mount", "sh", "-ec", "mount -t sysfs sysfs /sys; echo 1 >/sys/class/net/eth0/threaded"});
+  run_tool({"ethtool", "-K", "eth0", "gro", "off"});
 }
 
 std::string text_of(const Mac& mac) { return fmt::format("{:02x}", fmt::join(mac, ":")); }
