@@ -14,7 +14,7 @@
   | has another first sequence number | by an entry, once in 2^26 |
   | has the same one, as some devices do | by an entry, once in 11,000. Gates with neighbouring ids add up to 1 in 1,024, when their seals agree |
 
-- **Two traps:** An entry for a silent gate is followed without its ACK number, and used to take on the packet's. A device that dialled again while its first backend was down would so have made its own record. Now the entry keeps its number.
+- **Two traps:** An entry for a silent gate follows an ACK that leaps. A device that dialled again while its first backend was down would so have made its own record. Now such an entry is marked, and is no record.
   And 0.4.0's gates give one SYN cookies that lie near each other, so a gate that is known to be 0.4.0's is still waited for.
 - **What failed:** The first idea was that a phone older than a gate's silence cannot be that gate's. But a packet does not show its age: only the numbers tie it to the old connection.
 - **Cost:** None in messages. A stamp with no claim, or a claim with no entry, still waits for the silent gate.

@@ -253,7 +253,7 @@ void Lookups::answer(const Received& message, const Recall& request) {
   const Lookup& question = request.question;
   const FlowHash hash = hash_flow(view_.tables().key, question.flow);
   const Tracked entry = find_tracked(view_, hash, {Proof::seq_and_ack, question.seq, question.ack});
-  if (entry && entry.fits_ack(question.ack)) channel_.reply(message, Recalled{question.serial, entry.backend()});
+  if (entry.is_record_of(question.ack)) channel_.reply(message, Recalled{question.serial, entry.backend()});
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {

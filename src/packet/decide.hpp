@@ -93,8 +93,7 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, const Arrival& arrival, con
 
 // The entry for a segment, which it moves along as the connection does. A 5-tuple's next connection often begins near
 // the last one's sequence number, so only the two numbers together tell them apart. But an ACK can leap by a whole
-// window, so for a gate that can answer no lookup the one number must do. The entry does not follow such a leap, since
-// it may be another connection's.
+// window, so a gate that can answer no lookup is given that much slack.
 template <typename View>
 HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers& numbers) {
   if (numbers.proof > Proof::seq) return {};
@@ -110,14 +109,14 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers
   place = bounded(place, TrackingBucket::ways);
   const Tracked found = bucket.get(place);
   if (!found || found.hash_high() != hash.high() || !found.fits_seq(numbers.seq)) return {};
-  Numbers next = numbers;
-  if (numbers.proof == Proof::seq || !found.fits_ack(numbers.ack)) [[unlikely]] {
+  const bool leaps = numbers.proof == Proof::seq || !found.fits_ack(numbers.ack);
+  if (leaps) [[unlikely]] {
     if (!view.tables().route(found.backend()).silent) return {};
     if (numbers.proof == Proof::seq) return found;
-    next.ack = uint32_t{found.ack} << 16;
+    if (!found.may_leap_to(numbers.ack)) return {};
   }
-  if (found.seq_steps_to(next.seq) > 0 || found.ack_steps_to(next.ack) > 0) [[unlikely]]
-    bucket.replace(place, found, Tracked::make(hash, next, found.backend(), found.is_foreign()));
+  if (found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) [[unlikely]]
+    bucket.replace(place, found, found.moved_to(numbers, leaps));
   return found;
 }
 

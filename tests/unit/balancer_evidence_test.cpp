@@ -74,6 +74,21 @@ TEST_F(ReusedPort, AnAckThatLeapsStillReachesAGateWhoseProcessIsDown) {
   EXPECT_EQ(send(next).next_hop, gate_at(live));
 }
 
+TEST_F(ReusedPort, AnEntryFollowsLeapAfterLeapButNoAckThatIsBeyondAnyWindow) {
+  own(live, segment(0));
+  run_for(500ms);
+  Segment next = segment(0);
+  send(next);
+  gates[live].up = false;
+  run_for(1s);
+  for (int leap = 0; leap < 10; ++leap) {
+    next.ack += 15 << 20;
+    EXPECT_EQ(send(next).next_hop, gate_at(live));
+  }
+  next.ack += 64 << 20;
+  EXPECT_FALSE(send(next).next_hop);
+}
+
 TEST_F(ReusedPort, ASynThatAClaimantKeepsForSecondsGoesByTheTable) {
   const Segment syn = segment(0, tcp::syn);
   gates[former].claims.hold(claim_of(syn));

@@ -4,11 +4,8 @@ matches by the sequence number alone, and the new connection's bytes go to the o
 
 import time
 
-from known import known_issue
 from record_kit import TRIGGER, ask, hang_up, phone_at, small_fleet  # noqa: F401
 from wire import packets_in
-
-pytestmark = known_issue("Chance")
 
 PORTS, FIRST = range(3000, 3020), 0x4000_8000
 
