@@ -15,18 +15,30 @@ constexpr size_t most_gone_in_one_boot = 65'536;
 // One that is there twice counts for the longer time.
 constexpr uint32_t stored_format = 0x57484f02;
 constexpr uint32_t format_without_times = 0x57484f01;
+// Two records are special, and to an earlier release only useless. One names the boot that wrote the file. The other is
+// the bucket of a recent handshake, which counts only in a later boot.
+constexpr uint16_t names_boot = 0;
+constexpr uint16_t after_reboot = UINT16_MAX;
 // A start takes those times as they are, so the file follows them.
 constexpr Duration stored_times_interval = 1min;
 
 // A listing can skip a socket when others come and go beside it.
 constexpr uint8_t misses_until_gone = 2;
 
-Claim claim_for(uint64_t hash) { return Claim::exact(FlowHash{hash}.high()); }
+// A hash with no bits but its bucket's stands for the whole bucket.
+uint64_t bucket_of(FlowHash hash) { return uint64_t{Claim{hash.high()}.whole_bucket().bits} << 32; }
 
-void write_record(Bytes& bytes, uint64_t hash, Duration left) {
+Claim claim_for(uint64_t bits) {
+  const FlowHash hash{bits};
+  return bits == bucket_of(hash) ? Claim{hash.high()} : Claim::exact(hash.high());
+}
+
+uint16_t seconds_in(Duration left) { return std::chrono::ceil<std::chrono::seconds>(left).count(); }
+
+void write_record(Bytes& bytes, uint64_t hash, uint16_t seconds) {
   Writer writer(bytes);
   writer.write(hash);
-  writer.write(static_cast<uint16_t>(std::chrono::ceil<std::chrono::seconds>(left).count()));
+  writer.write(seconds);
 }
 
 }  // namespace
@@ -37,11 +49,14 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
   uint32_t format = 0;
   reader.read(format);
   std::vector<std::pair<uint16_t, uint64_t>> held;
+  bool is_same_boot = false;
   while (format == stored_format || format == format_without_times) {
     auto [seconds, hash] = std::pair<uint16_t, uint64_t>(time_to_tell_phone / 1s, 0);
     reader.read(hash);
     if (format == stored_format) reader.read(seconds);
     if (!reader.ok()) break;
+    if (seconds == names_boot) is_same_boot = hash == tables.life;
+    if (seconds == names_boot || (seconds == after_reboot && is_same_boot)) continue;
     held.emplace_back(std::min<uint16_t>(seconds, time_to_tell_phone / 1s), hash);
   }
   std::ranges::sort(held);
@@ -57,11 +72,13 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
 Claims::Entry& Claims::find_or_claim(FlowHash hash) {
   const auto [place, is_new] = entries_.try_emplace(hash.bits);
   if (is_new) log_.hold(claim_for(hash.bits));
-  if (is_new || place->second.state == State::gone) {
-    unstored_ = true;
-    if (has_stored_) write_record(additions_, hash.bits, time_to_tell_phone);
-  }
+  if (is_new || place->second.state == State::gone) note_unstored(hash.bits, seconds_in(time_to_tell_phone));
   return place->second;
+}
+
+void Claims::note_unstored(uint64_t hash, uint16_t seconds) {
+  unstored_ = true;
+  if (has_stored_) write_record(additions_, hash, seconds);
 }
 
 void Claims::enter(Entry& entry, State state) {
@@ -85,6 +102,8 @@ bool Claims::take(const Notice& notice) {
                                                       : State::unheard);
   return entry.state == State::open && before != State::open;
 }
+
+void Claims::note_answered(const Flow& flow) { note_unstored(bucket_of(hash_flow(tables_.key, flow)), after_reboot); }
 
 void Claims::finish_census(std::span<const Sighting> sockets, Instant now) {
   for (const Sighting& socket : sockets) {
@@ -163,12 +182,17 @@ std::optional<Bytes> Claims::store(Instant now) {
   Bytes bytes;
   bytes.reserve(sizeof stored_format + entries_.size() * (sizeof(uint64_t) + sizeof(uint16_t)));
   Writer(bytes).write(stored_format);
+  write_record(bytes, tables_.life, names_boot);
+  for (const Notice& notice : tables_.recent_answers.notices) {
+    if (notice.kind == Notice::Kind::answered)
+      write_record(bytes, bucket_of(hash_flow(tables_.key, notice.flow)), after_reboot);
+  }
   // Those that are closing too: a reboot can come before the phone hears of it, or after its 5-tuple is used again.
   for (const auto& [hash, entry] : entries_) {
-    if (entry.state != State::gone) write_record(bytes, hash, time_to_tell_phone);
+    if (entry.state != State::gone) write_record(bytes, hash, seconds_in(time_to_tell_phone));
   }
   for (const Gone& gone : gone_) {
-    if (gone.until > now && is_still_gone(gone)) write_record(bytes, gone.hash, gone.until - now);
+    if (gone.until > now && is_still_gone(gone)) write_record(bytes, gone.hash, seconds_in(gone.until - now));
   }
   return bytes;
 }

@@ -14,7 +14,8 @@ namespace hover {
 // Decides what a gate claims, so that balancers know whom to ask. It holds only hashes, and no packet is judged by it.
 //
 // A connection is claimed from its notice, and a census of the kernel's sockets corrects the list. One that may have
-// ended without its phone's knowing stays claimed for an hour, so that the phone can be told.
+// ended without its phone's knowing stays claimed for an hour, so that the phone can be told. So do the buckets of the
+// latest handshakes, which a reboot may have cut short.
 class Claims {
  public:
   // `earlier` is what store() gave an earlier process, in this boot or another. `log_id` is as for ClaimLog.
@@ -22,6 +23,8 @@ class Claims {
 
   // Returns whether it is of a new connection.
   bool take(const Notice& notice);
+  // For each notice that goes into the tables' recent answers.
+  void note_answered(const Flow& flow);
 
   // Call the first before the kernel is asked, since the answer says nothing of the notices that come meanwhile.
   void begin_census() { ++census_; }
@@ -60,6 +63,7 @@ class Claims {
   };
 
   Entry& find_or_claim(FlowHash hash);
+  void note_unstored(uint64_t hash, uint16_t seconds);
   void enter(Entry& entry, State state);
   void keep_for_phone(uint64_t hash, Entry& entry, Instant until);
   [[nodiscard]] bool is_still_gone(const Gone& gone) const;

@@ -164,6 +164,7 @@ void Gate::take_notices(Instant now) {
   for (const Notice& notice : host_.take_notices()) {
     const bool is_new = notice.kind != Notice::Kind::answered && claims_.take(notice);
     if (is_new) ++stats_.status.opened;
+    if (notice.kind == Notice::Kind::answered) claims_.note_answered(notice.flow);
     has_sockets_ = has_sockets_ || is_new;
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
       reminders_.take(notice, now, is_new);

@@ -59,6 +59,21 @@ TEST_F(GateClaims, AHashThatIsStoredTwiceIsClaimedForTheLongerTime) {
   EXPECT_TRUE(next.includes(hash_flow(tables.key, flow)));
 }
 
+TEST_F(GateClaims, AHandshakesBucketIsClaimedForAnHourAfterARebootButNotAfterARestart) {
+  const FlowHash hash = hash_flow(tables.key, flow);
+  tables.recent_answers.notices[0] = {flow, {}, Notice::Kind::answered};
+  claims.note_answered(flow);
+  disk = claims.store({}).value();
+  GateMemory later{{1}};
+  GateTables& empty = *later.view().tables;
+  EXPECT_TRUE(Claims(empty, 3, disk, {}).page_after({}).held.empty());
+  ++empty.life;
+  Claims next(empty, 3, disk, {});
+  EXPECT_EQ(next.page_after({}).held, std::vector{Claim::exact(hash.high()).whole_bucket()});
+  next.tick(0, Instant{1h});
+  EXPECT_TRUE(next.page_after({}).held.empty());
+}
+
 TEST_F(GateClaims, ADenseBackendsDeadlinePushesOutNoClaim) {
   take(Notice::Kind::aborted);
   for (uint64_t phone = 1; phone <= 100'000; ++phone) {

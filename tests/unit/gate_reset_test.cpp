@@ -144,6 +144,16 @@ TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
   EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
 }
 
+TEST_P(Resets, AHandshakeThatARebootCutShortIsResetThoughItsGateIsInNoTable) {
+  const Call waiting = dial(Call(2, GetParam()));
+  run_for(2s);
+  reboot(waiting.backend);
+  set_state(waiting.backend, BackendState::draining);
+  start_balancer(1);
+  run_for(2s);
+  EXPECT_TRUE(is_reset_by(waiting.from_phone()));
+}
+
 TEST_P(Resets, NobodyResetsAStranger) { EXPECT_FALSE(is_reset_by(Call(2, GetParam()).from_phone())); }
 
 TEST_P(Resets, AResetDrawsNone) {
