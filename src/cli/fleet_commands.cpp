@@ -31,6 +31,29 @@ void add_explain(CLI::App& app) {
       ->transform(whole_number(1, 65535));
 }
 
+// After a loss of the store, the file may be all that is left of the set.
+void check_replaces_no_later_backup(const std::string& file, const boost::json::object& backup) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(file, error) || std::filesystem::file_size(file, error) > max_backup_mib << 20)
+    return;
+  const boost::json::value former = boost::json::parse(read_text(file, max_backup_mib), error);
+  const auto field = [&](const boost::json::value& document, const char* name) {
+    const boost::json::value* found = document.find_pointer(fmt::format("/version/{}", name), error);
+    return found != nullptr ? *found : boost::json::value();
+  };
+  const auto version = [&](const boost::json::value& document) {
+    return std::pair(field(document, "epoch").to_number<uint64_t>(error),
+                     field(document, "counter").to_number<uint64_t>(error));
+  };
+  const boost::json::value latest = backup;
+  const bool is_stranger = field(former, "fleet").is_string() && field(latest, "fleet").is_string() &&
+                           field(former, "fleet") != field(latest, "fleet");
+  if (is_stranger || version(former) <= version(latest)) return;
+  throw Error(
+      "{} is a backup of version {}.{}, and the controllers have only {}.{}; restore it, or save to another file", file,
+      version(former).first, version(former).second, version(latest).first, version(latest).second);
+}
+
 void add_backup_and_restore(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
   const View saved = [](const boost::json::object& answer) {
@@ -42,13 +65,14 @@ void add_backup_and_restore(CLI::App& app) {
     boost::json::object answer = api.get_newest("/v1/backup");
     const bool stale = answer.erase("stale") > 0;
     const std::string document = boost::json::serialize(answer);
+    check_replaces_no_later_backup(*file, answer);
     write_private_file(*file, document);
     return {{"file", *file}, {"bytes", document.size()}, {"stale", stale}};
   };
   add_api_command(app, "backup", "Save the backend set and the log", saved, backup)
       .add_option("FILE", *file, "Where to write it")
       ->required();
-  add_api_command(app, "restore", "Restore a backup, unless the fleet holds a newer backend set", restore_view,
+  add_api_command(app, "restore", "Bring back what a backup has and the fleet has lost", restore_view,
                   [file](ApiClient& api) { return api.post("/v1/restore", read_text(*file, max_backup_mib)); })
       .add_option("FILE", *file, "What `hover backup` wrote")
       ->required();

@@ -10,6 +10,7 @@
 namespace hover {
 namespace {
 
+constexpr Duration ask_for_set_interval = 1s;
 constexpr Duration shortest_round = 250ms;
 constexpr Duration shortest_turn = 200us;  // So a round of 10,000 gates takes two seconds.
 constexpr Duration hurried_turn = 50us;    // So a drain of 10,000 is confirmed, by two polls each, in a second.
@@ -163,6 +164,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
     gate->crashed = true;
     crashed_[from] = {from};
   }
+  check_history(*gate, answer.status.applied, now);
   gate->status = answer.status;
   gate->status_at = now;
   gate->answered = answer.serial;
@@ -176,6 +178,18 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
                        answer.status.accepting && answer.status.applied >= gate->backend.changed_at;
   gate->well_since = is_well ? gate->well_since.value_or(now) : std::optional<Instant>();
   judge(*gate, now);
+}
+
+// After a loss of the store a gate may hold a set from a history that was given up. It follows no set that looks older
+// than that one, and none that seems not to concern it. So a newer one is fetched, to be merged, and any other is
+// overruled by a new epoch.
+void GateWatch::check_history(const Gate& gate, uint64_t applied, Instant now) {
+  const uint64_t concerns = poll_for(*set_, gate.backend).concerns;
+  if (applied == concerns || !gate.status || gate.status->applied != applied || now < ask_for_set_at_) return;
+  ask_for_set_at_ = now + ask_for_set_interval;
+  channel_.send(gate.backend.address, SetRequest{.since = set_->version});
+  if (applied < concerns || applied > set_->set.counter) return;
+  if (std::exchange(suspect_epoch_, set_->set.epoch) == set_->set.epoch) forked_ = true;  // It has had time to answer.
 }
 
 void GateWatch::tick(Instant now) {
@@ -259,6 +273,10 @@ void GateWatch::judge(const Gate& gate, Instant now) {
 
 std::vector<Change> GateWatch::take_changes() {
   std::vector<Change> changes;
+  if (std::exchange(forked_, false) && suspect_epoch_ == set_->set.epoch) {
+    const std::string once = fmt::format("fork/{}.{}", set_->set.epoch, set_->set.counter);
+    changes.push_back({.op = Op::restore, .force = true, .request_id = once, .who = "controller"});
+  }
   for (auto [op, targets] : {std::pair{Op::crashed, &crashed_}, std::pair{Op::finish, &finished_}}) {
     if (targets->empty()) continue;
     Change& change = changes.emplace_back(Change{.op = op, .who = "controller"});

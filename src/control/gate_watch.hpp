@@ -52,7 +52,8 @@ class GateWatch {
   // that deadline, or else the fleet's. Any other is another request's.
   void backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t> deadline_s, Instant requested);
 
-  // The hosts that have crashed, then the removals that are complete. A removal is given at each turn until it is made.
+  // A new epoch if a gate needs one, the hosts that have crashed, then the removals that are complete. A removal is
+  // given at each turn until it is made.
   [[nodiscard]] std::vector<Change> take_changes();
 
   // The members, in the order of their ids.
@@ -95,6 +96,7 @@ class GateWatch {
   [[nodiscard]] const Gate* find(Ipv4 address) const;
   void start_over(size_t index, Ipv4 address);
   void apply_recollection();
+  void check_history(const Gate& gate, uint64_t applied, Instant now);
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
@@ -119,6 +121,9 @@ class GateWatch {
   std::deque<Ipv4> hurried_;
   absl::flat_hash_set<Ipv4> is_hurried_;
   Instant hurry_at_;
+  Instant ask_for_set_at_;
+  uint64_t suspect_epoch_ = 0;  // In it, a gate has applied a change that the set never had.
+  bool forked_ = false;
   absl::btree_map<Ipv4, Target> crashed_;
   absl::btree_map<Ipv4, Target> finished_;
 };

@@ -59,8 +59,8 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   std::vector<Token> tokens = read_tokens(keys.tokens());
   const Fd claim = claim_folder(options.state_dir);
   const TlsFiles tls = keep_tls(keys, options.state_dir, options.address);
-  const std::optional<SettingsEdit> gained = note_file_settings(settings_in(options.fleet), options.state_dir,
-                                                                EtcdFolder::left_by_older_release(options.state_dir));
+  const std::optional<Change> gained = note_file_settings(settings_in(options.fleet), options.state_dir,
+                                                          EtcdFolder::left_by_older_release(options.state_dir));
   // Only the socket's buffers need the capability. No thread has started yet, so neither the API nor etcd gets it.
   UdpSocket socket(options.address, control_port);
   drop_capability(CAP_NET_ADMIN);
@@ -69,7 +69,7 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
       {options.address, options.fleet.controllers, options.state_dir, tls, peer_token(node_keys), bootstrap});
   ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()}, std::move(socket),
                       member, options.state_dir);
-  if (gained) loop.insist({.op = Op::settings, .settings = *gained, .who = "fleet.toml"});
+  if (gained) loop.insist(*gained, [&] { forget_file_gains(options.state_dir); });
   Api api({options.address, options.fleet, tls, std::move(tokens), peer_token(node_keys), fleet_name(node_keys)}, loop,
           member);
   spdlog::info("serving the API on https://{}:{}", options.address, api_port);

@@ -72,11 +72,12 @@ void ControllerLoop::ask(Question question, Reader reader) {
   });
 }
 
-void ControllerLoop::insist(const Change& change) {
+void ControllerLoop::insist(const Change& change, const std::function<void()>& when_ruled) {
   ask([change](Controller& controller, Ticket ticket, Instant time) { controller.submit(ticket, change, time); },
-      [this, change](const Controller&, Controller::Answer answer, Instant) {
+      [this, change, when_ruled](const Controller&, Controller::Answer answer, Instant) {
         const Effect& effect = std::get<Outcome>(answer.result).effect;
-        if (effect.ruling == Ruling::unavailable) return insist(change);
+        if (effect.ruling == Ruling::unavailable) return insist(change, when_ruled);
+        when_ruled();
         if (effect.ruling != Ruling::done) spdlog::error("a change by {} was refused: {}", change.who, effect.reason);
       });
 }

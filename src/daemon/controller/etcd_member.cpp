@@ -285,10 +285,12 @@ Reports EtcdMember::gather_reports(const EtcdFolder::Survey& survey) {
   return reports;
 }
 
-// Each founding that comes to nothing gets the next one more time, in case the hosts are only slow.
+// Each founding that comes to nothing gets the next one more time, in case the hosts are only slow. A lone member needs
+// nobody's vote, so it is far more often slow than broken.
 Duration EtcdMember::waited() {
   if (!stuck_since_) stuck_since_ = now();
-  return (now() - *stuck_since_) / (1 << std::clamp(foundings_ - 1, 0, 3));
+  const int doublings = peers_.empty() && failures_ < max_failures ? 4 : std::clamp(foundings_ - 1, 0, 3);
+  return (now() - *stuck_since_) / (1 << doublings);
 }
 
 Start EtcdMember::choose(const EtcdFolder::Survey& survey, const Reports& reports,

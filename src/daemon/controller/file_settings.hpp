@@ -4,12 +4,14 @@
 
 #include <filesystem>
 
-#include "control/settings_edit.hpp"
+#include "control/change.hpp"
 
 namespace hover {
 
-// Notes what the file says now. Returns what it has gained since the last call, if an older release has run meanwhile.
-[[nodiscard]] std::optional<SettingsEdit> note_file_settings(const std::optional<ServiceSettings>& in_file,
-                                                             const std::filesystem::path& state_dir, bool went_back);
+// Notes what the file says now. Returns a change for what it has gained while an older release ran, and returns the
+// same at every start until forget_file_gains().
+[[nodiscard]] std::optional<Change> note_file_settings(const std::optional<ServiceSettings>& in_file,
+                                                       const std::filesystem::path& state_dir, bool went_back);
+void forget_file_gains(const std::filesystem::path& state_dir);
 
 }  // namespace hover

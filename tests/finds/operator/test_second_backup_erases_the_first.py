@@ -3,10 +3,7 @@ with `--bootstrap`, and restore. Trigger: the script is interrupted before the r
 `hover backup` then writes the empty store over the good file. No balancer is in reach, so nothing else has the set.
 """
 
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES

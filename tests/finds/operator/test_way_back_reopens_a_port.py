@@ -8,10 +8,8 @@ import time
 import hosts
 from conftest import eventually
 from hosts import BACKENDS, CONTROLLERS, IPV4, NEW_FLEET
-from known import known_issue
 from operator_kit import CASES, go_back, old_package
 
-pytestmark = known_issue("Commands and upgrades")
 site = hosts.site
 
 

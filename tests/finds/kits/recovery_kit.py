@@ -1,0 +1,142 @@
+"""Clients change backends and settings while the store is lost again and again, and comes back from a disk, a balancer
+or nothing, any of which may lag. A backup is taken just before each loss. Once it is restored, among older ones and
+with the clients at work, everything must be as it was last asked to be."""
+
+import random
+import threading
+import time
+import uuid
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+from conftest import eventually
+from control_kit import balancers_hold_the_newest
+from operator_kit import Plane
+
+# Each belongs to one client, and has a place in a request and in the answer to a read.
+SETTINGS = [("mtu", range(1400, 1500)), ("drain_deadline_s", range(600, 700)), ("stamps", [True, False])]
+
+
+class Writer:
+    """It alone names its backends, its port and its setting, and asks for one thing at a time."""
+
+    def __init__(self, plane, seed, index):
+        self.plane, self.index, self.draw = plane, index, random.Random(seed * 100 + index)
+        self.turn, self.allowed, self.acknowledged = threading.Lock(), {}, 0
+
+    def next_request(self):
+        """Returns the body, what it names and the value that this should then have."""
+        kind, wanted = self.draw.choice(["backend", "backend", "backend", "port", "setting"]), self.draw.random() < 0.6
+        if kind == "port":
+            port = 1000 + self.index
+            return {"op": "settings", "add_ports" if wanted else "remove_ports": [port]}, port, wanted or None
+        if kind == "setting":
+            name, values = SETTINGS[self.index]
+            value = self.draw.choice(values)
+            body = {"op": "stamps", "enabled": value} if name == "stamps" else {"op": "settings", name: value}
+            return body, name, value
+        address, weight = f"127.0.{210 + self.index}.{self.draw.randint(1, 20)}", self.draw.randint(1, 50)
+        if wanted:
+            return {"op": "add", "backends": [address], "weight": weight}, address, weight
+        return {"op": "remove", "backends": [address], "force": True}, address, None
+
+    def ask(self, done):
+        body, name, value = self.next_request()
+        body["request_id"], unsure = uuid.uuid4().hex, False
+        for _ in range(2000):
+            status = self.plane.ask(self.draw.randrange(3), "/v1/changes", body)[0]
+            if status not in (0, 503) or done.wait(0.05):
+                break
+            unsure = True
+        assert status in (200, 404) or done.is_set(), (status, body)
+        if status == 200:
+            self.allowed[name] = {value}
+            self.acknowledged += 1
+        elif unsure or status != 404:
+            self.allowed.setdefault(name, {None}).add(value)
+
+    def write(self, done):
+        while not done.wait(self.draw.choice([0.02, 0.1, 0.4])):
+            with self.turn:
+                self.ask(done)
+
+
+@contextmanager
+def held(writers):
+    with ExitStack() as stack:
+        for writer in writers:
+            stack.enter_context(writer.turn)
+        yield
+
+
+def undone(plane, writers):
+    for node in range(3):
+        listing = plane.read("/v1/backends", [node])
+        found = {one["address"]: one["weight"] for one in listing["backends"] if one["state"] == "active"}
+        found |= {"stamps": listing["stamps"], **listing["settings"]}
+        found |= dict.fromkeys(listing["settings"]["ports"], True)
+        for writer in writers:
+            for name, allowed in writer.allowed.items():
+                if found.get(name) not in allowed:
+                    yield f"{name} is {found.get(name)} at controller {node}, not {allowed}"
+
+
+def lose_and_recover(plane, draw, writers, backups):
+    """One round. Returns what it did."""
+    balancer, last_disk = draw.choice(["up", "lagging", "silent"]), draw.choice(["current", "lagging", "lost", "apart"])
+    survivor, *others = draw.sample(range(3), 3)
+    if balancer != "up":
+        plane.stop("balancer0")
+    time.sleep(draw.random() * 2)
+    if last_disk in ("lagging", "apart"):
+        plane.kill(survivor)
+    time.sleep(draw.random() * 2)
+    with held(writers):
+        backups.append(plane.read("/v1/backup", others))
+        plane.lose_disks(*others)
+        if last_disk == "lost":
+            plane.lose_disks(survivor)
+    if balancer == "lagging":
+        plane.start_balancers()
+    afresh = last_disk == "apart" or (last_disk == "lost" and balancer == "silent")
+    plane.start(*others, *([survivor] if last_disk in ("lagging", "lost") else []), bootstrap=afresh)
+    plane.read("/v1/log", others)
+
+    def restore(backup):
+        return lambda: plane.insist("/v1/restore", {**backup, "request_id": uuid.uuid4().hex})
+
+    steps = [restore(backups[-1]), *map(restore, draw.choices(backups, k=draw.randint(0, 2)))]
+    steps += [plane.start_balancers] if balancer == "silent" else []
+    steps += [lambda: plane.start(survivor)] if last_disk == "apart" else []
+    for step in draw.sample(steps, len(steps)):
+        time.sleep(draw.random() * 2)
+        step()
+    plane.wait_for_voters()
+    return f"balancer {balancer}, last disk {last_disk}"
+
+
+def record_recoveries(folder, seed, seconds):
+    """Returns a line for each change that was undone."""
+    draw, done, backups, rounds, wrong = random.Random(seed), threading.Event(), [], Counter(), []
+    with Plane(folder) as plane, ThreadPoolExecutor() as pool:
+        plane.start_balancers()
+        plane.bootstrap()
+        writers = [Writer(plane, seed, index) for index in range(len(SETTINGS))]
+        jobs = [pool.submit(writer.write, done) for writer in writers]
+        try:
+            until = time.monotonic() + seconds
+            while time.monotonic() < until and not wrong:
+                story = lose_and_recover(plane, draw, writers, backups)
+                rounds[story] += 1
+                with held(writers):
+                    eventually(lambda: balancers_hold_the_newest(plane), 60)
+                    wrong = [f"{line}, after {story}" for line in undone(plane, writers)]
+        finally:
+            done.set()
+        for job in jobs:
+            job.result()
+        if wrong:
+            print(*(entry for entry in plane.read("/v1/log?limit=10000")["log"] if entry["op"] == "restore"), sep="\n")
+    print("RECORD", sum(writer.acknowledged for writer in writers), "acknowledged;", rounds.total(), "losses:", rounds)
+    return wrong

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "gate/standing.hpp"
+#include "unit/control_rig.hpp"
+
+namespace hover {
+namespace {
+
+using enum BackendState;
+
+constexpr Ipv4 backend{101};
+constexpr Ipv4 other{102};
+
+// A gate that follows the set as a real one does, and has seen changes that the balancer has not.
+class GateHistory : public testing::Test, public ControlRig {
+ protected:
+  GateHistory() {
+    intercept = [this](Ipv4 from, const Datagram& datagram) {
+      if (datagram.to == backend && !cut.contains(backend)) receive(from, datagram);
+      return datagram.to == backend;
+    };
+    each_step = [this] {
+      member_.tick(now);
+      for (const Datagram& datagram : channel_.take_outgoing()) deliver(backend, datagram);
+    };
+    commit({.op = Op::add, .targets = {{backend}, {other}}});
+    run(1s);
+    cut = {balancer_address};
+  }
+
+  void change(Op op, Ipv4 address, uint16_t weight = 1) {
+    ASSERT_EQ(commit({.op = op, .targets = {{address, weight}}, .force = true}).effect.ruling, Ruling::done);
+    run(1s);
+  }
+
+  // The store comes back from the balancer while the gate is out of reach.
+  void lose_store() {
+    store = {};
+    restart_all();
+    cut = {backend};
+    run(3s);
+  }
+
+  BackendState state_at_gate() {
+    cut = {};
+    run(5s);
+    return member_.standing().entry.state;
+  }
+
+ private:
+  void receive(Ipv4 from, const Datagram& datagram) {
+    const std::optional<Received> received = channel_.receive(from, datagram.bytes);
+    if (!received) return;
+    member_.handle(*received, now);
+    const auto* poll = std::get_if<Poll>(&received->message);
+    if (poll == nullptr) return;
+    PollAnswer answer{.serial = poll->serial};
+    answer.status.applied = member_.standing().changed_at;
+    answer.status.drain = member_.drain_age(now);
+    channel_.reply(*received, answer);
+  }
+
+  Channel channel_{backend, keys.control, 5};
+  Member member_{backend, fleet, keys, channel_, {}, 1, 1, now};
+};
+
+TEST_F(GateHistory, GateOfALaterEpochIsHeardAndThenObeys) {
+  for (int restores = 0; restores < 3; ++restores) commit({.op = Op::restore, .force = true});
+  change(Op::weight, other, 5);
+  change(Op::weight, backend, 7);
+  lose_store();
+  change(Op::drain, backend);
+  EXPECT_EQ(state_at_gate(), draining);
+  EXPECT_EQ(entry(other).weight, 5) << "only the gate had that";
+}
+
+TEST_F(GateHistory, GateForgetsADrainFromAnEpochOfTheSameNumber) {
+  lose_store();
+  cut = {};
+  run(2s);
+  cut = {balancer_address};
+  const MemoryStore before = store;
+  change(Op::weight, other, 2);
+  change(Op::drain, backend);
+  store = before;
+  restart_all();
+  cut = {backend};
+  for (const uint16_t weight : {3, 4, 5}) change(Op::weight, other, weight);
+  EXPECT_EQ(state_at_gate(), active);
+}
+
+}  // namespace
+}  // namespace hover
