@@ -54,6 +54,8 @@ Start choose_start(const DiskReport& self, const Founding& cluster, Seat seat, D
 Start choose_start(const Reports& reports, Duration waited) {
   const DiskReport& self = reports.front();
   const Start as_it_is = is_proven(self) ? Start::resume : Start::wait;
+  if (must_found_alone(reports))
+    return is_proven(self) && waited < quorum_patience ? Start::resume : Start::found_alone;
   if (std::ranges::any_of(reports, is_of_older_release)) {
     const bool expected = self.member.disk == Disk::unproven && all_heard(reports) && keeps_longest_log(reports);
     return expected ? Start::resume : as_it_is;
@@ -80,6 +82,14 @@ bool may_found(const Reports& reports) {
   const auto asks = [](const DiskReport& one) { return one.member.bootstrap; };
   return all_heard(reports) || (vouches(self) && is_majority(reports, vouches)) ||
          (asks(self) && is_majority(reports, asks) && std::ranges::none_of(reports, has_data));
+}
+
+bool must_found_alone(const Reports& reports) {
+  const auto is_blank = [](const DiskReport& one) {
+    return one.member.disk == Disk::empty && !has_data(one) && !one.member.voting;
+  };
+  return all_heard(reports) && has_data(reports.front()) && std::ranges::any_of(reports, is_of_older_release) &&
+         std::ranges::all_of(std::span(reports).subspan(1), is_blank);
 }
 
 // Lines know nothing of each other. The one that is on most disks is the one that was last in use.

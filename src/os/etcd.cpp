@@ -77,8 +77,8 @@ std::vector<EtcdMemberInfo> members_in(const json::value& response) {
 
 std::string etcd_url(Ipv4 address, uint16_t port) { return fmt::format("https://{}:{}", address, port); }
 
-EtcdClient::EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout)
-    : http_(to_string(address), etcd_client_port, tls), timeout_(timeout) {}
+EtcdClient::EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout, uint16_t port)
+    : http_(to_string(address), port, tls), timeout_(timeout) {}
 
 json::object EtcdClient::post(const std::string& method, const json::object& body, std::optional<Duration> timeout) {
   const HttpResponse response = http_.send({.method = "POST", .path = "/v3/" + method, .body = json::serialize(body)},

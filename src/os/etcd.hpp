@@ -46,7 +46,7 @@ class EtcdClient {
   static constexpr Duration usual_timeout = 500ms;
 
   // `timeout` is for the reads that name none.
-  EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout = usual_timeout);
+  EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout = usual_timeout, uint16_t port = etcd_client_port);
 
   // May throw DamagedChain.
   [[nodiscard]] StoreReply call(const StoreCall& call, Duration timeout);

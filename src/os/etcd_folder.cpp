@@ -169,10 +169,16 @@ void EtcdFolder::set_learner(bool learner) const {
 
 std::optional<Charter> EtcdFolder::charter() const { return decode_checked<Charter>(read_small(root_ / "charter")); }
 
-void EtcdFolder::set_charter(const Charter& charter) const { replace_file(root_ / "charter", encode_checked(charter)); }
+void EtcdFolder::set_charter(const Charter& charter, bool alone) const {
+  if (alone) replace_file(root_ / "alone", {});
+  replace_file(root_ / "charter", encode_checked(charter));
+}
+
+bool EtcdFolder::founds_alone() const { return fs::exists(root_ / "alone") && charter(); }
 
 void EtcdFolder::settle() const {
   fs::remove(root_ / "charter");
+  fs::remove(root_ / "alone");
   fs::remove(saved_);
 }
 

@@ -46,7 +46,9 @@ class EtcdFolder {
   void set_learner(bool learner) const;
 
   [[nodiscard]] std::optional<Charter> charter() const;
-  void set_charter(const Charter& charter) const;
+  void set_charter(const Charter& charter, bool alone = false) const;
+  // Whether the charter is for a cluster that begins with this member only.
+  [[nodiscard]] bool founds_alone() const;
 
   // The member has caught up with a cluster that works, so its charter and what clear() saved are of no more use.
   void settle() const;

@@ -24,6 +24,9 @@ constexpr Duration chain_patience = 15s;
 constexpr Duration audit_interval = 5s;
 constexpr unsigned audits_per_reading = 12;  // Of the whole chain.
 constexpr int max_failures = 3;
+// Releases before 0.5.0 write to any member that answers, so one that is founded beside them takes its first record
+// here.
+constexpr uint16_t unlisted_client_port = 2378;
 
 std::filesystem::path runtime_dir() {
   const char* given = secure_getenv("RUNTIME_DIRECTORY");
@@ -48,13 +51,14 @@ std::string skip_address_check() {
   return fmt::format("--{}peer-skip-client-san-verification", old ? "experimental-" : "");
 }
 
-std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const std::filesystem::path& data) {
+std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const std::filesystem::path& data,
+                                    uint16_t client_port) {
   const std::string client_url = etcd_url(options.address, etcd_client_port);
   const std::string peer_url = etcd_url(options.address, etcd_peer_port);
   std::vector<std::string> flags = {
-      "--name=" + peer_url, "--data-dir=" + data.string(), "--listen-client-urls=" + client_url,
-      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
-      "--initial-advertise-peer-urls=" + peer_url,
+      "--name=" + peer_url, "--data-dir=" + data.string(),
+      "--listen-client-urls=" + etcd_url(options.address, client_port), "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
       // A new leader in about 0.6 s, and no election when a member returns from a cut.
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
       // Room for a whole record; and few Raft entries kept in memory.
@@ -105,7 +109,13 @@ StoreReply EtcdMember::call(const StoreCall& call) {
 Bytes EtcdMember::answer(const HttpRequest& request) const {
   const EtcdFolder::Survey survey = folder_.survey();
   const auto part = request.query.find("part");
-  if (part == request.query.end()) return encode(report(survey).member);
+  if (part == request.query.end()) {
+    MemberReport brief = report(survey).member;
+    // Such a release founds a cluster without data if all disks look empty, as this one does while it is replaced.
+    if (brief.disk == Disk::empty && survey.best.position.sequence > 0 && !folder_.learner())
+      brief.disk = Disk::unproven;
+    return encode(brief);
+  }
   return part->second == "chain" ? encode(survey.best) : encode(report(survey));
 }
 
@@ -114,7 +124,7 @@ DiskReport EtcdMember::report(const EtcdFolder::Survey& survey) const {
                      .disk = survey.disk,
                      .log = survey.disk == Disk::empty ? LogEnd{} : survey.log,
                      .voting = voting_,
-                     .founding = survey.charter.has_value(),
+                     .founding = survey.charter && !folder_.founds_alone(),
                      .failing = failures_ >= max_failures,
                      .bootstrap = options_.bootstrap},
           .position = survey.best.position,
@@ -189,7 +199,12 @@ bool EtcdMember::begin_serving(const EtcdGlance& glance) {
     const StoreLoss loss = charter->lossy ? StoreLoss::likely : StoreLoss::possible;
     local_.found(charter->cluster, charter->origin.sequence > 0 ? recovered(origin.record.bytes, loss) : Bytes{});
   }
-  // Only a cluster that an older release has recovered, or one that is being enlarged, can have so few.
+  if (folder_.founds_alone()) {
+    folder_.settle();
+    stop_etcd();  // It starts again where the others can reach it.
+    return false;
+  }
+  // Only a cluster that was recovered by or beside an older release, or one that is being enlarged, can have so few.
   if (voters_among(local_.members()) < majority_of(everyone_.size())) {
     say("waits for more members to vote, so that nothing is acknowledged from too few disks");
     return false;
@@ -296,7 +311,7 @@ Duration EtcdMember::waited() {
 Start EtcdMember::choose(const EtcdFolder::Survey& survey, const Reports& reports,
                          const std::optional<Quorum>& quorum) {
   if (!quorum) {
-    if (!may_found(reports)) stuck_since_.reset();
+    if (!may_found(reports) && !must_found_alone(reports)) stuck_since_.reset();
     return choose_start(reports, waited());
   }
   Seat seat = Seat::none;
@@ -331,6 +346,8 @@ void EtcdMember::consider_starting() {
     case Start::rejoin:
       if (quorum) rejoin(*quorum, reports, survey.best);
       return;
+    case Start::found_alone:
+      return found(draw_charter(reports, random_seed()), survey.best, true);
     case Start::found:
     case Start::follow:
       if (quorum) return found({quorum->cluster}, survey.best);
@@ -357,11 +374,11 @@ Salvage EtcdMember::fetch_origin(const Charter& charter, const Reports& reports)
   return std::move(*origin);
 }
 
-void EtcdMember::found(const Charter& charter, const Salvage& keep) {
+void EtcdMember::found(const Charter& charter, const Salvage& keep, bool alone) {
   say(fmt::format("starts as one of the first members of the cluster {}{}", cluster_token(charter.cluster),
                   charter.lossy ? ", whose data may lack changes, since too many disks were lost" : ""));
   folder_.clear(keep);
-  folder_.set_charter(charter);
+  folder_.set_charter(charter, alone);
   folder_.seal(charter.cluster.token, 0);
   stuck_since_.reset();
   failures_ = 0;
@@ -404,10 +421,15 @@ void EtcdMember::rejoin(const Quorum& quorum, const Reports& reports, const Salv
 
 // etcd heeds the list, the state and the token only while it has no log.
 void EtcdMember::launch(const std::vector<std::string>& peer_urls) {
-  std::vector<std::string> arguments = etcd_flags(options_, folder_.data());
+  const bool alone = folder_.founds_alone();
+  const uint16_t client_port = alone ? unlisted_client_port : etcd_client_port;
+  local_ = {options_.address, options_.tls, local_patience, client_port};
+  std::vector<std::string> arguments = etcd_flags(options_, folder_.data(), client_port);
   std::vector<std::string> cluster;
   cluster.reserve(peer_urls.size());
-  for (const std::string& url : peer_urls) cluster.push_back(fmt::format("{0}={0}", url));  // The URL is the name too.
+  for (const std::string& url : peer_urls) {
+    if (!alone || url == peer_url_) cluster.push_back(fmt::format("{0}={0}", url));  // The URL is the name too.
+  }
   const std::optional<Charter> charter = folder_.charter();
   arguments.insert(arguments.begin(), {program_, fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
                                        fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")});

@@ -79,7 +79,7 @@ class EtcdMember {
   void consider_starting();
   void resume(const EtcdFolder::Survey& survey);
   [[nodiscard]] Salvage fetch_origin(const Charter& charter, const Reports& reports);
-  void found(const Charter& charter, const Salvage& keep);
+  void found(const Charter& charter, const Salvage& keep, bool alone = false);
   void rejoin(const Quorum& quorum, const Reports& reports, const Salvage& keep);
   void launch(const std::vector<std::string>& peer_urls);
   void stop_etcd();

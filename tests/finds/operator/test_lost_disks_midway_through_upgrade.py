@@ -1,22 +1,22 @@
-"""P7, K6. Two disks are lost, and all three controllers are started, as the manual says. Trigger: one of the two empty
-ones still runs 0.4.0, and the one with the data has been upgraded. Each waits for the other, and no change is taken."""
+"""P7, K6. Two disks are lost, and all three controllers are started, as the manual says. Trigger: one or both of the
+empty ones still run 0.4.0, and the one with the data has been upgraded. Each waits for the other, and no change is
+taken."""
 
 import subprocess
 
+import pytest
 from conftest import release_package
 from control_kit import takes_a_change
 from control_plane import HOVER
-from known import known_issue
 from operator_kit import CASES, Plane
-
-pytestmark = known_issue("Commands and upgrades")
 
 
 @CASES
-def test_controllers_of_two_releases_recover_from_the_last_disk(tmp_path, trigger):
+@pytest.mark.parametrize("upgraded", [2, 1])
+def test_controllers_of_two_releases_recover_from_the_last_disk(tmp_path, upgraded, trigger):
     subprocess.run(["dpkg", "--extract", release_package("0.4.0"), tmp_path / "old"], check=True)
     old = tmp_path / "old/usr/bin/hover"
-    programs = [HOVER, HOVER, old if trigger else HOVER]
+    programs = [old if trigger and node >= upgraded else HOVER for node in range(3)]
     with Plane(tmp_path / "plane") as plane:
         plane.program = old
         plane.bootstrap()
@@ -34,3 +34,5 @@ def test_controllers_of_two_releases_recover_from_the_last_disk(tmp_path, trigge
 
         assert takes_a_change(plane, 30), "BROKEN: all three run, yet no change was taken in 30 s"
         assert set(plane.backends(3)) <= set(plane.members())
+        plane.wait_for_voters()
+        assert all(set(plane.backends(3)) <= set(plane.members([node])) for node in range(3))
