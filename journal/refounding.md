@@ -23,6 +23,7 @@ start, a power cut, lost disks, damaged disks, and any state in which etcd finds
 - **A controller uses only its own member**, and only once that has its first record. This removed the race with a half-founded cluster, and with it
   reading from another's damaged member, and `ready` on a controller whose member was dead.
 - **Nothing is thrown away first.** A member saves its chain to a file before it clears its folder, and reports that until it has caught up.
+- **Beside 0.4.0,** which takes part in no founding, a member that has the only data [founds alone](bugs/lost_disks_midway_through_upgrade.md).
 - **Members are compared.** Every read is checked against the head's digest, and every 5 s a member brackets the others' heads between two reads of its own.
 
 ## Epochs
@@ -38,26 +39,14 @@ A set that the recovered store has never seen may be on a silent balancer. Four 
 
 The first record of a new cluster says that changes may be missing. If every listed balancer is heard and none is ahead, that is cleared, with a
 new epoch if too few disks were whole. If one is silent, the store keeps the version that it was given, so a newer set still wins when it comes. The
-first change opens an epoch. If a set with a yet higher version then turns up, the entries changed since are applied again on top of it.
-A store that is not sure of its past, or has heard every balancer, carries over only entries that the newer set provably never had.
+first change opens an epoch. If a set with a yet higher version then turns up, the two are [merged](merging-histories.md), as a backup is.
 The state is a log entry that belongs to no request, which 0.4.0 stores and never shows.
 
 A power cut with every balancer heard keeps its epoch. The chain is then known to be whole, and `test_control_record.py` holds that one lost disk never shows in the log.
 
-## A backup from before the epoch
-
-Such a backup may hold changes that the store never had. The first merge guessed from the set's entries where the two had parted, and three bugs came of it.
-Now the log says so (`parting_of` in `control/batch.cpp`): the version at which the epoch was left, or the last request that both logs have, whichever is later.
-What the backup changed after that is taken, unless a request has named that backend or changed that setting since. To refuse every forked restore would be simpler,
-but the usual recovery, from a balancer that lags, is one.
-
-A restore is refused if its changes do not fit, or if it would alter a setting after a request for settings that altered nothing, since the log does not say which that named.
-Three gaps remain. A request that alters one setting does not protect another that it names and finds as asked. An `apply` does not keep out a backend that only the backup knows.
-If the log no longer reaches back to the parting, only backends that the store has never heard of are taken.
-
 ## What has no fix
 
-- **A change that only lost disks and a silent balancer hold.** It survives if that balancer answers before the next change. After that, the
+- **A change that only lost disks and a silent balancer hold.** It survives if that balancer answers before the next change, or a backup has it. After that, the
   controllers either refuse all changes for as long as any balancer is down, or number new ones above a set that they have never seen. A change that reached
   no balancer, no backup and no surviving disk exists nowhere.
 - **A folder cannot prove from inside that it was not rolled back.** The mark in `/run` covers a volume's snapshot. A machine resumed with its memory takes that along too.

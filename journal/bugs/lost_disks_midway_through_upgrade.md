@@ -4,6 +4,7 @@
 - **Promise:** P7, K6.
 - **How it showed:** Two of three controllers had been upgraded from 0.4.0. One of those and the old one lost their disks. All three ran, and took no change in 30 s. The empty ones logged that they wait for every controller to answer, which all did. With all three upgraded, changes resumed.
 - **Cause:** `choose_start` (`src/control/rejoin.cpp`) founds nothing while any controller is of an older release, and 0.4.0 recovers only from a disk of its own.
-- **Fix to try:** Found beside an older controller whose disk is empty, since it will rejoin. Or say in the log and the manual that the upgrade must be finished first.
+- **Fix:** If every other controller answers that it has no data, the one that has founds a cluster alone, and the others rejoin it as learners. 0.4.0 writes to any member that answers, so it could fill the new cluster before the first record does. The member therefore listens on port 2378 until it has that record, and then starts again.
+- **Options that lost:** An ordinary founding by the two upgraded controllers has the same race, and does nothing if only one is upgraded.
+- **Cost:** A controller of 0.4.0 may acknowledge a change from one disk until a second member votes, as in its own recovery.
 - **Test:** `tests/finds/operator/test_lost_disks_midway_through_upgrade.py`.
-- **Status:** Open.

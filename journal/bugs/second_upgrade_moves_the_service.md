@@ -4,5 +4,5 @@
 - **Promise:** K6.
 - **How it showed:** A fleet went back to 0.3.0, where `fleet.toml` moved it from 192.0.2.1 to 192.0.2.77 and raised its deadline to an hour. After the next upgrade the set had 192.0.2.1 and 600 s. Upgraded balancers and gates go by the set, so they would stop serving the address that phones call; that part was not run.
 - **Cause:** The first visit's settings stay in the set, and `note_file_settings` takes over only the ports and families that the file has gained.
-- **Fix:** None yet. It could take over whatever has changed in the file. Or the manual could say to check `hover settings` once the controllers are upgraded again, before any balancer.
+- **Fix:** None. The manual says to compare `hover settings` with the file before any balancer is upgraded. To take over whatever the file has changed would be unsafe: a controller cannot tell that it went back to 0.3.0, where the file is in force, and not to 0.4.0, where it is not.
 - **Test:** `tests/finds/operator/test_second_upgrade_moves_the_service.py`.

@@ -1,0 +1,46 @@
+# Each backend and setting is as it was last asked to be
+
+After a loss of the store, its history can meet another: a backup's, or that of a balancer or a gate that was out of reach. Each may have
+acknowledged changes that the other lacks. Two earlier merges worked out where the histories had parted, first from the entries and then from the log.
+Testers broke each three times or more, since a recovery from a balancer has no log, and the log does not say what a request merely confirmed.
+
+## The rule
+
+The signed set carries a *date* for everything that a request can name, and the later date wins (`control/merge.cpp`). A merge keeps the dates, so restores can come in any order and be repeated.
+
+- **A date is a counter.** A backend's is its `changed_at`. Stamps, each address, each port, the deadline, the MTU and the last `apply` have a note each (`control/dates.cpp`), which older releases store and pass on like the settings' own.
+- **An `apply` dates every backend,** even one that it leaves out and has never heard of.
+- **A request that finds things as it asks is dated too,** once after each loss.
+- **An epoch that follows a loss skips a million counters,** so its dates are above all that the lost store gave out.
+- **A store that began from too little moves its own dates.** One that was founded afresh counts from 1. What it has been asked since its last loss is later than anything that it has not seen, so those dates are moved above the other side's, in their order (`control/footing.cpp`).
+- **The newer set gives the ids,** and its members are drained, never dropped. The guard on unequal weights does not apply: the next `add` or `weight` reports it.
+
+What 0.4.0 changed is dated by the `changed_at` of the notes that spell it. For stamps the log gives the date, or else the last change of any setting.
+
+| Option | Why not |
+| --- | --- |
+| Dates in the log, or beside the set in etcd | They are lost just when they are needed |
+| The time of day as the date | A wall clock would decide |
+| A vector clock | It tells that two requests are concurrent, which here they always are, and not which came last |
+| Refusing a doubtful restore | A balancer's return cannot be refused |
+
+## Gates
+
+A gate follows no set that looks older than its own, nor one that seems not to concern it. A controller that gets the same wrong `applied` from a gate twice asks for its set, at most once a second in all. A newer set is merged.
+If the gate has applied a change that this history never had, the controller opens an epoch.
+
+## What it costs
+
+Each dated setting takes an id: six, and up to 64 for ports. A set with no free id goes without, and is dated as 0.4.0's is. The first `apply`, or the first request that names a setting, makes a version even if it alters nothing.
+
+## What is left
+
+- **A backend has one date.** A `drain` after a recovery keeps the weight that it finds, over a backup's later one. The end of a removal counts as a request.
+- **Two lost histories that never heard of each other** are ordered by their counters, which may be wrong. That takes a second loss of the store, after a founding or a recovery that had missed the last epoch, or after a recovery under 0.4.0, which skips no counters. Only a clock could order them.
+- **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has. So after a founding, a power cut and then the old set's return, a request can lose if the old set has every one of its backends, at the same ids and later counters.
+- **A union that does not fit** in the set, or has over 16 ports, refuses a restore. From a balancer, the rest is left out and the log says so.
+
+## The evidence
+
+`tests/unit/control_merge_test.cpp` runs requests, losses, power cuts and restores in random order against a model that knows the true time of each. It found three mistakes in the first draft. It keeps to the histories that the rule can order, so it tries neither of the two middle points above.
+`RECORD_RECOVERIES=1` does the like with real controllers ([record-checks.md](record-checks.md)).
