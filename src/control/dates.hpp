@@ -27,7 +27,7 @@ inline constexpr Ipv4 mtu{0xef000006};
 using Dates = std::map<Ipv4, uint64_t>;
 
 // For a backend, that is no earlier than the last `apply`.
-[[nodiscard]] uint64_t date_of(const Dates& dates, Ipv4 subject);
+[[nodiscard]] uint64_t date_of(const Dates& dates, Ipv4 named);
 
 // Releases before 0.5.0 make no such notes. What they changed is dated by the notes that spell it, except for stamps.
 [[nodiscard]] Dates dates_in(const BackendSet& set);
