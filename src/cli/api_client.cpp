@@ -41,7 +41,7 @@ struct Attempt {
     if (named == nullptr || !named->is_object()) return {};
     return {named->at("epoch").to_number<uint64_t>(), named->at("counter").to_number<uint64_t>()};
   }
-  [[nodiscard]] bool settled() const { return status != 0 && status < 500 && !stale(); }
+  [[nodiscard]] bool settled() const { return status != 0 && status != 408 && status < 500 && !stale(); }
 };
 
 Attempt attempt(const ApiAccess& access, std::size_t controller, const HttpRequest& request) {

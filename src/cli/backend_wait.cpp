@@ -89,7 +89,7 @@ std::vector<std::string> not_serving(const boost::json::object& listing, std::se
     if (backend.at("state") != "active") throw Error("{} has been taken out again; see `hover log`", address);
     if (!backend.contains("serving")) throw Error("--wait: upgrade every controller first. The change stands");
     if (backend.at("serving") == true) continue;
-    std::string_view why = "it has yet to take connections for 3 s without a fault";
+    std::string_view why = "it has yet to take connections for 3 s without a fault, in reach of a balancer";
     if (backend.at("health") == "silent") why = "its gate does not answer";
     if (backend.at("health") == "not-listening") why = "no server listens";
     if (backend.at("health") != "up" && backend.at("why").is_string()) why = backend.at("why").get_string();

@@ -63,7 +63,7 @@ std::vector<Confirmations::Answer> Confirmations::take_due(Instant now) {
   std::erase_if(waiting_, [&](Waiting& waiting) {
     if (!is_due(waiting, now)) return false;
     Outcome& outcome = waiting.answer.outcome;
-    if (!outcome.unconfirmed.empty()) outcome.balancers_behind = balancers_.ready_without(outcome.version);
+    if (!outcome.unconfirmed.empty()) outcome.balancers_behind = balancers_.ready_without(outcome.version, now);
     due.push_back(std::move(waiting.answer));
     return true;
   });
@@ -89,7 +89,7 @@ bool Confirmations::is_worth_waiting_for_refusals(const Waiting& waiting, Instan
   if (now - waiting.since < silent_gate_patience) return true;
   if (now - waiting.since >= confirm_patience) return false;
   const Outcome& outcome = waiting.answer.outcome;
-  if (!balancers_.ready_without(outcome.version).empty()) return true;
+  if (!balancers_.ready_without(outcome.version, now).empty()) return true;
   const bool steered_round = balancers_.all_hold(outcome.version);
   return std::ranges::any_of(outcome.unconfirmed, [&](Ipv4 gate) {
     const std::optional<Instant> answered = gates_.answered_at(gate);

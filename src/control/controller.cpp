@@ -65,7 +65,7 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
 
 void Controller::recall(Recollection recollection, Instant at) {
   gates_.recall(std::move(recollection.gates), at);
-  balancers_.note_running(recollection.balancers);
+  balancers_.recall(recollection.balancers, at);
 }
 
 void Controller::ask_for_signature(Instant now) {

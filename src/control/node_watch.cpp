@@ -27,6 +27,7 @@ void NodeWatch::handle(Ipv4 from, const Greeting& greeting, Instant now) {
   node.view.address = from;
   node.view.greeting = greeting;
   node.has_run = true;
+  recalled_.erase(from);
   node.heard_at = now;
   if (!first && now - node.sampled_at < sample_interval) return;
 
@@ -57,8 +58,10 @@ uint64_t NodeWatch::note_reach(Ipv4 from, Instant now) {
 std::vector<Ipv4> NodeWatch::known_to_run() const {
   std::vector<Ipv4> nodes;
   for (const auto& [address, node] : nodes_) {
-    if (node.configured && node.has_run && nodes.size() < Roll::max_balancers) nodes.push_back(address);
+    if (node.has_run) nodes.push_back(address);
   }
+  for (const auto& [address, since] : recalled_) nodes.push_back(address);
+  nodes.resize(std::min(nodes.size(), Roll::max_balancers));
   return nodes;
 }
 
@@ -73,12 +76,20 @@ void NodeWatch::handle(Ipv4 from, const Fitness& fitness, Instant now) {
   router_test_.note(fitness.router);
 }
 
+void NodeWatch::recall(std::span<const Ipv4> addresses, Instant at) {
+  note_running(addresses);
+  for (const Ipv4 address : addresses) {
+    if (!nodes_.contains(address)) recalled_[address] = at;
+  }
+}
+
 void NodeWatch::published(const Version& version, Instant now) {
   history_.emplace_back(version, now);
   if (history_.size() > max_history) history_.pop_front();
 }
 
 void NodeWatch::tick(Instant now) {
+  absl::erase_if(recalled_, [&](const auto& entry) { return now - entry.second > forget_after; });
   absl::erase_if(nodes_, [&](const auto& entry) {
     return !entry.second.configured && now - entry.second.heard_at > forget_after;
   });
@@ -170,7 +181,7 @@ absl::flat_hash_set<Ipv4> NodeWatch::blocked_gates(Instant now) const {
 
 bool NodeWatch::all_tell_reach(Instant now) const {
   const auto nodes = up(now);
-  return !nodes.empty() &&
+  return !known_to_run().empty() &&
          std::ranges::all_of(nodes, [&](const auto& node) { return now < nodes_.at(node.first).tells_reach_until; });
 }
 
@@ -185,12 +196,14 @@ bool NodeWatch::all_hold(const Version& version) const {
   });
 }
 
-std::vector<Ipv4> NodeWatch::ready_without(const Version& version) const {
+std::vector<Ipv4> NodeWatch::ready_without(const Version& version, Instant now) const {
   std::vector<Ipv4> nodes;
   for (const auto& [address, node] : nodes_) {
     const std::optional<Greeting>& greeting = node.view.greeting;
-    if (greeting ? greeting->ready && greeting->version < version : node.has_run) nodes.push_back(address);
+    if (greeting ? (greeting->ready || !node.up(now)) && greeting->version < version : node.has_run)
+      nodes.push_back(address);
   }
+  for (const auto& [address, since] : recalled_) nodes.push_back(address);
   return nodes;
 }
 

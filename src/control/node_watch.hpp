@@ -21,9 +21,10 @@ class NodeWatch {
   bool handle(Ipv4 from, const NodeReport& report);
   // Notes that the node says which gates it reaches. Returns the counter of its set, or 0.
   uint64_t note_reach(Ipv4 from, Instant now);
-  // The configured nodes that any controller has ever heard. Controllers tell each other, and remember.
+  // The nodes that have been heard. Controllers tell each other of the configured ones, and recall all after a restart.
   [[nodiscard]] std::vector<Ipv4> known_to_run() const;
   void note_running(std::span<const Ipv4> addresses);
+  void recall(std::span<const Ipv4> addresses, Instant at);
   void handle(Ipv4 from, const Fitness& fitness, Instant now);
   // This controller has just learnt of `version`. A node's lag is timed from that.
   void published(const Version& version, Instant now);
@@ -40,15 +41,15 @@ class NodeWatch {
   // The gates that every node that is ready reaches only on their control port.
   [[nodiscard]] absl::flat_hash_set<Ipv4> blocked_gates(Instant now) const;
   [[nodiscard]] Roll roll_for(Ipv4 asker, const Version& version, Instant now) const;
-  // Whether some nodes are up, and each of them says which gates it reaches.
+  // Whether some node has run, and each that is up says which gates it reaches.
   [[nodiscard]] bool all_tell_reach(Instant now) const;
   [[nodiscard]] BetterBalancers better_than(Ipv4 asker, const Losses& losses, Instant now) const;
   [[nodiscard]] bool all_heard() const;
   // Whether every listed node, up or not, has said that it holds `version` or a later one.
   [[nodiscard]] bool all_hold(const Version& version) const;
-  // The nodes, up or not, that may be in service on a set older than `version`. One that has run, and has not
-  // been heard by this process, may be.
-  [[nodiscard]] std::vector<Ipv4> ready_without(const Version& version) const;
+  // The nodes, up or not, that may be in service on a set older than `version`. One that has run and is silent
+  // may be, whatever it last said.
+  [[nodiscard]] std::vector<Ipv4> ready_without(const Version& version, Instant now) const;
   [[nodiscard]] std::vector<NodeView> view(Instant now) const;
 
  private:
@@ -69,6 +70,7 @@ class NodeWatch {
   [[nodiscard]] bool expects_router_signs(Instant now) const;
 
   absl::btree_map<Ipv4, Node> nodes_;
+  absl::btree_map<Ipv4, Instant> recalled_;  // Not configured, and heard only by an earlier process.
   RouterTest router_test_;
   std::deque<std::pair<Version, Instant>> history_;
 };

@@ -14,7 +14,7 @@ struct Recollection {
   };
 
   std::vector<Gate> gates;
-  std::vector<Ipv4> balancers;  // The listed ones that any controller has ever heard.
+  std::vector<Ipv4> balancers;  // Those that have run.
 };
 
 }  // namespace hover

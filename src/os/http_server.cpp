@@ -246,6 +246,11 @@ class HttpServer::Listener {
     if (error) co_return explain(error);
     if (Instant::clock::now() > deadline)
       co_return error_response(408, "the request took too long to arrive; send it again");
+    if (Instant::clock::now() > head->expires) {
+      co_return error_response(408, fmt::format("{} has run out. It counts from the last response on this connection, "
+                                                "or from its start; send the request on a new one",
+                                                patience_header));
+    }
     exchange.request = std::move(*head);
     exchange.request.body = std::move(parser.get().body());
     co_return std::nullopt;

@@ -3,10 +3,7 @@ the controllers, as when they share a site with it. `add --wait` says that it se
 
 import time
 
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones
-
-pytestmark = known_issue("Health")
 
 
 @CASES

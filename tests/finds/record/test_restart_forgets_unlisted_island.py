@@ -5,10 +5,7 @@ succeeds, and the backend goes on taking new connections."""
 import time
 
 from conftest import eventually
-from known import known_issue
 from record_kit import TRIGGER, ask, small_fleet  # noqa: F401
-
-pytestmark = known_issue("Drains")
 
 
 @TRIGGER
