@@ -47,7 +47,8 @@ void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, 
   strike("balancers_behind", [&](const json::value& address) {
     return outcome.at("unconfirmed").as_array().empty() ||
            std::ranges::any_of(status.at("balancers").as_array(), [&](const json::value& balancer) {
-             return balancer.at("address") == address && counter(balancer) >= counter(outcome);
+             return balancer.at("address") == address && !balancer.at("version").is_null() &&
+                    counter(balancer) >= counter(outcome);
            });
   });
 }

@@ -16,7 +16,9 @@ Serves serves(const HealthSurvey& survey, Ipv4 address, Door door, Serves if_unk
   const auto found = survey.backends.find(address);
   if (found == survey.backends.end() || found->second.health == GateHealth::unknown) return if_unknown;
   const auto& [health, ailments] = found->second;
-  if (health == GateHealth::silent) return Serves::perhaps;
+  // A balancer that this controller does not hear may reach one that seems cut off.
+  if (health == GateHealth::silent || std::ranges::count(ailments, Ailment{door, Ill::cut_off}) > 0)
+    return Serves::perhaps;
   return health == GateHealth::not_listening || ails(ailments, door) ? Serves::no : Serves::yes;
 }
 

@@ -4,10 +4,7 @@ last server be drained without `--force`."""
 
 import time
 
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones, served
-
-pytestmark = known_issue("Health")
 
 
 @CASES

@@ -1,16 +1,15 @@
-"""D6, A10. A balancer has been stopped in good order, and a backend has crashed. Its removal succeeds. Trigger: the
-controllers have been restarted since, one at a time. `remove --wait` now exits 1, with "not an object"."""
+"""D6, A10. A balancer has been stopped in good order, and a backend has crashed. `remove --wait` must name that
+balancer, which may have been started again out of reach, and succeed once it answers. Trigger: the controllers have
+been restarted since, one at a time. The command fails with "not an object"."""
 
 import time
 
-from known import known_issue
+from conftest import eventually
 from operator_kit import CASES, Fleet
-
-pytestmark = known_issue("Misleading tools")
 
 
 @CASES
-def test_a_balancer_that_said_goodbye_fails_no_removal(lab, tmp_path, trigger):
+def test_a_removal_names_a_stopped_balancer_and_succeeds_once_it_answers(lab, tmp_path, trigger):
     fleet = Fleet(lab, tmp_path, backends=3, balancers=2)
     dead = fleet.lab.address("backend:0")
     time.sleep(2)
@@ -23,4 +22,7 @@ def test_a_balancer_that_said_goodbye_fails_no_removal(lab, tmp_path, trigger):
     fleet.lab.do("kill", "backend:0")
     time.sleep(3)
     done = fleet.cli("backend", "remove", dead, "--deadline-s", "1", "--wait")
-    assert done.returncode == 0, f"BROKEN: {done.stderr.splitlines()[-1]}"
+    named = f"nor the balancer {fleet.lab.address('balancer:0')} has confirmed"
+    assert done.returncode == 1 and named in done.stderr, f"BROKEN: {done.stderr.splitlines()[-1]}"
+    fleet.lab.do("start", "balancer:0")
+    eventually(lambda: fleet.cli("backend", "remove", dead, "--wait").returncode == 0)
