@@ -14,8 +14,15 @@ CLI::App& add_api_command(CLI::App& parent, const std::string& name, const std::
   const CLI::Option* json = command.add_flag("--json")->description("Print the API's answer");
   command.callback([config, json, view, call = std::move(call)] {
     ApiClient api(find_api(*config));
-    const boost::json::object answer = call(api);
-    std::cout << (*json ? boost::json::serialize(answer) + "\n" : printable(view(answer)));
+    const auto print = [&](const boost::json::object& answer) {
+      std::cout << (*json ? boost::json::serialize(answer) + "\n" : printable(view(answer))) << std::flush;
+    };
+    try {
+      print(call(api));
+    } catch (const PartlyDone& failure) {
+      print(failure.answer());
+      throw;
+    }
   });
   return command;
 }

@@ -9,6 +9,17 @@
 
 namespace hover {
 
+// A failure that comes with an answer, which is printed all the same.
+class PartlyDone : public Error {
+ public:
+  PartlyDone(const Error& error, boost::json::object answer)
+      : Error(error), answer_(std::make_shared<const boost::json::object>(std::move(answer))) {}
+  [[nodiscard]] const boost::json::object& answer() const { return *answer_; }
+
+ private:
+  std::shared_ptr<const boost::json::object> answer_;
+};
+
 using ApiCall = std::function<boost::json::object(ApiClient&)>;
 using View = std::string (*)(const boost::json::object&);
 

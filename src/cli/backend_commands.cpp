@@ -28,10 +28,11 @@ void check_in_force(const json::object& outcome) {
   const json::value* behind = outcome.if_contains("balancers_behind");  // Earlier controllers do not say.
   if (behind == nullptr || behind->as_array().empty()) return;
   const auto names = [](const json::value& list) { return some_of(json::value_to<std::vector<std::string>>(list)); };
-  throw Error(
+  const Error doubt(
       "the change stands, but {} may still take new connections: neither its gate nor the balancer {} has confirmed "
       "it. Run this again once one of them answers",
       names(outcome.at("unconfirmed")), names(*behind));
+  throw PartlyDone(doubt, outcome);
 }
 
 // Brings an outcome up to date, once the controllers may have given up the gates that are still `unconfirmed`.

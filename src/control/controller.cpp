@@ -65,7 +65,7 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
 
 void Controller::recall(Recollection recollection, Instant at) {
   gates_.recall(std::move(recollection.gates), at);
-  balancers_.recall(recollection.balancers, at);
+  balancers_.recall(recollection.balancers, settled_at_);
 }
 
 void Controller::ask_for_signature(Instant now) {

@@ -40,6 +40,13 @@ def program(module, *arguments):
     return ["env", f"PYTHONPATH={HERE.parent}", sys.executable, "-m", f"{HERE.name}.{module}", *map(str, arguments)]
 
 
+def is_made(done):
+    """Whether a change succeeded. The spare balancer is killed for good, so a dead gate's drain may blame it alone."""
+    if done.returncode == 1 and "may still take new connections" in done.stderr:
+        return json.loads(done.stdout)["balancers_behind"] == [address_of(f"balancer:{SPARE_BALANCER}")]
+    return done.returncode == 0
+
+
 def persist(attempt, what):
     """Returns the first true value of `attempt()`."""
     deadline = now() + PATIENCE_S
@@ -141,7 +148,12 @@ class Fleet:
 
     def change(self, op, backend, *extra):
         asked = now()
-        answer = persist(lambda: self.hover("backend", op, address_of(backend), *extra), f"{op} {backend}")
+
+        def ask():
+            done = self.attempt("backend", op, address_of(backend), *extra)
+            return json.loads(done.stdout) if is_made(done) else None
+
+        answer = persist(ask, f"{op} {backend}")
         self.diary.write("change", now(), op, backend, extra, answer, at=asked)
 
     def wait_until_empty(self, op, backend):
@@ -150,7 +162,7 @@ class Fleet:
         while True:
             done = self.attempt("backend", op, address_of(backend), "--wait", timeout=max(0.1, deadline - now()))
             if done.returncode != 1 or "no controller gave an answer" not in done.stderr or now() > deadline:
-                return self.diary.write("waited", backend, done.returncode == 0)
+                return self.diary.write("waited", backend, is_made(done))
 
     def settle(self):
         """Waits for all three controllers to have a quorum, and records the set that they list."""
