@@ -65,12 +65,17 @@ History history_of(Roster roster, const auto& log) {
   return {std::move(roster), std::move(dates)};
 }
 
-// The last request of this epoch that the backup has seen too.
+// The last of the store's own requests that the backup has seen too.
 uint64_t last_in_common(const Ledger& ledger, const Record& backup) {
+  const uint64_t own_since = ledger.footing().own_since;
+  const auto opening = std::ranges::find_if(ledger.log(), [&](const LogEntry& entry) {
+    return entry.op == Op::restore && entry.effect.ruling == Ruling::done && entry.counter >= own_since;
+  });
+  const uint64_t own_epoch = opening != ledger.log().end() ? opening->epoch : ledger.roster().set.epoch;
   uint64_t counter = 0;
   for (const LogEntry& entry : backup.log) {
     const LogEntry* known = footing_in(entry) ? nullptr : ledger.find(entry.request);
-    if (known != nullptr && entry.epoch == ledger.roster().set.epoch && age_of(*known) == age_of(entry))
+    if (known != nullptr && entry.epoch >= own_epoch && age_of(*known) == age_of(entry))
       counter = std::max(counter, entry.counter);
   }
   return counter;
@@ -179,7 +184,9 @@ void Batch::Restoring::take(const History& theirs, Source from, uint64_t seen_by
   const uint64_t since = own ? std::max(*own, seen_by_them + 1) : UINT64_MAX;
   const bool they_seeded_first = seeded_at(ours.roster.set) >= since;
   // Two foundings can give an epoch the same number, and the logs of both must not pass for one.
-  const bool is_namesake = theirs.roster.set.epoch == ours.roster.set.epoch && own && seen_by_them == 0;
+  const bool is_namesake =
+      own && seen_by_them == 0 &&
+      (theirs.roster.set.epoch == ours.roster.set.epoch || theirs.roster.set.counter >= footing.own_since);
   const bool overtakes = is_newer || is_namesake || std::ranges::any_of(theirs.dates, [&](const auto& one) {
                            return one.second >= since && one.second > date_of(ours.dates, one.first);
                          });

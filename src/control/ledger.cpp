@@ -144,7 +144,9 @@ std::vector<LogEntry> Ledger::last_changes(size_t limit) const {
     const Effect& effect = entry->effect;
     const bool altered = effect.count > 0 || effect.stamps_before != effect.stamps_after ||
                          (effect.ruling == Ruling::done && !effect.reason.empty());
-    if (altered || entry->op == Op::restore || entry->op == Op::rekey) changes.push_back(*entry);
+    const bool was_dated = effect.ruling == Ruling::done && !footing_in(*entry) && entry + 1 != log_.rend() &&
+                           entry[1].epoch == entry->epoch && entry[1].counter < entry->counter;
+    if (altered || was_dated || entry->op == Op::restore || entry->op == Op::rekey) changes.push_back(*entry);
   }
   std::ranges::reverse(changes);
   return changes;

@@ -83,7 +83,7 @@ class Ledger {
   [[nodiscard]] const std::deque<LogEntry>& log() const { return log_; }
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
 
-  // The last entries that altered something, oldest first.
+  // The last entries that altered something or made a version, oldest first.
   [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit) const;
 
   // Whether the chain is so long that the next record should be whole. That bounds the store's size and a start's time.

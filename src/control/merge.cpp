@@ -45,7 +45,7 @@ class Merger {
     admit_others(true);
     admit_others(false);
     merge_settings();
-    merged_.altered = roster().set != base_.roster.set || merged_.history.dates != base_.dates;
+    merged_.altered = roster().set != base_.roster.set || has_new_dates();
     return std::move(merged_);
   }
 
@@ -53,6 +53,16 @@ class Merger {
   [[nodiscard]] bool other_wins(Ipv4 named) const { return date_of(other_.dates, named) > date_of(base_.dates, named); }
   [[nodiscard]] bool other_sets(Ipv4 named) const {
     return other_wins(named) || (other_seeded_first_ && date_of(base_.dates, named) == 0);
+  }
+
+  // A date for stamps that has no note is only a bound, and no reason for a new epoch.
+  [[nodiscard]] bool has_new_dates() const {
+    const bool stamps_are_noted = dates_in(other_.roster.set).contains(subject::stamps);
+    return std::ranges::any_of(merged_.history.dates, [&](const auto& one) {
+      const auto old = base_.dates.find(one.first);
+      return (old == base_.dates.end() || old->second != one.second) &&
+             (one.first != subject::stamps || stamps_are_noted);
+    });
   }
 
   void merge_known_backends() {

@@ -57,6 +57,14 @@ TEST_F(Settings, ChangeConcernsEveryGateAndIsLogged) {
   EXPECT_EQ(controller().set()->version, before);
 }
 
+TEST_F(Settings, RequestThatOnlyDatesASettingIsLoggedWithItsVersion) {
+  const Version made = commit({.op = Op::settings, .settings = {.mtu = 1500}}).version;
+  const size_t logged = controller().ledger().last_changes(100).size();
+  EXPECT_EQ(controller().ledger().last_changes(1).at(0).counter, made.counter);
+  EXPECT_EQ(commit({.op = Op::settings, .settings = {.mtu = 1500}}).version, made);
+  EXPECT_EQ(controller().ledger().last_changes(100).size(), logged);
+}
+
 TEST_F(Settings, RemovedPortIsStillCarriedButOpensNothing) {
   edit({.add_ports = {8883}, .remove_ports = {443}});
   const InForce settings = at_balancer();
