@@ -67,6 +67,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [etcd](etcd.md) | Why etcd, and how it is used |
 | [safe-rejoin](safe-rejoin.md) | A member that has forgotten does not vote |
 | [merging-histories](merging-histories.md) | Each backend and setting is as it was last asked to be |
+| [record-recoveries](record-recoveries.md) | The control plane's record through lost disks and restores |
 | [refounding](refounding.md) | Every recovery founds a new cluster |
 | [set-delivery](set-delivery.md) | Balancers get signed differences, and do not read etcd |
 | [settings-in-the-set](settings-in-the-set.md) | Settings travel in the set's own entries |

@@ -31,16 +31,17 @@ If the gate has applied a change that this history never had, the controller ope
 
 ## What it costs
 
-Each dated setting takes an id: six, and up to 64 for ports. A set with no free id goes without, and is dated as 0.4.0's is. The first `apply`, or the first request that names a setting, makes a version even if it alters nothing.
+Each dated setting takes an id: six, and up to 64 for ports. A set with no free id goes without, and is dated as 0.4.0's is. The first `apply`, or the first request that names a setting, makes a version even if it alters nothing, and the log shows it.
 
 ## What is left
 
-- **A backend has one date.** A `drain` after a recovery keeps the weight that it finds, over a backup's later one. The end of a removal counts as a request.
+- **A backend has one date.** A `drain` after a recovery keeps the weight that it finds, over a backup's later one. An `apply` that gives no states does the same to a drain, and the end of a removal counts as a request ([one_date_per_backend](bugs/one_date_per_backend.md)).
+- **A loss that nothing shows,** as when every disk and balancer is equally old, leaves a request that alters nothing undated ([old_disks_undo_requests](bugs/old_disks_undo_requests.md)).
 - **Two lost histories that never heard of each other** are ordered by their counters, which may be wrong. That takes a second loss of the store, after a founding or a recovery that had missed the last epoch, or after a recovery under 0.4.0, which skips no counters. Only a clock could order them.
 - **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has. So after a founding, a power cut and then the old set's return, a request can lose if the old set has every one of its backends, at the same ids and later counters.
 - **A union that does not fit** in the set, or has over 16 ports, refuses a restore. From a balancer, the rest is left out and the log says so.
 
 ## The evidence
 
-`tests/unit/control_merge_test.cpp` runs requests, losses, power cuts and restores in random order against a model that knows the true time of each. It found three mistakes in the first draft. It keeps to the histories that the rule can order, so it tries neither of the two middle points above.
-`RECORD_RECOVERIES=1` does the like with real controllers ([record-checks.md](record-checks.md)).
+`tests/unit/control_merge_test.cpp` runs requests, losses, power cuts and restores in random order against a model that knows the true time of each. It found three mistakes in the first draft. It keeps to the histories that the rule can order, so it tries none of the points above.
+`RECORD_RECOVERIES=1` does the like with real controllers ([record-recoveries.md](record-recoveries.md)).

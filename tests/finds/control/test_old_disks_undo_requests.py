@@ -5,8 +5,6 @@ from conftest import eventually
 from known import known_issue
 from operator_kit import CASES, Plane
 
-pytestmark = known_issue("Recovery")
-
 
 def drain_and_lose_it(plane):
     """Returns the backend whose drain only the backup `newest` has."""
@@ -35,6 +33,7 @@ def drain_and_lose_it(plane):
     return address
 
 
+@known_issue("Recovery")
 @CASES
 def test_an_undrain_outlasts_the_restore_of_an_earlier_backup(tmp_path, trigger):
     """Trigger: the undrain is acknowledged before the restore. In the control it comes after."""

@@ -4,10 +4,7 @@ The restore then opens an epoch, and the drain and the add that only that balanc
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES

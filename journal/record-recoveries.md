@@ -1,0 +1,32 @@
+# The control plane's record through recoveries
+
+`RECORD_RECOVERIES=1 RECORD_SEED=SEED RECORD_SECONDS=60 pytest tests/finds/control/test_control_record.py -k recoveries` loses two or three disks again and again while three clients write.
+The balancer is up, lagging or silent, and the last disk is current, lagging, lost or out of reach. A backup is taken just before each loss, and restored among older ones.
+Each request sets all of what it names, so the check does not meet [one_date_per_backend](bugs/one_date_per_backend.md).
+
+These are all the runs, on a loaded machine. They ran on two builds of [the merge by dates](merging-histories.md), both from before the fixes of [restore_overrules_silent_balancer](bugs/restore_overrules_silent_balancer.md) and [old_disks_undo_requests](bugs/old_disks_undo_requests.md), and found neither.
+
+| Seed | Losses | Acknowledged changes | What broke |
+| --- | --- | --- | --- |
+| 101 | 7 | 248 | nothing |
+| 102 | 6 | 269 | nothing |
+| 103 | 5 | 288 | nothing |
+| 104 | 7 | 287 | nothing |
+| 105 | 6 | 330 | nothing |
+| 106 | 6 | 264 | nothing |
+| 107 | 6 | 255 | nothing |
+| 108 | 6 | 251 | nothing |
+| 109 | 7 | 267 | nothing |
+| 110 | 7 | 249 | nothing |
+| 111 | 5 | 226 | nothing |
+| 112 | 6 | 226 | nothing |
+| 113 | 6 | 242 | nothing |
+| 114 | 6 | 250 | nothing |
+| 115 | 4 | 231 | nothing |
+| 116 | 5 | 243 | nothing |
+| 117 | 6 | 274 | nothing |
+| 118 | 6 | 260 | nothing |
+| 119 | 6 | 271 | nothing |
+| 120 | 6 | 271 | nothing |
+| 121 | 6 | 275 | nothing |
+| 122 | 6 | 259 | nothing |
