@@ -23,7 +23,7 @@ A balancer reports such a connection, an orphan, only when all of these hold. Ea
 | Condition | What it rules out |
 | --- | --- |
 | Every claimant, the bucket's too, has said no to the question as it now stands | an owner whose answer was lost |
-| Every member has given all its claims, to a poll sent after the lookup began. Given [a record](bugs/silent_gate_stops_resets.md), every member that is not silent | an owner whose claim is on its way |
+| Every member has given all its claims, to a poll sent after the lookup began. Given [a stamp and its gate's claim](bugs/silent_gate_stops_stamped_resets.md), every member that is not silent | an owner whose claim is on its way |
 | The store has held no newer set since then, by a controller's answer to a dated probe | an owner that this balancer has not heard of |
 | A stamp, a tracking entry or an exact claim points to the gate that is told | a flood drawing resets |
 | No gate is unsure, or the evidence is a stamp | a handshake's second segment on a reused 5-tuple |
@@ -31,7 +31,7 @@ A balancer reports such a connection, an orphan, only when all of these hold. Ea
 At first any greeting from a controller with a quorum vouched, as of its arrival. The simulation reset live connections 5 times in 95,000 seeds: the greeting
 had waited in a starved balancer's socket, or rested on a read of the store from before a backend was added. Now the answer says how old that read is.
 
-Without a record, one silent member stops such a reset until it answers or is removed. The proofs have 20,000 questions a second, and 5,000 orphans at one balancer, with five claimants each, are reported within 3 s.
+Without those two, one silent member stops such a reset until it answers or is removed. The proofs have 20,000 questions a second, and 5,000 orphans at one balancer, with five claimants each, are reported within 3 s.
 
 ## Options for phones without timestamps
 

@@ -16,7 +16,6 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
   if (const Tracked entry = find_tracked(view, hash_, Numbers::of(packet))) {
     consider(view, entry.backend(), &Candidate::tracked);
-    if (entry.is_record_of(packet.ack)) recall(view, entry.backend());
     if (entry.is_foreign()) foreign_to_ = entry.backend();
   }
   if (const Verdict placed = place_syn(view.tables(), arrival); placed.next_hop) {
@@ -30,9 +29,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   reopen(serial);
 }
 
-void Inquiry::recall(const TableView& view, BackendId gate) {
-  if (Candidate* candidate = consider(view, gate, &Candidate::tracked)) candidate->fits_entry = true;
-}
+void Inquiry::recall(const TableView& view, BackendId gate) { consider(view, gate, &Candidate::tracked); }
 
 void Inquiry::heed_stamp(const TableView& view) {
   if (!Stamp::is_one(echo_, hash_)) return;

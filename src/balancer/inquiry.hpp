@@ -28,10 +28,10 @@ class Inquiry {
     bool claims = false;
     bool stamped = false;
     bool tracked = false;
-    bool fits_entry = false;  // In both numbers.
 
     // Whether the evidence is of this very connection, as a grave is, and not just of its 5-tuple or its timestamp.
-    [[nodiscard]] bool has_record() const { return fits_entry || (stamped && claims); }
+    // An entry is too coarse: a device's next connection from the same port and number fits it once in 11,000.
+    [[nodiscard]] bool has_record() const { return stamped && claims; }
     [[nodiscard]] bool has_evidence() const { return claims || stamped || tracked; }
     [[nodiscard]] bool is_only_outlined() const { return outlined && !has_evidence(); }
   };

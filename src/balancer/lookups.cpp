@@ -253,7 +253,7 @@ void Lookups::answer(const Received& message, const Recall& request) {
   const Lookup& question = request.question;
   const FlowHash hash = hash_flow(view_.tables().key, question.flow);
   const Tracked entry = find_tracked(view_, hash, {Proof::seq_and_ack, question.seq, question.ack});
-  if (entry.is_record_of(question.ack)) channel_.reply(message, Recalled{question.serial, entry.backend()});
+  if (entry && entry.fits_ack(question.ack)) channel_.reply(message, Recalled{question.serial, entry.backend()});
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {
@@ -322,7 +322,7 @@ void Lookups::seek_evidence(Pending& pending) {
   };
   if (!inquiry.expects_reply() || inquiry.any(is_enough) || inquiry.any(is_awaited)) return;
   inquiry.heed_stamp(view_);
-  if (inquiry.any(is_enough)) return;
+  if (inquiry.any(is_enough) || poller_.any_silent()) return;
   pending.has_asked_peers = true;
   if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
   if (!recalls_.spend(static_cast<double>(peers_.count()))) return;

@@ -137,8 +137,7 @@ void Poller::tick(Duration elapsed, Instant now) {
     if (now >= entry.second.until) claims_.forget(entry.first);
     return now >= entry.second.until;
   });
-  claims_.tick(
-      now, [&](BackendId id) { return gates_[index_of(id)].silent() && !gates_[index_of(id)].has_former_cookies(); });
+  claims_.tick(now, [&](BackendId id) { return gates_[index_of(id)].silent(); });
   poll_queued(now);
   if (routes_stale_) publish_routes();
 }

@@ -55,7 +55,7 @@ class Poller {
 
   // Every member has given all the claims that it had at this time. It stands still while one is silent.
   [[nodiscard]] Instant claims_complete_at() const { return claims_.complete_at(); }
-  // The same, but for those that are silent. One of 0.4.0 still counts, since its cookies are near its neighbours'.
+  // The same, but for those that are silent.
   [[nodiscard]] Instant claims_heard_at() const { return claims_.heard_at(); }
   [[nodiscard]] bool any_silent() const { return any_silent_; }
   [[nodiscard]] size_t members() const { return members_.size(); }
@@ -132,7 +132,6 @@ class Poller {
     [[nodiscard]] std::optional<Sent> find_sent(uint32_t poll) const;
     [[nodiscard]] Condition::Contact contact() const;
     [[nodiscard]] bool silent() const { return contact() == Condition::Contact::silent; }
-    [[nodiscard]] bool has_former_cookies() const { return hears_data_port && !bounces_offers; }
     [[nodiscard]] bool probe_is_next() const;
     void note_round_trip(Duration took);
     void note_checkup_or_none(uint32_t poll, bool was_probe);

@@ -109,14 +109,13 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers
   place = bounded(place, TrackingBucket::ways);
   const Tracked found = bucket.get(place);
   if (!found || found.hash_high() != hash.high() || !found.fits_seq(numbers.seq)) return {};
-  const bool leaps = numbers.proof == Proof::seq || !found.fits_ack(numbers.ack);
-  if (leaps) [[unlikely]] {
+  if (numbers.proof == Proof::seq || !found.fits_ack(numbers.ack)) [[unlikely]] {
     if (!view.tables().route(found.backend()).silent) return {};
     if (numbers.proof == Proof::seq) return found;
     if (!found.may_leap_to(numbers.ack)) return {};
   }
   if (found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) [[unlikely]]
-    bucket.replace(place, found, found.moved_to(numbers, leaps));
+    bucket.replace(place, found, Tracked::make(hash, numbers, found.backend(), found.is_foreign()));
   return found;
 }
 

@@ -97,7 +97,7 @@ struct Tracked {
   static constexpr int max_steps = 4;
   static constexpr int longest_leap = 256;  // Of an ACK: a window of 16 MiB.
 
-  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | steady: 1 |
+  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | 1 |
   uint64_t word = 0;
   uint16_t ack = 0;  // The acknowledgement number / 65,536.
 
@@ -111,13 +111,6 @@ struct Tracked {
   [[nodiscard]] HOVER_INLINE uint32_t hash_high() const { return word >> 32; }
   [[nodiscard]] HOVER_INLINE BackendId backend() const { return backend_id(word >> 2); }
   [[nodiscard]] HOVER_INLINE bool is_foreign() const { return (word & 2) != 0; }
-
-  // One that has followed a leap may have the numbers of the 5-tuple's next connection.
-  [[nodiscard]] HOVER_INLINE bool is_steady() const { return (word & 1) != 0; }
-  [[nodiscard]] HOVER_INLINE Tracked moved_to(const Numbers& numbers, bool leaps) const {
-    const uint64_t kept = word & ~uint64_t{0xffff0000} & ~uint64_t{leaps ? 1U : 0U};
-    return {kept | (numbers.seq & 0xffff0000), static_cast<uint16_t>(numbers.ack >> 16)};
-  }
 
   // How far a number is past the entry's, in steps of 64 KiB.
   [[nodiscard]] HOVER_INLINE int seq_steps_to(uint32_t number) const {
@@ -136,8 +129,6 @@ struct Tracked {
   [[nodiscard]] HOVER_INLINE bool may_leap_to(uint32_t number) const {
     return ack_steps_to(number) >= -longest_leap && ack_steps_to(number) <= longest_leap;
   }
-  // Whether it shows that its backend had the very connection of a segment that has found it.
-  [[nodiscard]] HOVER_INLINE bool is_record_of(uint32_t number) const { return is_steady() && fits_ack(number); }
 };
 
 // An entry is written in two parts. One that is read in between matches as a stale one would, or not at all.

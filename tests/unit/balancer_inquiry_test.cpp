@@ -367,10 +367,11 @@ TEST_F(Records, AStampIsEvidenceAfterStampsAreTurnedOff) {
   EXPECT_EQ(orphans_after(unclaimed), 1);
 }
 
-TEST_F(Records, AnEntryNeedsNoAnswerFromASilentGate) {
+TEST_F(Records, AnEntryNeedsAnAnswerFromASilentGate) {
   silence(third);
+  track_at(0, packet);
   track_at(1, packet);
-  EXPECT_EQ(orphans_after(packet), 1);
+  EXPECT_EQ(orphans_after(packet), 0);
 }
 
 TEST_F(Records, AStampDoesUnlessItsGateClaimsTheConnection) {
@@ -383,7 +384,7 @@ TEST_F(Records, AStampDoesUnlessItsGateClaimsTheConnection) {
 
 TEST_F(Records, ASilentGateThatClaimedTheBucketStillBlocksIt) {
   silence(second);
-  track_at(0, packet);
+  stamp(packet);
   EXPECT_EQ(orphans_after(packet), 0);
 }
 
@@ -391,20 +392,7 @@ TEST_F(Records, ASilentGateThatClaimedTheConnectionStillBlocksIt) {
   own(third, packet);
   run_for(500ms);
   silence(third);
-  track_at(0, packet);
-  EXPECT_EQ(orphans_after(packet), 0);
-}
-
-// A device with a fixed port and first number dials again while its first backend is down, and the second falls silent.
-TEST_F(Records, AnEntryDoesNotTakeOnTheNextConnectionsNumbers) {
-  track_at(0, packet);
-  silence(first);
-  own(third, packet);
-  silence(third);
-  packet.ack += 1 << 24;
-  send(packet);
-  gates[first].up = true;
-  run_for(3s);
+  stamp(packet);
   EXPECT_EQ(orphans_after(packet), 0);
 }
 

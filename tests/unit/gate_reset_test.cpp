@@ -161,11 +161,11 @@ TEST_P(Resets, AResetDrawsNone) {
   EXPECT_FALSE(is_reset_by(call.from_phone(tcp::rst | tcp::ack)));
 }
 
-TEST_P(Resets, ARecordNeedsNoAnswerFromASilentMember) {
+TEST_P(Resets, OnlyAStampWithItsClaimNeedsNoAnswerFromASilentMember) {
   backends[1 - call.backend].machine.reset();
   reboot(call.backend);
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
 }
 
 // The same device dials again from the same port and number, and one balancer never hears the new owner's claims.

@@ -1,9 +1,12 @@
 """C5. A backend reboots while another is down, as one nearly always is in a large fleet. Its phones
-are not reset, since that takes an answer from every gate. In the control the other backend is up."""
+without stamps are not reset, since that takes an answer from every gate. In the control the other backend is up."""
 
 import time
 
+from known import known_issue
 from record_kit import TRIGGER, small_fleet, wait_for_all  # noqa: F401
+
+pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER

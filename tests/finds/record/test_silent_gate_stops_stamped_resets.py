@@ -1,0 +1,21 @@
+"""C5. A backend reboots while another is down. Its phones' stamps and its own claims show that the connections were
+its own, so they need no answer from the other. In the control the other backend is up."""
+
+import time
+
+from record_kit import TRIGGER, small_fleet, wait_for_all  # noqa: F401
+
+
+@TRIGGER
+def test_a_rebooted_backends_stamped_phones_are_reset_while_another_is_down(small_fleet, trigger):  # noqa: F811
+    small_fleet.activate(0)
+    calls = small_fleet.calls(10) + small_fleet.calls(10, ipv6=True)
+    assert all(call.works() for call in calls)
+    time.sleep(2)  # A gate writes down what it has opened a little later.
+    if trigger:
+        small_fleet.lab.do("kill", "backend:2")
+    small_fleet.restart("backend", 0)
+    for call in calls:
+        call.say("anyone there?")
+    hung = wait_for_all([call.connection for call in calls], 15)
+    assert not hung, f"BROKEN: {len(hung)} of {len(calls)} phones were not reset in 15 s"
