@@ -37,17 +37,45 @@ std::vector<Address> addresses_on(unsigned device) {
   });
 }
 
-std::vector<SourceRule> rules_into(uint32_t table) {
+struct ListedRule {
+  uint8_t family = 0;
+  uint32_t table = 0;
+  uint32_t priority = 0;
+  SourceRule rule;
+};
+
+std::vector<ListedRule> list_rules() {
   const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}); };
-  return list_whole<SourceRule>("list the routing rules", ask, [&](const nlmsghdr& answer, auto& rules) {
+  return list_whole<ListedRule>("list the routing rules", ask, [&](const nlmsghdr& answer, auto& rules) {
     const auto find = [&](uint16_t type) { return find_attribute<fib_rule_hdr>(answer, type); };
-    const auto is_table = [&](uint16_t type) { return find(type) != nullptr && mnl_attr_get_u32(find(type)) == table; };
-    if (is_ip(header_of<fib_rule_hdr>(answer).family) && is_table(FRA_TABLE) && is_table(FRA_PRIORITY) &&
-        find(FRA_SRC) != nullptr) {
-      const Capture portless = find(FRA_IIFNAME) != nullptr ? Capture::own : Capture::all;
-      rules.push_back({address_in(find(FRA_SRC)), find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless});
-    }
+    const auto number = [&](uint16_t type) { return find(type) != nullptr ? mnl_attr_get_u32(find(type)) : 0; };
+    const uint8_t family = header_of<fib_rule_hdr>(answer).family;
+    if (!is_ip(family)) return;
+    const Capture portless = find(FRA_IIFNAME) != nullptr ? Capture::own : Capture::all;
+    rules.push_back({family,
+                     number(FRA_TABLE),
+                     number(FRA_PRIORITY),
+                     {find(FRA_SRC) != nullptr ? address_in(find(FRA_SRC)) : Address{},
+                      find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless}});
   });
+}
+
+// The table's number, or less if that would come after another's rule. It stays behind the rule for the host's own
+// addresses. A fixed low one would not do: Linux gives a rule with no priority the first one's less one, or else puts
+// it last among those of priority 0, and so would turn the order of such rules round.
+uint32_t priority_for(const Address& source, uint32_t table, std::span<const ListedRule> rules) {
+  uint32_t least = 1;
+  uint32_t priority = table;
+  for (const ListedRule& other : rules) {  // They are in order.
+    if (other.family != family_of(source) || other.table == table || other.priority > table) continue;
+    if (other.table == RT_TABLE_LOCAL) {
+      least = std::max(least, other.priority);
+      priority = table;
+    } else if (other.priority > least) {
+      priority = std::min(priority, other.priority - 1);
+    }
+  }
+  return priority;
 }
 
 }  // namespace
@@ -131,7 +159,7 @@ void DeviceRouting::capture_from(const Address& source, uint32_t table, Capture 
   constexpr std::array<uint8_t, 16> link_local{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   if (!source.is_ipv4()) mnl_attr_put(request, RTA_GATEWAY, link_local.size(), link_local.data());
   finish("add a route through");
-  edit_rule(Edit::add, source, table, capture);
+  edit_rule(Edit::add, {source, capture}, table, priority_for(source, table, list_rules()));
 }
 
 // A rule goes after its address, and an older rule only once its successor is there.
@@ -140,15 +168,21 @@ void DeviceRouting::keep_only(std::span<const SourceRule> kept, uint32_t table) 
   for (const Address& address : addresses_on(index_)) {
     if (kept_for(address) == kept.end()) edit_address(Edit::remove, address);
   }
-  const std::vector<SourceRule> rules = rules_into(table);
-  for (const SourceRule& rule : rules) {
-    const auto wanted = kept_for(rule.source);
-    if (wanted == kept.end() || (rule != *wanted && std::ranges::find(rules, *wanted) != rules.end()))
-      edit_rule(Edit::remove, rule.source, table, rule.capture);
+  const std::vector<ListedRule> rules = list_rules();
+  for (const ListedRule& listed : rules) {
+    if (listed.table != table || !listed.rule.source) continue;
+    const auto wanted = kept_for(listed.rule.source);
+    const uint32_t priority = priority_for(listed.rule.source, table, rules);
+    const auto is_wanted = [&](const ListedRule& other) {
+      return other.table == table && other.priority == priority && other.rule == *wanted;
+    };
+    if (wanted == kept.end() || (!is_wanted(listed) && std::ranges::any_of(rules, is_wanted)))
+      edit_rule(Edit::remove, listed.rule, table, listed.priority);
   }
 }
 
-void DeviceRouting::edit_rule(Edit edit, const Address& source, uint32_t table, Capture capture) {
+void DeviceRouting::edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority) {
+  const auto& [source, capture] = which;
   const bool adds = edit == Edit::add;
   const fib_rule_hdr rule{.family = family_of(source), .src_len = prefix_length(source), .action = FR_ACT_TO_TBL};
   nlmsghdr* request = netlink_.begin(adds ? RTM_NEWRULE : RTM_DELRULE, adds ? add_flags : NLM_F_ACK, rule);
@@ -158,7 +192,7 @@ void DeviceRouting::edit_rule(Edit edit, const Address& source, uint32_t table, 
   if (capture == Capture::own) mnl_attr_put_strz(request, FRA_IIFNAME, "lo");
   mnl_attr_put(request, FRA_SRC, source.size(), source.data());
   mnl_attr_put_u32(request, FRA_TABLE, table);
-  mnl_attr_put_u32(request, FRA_PRIORITY, table);
+  mnl_attr_put_u32(request, FRA_PRIORITY, priority);
   // By default systemd-networkd removes every rule that is neither its own nor the kernel's.
   mnl_attr_put_u8(request, FRA_PROTOCOL, RTPROT_KERNEL);
   finish(adds ? "add a routing rule for" : "remove a routing rule for", edit);

@@ -39,7 +39,8 @@ class DeviceRouting {
   // Makes the device a point-to-point link from `own` to `peer`.
   void add_link(const Address& own, const Address& peer);
 
-  // Sends what comes from `source` through the device, by a rule and a routing table numbered `table`.
+  // Sends what comes from `source` through the device, by a rule and a routing table numbered `table`. The rule
+  // goes before the host's others.
   void capture_from(const Address& source, uint32_t table, Capture capture = Capture::own);
 
   // Undoes add_address() and capture_from() for all but these.
@@ -52,7 +53,7 @@ class DeviceRouting {
   enum class Edit : uint8_t { add, remove };
 
   void edit_address(Edit edit, const Address& address);
-  void edit_rule(Edit edit, const Address& source, uint32_t table, Capture capture);
+  void edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority);
   void finish(std::string_view what, Edit edit = Edit::add);
 
   std::string device_;

@@ -112,6 +112,11 @@ HOVER_INLINE bool needs_no_handshake(__sk_buff* buffer, bool ipv4, const Offer& 
          !detail::has_packet_socket(host, protocol);
 }
 
+HOVER_INLINE bool has_firewall(__sk_buff* buffer, bool ipv4) {
+  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  return detail::has_hooks(HOVER_FIELD(device->nd_net.net), ipv4);
+}
+
 // A bridge may have shown netfilter the tunnel's datagram. The packet within would then pass for that one.
 HOVER_INLINE bool is_tracked(__sk_buff* buffer) {
   const sk_buff* whole = detail::kernel_buffer(buffer);

@@ -118,6 +118,8 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   ByStep parts{buffer, work};
   if (judge_splice(buffer, work, splice) == 0) judge_with(work.socket, packet, parts);
   if (work.judgement.action == Action::answer) narrow_answer(buffer, work);
+  if (packet.opens() && work.socket.state == SocketState::open && work.judgement.action == Action::deliver)
+    challenge_syn(buffer, work);
   if (splice != nullptr && socket != nullptr && work.judgement.action == Action::deliver && !work.judgement.replaced)
     work.overshoot = overshoot_of(socket, packet);
   if (work.overshoot != 0) pass_ack_alone(buffer, work, splice);

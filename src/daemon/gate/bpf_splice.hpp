@@ -120,6 +120,19 @@ HOVER_SPLICE_STEP(pass_ack_alone) {
   return 0;
 }
 
+// For a SYN that meets an open socket. If that closed on another core, a firewall would be left with a handshake that
+// nobody answers, and would drop the next splice's ACK. So the gate challenges the SYN itself. The number is a
+// keepalive's, from which a connected phone takes no window.
+HOVER_STEP(challenge_syn) {
+  if (!has_firewall(buffer, work.in.packet.source.is_ipv4())) return 0;
+  work.judgement.replace(Action::answer, {.seq = work.socket.send_unacked - 1,
+                                          .ack = work.socket.receive_next,
+                                          .window = 1,
+                                          .flags = tcp::ack,
+                                          .to_phone = true});
+  return 0;
+}
+
 // A flood may push it out, and the phone then gets the least size that a cookie holds.
 HOVER_INLINE void note_small_segments(const FlowHash& hash, const Offer& offer, bool ipv4) {
   if (offer.mss != 0 && offer.mss < Offer::unpack(0, ipv4).mss) {

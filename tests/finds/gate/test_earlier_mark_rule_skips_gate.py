@@ -5,9 +5,6 @@ spliced phone hangs, and the backend reads as healthy."""
 import time
 
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 MARK = """nft 'table ip host { chain out { type route hook output priority mangle;
     ip daddr 100.64.0.0/10 meta mark set 7; }; }'"""

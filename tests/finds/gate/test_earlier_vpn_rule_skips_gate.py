@@ -11,9 +11,6 @@ import time
 
 from clients_kit import RADIO_END
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 FIREWALL = "nft 'table inet host { chain in { type filter hook input priority 0; ct state established accept; }; }'"
 

@@ -5,10 +5,7 @@ its first number is lower, is spliced into a firewall that drops its last ACK, a
 import threading
 import time
 
-from known import known_issue
 from record_kit import TRIGGER, small_fleet  # noqa: F401
-
-pytestmark = known_issue("Backend hosts")
 
 PHONES, COPIES = 40, 200
 FIREWALL = "table inet wall { chain in { type filter hook input priority 0; tcp dport %d ct state invalid drop; }; }"
