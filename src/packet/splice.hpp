@@ -50,6 +50,13 @@ struct Splice {
 
   [[nodiscard]] HOVER_INLINE bool is_answered() const { return answers.get() != 0; }
 
+  // Whether the segment's own half-open socket is there, and its answer still held up. That answer would be taken for
+  // the next socket's, so this one must not be ended as a remnant.
+  [[nodiscard]] HOVER_INLINE bool holds_back(const Packet& packet, const SocketView& socket) const {
+    return is_awaited.get() != 0 && !is_answered() && socket.phone_isn() == phone_isn && may_answer_cookie(packet) &&
+           packet.ack == cookie + 1;
+  }
+
   // Whether this handshake made the socket, which is in the kernel's numbers.
   [[nodiscard]] HOVER_INLINE bool made(const SocketView& socket) const {
     return is_answered() && (socket.own_isn() == host_isn || socket.phone_isn() == phone_isn);

@@ -167,6 +167,11 @@ HOVER_STEP(open_by_splice) { return choose_opening(buffer, *gate.tables, work, t
 
 // Returns 0 if the segment is for judge().
 HOVER_SPLICE_STEP(judge_splice) {
+  if (splice == nullptr && work.socket.state == SocketState::handshake) {
+    const Splice* begun = recent_splice(work.in.hash);
+    if (begun != nullptr && begun->holds_back(work.in.packet, work.socket))
+      return work.judgement.drop(Drop::not_opened), 1;
+  }
   if (!go_on_splicing(splice, work.socket, work.in, work.judgement)) return 0;
   if (work.in.step != splicing::sent_syn || work.judgement.action != Action::drop) return 1;
   if (Splice* unanswered = recent_splice(work.in.hash)) unanswered->is_awaited.set(1);
