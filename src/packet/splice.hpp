@@ -100,7 +100,7 @@ struct Splice {
     const uint32_t whole = bytes - bytes % unit;
     // A small buffer is offered in the segments that last came, so one unit would stay one. It suits only a phone that
     // has never seen more than two, since Linux keeps its segments to half of that.
-    const bool has_seen_more = scale != 0 || buffer > tiny_buffer / 2;
+    const bool has_seen_more = scale != 0;
     const bool is_all = buffer < 2 * tiny_buffer && (bytes >= segment_size || buffer < tiny_buffer / 2);
     if (bytes != 0 && bytes <= unit && has_seen_more && is_all) return 2;
     const bool is_cramped = whole != bytes && (whole < usual_segment || whole < segment_size);

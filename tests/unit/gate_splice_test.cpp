@@ -246,7 +246,7 @@ TEST(SplicedWindow, HoldsASegmentIfTheHostsDoesAndIsOtherwiseRoundedDown) {
   EXPECT_EQ(splice.window_for_phone(900, roomy, 1408), 0);
   EXPECT_EQ(splice.window_for_phone(0, 2304, 0), 0);
   EXPECT_EQ(splice.window_for_phone(1024, 4096, 1024), 1);
-  EXPECT_EQ(splice.window_for_phone(1024, 6000, 1024), 2);
+  EXPECT_EQ(splice.window_for_phone(1024, 6000, 1024), 1);
   const Splice shrunk{.options = {.scale = 7}, .host_scale = 7};
   EXPECT_EQ(shrunk.window_for_phone(6, 2304, 1024), 2);
 }
