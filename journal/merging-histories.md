@@ -26,8 +26,7 @@ What 0.4.0 changed is dated by the `changed_at` of the notes that spell it. For 
 
 ## Gates
 
-A gate follows no set that looks older than its own, nor one that seems not to concern it. A controller that gets the same wrong `applied` from a gate twice asks for its set, at most once a second in all. A newer set is merged.
-If the gate has applied a change that this history never had, the controller opens an epoch.
+A gate follows no set that looks older than its own. A controller that finds a gate behind or ahead twice asks for its set, at most once a second in all, and merges a newer one ([gate_keeps_abandoned_set](bugs/gate_keeps_abandoned_set.md)).
 
 ## What it costs
 

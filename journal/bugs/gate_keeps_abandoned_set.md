@@ -3,6 +3,6 @@
 - **Found by:** Model testers.
 - **How it showed:** After a recovery from a balancer that lagged, a gate ignored a drain, or went on with one that the set no longer had.
 - **Cause:** A gate fetches only a set that is newer than its own and concerns it. Its own may be of a later epoch than the recovered one, or of another epoch with the same number, and the controllers listened only to balancers for that.
-- **Fix:** A controller asks a gate whose answers do not fit the set for its own, and merges a newer one. For any other it opens an epoch (`GateWatch::check_history`).
-- **What is left:** A gate whose last change has the very counter of its last change in the other history is noticed only at its next.
+- **Fix:** A controller asks a gate that stays behind or ahead for its set, and merges a newer one (`GateWatch::check_history`).
+- **What is left:** A gate whose set is from another epoch of the same number, and whose counter the store has passed, keeps that entry until its next change or a `hover restore`. Its answer gives only its set's counter, so it cannot be told from a gate that fetched late. An attempt [took those for forks](late_gate_passes_for_a_fork.md).
 - **Test:** `tests/unit/control_gate_history_test.cpp`.

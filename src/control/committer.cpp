@@ -85,8 +85,7 @@ bool Committer::is_witnessed(const FleetWitness& fleet) const {
 
 bool Committer::may_commit(const Change& change, const FleetWitness& fleet) const {
   // Only an operator's change may overrule what a silent balancer holds. To retire a key is one.
-  const bool unasked = change.op == Op::finish || change.op == Op::crashed ||
-                       (change.op == Op::rekey && !change.force) || (change.op == Op::restore && change.force);
+  const bool unasked = change.op == Op::finish || change.op == Op::crashed || (change.op == Op::rekey && !change.force);
   if (unasked && ledger_.footing().loss != StoreLoss::none && fleet.silent > 0) return false;
   return fleet.settled && !behind(fleet.newest) && (founded() || change.op == Op::restore);
 }

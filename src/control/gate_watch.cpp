@@ -180,16 +180,13 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   judge(*gate, now);
 }
 
-// After a loss of the store a gate may hold a set from a history that was given up. It follows no set that looks older
-// than that one, and none that seems not to concern it. So a newer one is fetched, to be merged, and any other is
-// overruled by a new epoch.
+// After a loss of the store a gate may hold a set from a history that was given up, and it follows none that looks
+// older. So one that stays behind or ahead is asked for its set. It gives only a newer one, which is then merged.
 void GateWatch::check_history(const Gate& gate, uint64_t applied, Instant now) {
-  const uint64_t concerns = poll_for(*set_, gate.backend).concerns;
-  if (applied == concerns || !gate.status || gate.status->applied != applied || now < ask_for_set_at_) return;
+  const bool fits = applied >= poll_for(*set_, gate.backend).concerns && applied <= set_->set.counter;
+  if (fits || !gate.status || gate.status->applied != applied || now < ask_for_set_at_) return;
   ask_for_set_at_ = now + ask_for_set_interval;
   channel_.send(gate.backend.address, SetRequest{.since = set_->version});
-  if (applied < concerns || applied > set_->set.counter) return;
-  if (std::exchange(suspect_epoch_, set_->set.epoch) == set_->set.epoch) forked_ = true;  // It has had time to answer.
 }
 
 void GateWatch::tick(Instant now) {
@@ -273,10 +270,6 @@ void GateWatch::judge(const Gate& gate, Instant now) {
 
 std::vector<Change> GateWatch::take_changes() {
   std::vector<Change> changes;
-  if (std::exchange(forked_, false) && suspect_epoch_ == set_->set.epoch) {
-    const std::string once = fmt::format("fork/{}.{}", set_->set.epoch, set_->set.counter);
-    changes.push_back({.op = Op::restore, .force = true, .request_id = once, .who = "controller"});
-  }
   for (auto [op, targets] : {std::pair{Op::crashed, &crashed_}, std::pair{Op::finish, &finished_}}) {
     if (targets->empty()) continue;
     Change& change = changes.emplace_back(Change{.op = op, .who = "controller"});

@@ -52,8 +52,7 @@ class GateWatch {
   // that deadline, or else the fleet's. Any other is another request's.
   void backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t> deadline_s, Instant requested);
 
-  // A new epoch if a gate needs one, the hosts that have crashed, then the removals that are complete. A removal is
-  // given at each turn until it is made.
+  // The hosts that have crashed, then the removals that are complete. A removal is given at each turn until it is made.
   [[nodiscard]] std::vector<Change> take_changes();
 
   // The members, in the order of their ids.
@@ -122,8 +121,6 @@ class GateWatch {
   absl::flat_hash_set<Ipv4> is_hurried_;
   Instant hurry_at_;
   Instant ask_for_set_at_;
-  uint64_t suspect_epoch_ = 0;  // In it, a gate has applied a change that the set never had.
-  bool forked_ = false;
   absl::btree_map<Ipv4, Target> crashed_;
   absl::btree_map<Ipv4, Target> finished_;
 };

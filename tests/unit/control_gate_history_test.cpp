@@ -55,7 +55,7 @@ class GateHistory : public testing::Test, public ControlRig {
     const auto* poll = std::get_if<Poll>(&received->message);
     if (poll == nullptr) return;
     PollAnswer answer{.serial = poll->serial};
-    answer.status.applied = member_.standing().changed_at;
+    answer.status.applied = member_.standing().version.counter;
     answer.status.drain = member_.drain_age(now);
     channel_.reply(*received, answer);
   }
@@ -74,19 +74,12 @@ TEST_F(GateHistory, GateOfALaterEpochIsHeardAndThenObeys) {
   EXPECT_EQ(entry(other).weight, 5) << "only the gate had that";
 }
 
-TEST_F(GateHistory, GateForgetsADrainFromAnEpochOfTheSameNumber) {
-  lose_store();
-  cut = {};
-  run(2s);
-  cut = {balancer_address};
-  const MemoryStore before = store;
-  change(Op::weight, other, 2);
-  change(Op::drain, backend);
-  store = before;
-  restart_all();
+TEST_F(GateHistory, GateThatFetchesLateCausesNoNewEpoch) {
   cut = {backend};
-  for (const uint16_t weight : {3, 4, 5}) change(Op::weight, other, weight);
+  change(Op::weight, backend, 2);
+  change(Op::weight, other, 3);
   EXPECT_EQ(state_at_gate(), active);
+  EXPECT_EQ(controller().set()->version.epoch, 1);
 }
 
 }  // namespace

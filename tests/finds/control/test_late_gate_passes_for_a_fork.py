@@ -4,10 +4,7 @@ restore under a new epoch, though no disk was lost."""
 
 import time
 
-from known import known_issue
 from operator_kit import CASES, Fleet
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES
