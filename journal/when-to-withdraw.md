@@ -35,7 +35,7 @@ The second rule has four guards:
 - The wait starts again whenever a lost gate answers, so lossy gates take nobody out.
 - Half must do better, because they then carry everything. One gate's phones are not worth overloading the rest.
 
-A balancer that has left for its losses still relays. Otherwise a peer that reached a gate through it would lose that gate, and the two would take turns.
+A balancer that has left for its losses, or for some families or ports, still relays. Otherwise a peer that reached a gate through it would lose that gate, and the two would take turns.
 
 It learns of the others from their `Reach` and `Fitness`, and from the controllers' `BetterBalancers` and `Roll`, which also introduces balancers that no file lists.
 

@@ -259,8 +259,10 @@ void Balancer::tick(Instant now) {
   }
   if (const bool awaits = must_await_filter(now); awaits != std::exchange(awaits_filter_, awaits))
     greet_routers_at_ = greet_peers_at_ = now;
-  if (const bool yields = must_yield(now); yields != std::exchange(yields_, yields))
+  if (const bool yields = must_yield(now); yields != std::exchange(yields_, yields)) {
+    retellings_ = tellings_of_a_change;
     greet_routers_at_ = greet_peers_at_ = now;
+  }
   router_watch_.note_forwarded(engine_counts_.forwarded, now);
   if (const RouterSign sign = router_watch_.sign(now); sign != std::exchange(router_sign_, sign)) {
     peers_.note_own(sign);
@@ -324,7 +326,7 @@ Fitness Balancer::fitness() const {
   std::vector<BackendId> unproven = poller_.unproven(last_ran_);
   const bool is_complete = unproven.size() <= Losses::max_gates;
   if (!is_complete) unproven.clear();
-  return {router_sign_, is_complete && !has_fault(), outdone_ && can_relay(), exchange_.version(), std::move(unproven)};
+  return {router_sign_, is_complete && !has_fault(), !ready() && can_relay(), exchange_.version(), std::move(unproven)};
 }
 
 // It can serve few phones, so one balancer that can serve most is enough to leave them to.

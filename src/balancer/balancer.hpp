@@ -75,7 +75,7 @@ class Balancer {
   [[nodiscard]] std::vector<std::string> take_news() { return health_.take_news(); }  // For the log.
 
   // Whether it wants traffic.
-  [[nodiscard]] bool ready() const { return can_relay() && !outdone_; }
+  [[nodiscard]] bool ready() const { return can_relay() && !yields_ && !outdone_; }
   // The host's fault, or this balancer's being cut off from the fleet. Empty if there is none.
   [[nodiscard]] std::string fault() const;
 
@@ -97,7 +97,9 @@ class Balancer {
   void note_solitude();
   void note_company(Instant now);
   [[nodiscard]] bool must_yield(Instant now) const;
-  [[nodiscard]] bool can_relay() const { return !catch_up_ && !awaits_filter_ && !withdrawn_ && !yields_ && !cut_off_; }
+  [[nodiscard]] bool can_relay() const {
+    return !catch_up_ && !awaits_filter_ && !withdrawn_ && !cut_off_ && fault_.extent != HostFault::Extent::total;
+  }
   [[nodiscard]] bool has_fault() const;
   [[nodiscard]] Fitness fitness() const;
   [[nodiscard]] bool is_far_behind(Instant now) const;

@@ -32,7 +32,7 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   known.known_until = now + unlisted_lifetime;
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
   const Fitness* fitness = known.fitness.at(now);
-  known.relays_until = greeting.ready || (fitness != nullptr && fitness->is_outdone) ? now + greeting_lifetime : now;
+  known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
   if (now < known.counted_at + shortest_count) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(known.counted_at, now)).count();
   const uint64_t before = std::exchange(known.dropped, greeting.load.dropped);

@@ -41,8 +41,8 @@ struct Fitness {
   static constexpr Duration lifetime = 5s;
 
   RouterSign router = RouterSign::none;
-  bool is_sound = false;    // Its host has no fault, and `unproven` is complete.
-  bool is_outdone = false;  // It has withdrawn only for its losses, and still relays.
+  bool is_sound = false;      // Its host has no fault, and `unproven` is complete.
+  bool still_relays = false;  // It has withdrawn only because others do better.
   Version version;
   std::vector<BackendId> unproven;  // In order: the gates that have not lately answered by the way that packets take.
 
