@@ -30,7 +30,7 @@ A repeat that the budget could not pay for was dropped. It now waits, among 65,5
 A repeat that is answered is refunded, so a real crowd pays its own way and fakes draw no more than the stated budget. After a flood they do draw all of it, 20 a second, until their cookies end.
 
 A phone whose ACK is lost *within* a flood still waits for the fakes that came after it: 145 s behind 2,500, in a unit test. Letting the backlog go at 200 a second once the flood was over greeted 40 such phones in 13 s, but
-broke the promised budget, as the independent check found, and was undone. No order can do better within that budget, since the gate has nothing that tells these phones from fakes.
+broke the promised budget, as the independent check found, and was undone. No order can do better within that budget, unless the fakes' options [tell them from the phones](bugs/flood_leaves_phones_unaccepted.md).
 
 ## Taking over from 0.4.0
 

@@ -36,10 +36,16 @@ evidence set to `tracked`. The gate takes it only if it has that handshake or an
 - Otherwise to each gate that claims the 5-tuple. That goes through the control thread, for 2,000 SYNs a second at most; the rest are placed at once.
   A SYN that still comes 4 s later goes by the table. Without that, a new phone that could not hear the old socket's challenge was shut out by a draining backend.
 
-The former Maglev table would have been a simpler guide, but it knows nothing of health or of a full queue.
+- A SYN that this balancer has not seen also goes to the gates that would have had it before a change of the table or of health in the last 8 s. The former table alone would not do: it knows nothing of health, and a deploy
+  replaces it twice. Only a gate that claims the SYN's bucket is tried, as one that has answered it does.
 
-What is left: a copy that comes by another balancer, or after 4 s, before the handshake has finished and been claimed; a copy for a gate whose process is down;
-and a SYN flood, which empties the table and uses up the 2,000. Each also needs the SYN's backend to have changed between the copies.
+Each case that is left needs the SYN's backend to have changed between the copies, and the connection not to be claimed yet:
+
+- the copy comes by another balancer, and that lacks the change, or the first was bounced by a full queue, or its slot has moved twice;
+- it comes by another balancer within a round of polls of the first, and the gate had not answered a SYN in that bucket for 35 minutes;
+- it comes over 4 s after the first, by the same balancer or for a draining gate, or 8 s after the change;
+- the first gate's process is down;
+- a SYN flood has emptied the table and used up the 2,000.
 
 ## Old packets
 

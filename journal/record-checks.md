@@ -17,7 +17,7 @@
 | 9211 | wild, xdp | 6 | 12,189 | C1/F1 never greeted, with a SYN flood: 4; C5 not reset after a reboot, with a SYN flood: 1 |
 | 9212 | wild, xdp | 0 | 12,657 | C5 not reset after a reboot, just accepted: 9; C5 not reset after a reboot, never accepted: 3 |
 
-No live connection was reset, nothing was read twice and no change was lost. The stray of seed 9209 was a packet on a reused port, 3 s after its phone dialled. The run's files were not kept, and it has not been traced.
+No live connection was reset, nothing was read twice and no change was lost. The stray of seed 9209 was a packet on a reused port, 3 s after its phone dialled. The run's files were not kept, and it has not been traced. [A silent gate's entry](bugs/silent_gates_entry_strays.md) is the likeliest cause.
 
 The simulation ran seeds 2000001 to 2020000 on the same build. Two failed, 2001755 and 2007497, each because a balancer sent one poll more than twice its quiet number in 5 s. Seed 1714241 passes.
 

@@ -201,16 +201,20 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
   lookups_.hold(errand, arrival, bytes, now);
 }
 
-// The claimants have their turns by id, as each bounces it. The table's choice comes last in any case.
+// The gates that may know it have their turns by id, as each bounces it. The table's choice comes last in any case.
 void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   const Verdict placed = place_syn(view_.tables(), arrival);
   Verdict offer;
-  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
-    if (!exact || index_of(gate) < arrival.next_claimant || (placed.next_hop && gate == placed.label.backend)) return;
+  const auto consider = [&](BackendId gate) {
+    if (index_of(gate) < arrival.next_claimant || (placed.next_hop && gate == placed.label.backend)) return;
     if (!poller_.bounces_offers(gate)) return;
     const Verdict next = offer_syn(view_.tables(), gate);
     if (next.next_hop && (!offer.next_hop || gate < offer.label.backend)) offer = next;
+  };
+  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
+    if (exact) consider(gate);
   });
+  for_each_recent_choice(view_, arrival.hash, view_.tables().door_of(arrival.packet.inbound_flow()), consider);
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
   const Verdict verdict = offer.next_hop ? offer : note_placed(view_.tables(), arrival, placed);
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);
@@ -242,6 +246,7 @@ void Balancer::tick(Instant now) {
   allowances_.tick(elapsed, engine_ == "xdp" ? Engine::xdp : Engine::sockets);
   syn_throttle_.tick(elapsed, poller_.tally(), engine_counts_);
   view_.tables().recent_syns.set_second(now.time_since_epoch() / 1s);
+  view_.tables().moves.set_second(now.time_since_epoch() / 1s);
   relays_.earn(paid);
   exchange_.tick(now);
   uplink_.tick(now, lookups_.take_wants_vouch());

@@ -96,7 +96,9 @@ void HealthBoard::publish() {
     install_standby(tables_, index, best);
   }
   for (size_t id = 0; id < max_backends; ++id) {
-    if (tables_.open_doors[id].get() != doors_open[id]) tables_.open_doors[id].set(doors_open[id]);
+    if (tables_.open_doors[id].get() == doors_open[id]) continue;
+    if (is_informed_) tables_.moves.note_doors(backend_id(id));
+    tables_.open_doors[id].set(doors_open[id]);
   }
 }
 

@@ -15,7 +15,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
   if (const Tracked entry = find_tracked(view, hash_, Numbers::of(packet))) {
-    consider(view, entry.backend(), &Candidate::tracked);
+    recall(view, entry.backend());
     if (entry.is_foreign()) foreign_to_ = entry.backend();
   }
   if (const Verdict placed = place_syn(view.tables(), arrival); placed.next_hop) {
@@ -29,7 +29,10 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   reopen(serial);
 }
 
-void Inquiry::recall(const TableView& view, BackendId gate) { consider(view, gate, &Candidate::tracked); }
+void Inquiry::recall(const TableView& view, BackendId gate) {
+  is_tracked_ = true;
+  consider(view, gate, &Candidate::tracked);
+}
 
 void Inquiry::heed_stamp(const TableView& view) {
   if (!Stamp::is_one(echo_, hash_)) return;
@@ -78,15 +81,17 @@ void Inquiry::note(BackendId gate, const LookupAnswer& answer) {
 
 // About one packet in a million passes for the ACK of some candidate's cookie, so that proves less than a claim or a
 // stamp does, and the silence of their gate proves nothing. A real ACK echoes its own gate's stamp, unless that gate is
-// 0.3.0's, which claims its handshakes.
+// 0.3.0's, which claims its handshakes. And a segment that fits both numbers of an entry is in mid-stream, even if that
+// gate has left or has forgotten it.
 std::optional<BackendId> Inquiry::weak_owner() const {
   const auto may_yet_own = [](const Candidate& one) {
     return (one.has_evidence() || one.outlined) && !one.answered && !one.half_open && !one.remnant;
   };
   if (any(may_yet_own)) return {};
   const bool stamped = any(&Candidate::stamped);
-  const auto* owner = std::ranges::find_if(
-      candidates_, [&](const Candidate& one) { return one.half_open && (!stamped || one.stamped || one.claims); });
+  const auto* owner = std::ranges::find_if(candidates_, [&](const Candidate& one) {
+    return one.half_open && (one.stamped || one.claims || (!stamped && (one.tracked || !is_tracked_)));
+  });
   if (owner == candidates_.end()) owner = std::ranges::find_if(candidates_, &Candidate::remnant);
   return owner == candidates_.end() ? std::nullopt : std::optional(owner->gate);
 }

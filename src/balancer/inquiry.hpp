@@ -102,6 +102,7 @@ class Inquiry {
   std::optional<uint16_t> gathered_;     // The edition of the claims that the candidates are from.
   bool has_outlined_ = false;
   bool has_timestamp_ = false;
+  bool is_tracked_ = false;     // Even to a backend that is no candidate, since it left long ago.
   bool expects_reply_ = false;  // RSTs and ICMP errors are not followed by more, and are not answered.
   bool ends_handshake_ = false;
   bool wide_ = false;

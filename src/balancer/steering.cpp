@@ -72,6 +72,10 @@ void install_table(Tables& tables, const BuiltTable& table) {
   for (size_t slot = 0; slot < table.slots.size(); ++slot) {
     tables.maglev[idle][slot].set(table.slots[slot]);
     if (former.size == 0) tables.maglev[former.buffer][slot].set(table.slots[slot]);  // The table before is read too.
+    if (former.size == 0) continue;
+    const size_t old_slot = (2 * slot + 1) * former.size / (2 * table.slots.size());
+    const BackendId had = tables.maglev[former.buffer][old_slot].get();
+    if (had != table.slots[slot]) tables.moves.note_slot(slot, had);
   }
   std::atomic_thread_fence(std::memory_order_release);
   const LiveTable live{static_cast<uint32_t>(table.version.counter), static_cast<uint32_t>(table.slots.size()), idle};

@@ -1,5 +1,7 @@
 #include "gate/reminders.hpp"
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 #include "packet/handshake.hpp"
@@ -20,6 +22,12 @@ constexpr size_t most_overdue = 65'536;
 // The programs report this many SYNs a second, and two more for each that led to a connection.
 constexpr double unearned_notices_per_second = 2'000;
 constexpr double most_saved_notices = 2'000;
+
+// An offer is a flood's if so many of its repeats are overdue. SYNs with any other share some more notices, and
+// the last of the budget.
+constexpr size_t least_flood = 500;
+constexpr double rare_notices_per_second = 200;
+constexpr double repeats_kept_from_flood = 20;
 
 // At about 2 microseconds each, a tenth of a core.
 constexpr uint32_t waits_per_tick = 5'000;
@@ -50,9 +58,7 @@ void Reminders::tick(Duration elapsed, Instant now) {
   const double earned = opened * earned_by_handshake;
   const double fresh = elapsed > longest_tick ? earned * (longest_tick / 1.0s) / seconds : earned;
   budget_ = std::min(budget_ + unearned_per_second * seconds + earned, most_saved + fresh);
-  Credit& notices = gate_.tables->syn_notices;
-  notices.set(static_cast<uint32_t>(
-      std::min(notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));
+  allow_notices(seconds, opened);
   gate_.tables->waits.set(waits_per_tick);
 
   // A first repeat that is on time is the likeliest to reach a real phone, so the others leave it half of the budget.
@@ -62,18 +68,55 @@ void Reminders::tick(Duration elapsed, Instant now) {
     if (due.next_wait != Duration{}) asked_.erase({due.flow, due.syn.isn});
     const Handshake cached = pending(due);
     if (!cached) continue;
-    if (due.next_wait == 2 * first_wait && budget_ >= 1) {
+    if (due.next_wait == 2 * first_wait &&
+        budget_ >= 1 + (gate_.tables->is_floods(due.syn) ? repeats_kept_from_flood : 0)) {
       repeat(due, cached, now);
-      continue;
+    } else {
+      put_off(due);
     }
-    overdue_.emplace(due.rank, due);
-    if (overdue_.size() > most_overdue) overdue_.erase(overdue_.begin());
   }
   while (!overdue_.empty() && budget_ >= most_saved / 2) {
-    Due due = overdue_.extract(std::prev(overdue_.end())).mapped();
+    Due due = take_overdue();
     if (due.next_wait == 2 * first_wait) due.rank = Instant::min();
     if (const Handshake cached = pending(due)) repeat(due, cached, now);
   }
+}
+
+void Reminders::allow_notices(double seconds, double opened) {
+  GateTables& tables = *gate_.tables;
+  tables.syn_notices.set(static_cast<uint32_t>(
+      std::min(tables.syn_notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));
+
+  std::array<uint64_t, 4> floods{};
+  for (const auto& [offer, backlog] : overdue_) {
+    if (backlog.size() >= least_flood) floods.at(offer / 64) |= uint64_t{1} << offer % 64;
+  }
+  for (size_t word = 0; word < floods.size(); ++word) tables.flood_offers[word].set(floods.at(word));
+  // A finished handshake earns its notice back.
+  const double rare = std::min(tables.rare_notices.left() + rare_notices_per_second * seconds, rare_notices_per_second);
+  tables.rare_notices.set(floods == std::array<uint64_t, 4>{} ? 0 : static_cast<uint32_t>(rare + opened));
+}
+
+void Reminders::put_off(const Due& due) {
+  overdue_[due.syn.offer].emplace(due.rank, due);
+  if (++overdue_count_ <= most_overdue) return;
+  Backlog& longest = std::ranges::max_element(overdue_, {}, [](const auto& one) { return one.second.size(); })->second;
+  longest.erase(longest.begin());
+  --overdue_count_;
+}
+
+// By turns it is the youngest of all, so that a flood delays no phone that comes after it, and the youngest with the
+// rarest offer, so that a flood delays no phone whose SYN it does not imitate.
+Reminders::Due Reminders::take_overdue() {
+  const auto chosen =
+      sent_ % 2 == 0
+          ? std::ranges::max_element(overdue_, {}, [](const auto& one) { return one.second.rbegin()->first; })
+          : std::ranges::min_element(overdue_, {}, [](const auto& one) { return one.second.size(); });
+  Backlog& backlog = chosen->second;
+  const Due due = backlog.extract(std::prev(backlog.end())).mapped();
+  if (backlog.empty()) overdue_.erase(chosen);
+  --overdue_count_;
+  return due;
 }
 
 // The handshake, if its SYN-ACK is worth repeating.

@@ -13,8 +13,8 @@ namespace hover {
 // Repeats the SYN-ACKs that have drawn no ACK, for the sake of phones that wait for their server to speak first.
 //
 // Repeats are earned by handshakes that finish, and one that is answered costs nothing, so a flood's fakes draw almost
-// none. One that cannot be paid for waits its turn. It also clears from the SYN cache the handshakes of sockets that
-// say nothing, which the programs never see again.
+// none. One that cannot be paid for waits its turn, which comes sooner if its SYN's options are unlike the flood's. It
+// also clears from the SYN cache the handshakes of sockets that say nothing, which the programs never see again.
 class Reminders {
  public:
   // It begins with the handshakes that an earlier process left in the tables.
@@ -41,13 +41,19 @@ class Reminders {
     bool operator<(const Due& other) const { return at > other.at; }
   };
 
+  using Backlog = absl::btree_multimap<Instant, Due>;  // By rank.
+
+  void put_off(const Due& due);
+  [[nodiscard]] Due take_overdue();
+  void allow_notices(double seconds, double opened);
   [[nodiscard]] Handshake pending(const Due& due);
   void repeat(const Due& due, const Handshake& cached, Instant now);
 
   GateView gate_;
   Host& host_;
   std::priority_queue<Due> queue_;
-  absl::btree_multimap<Instant, Due> overdue_;  // By rank, so that a flood delays no phone that comes after it.
+  absl::btree_map<uint8_t, Backlog> overdue_;  // By their SYNs' offer. None is empty.
+  size_t overdue_count_ = 0;
   absl::flat_hash_set<std::pair<Flow, uint32_t>> asked_;  // With the phone's first number, until the next is due.
   double budget_ = most_saved;
   uint32_t opened_since_tick_ = 0;

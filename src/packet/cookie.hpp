@@ -3,6 +3,7 @@
 #pragma once
 
 #include "packet/hash.hpp"
+#include "packet/offer.hpp"
 #include "packet/parse.hpp"
 
 namespace hover {
@@ -26,6 +27,9 @@ struct Cookie {
     const uint32_t rest = seal % seals << 8 | static_cast<uint8_t>(offer ^ hash.low() >> 24);
     return (index_of(backend) ^ mask(hash, phone_isn, rest)) << rest_bits | rest;
   }
+
+  // No gate puts ECN in one, so that bit is proof too.
+  [[nodiscard]] HOVER_INLINE bool is_possible() const { return (offer & Offer::ecn_bit) == 0; }
 
   // Any number reads as some cookie.
   HOVER_INLINE static Cookie read(uint32_t isn, FlowHash hash, uint32_t phone_isn) {

@@ -63,6 +63,10 @@ HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route rout
 inline constexpr uint32_t syn_rounds = 4;
 inline constexpr uint32_t attempts_per_round = 8;
 
+HOVER_INLINE uint32_t bits_for_attempt(FlowHash hash, uint32_t attempt) {
+  return attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
+}
+
 HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex door, const Label& bounce = {}) {
   if (!door) return Verdict::drop(Drop::not_service);
   const uint32_t round = bounce.leg == Leg::bounce ? bounce.attempt / attempts_per_round + 1 : 0;
@@ -70,7 +74,7 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex do
   if (live.size == 0 || round >= syn_rounds) return Verdict::drop(Drop::no_backend);
   for (uint32_t step = 0; step < attempts_per_round; ++step) {
     const uint32_t attempt = round * attempts_per_round + step;
-    const uint32_t bits = attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
+    const uint32_t bits = bits_for_attempt(hash, attempt);
     const bool last = step + 1 == attempts_per_round;
     const BackendId backend =
         last ? tables.standby[bounded(door.value, DoorIndex::count)][bits % Tables::standby_slots].get()
@@ -199,26 +203,30 @@ HOVER_INLINE bool track_if_room(const View& view, FlowHash hash, Tracked fresh) 
   return false;
 }
 
-// A new phone without timestamps needs no lookup: its first segment answers the cookie of the table's choice. Any other
-// segment does so once in 2^25. A fleet sees that many, so a connection that some gate may claim is never taken for
-// new.
-template <typename View>
-HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival) {
-  const Tables& tables = view.tables();
+// The table's choice, if this is a first segment without timestamps that answers its cookie. Any other segment does so
+// once in 2^26.
+HOVER_INLINE Verdict answered_choice(const Tables& tables, const Arrival& arrival) {
   const Packet& packet = arrival.packet;
   if (!may_answer_cookie(packet) || packet.timestamp_at != 0) return {};
   const Cookie cookie = Cookie::read(packet.ack - 1, arrival.hash, packet.seq - 1);
-  if (!tables.route(cookie.backend).next_hop || Offer::unpack(cookie.offer, true).timestamps) return {};
+  if (!tables.route(cookie.backend).next_hop || !cookie.is_possible() || Offer::unpack(cookie.offer, true).timestamps)
+    return {};
   if (cookie.seal != tables.sealing(cookie.backend).seal(tables.key, arrival.hash, packet.seq - 1, cookie.offer))
     return {};
-  if (may_be_claimed(view, Claim::exact(arrival.hash.high())) || tables.is_unfiltered(arrival.hash)) return {};
+  const Verdict placed = place_syn(tables, arrival);
+  return placed.label.backend == cookie.backend ? placed : Verdict{};
+}
 
-  Verdict verdict = place_syn(tables, arrival);
-  if (!verdict.next_hop || verdict.label.backend != cookie.backend) return {};
-  if (!track_if_room(view, arrival.hash, Tracked::make(arrival.hash, Numbers::of(packet), cookie.backend))) return {};
-  verdict.label.evidence = Evidence::tracked;
-  verdict.label.attempt = 0;
-  return verdict;
+// So a new phone needs no lookup. But a fleet sees 2^26 segments, so a connection that some gate may claim is never
+// taken for new.
+template <typename View>
+HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival, Verdict choice) {
+  if (may_be_claimed(view, Claim::exact(arrival.hash.high())) || view.tables().is_unfiltered(arrival.hash)) return {};
+  const Tracked entry = Tracked::make(arrival.hash, Numbers::of(arrival.packet), choice.label.backend);
+  if (!track_if_room(view, arrival.hash, entry)) return {};
+  choice.label.evidence = Evidence::tracked;
+  choice.label.attempt = 0;
+  return choice;
 }
 
 // A gate that is thought dead still gets its packets, but it would bounce none, so the evidence for it is checked.
@@ -291,11 +299,17 @@ HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival,
   const Packet& packet = arrival.packet;
   const Lead lead = arrival.bounced ? lead_after_bounce(view, arrival, label)
                                     : best_lead(view, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
-  if (const Route route = view.tables().route(lead.backend); lead && route.next_hop)
+  const Route route = lead ? view.tables().route(lead.backend) : Route{};
+  // A silent gate's entry fits loosely, and may be of the 5-tuple's last connection.
+  const bool may_be_new = !lead || (route.silent && lead.evidence == Evidence::tracked);
+  const Verdict choice = may_be_new && !arrival.bounced ? answered_choice(view.tables(), arrival) : Verdict{};
+  if (route.next_hop && (!choice.next_hop || choice.label.backend == lead.backend))
     return follow(view, lead.backend, route, lead.evidence);
   // A rebooted gate may claim nothing. Only evidence gets a packet as far as a bounce, so a flood cannot come this way.
   if (arrival.bounced) return {.errand = Errand::reserved_lookup};
-  if (const Verdict verdict = follow_cookie(view, arrival); verdict.next_hop) return verdict;
+  if (choice.next_hop && !lead) {
+    if (const Verdict verdict = follow_cookie(view, arrival, choice); verdict.next_hop) return verdict;
+  }
   return ask_for_lookup(view, arrival);
 }
 
@@ -310,8 +324,43 @@ HOVER_INLINE Verdict note_placed(Tables& tables, const Arrival& arrival, const V
   return placed;
 }
 
+// Calls `visit(gate)` for those that may have been sent this flow's SYN in the last seconds, when the table or their
+// health was different. Only those that claim its bucket count, as one that answered it does from the next poll on.
+template <typename View, typename Visit>
+HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIndex door, Visit visit) {
+  constexpr uint32_t attempts = 3;
+  const Tables& tables = view.tables();
+  if (!tables.moves.any()) return;
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
+    if (filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate))) visit(gate);
+  };
+#pragma GCC unroll 1
+  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
+    const uint32_t slot = scale(bits_for_attempt(hash, attempt), live.size) % Tables::max_slots;
+    const BackendId gate = tables.maglev[live.buffer][slot].get();
+    const Moves::Former former = tables.moves.of_slot(slot);
+    const bool has_changed = tables.moves.has_changed_doors(gate);
+    const bool is_open = (tables.open_doors[index_of(gate)].get() & door.bit()) != 0;
+    if (former.is_recent) consider(former.gate);
+    if (is_open || has_changed) consider(gate);
+    if (is_open && !has_changed && !former.is_recent) return;
+  }
+}
+
+template <typename View>
+HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
+  bool found = false;
+  for_each_recent_choice(view, arrival.hash, view.tables().door_of(arrival.packet.inbound_flow()),
+                         [&](BackendId gate) __attribute__((always_inline)) {
+                           found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+                         });
+  return found;
+}
+
 // If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
-// to the gate that had it before, or else to those that claim its 5-tuple, before the table places it.
+// to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
+// before the table places it.
 template <typename View>
 HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label label) {
   Tables& tables = view.tables();
@@ -326,7 +375,9 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   }
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
-  if (label.leg != Leg::bounce && !insists && may_be_claimed(view, Claim::exact(arrival.hash.high())) &&
+  if (label.leg != Leg::bounce && !insists &&
+      (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
+       ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
       view.credits().claimed_syns.spend()) {
     return {.errand = Errand::claimed_syn};
   }

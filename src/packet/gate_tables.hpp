@@ -97,13 +97,26 @@ struct alignas(64) GateTables {
 
   alignas(64) Shared<uint64_t> unsure_until_ms;  // Till then, any row may lack a handshake that is under way.
   Credit syn_notices;                            // So that a flood's cannot crowd out the others.
-  Credit waits;                  // Turns round a core's queue, for segments whose socket another core is opening.
-  Shared<uint32_t> lost_notice;  // The programs set it, and the next census clears it.
+  Credit waits;                      // Turns round a core's queue, for segments whose socket another core is opening.
+  Shared<uint32_t> lost_notice;      // The programs set it, and the next census clears it.
+  Credit rare_notices;               // For when `syn_notices` has run out, and the SYN is unlike the flood's.
+  Shared<uint64_t> flood_offers[4];  // A bit for each packed offer.
   alignas(64) TrustedHosts balancers;
   AnsweredBuckets answered;
   RecentAnswers recent_answers;
   SynRow contests[contest_rows];  // See contest.hpp.
+
+  // Whether to send the process a notice of this SYN.
+  [[nodiscard]] HOVER_INLINE bool may_report(const Syn& syn) {
+    return syn_notices.spend() || (!is_floods(syn) && rare_notices.spend());
+  }
+  [[nodiscard]] HOVER_INLINE bool is_floods(const Syn& syn) const {
+    return (flood_offers[bounded(syn.offer / 64, 4)].get() >> syn.offer % 64 & 1) != 0;
+  }
 };
+
+static_assert(__builtin_offsetof(GateTables, balancers) - __builtin_offsetof(GateTables, unsure_until_ms) == 64,
+              "The next release takes these tables over as they are.");
 
 // The rows follow the fixed part: handshakes, graves and spent cookies, in that order.
 struct GateLayout {

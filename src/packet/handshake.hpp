@@ -59,13 +59,23 @@ HOVER_INLINE bool is_past_handshake(const GateTables& tables, FlowHash hash, uin
   return is_own_stamp(tables, hash, echo) && !is_handshake_stamp(tables, hash, echo);
 }
 
+// A packed offer, less what the host would not agree to.
+HOVER_INLINE uint8_t allowed_by(const HostOptions& host, uint8_t offer) {
+  const uint8_t kept = offer & ~((host.timestamps ? 0 : Offer::timestamps_bit) | (host.ecn ? 0 : Offer::ecn_bit));
+  return host.window_scaling ? kept : Offer::without_scale(kept);
+}
+
 HOVER_INLINE Syn read_syn(const HostOptions& host, const Packet& packet, Offer offer, uint8_t traffic_class) {
   constexpr uint8_t dscp = 0xfc;
-  offer.timestamps = offer.timestamps && host.timestamps;
-  offer.ecn = offer.ecn && host.ecn;
-  if (!host.window_scaling) offer.scale = Offer::no_scale;
-  return {packet.seq, packet.timestamp, offer.pack(packet.source.is_ipv4()),
+  return {packet.seq, packet.timestamp, allowed_by(host, offer.pack(packet.source.is_ipv4())),
           static_cast<uint8_t>(host.reflects_traffic_class ? traffic_class & dscp : 0)};
+}
+
+// The phone may go by either answer, so a SYN's copy gets the first one's options, whatever the host has turned off
+// since. But a phone that has given up some options uses them after neither.
+HOVER_INLINE uint8_t offer_for_copy(const HostOptions& host, uint8_t first, uint8_t copy) {
+  const uint8_t kept = first & (copy | ~Offer::ecn_bit);
+  return copy < allowed_by(host, kept) ? copy : kept;
 }
 
 // The options of a connection. The cookie's scale needs its SACK, so the host's word on that is taken only here.
@@ -174,7 +184,7 @@ HOVER_INLINE Finish finish_by_cache(const GateView& gate, FlowHash hash, const N
 HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t phone_isn,
                                    uint64_t now_ms) {
   Cookie cookie = Cookie::read(number, hash, phone_isn);
-  if (cookie.backend != gate.tables->id) return {};
+  if (cookie.backend != gate.tables->id || !cookie.is_possible()) return {};
   const uint32_t periods =
       (seal_for(*gate.tables, hash, phone_isn, cookie.offer, now_ms) - cookie.seal) % Cookie::seals;
   cookie.seal += seals_per_generation;

@@ -116,8 +116,7 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   Handshake next;
   if (cached) {
     if (socket.listener != Listener::ready && socket.listener != Listener::full) return;
-    // A phone that has given up some options uses them after neither answer.
-    next = cached.offering(in.syn.offer < cached.offer() ? in.syn.offer : cached.offer())
+    next = cached.offering(offer_for_copy(tables.host, cached.offer(), in.syn.offer))
                .in(Handshake::State::repeated, now_ms);
   } else {
     // Any other SYN has come only in case this backend knows it.
@@ -130,7 +129,7 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   if (cached.state() != Handshake::State::opening && !detail::remember(gate, in.hash, cached, next, now_ms))
     return judgement.drop(Drop::out_of_order);
   tables.answered.add(in.hash);
-  if (!cached && tables.syn_notices.spend()) judgement.notice = Notice::Kind::answered;
+  if (!cached && tables.may_report(in.syn)) judgement.notice = Notice::Kind::answered;
   Syn syn = in.syn;
   syn.offer = next.offer();
   judgement.replace(Action::answer, syn_ack_for(tables, in.hash, in.packet.source.is_ipv4(), syn, next.cookie));
@@ -243,7 +242,7 @@ HOVER_INLINE Finish finish_in(const GateView& gate, const Inbound& in, uint64_t 
   return finish;
 }
 
-// A void cookie and a stamp that both name this backend prove more than a grave does: a stranger has both once in 2^37.
+// A void cookie and a stamp that both name this backend prove more than a grave does: a stranger has both once in 2^38.
 HOVER_INLINE void refuse(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
                          uint64_t now_ms, Judgement& judgement) {
   const Packet& packet = in.packet;

@@ -10,7 +10,8 @@ namespace hover {
 
 struct Offer {
   static constexpr uint8_t no_scale = 0xff;
-  static constexpr uint8_t ecn_bit = 0x40;  // Of the packed form.
+  static constexpr uint8_t ecn_bit = 0x40;  // These two are of the packed form.
+  static constexpr uint8_t timestamps_bit = 0x80;
 
   uint16_t mss = 0;
   uint8_t scale = no_scale;
@@ -35,9 +36,11 @@ struct Offer {
     return {.mss = static_cast<uint16_t>(packet_size(sizes == 0 && !ipv4 ? 1 : sizes) - headers_size(ipv4)),
             .scale = static_cast<uint8_t>(windows < 2 ? no_scale : windows - 2),
             .sack = windows != 0,
-            .timestamps = (bits & 0x80) != 0,
+            .timestamps = (bits & timestamps_bit) != 0,
             .ecn = (bits & ecn_bit) != 0};
   }
+
+  HOVER_INLINE static uint8_t without_scale(uint8_t bits) { return (bits & 0xf0) | ((bits & 15) + 15) >> 4; }
 
   HOVER_INLINE static uint32_t headers_size(bool ipv4) { return ipv4 ? 40 : 60; }
 

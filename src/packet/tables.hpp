@@ -5,6 +5,7 @@
 
 #include "packet/claim.hpp"
 #include "packet/cookie.hpp"
+#include "packet/moves.hpp"
 #include "packet/numbers.hpp"
 #include "packet/shared.hpp"
 #include "packet/syn_sieve.hpp"
@@ -172,6 +173,7 @@ class RecentSyns {
  public:
   struct Memory {
     BackendId gate = {};
+    bool is_known = false;
     bool is_recent = false;
     bool was_offered = false;  // To a claimant, and not placed by the table.
   };
@@ -180,7 +182,7 @@ class RecentSyns {
     const FlowHash syn{remix(hash.bits ^ seq)};
     const uint32_t held = cells_[bounded(syn.high() % size, size)].get();
     if (held >> 19 != tag_of(syn)) return {};
-    return {backend_id(held), (second_.get() - (held >> 14)) % 16 <= 3, (held >> 18 & 1) != 0};
+    return {backend_id(held), true, (second_.get() - (held >> 14)) % 16 <= 3, (held >> 18 & 1) != 0};
   }
   HOVER_INLINE void add(FlowHash hash, uint32_t seq, BackendId gate, bool offered = false) {
     const FlowHash syn{remix(hash.bits ^ seq)};
@@ -223,7 +225,7 @@ struct FilterEntry {
 
 // The tables of fixed size. Zeroed memory is a valid, empty set of them.
 struct Tables {
-  static constexpr uint32_t max_slots = 1U << 20;
+  static constexpr uint32_t max_slots = Moves::max_slots;
   static constexpr uint32_t standby_slots = 16'384;
 
   // Written before the first packet.
@@ -255,6 +257,7 @@ struct Tables {
   SynSieve syn_sieve;
   ForeignFlows foreign_flows;
   RecentSyns recent_syns;
+  Moves moves;
 
   [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
     const uint64_t index = bounded(index_of(id), max_backends);

@@ -6,8 +6,8 @@ import pytest
 from scapy.layers.inet import TCP
 
 from conftest import eventually
-from puppet import data_of
-from wire import BACKENDS, BALANCERS, FAMILIES, KINDS, TIMESTAMPS, shared_wire  # noqa: F401
+from puppet import PATIENCE_S, data_of
+from wire import BACKENDS, BALANCERS, FAMILIES, KINDS, TIMESTAMPS, Call, shared_wire  # noqa: F401
 
 
 def works_everywhere(phone, backend):
@@ -252,3 +252,27 @@ def test_a_servers_first_segment_is_repeated_well_before_3_s(wire, timestamps, b
     phone.believe(phone.syn(via=0))
     phone.next_data(lambda: phone.send(0, "PA", b"hello\n"))
     assert any(data_of(segment) for segment in phone.receive(bound_s))
+
+
+@pytest.mark.parametrize("calls_off", [True, False], ids=["resets", "silent"])
+def test_a_phone_with_a_fixed_port_and_a_short_dial_timeout_gets_through(wire, calls_off):
+    """Its first answer is lost. Each try has a new first number, and a firewall may swallow the phone's RSTs."""
+    port, phones = 710 + calls_off, wire.phones(60)
+
+    def dials(phone):
+        phone.bind(("", port))
+        phone.settimeout(0.3)
+        try:
+            phone.connect(wire.service_for(phone))
+        except TimeoutError:
+            phone.close()
+            return False
+        phone.settimeout(PATIENCE_S)
+        return True
+
+    with wire.losing(received=f"tcp dport {port}"):
+        assert not dials(phones.pop())
+    with wire.losing(sent=f"tcp sport {0 if calls_off else port} tcp flags & rst != 0"):
+        phone = next(filter(dials, phones), None)
+        assert phone, "60 tries drew no answer"
+        assert Call(phone).works()

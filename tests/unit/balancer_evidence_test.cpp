@@ -137,6 +137,44 @@ TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstForAFewSeconds) {
   EXPECT_NE(send(syn).next_hop, first);
 }
 
+// The first copy came by another balancer.
+TEST_F(ReusedPort, AfterAChangeASynIsOfferedToTheGateThatWouldHaveAnsweredItsFirstCopy) {
+  const size_t first = tables_choice(segment(0));
+  std::vector<Segment> syns;
+  for (uint32_t phone = 0; syns.size() < 3; ++phone) {
+    if (tables_choice(segment(phone)) == first) syns.push_back(segment(phone, tcp::syn));
+  }
+  run_for(10s);
+  gates[first].bounces = true;
+  for (const size_t answered : {0, 2}) gates[first].claims.hold(claim_of(syns[answered]).whole_bucket());
+  const auto is_offered = [&](const Segment& syn) {
+    send(syn);
+    run_for(20ms);
+    EXPECT_EQ(std::ranges::count(gates[tables_choice(syn)].packets, build_segment(syn)), 1);
+    return std::ranges::count(gates[first].packets, build_segment(syn)) == 1;
+  };
+  gates[first].ailments = {{{syns[0].destination_port, true}, Ill::not_ready}};
+  run_for(3s);
+  EXPECT_TRUE(is_offered(syns[0]));
+  EXPECT_FALSE(is_offered(syns[1])) << "it has answered no SYN in that bucket";
+  run_for(6s);
+  EXPECT_FALSE(is_offered(syns[2]));
+}
+
+TEST_F(ReusedPort, ASegmentThatFitsAnEntryEndsNoOtherGatesHandshakeOnTheCookieAlone) {
+  own(former, segment(0));
+  run_for(500ms);
+  send(segment(0));
+  gates[former].bounces = true;
+  gates[former].judge = [](const Lookup&) { return LookupAnswer{}; };
+  const size_t stranger = tables_choice(segment(0));
+  gates[stranger].judge = [](const Lookup&) { return LookupAnswer{0, Ownership::half_open}; };
+  send(segment(0));
+  run_for(3s);
+  EXPECT_FALSE(gates[stranger].asked.empty());
+  EXPECT_EQ(gates[stranger].packets.size(), 0);
+}
+
 TEST(QueueAge, WhatWaitedThroughAPauseIsStaleUntilTheQueueIsEmpty) {
   Instant time;
   QueueAge age(4096, time);

@@ -150,6 +150,27 @@ TEST_F(Reminding, APhoneInAFloodIsAskedLateAndOneAfterItGoesFirst) {
   RecordProperty("seconds", std::to_string(30 + seconds[0]));
 }
 
+TEST_F(Reminding, APhoneWhoseSynIsUnlikeAFloodsIsAskedWithinItHoweverFastThatIs) {
+  const auto flood_for = [&](int ticks, Phone& phone) {
+    for (int count = 0; count < ticks; ++count) {
+      flood(1000);
+      if (count == 30) {
+        Segment syn = phone.syn();
+        syn.options = {tcp_option::mss, 4, 5, 0};
+        phone.dial(syn);
+      }
+      tick();
+      for (const Bytes& sent : bench.take_sent()) {
+        if (parsed(sent).outbound_flow() == phone.flow) return true;
+      }
+    }
+    return false;
+  };
+  Phone phone = next_phone();
+  EXPECT_TRUE(flood_for(50, phone));
+  EXPECT_LE(reminders.sent(), 500 + 20 * 5);
+}
+
 TEST_F(Reminding, ADrainingGateAsksInAWayThatOnlyAConnectedPhoneAnswers) {
   Phone phone = next_phone();
   const Packet answer = phone.dial();

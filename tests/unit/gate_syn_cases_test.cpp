@@ -72,6 +72,30 @@ const std::vector<Case> cases = {
   const Packet answer = phone.hear().back();
   EXPECT_EQ(std::tuple(answer.seq, answer.payload_size()), std::tuple(phone.server_seq, 7));
 }},
+{"ACopyOfASynGetsTheSameAnswerThoughTheHostHasTurnedOptionsOff", [](Phone& phone, Bench& bench) {
+  const auto answer = [&] {
+    EXPECT_EQ(phone.send(phone.syn()), answered);
+    phone.listen();
+    const Offer offer = offer_in(phone.last_heard);
+    return std::tuple(parsed(phone.last_heard).seq, offer.mss, offer.scale, offer.sack, offer.timestamps);
+  };
+  const auto first = answer();
+  EXPECT_EQ(answer(), first);
+  bench.set_options({.timestamps = false, .window_scaling = false});
+  EXPECT_EQ(answer(), first);
+}},
+{"APhoneWithAFixedPortThatGivesUpAtOnceIsAnsweredWhenItHasCalledOffItsLastTry", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  Phone next = phone.successor();
+  EXPECT_EQ(next.send(next.syn()), answered);
+  const Packet question = next.hear().at(0);
+  ASSERT_EQ(question.flags, tcp::ack);
+  Segment reset = next.syn();
+  reset.flags = tcp::rst, reset.seq = question.ack;
+  next.send(reset);
+  next.connect();
+  expect_conversation(next, bench);
+}},
 {"TheAnswerHasTheSynsTrafficClassOnlyIfTheHostReflectsIt", [](Phone& phone, Bench& bench) {
   const int shift = phone.is_ipv4() ? 0 : 4;
   Bytes syn = build_segment(phone.syn());

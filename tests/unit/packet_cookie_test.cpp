@@ -163,9 +163,9 @@ RC_GTEST_FIXTURE_PROP(Cookies, EverySegmentOfAFirstFlightIsKnownToBeUnderWayWith
 }
 
 // Its phone is then not told that its connection has gone. Each of four first numbers may have one of two seals.
-TEST_F(Cookies, OneStrangerIn130PassesForAHandshakeThatTheCacheHasLost) {
+TEST_F(Cookies, OneStrangerIn260PassesForAHandshakeThatTheCacheHasLost) {
   double passed = 0;
-  for (uint64_t trial = 0; trial < 130'000; ++trial) {
+  for (uint64_t trial = 0; trial < 260'000; ++trial) {
     const uint64_t bits = remix(2 * trial + 1);
     const Numbers numbers{Proof::seq_and_ack, static_cast<uint32_t>(bits), static_cast<uint32_t>(bits >> 32)};
     passed += may_be_under_way(bench.view(), {remix(2 * trial)}, numbers, 0, bench.clock_ms()) ? 1 : 0;
@@ -186,8 +186,8 @@ TEST_F(Cookies, OneIn512OfABootWhoseDiskIsLostPassesWhileTheCacheIsUnsure) {
   EXPECT_NEAR(passed, 1024, 4 * 32);
 }
 
-TEST_F(Cookies, OneRandomAckInFourMillionOpensASocketWhileTheCacheIsUnsureAndOtherwiseNone) {
-  EXPECT_THAT(count_opened(1 << 25, true), ::testing::AllOf(::testing::Ge(1), ::testing::Le(8 + 11)));
+TEST_F(Cookies, OneRandomAckInEightMillionOpensASocketWhileTheCacheIsUnsureAndOtherwiseNone) {
+  EXPECT_THAT(count_opened(1 << 26, true), ::testing::AllOf(::testing::Ge(1), ::testing::Le(8 + 11)));
   bench.tables().unsure_until_ms.set(0);
   EXPECT_EQ(count_opened(1 << 25, true), 0);
 }

@@ -1,0 +1,10 @@
+# A crashed backend's phone was taken over in mid-stream
+
+- **Found by:** A model tester, on 0.4.0.
+- **How it showed:** A phone without timestamps had numbers that passed for another backend's cookie. Its own backend crashed and was removed. After a SYN flood the other accepted it, and answered its next message.
+- **Cause:** A cookie that no cache knows waited for the answers of better candidates, and a backend that has left counts as having said no. The balancer's entry, which fitted both numbers, then counted for nothing.
+- **Fix:** Such a cookie wins no lookup against an entry for another backend, and the balancer does not follow it either. The cookie's unused ECN bit is now checked, which halves every chance match.
+- **What is left:** A balancer without the entry cannot tell this segment from a first one, since they are the same bytes. After a flood that is one in 2^23 of a crashed backend's unstamped segments, for each gate asked.
+- **Rejected:** Letting the departed backend's claim decide. A claim is 31 bits of a hash. By calculation, 5,000 of them match 21 of 9 million new phones, whose handshakes would hang if a flood had pushed them out. The 5,000 old phones pass for a cookie about once in 2,000 crashes.
+- **Test:** `tests/finds/record/test_cookie_matched_by_chance.py`. Its set-up had stopped working, since a gate answers one first number of a 5-tuple in 4 s. It now searches ports, and checks the cookie that the phone gets and the numbers that it sends.
+- **Cost:** One in 11,000 of phones that reuse a tracked 5-tuple near its sequence number is not accepted, if a flood has pushed its handshake out.

@@ -1,0 +1,57 @@
+// What has lately changed in where a balancer sends SYNs. Every balancer sees the same changes, so one that gets only
+// the copy of a SYN can tell where the first may have gone.
+#pragma once
+
+#include "packet/hash.hpp"
+#include "packet/shared.hpp"
+
+namespace hover {
+
+// In zeroed memory nothing has changed.
+class Moves {
+ public:
+  static constexpr uint32_t max_slots = 1U << 20;
+
+  // The gate that a slot of the Maglev table was taken from.
+  struct Former {
+    BackendId gate = {};
+    bool is_recent = false;
+  };
+
+  [[nodiscard]] HOVER_INLINE bool any() const { return is_recent(latest_.get()); }
+  [[nodiscard]] HOVER_INLINE Former of_slot(uint32_t slot) const {
+    const uint32_t mark = slots_[bounded(slot, max_slots)].get();
+    return {backend_id(mark), is_recent(mark)};
+  }
+  [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
+    return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
+  }
+
+  void note_slot(uint32_t slot, BackendId former) { slots_[slot].set(note() | index_of(former)); }
+  void note_doors(BackendId gate) { doors_[index_of(gate)].set(note()); }
+
+  void set_second(uint32_t second) {
+    second_.set(second);
+    if (!any()) latest_.set(0);
+  }
+
+ private:
+  // A handshake of 4 s, and the longest round of polls.
+  static constexpr uint32_t recent_seconds = 8;
+
+  // A mark: | the second at which it ends: 18 | backend: 14 |
+  [[nodiscard]] HOVER_INLINE bool is_recent(uint32_t mark) const {
+    return mark != 0 && (mark - second_.get() * max_backends) / max_backends <= recent_seconds;
+  }
+  uint32_t note() {
+    latest_.set((second_.get() + recent_seconds) * max_backends);
+    return latest_.get();
+  }
+
+  Shared<uint32_t> second_;
+  Shared<uint32_t> latest_;
+  Shared<uint32_t> doors_[max_backends];
+  Shared<uint32_t> slots_[max_slots];
+};
+
+}  // namespace hover
