@@ -2,32 +2,37 @@
 
 Each file tells who found a bug, how it showed, its cause, its fix and what that cost. The test of the same name is in [tests/finds](../../tests/finds/README.md).
 
+What became of the leads: [balancer](leads-balancer.md), [control](leads-control.md), [handshakes](leads-handshakes.md), [hosts](leads-hosts.md), [resets](leads-resets.md).
+
 ## Open
 
 | Bug | What happened |
 | --- | --- |
-| [add_wait_forgets_a_port](add_wait_forgets_a_port.md) | `add --wait` forgets the ports of a removed backend |
-| [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
-| [flood_leaves_phones_unaccepted](flood_leaves_phones_unaccepted.md) | A small flood left connected phones unaccepted |
-| [late_first_try_undoes_undrain](late_first_try_undoes_undrain.md) | A drain's first try undoes a later undrain |
-| [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
-| [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
+| [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
+| [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
+| [forgotten_socket_shuts_port](forgotten_socket_shuts_port.md) | A port's next phone cannot connect once a firewall has forgotten the last |
+| [held_ack_loses_splice](held_ack_loses_splice.md) | A phone is reset when a firewall holds its splice's last ACK |
+| [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
-| [partly_cut_balancer_stays](partly_cut_balancer_stays.md) | A balancer that lacks a backend and a detour stays in ECMP |
-| [patching_takes_every_balancer_out](patching_takes_every_balancer_out.md) | The patch routine takes every balancer out |
-| [refused_merge_is_silent](refused_merge_is_silent.md) | A merge that is refused drops acknowledged adds |
-| [restart_forgets_island](restart_forgets_island.md) | A restarted controller calls a drain on an island a success |
-| [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
-| [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops every reset after a reboot |
+| [old_disks_undo_requests](old_disks_undo_requests.md) | After a boot from old disks, a restore gets the order of requests wrong |
+| [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 splits the store in mid-upgrade |
+| [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
+| [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |
+| [reading_firewall_spoils_late_ack](reading_firewall_spoils_late_ack.md) | A firewall that reads packets spoils the gate's reply to a late answer |
+| [restart_hides_a_dead_bfd](restart_hides_a_dead_bfd.md) | A restart made a balancer without BFD pass for one with traffic |
+| [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
+| [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
+| [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
-| [wait_passes_unreachable_backend](wait_passes_unreachable_backend.md) | `--wait` passes a backend that no balancer hears |
+| [widened_window_backs_off](widened_window_backs_off.md) | An upload to a small buffer backs off until it all but stops |
 
 ## Fixed
 
 | Bug | What happened |
 | --- | --- |
 | [abandoned_syn_breaks_next_call](abandoned_syn_breaks_next_call.md) | A late SYN of an abandoned call hangs the next one behind a NAT |
+| [add_wait_forgets_a_port](add_wait_forgets_a_port.md) | `add --wait` forgot the ports of a removed backend |
 | [add_wait_passes_blocked_backend](add_wait_passes_blocked_backend.md) | `add --wait` passed a backend that no balancer could reach |
 | [added_port_stops_gate_restart](added_port_stops_gate_restart.md) | A gate that was serving refuses to start again |
 | [adding_ipv6_stops_ipv4](adding_ipv6_stops_ipv4.md) | Adding an IPv6 address stopped IPv4 |
@@ -38,25 +43,34 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |
 | [balancers_stateful_firewall](balancers_stateful_firewall.md) | A stateful firewall passed the probe and dropped phones |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
+| [calm_relay_over_budget](calm_relay_over_budget.md) | The simulation blamed a calm relay for its peers' polls |
 | [claims_starve_a_detour](claims_starve_a_detour.md) | Pages of claims used up a relay's budget |
+| [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
+| [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [corrupt_rst_cancels_handshake](corrupt_rst_cancels_handshake.md) | One flipped bit called off a handshake |
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
+| [cut_off_verdict_frees_last_server](cut_off_verdict_frees_last_server.md) | A wrong `cut_off` let the last server be drained |
 | [damaged_ack_resets_phone](damaged_ack_resets_phone.md) | One damaged bit in a last ACK resets a connected phone |
 | [damaged_disk_wedges](damaged_disk_wedges.md) | A damaged disk stopped changes for good |
 | [damaged_keepalive_hangs](damaged_keepalive_hangs.md) | A damaged keepalive hung a new connection |
 | [dead_gate_loses_detour](dead_gate_loses_detour.md) | A detour was dropped when the gate's process died |
 | [dead_member_reads_ready](dead_member_reads_ready.md) | A controller with no member read as ready |
 | [dead_reply_link_stays_healthy](dead_reply_link_stays_healthy.md) | A backend whose reply link had died stayed healthy |
+| [detour_collapses_the_lab](detour_collapses_the_lab.md) | One detour collapsed the lab |
 | [detours_starve_each_other](detours_starve_each_other.md) | Three balancers overran their one relay |
 | [device_does_not_forward](device_does_not_forward.md) | A device that did not forward went unnoticed |
 | [doctor_misleads](doctor_misleads.md) | `doctor` misled in three ways |
+| [doctor_passes_unloaded_keys](doctor_passes_unloaded_keys.md) | `doctor` passes a node that runs on retired keys |
 | [drain_not_written_down](drain_not_written_down.md) | A drain was confirmed though it was not on disk |
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
+| [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
 | [draining_gate_invites_phones](draining_gate_invites_phones.md) | A draining gate connected new phones |
+| [earlier_mark_rule_skips_gate](earlier_mark_rule_skips_gate.md) | A routing rule for a firewall's mark takes replies round the gate |
+| [earlier_vpn_rule_skips_gate](earlier_vpn_rule_skips_gate.md) | A VPN's routing rule takes replies round the gate |
 | [empty_change_is_overruled](empty_change_is_overruled.md) | "Already so" is reversed by a returning balancer |
 | [endless_chunk_header](endless_chunk_header.md) | A chunk header took a node's memory |
 | [endless_headers](endless_headers.md) | Endless headers took a controller's memory |
@@ -71,22 +85,26 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [first_flight_outruns_firewall](first_flight_outruns_firewall.md) | A firewall reset phones whose first message outran the host's window |
 | [first_message_read_after_each_timeout](first_message_read_after_each_timeout.md) | A first message was read again after each timeout of its socket |
 | [flipped_bit_in_database](flipped_bit_in_database.md) | A member with a flipped bit served for ever |
+| [flood_leaves_phones_unaccepted](flood_leaves_phones_unaccepted.md) | A small flood left connected phones unaccepted |
 | [flood_outlives_itself](flood_outlives_itself.md) | A starved balancer worked through a flood long after it |
 | [flood_reopens_closed](flood_reopens_closed.md) | After a flood a late segment reopened a closed connection |
 | [flood_shuts_phone_out](flood_shuts_phone_out.md) | After a flood, a previous phone's late ACK shut out the next |
 | [flood_stops_reboot_resets](flood_stops_reboot_resets.md) | A flood stopped resets after a reboot |
 | [forced_removal_ignores_deadline](forced_removal_ignores_deadline.md) | A forced removal drops its deadline without a word |
 | [forced_removal_tells_nobody](forced_removal_tells_nobody.md) | A forced removal told nobody |
+| [forced_removal_trusts_old_drain](forced_removal_trusts_old_drain.md) | A forced removal took a drain that was called off for its confirmation |
 | [foreign_backup_restored](foreign_backup_restored.md) | Another fleet's backup was restored |
 | [former_gate_takes_offers](former_gate_takes_offers.md) | A 0.4.0 gate took the SYNs that were only offered to it |
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
 | [fragmented_reply_shows_clock](fragmented_reply_shows_clock.md) | A fragmented reply carried the socket's real clock |
 | [frozen_worker](frozen_worker.md) | A frozen worker among many was found late |
+| [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
 | [guard_outlives_its_gate](guard_outlives_its_gate.md) | A filter that the manual leaves behind drops every reply of a backend whose gate is gone |
+| [held_answer_spoils_splice](held_answer_spoils_splice.md) | A firewall's short pause leaves connected phones unaccepted |
 | [idle_sockets_block_controller](idle_sockets_block_controller.md) | Idle sockets took a controller's descriptors |
 | [impossible_address_stops_service](impossible_address_stops_service.md) | An address that no host can have stopped the service |
 | [ingress_qdisc_hides_filter](ingress_qdisc_hides_filter.md) | A plain `ingress` qdisc left replies unguarded |
@@ -96,11 +114,14 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [ipv6_off_for_new_devices](ipv6_off_for_new_devices.md) | `hover0` was made without IPv6 |
 | [island_ignores_drain](island_ignores_drain.md) | `drain` succeeded while its backend went on taking phones |
 | [kept_setting_undoes_the_others](kept_setting_undoes_the_others.md) | Keeping one setting undoes all the others |
+| [killed_upgrade_drops_a_port](killed_upgrade_drops_a_port.md) | A crash during an upgrade dropped what fleet.toml had gained |
 | [large_mtu_hangs_phones](large_mtu_hangs_phones.md) | An MTU that no host can carry hangs new phones |
 | [last_disk_splits_store](last_disk_splits_store.md) | Recovering from the last disk split etcd |
 | [last_server_after_restart](last_server_after_restart.md) | A controller that had just started drained the last server |
 | [late_ack_draws_reset](late_ack_draws_reset.md) | An overtaken ACK drew a RST to a live phone |
 | [late_balancer_undoes_changes](late_balancer_undoes_changes.md) | A returning balancer undid later changes |
+| [late_first_try_undoes_undrain](late_first_try_undoes_undrain.md) | A drain's first try undid a later undrain |
+| [late_gate_passes_for_a_fork](late_gate_passes_for_a_fork.md) | A gate that fetched late passed for a lost history |
 | [late_roll_withdraws_last](late_roll_withdraws_last.md) | A controller's late answer withdrew the last balancer |
 | [late_syn_breaks_phone_behind_nat](late_syn_breaks_phone_behind_nat.md) | A late SYN broke a connection on a draining backend |
 | [late_syn_read_twice](late_syn_read_twice.md) | Late copies of a SYN and a first segment were read again |
@@ -112,9 +133,15 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [local_redirect_passes_health](local_redirect_passes_health.md) | A redirect to another local port passed for healthy |
 | [long_trailer_crashes_node](long_trailer_crashes_node.md) | One request ended any node |
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
+| [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
+| [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |
+| [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
+| [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |
+| [narrow_link_needs_icmp](narrow_link_needs_icmp.md) | Long answers hang on a narrow link if the firewall drops ICMP |
 | [nat_table_resets_every_phone](nat_table_resets_every_phone.md) | A NAT chain on a backend reset every phone |
 | [new_backend_unknown_for_minutes](new_backend_unknown_for_minutes.md) | A cut-off balancer did not learn of a new backend |
+| [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
 | [newest_backup_is_overruled](newest_backup_is_overruled.md) | The newest backup restored nothing |
 | [nine_syns_are_a_flood](nine_syns_are_a_flood.md) | Nine SYNs from one port held a drain to its deadline |
 | [nine_syns_read_twice](nine_syns_read_twice.md) | Nine SYNs from one port let any closed connection be read again |
@@ -127,34 +154,51 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [old_drain_cut_short](old_drain_cut_short.md) | A new deadline cut short a drain that 0.3.0 began |
 | [own_syn_shuts_phone_out](own_syn_shuts_phone_out.md) | The gate's own SYN shuts a phone out behind a stateful firewall |
 | [packet_socket_resets_every_phone](packet_socket_resets_every_phone.md) | A packet socket on a backend reset every phone |
+| [partly_cut_balancer_stays](partly_cut_balancer_stays.md) | A balancer that lacks a backend and a detour stays in ECMP |
+| [patching_takes_every_balancer_out](patching_takes_every_balancer_out.md) | The patch routine takes every balancer out |
+| [patience_on_a_kept_connection](patience_on_a_kept_connection.md) | A request's patience was spent before it was sent |
 | [paused_balancer_reads_twice](paused_balancer_reads_twice.md) | A balancer that woke delivered messages again |
+| [paused_gate_resets_after_undrain](paused_gate_resets_after_undrain.md) | A gate that was paused went on resetting phones after an `undrain` |
 | [phone_that_reboots](phone_that_reboots.md) | A device on lwIP was served only at its first few boots |
 | [port_pushes_out_spent_cookie](port_pushes_out_spent_cookie.md) | A port's own next 31 connections push out its spent cookie |
 | [power_cut_forgets_kept_changes](power_cut_forgets_kept_changes.md) | A power cut forgets which changes to keep |
 | [power_cut_stops_new_signature](power_cut_stops_new_signature.md) | After a power cut, a rotation never signs the set afresh |
 | [previous_phone_resets_accepted](previous_phone_resets_accepted.md) | A previous phone's late packets reset an accepted connection |
 | [probe_trips_rate_limit](probe_trips_rate_limit.md) | The probe tripped a firewall's rate limit |
+| [queued_syn_meets_host_cookie](queued_syn_meets_host_cookie.md) | No phone is accepted where NFQUEUE meets the kernel's own cookies |
+| [queueing_firewall_stalls](queueing_firewall_stalls.md) | Behind a firewall that queues to user space, no handshake was finished |
 | [rate_limited_phone_loses_contest](rate_limited_phone_loses_contest.md) | A Linux phone that loses no packet loses its socket in a contest |
 | [read_only_folder](read_only_folder.md) | A gate would not start on a read-only disk |
 | [ready_check_over_ipv6](ready_check_over_ipv6.md) | A ready server failed its check over IPv6 |
 | [reboot_reads_twice](reboot_reads_twice.md) | After a reboot and a flood, first messages were read again |
+| [redirect_to_same_port_resets_phones](redirect_to_same_port_resets_phones.md) | NAT that keeps the port resets every phone, and passes for healthy |
 | [refounding_meets_old_member](refounding_meets_old_member.md) | An old member took its seat in a new cluster |
+| [refused_merge_is_silent](refused_merge_is_silent.md) | A merge that is refused drops acknowledged adds |
 | [reload_hides_wrong_flow_key](reload_hides_wrong_flow_key.md) | A reload hid a wrong flow key |
+| [removal_restarts_deadline](removal_restarts_deadline.md) | Restarts began a dead backend's deadline again |
 | [remove_passes_a_wrong_address](remove_passes_a_wrong_address.md) | `remove --wait` passes a mistyped address |
+| [remove_wait_passes_island](remove_wait_passes_island.md) | `remove --wait` succeeded while an island took phones |
 | [removed_never_resets](removed_never_resets.md) | A removed backend's phones were never reset |
 | [replaced_controller_evicts_successor](replaced_controller_evicts_successor.md) | A replaced controller evicted its successor |
 | [reply_link_with_smaller_mtu](reply_link_with_smaller_mtu.md) | Long replies were lost on a narrower way out |
+| [reset_for_keepalive_ignored](reset_for_keepalive_ignored.md) | A reset in answer to a keepalive was bounced |
 | [restart_between_key_files](restart_between_key_files.md) | A controller that restarts between two key files refuses every later reload |
+| [restart_forgets_island](restart_forgets_island.md) | A restarted controller called a drain on an island a success |
+| [restart_forgets_unlisted_island](restart_forgets_unlisted_island.md) | A restarted controller forgot an unlisted balancer's island |
 | [restart_withdraws_the_rest](restart_withdraws_the_rest.md) | One balancer's restart withdrew all the others |
 | [restarts_keep_claims](restarts_keep_claims.md) | Each restart gave every old claim a new hour |
 | [restore_drops_log](restore_drops_log.md) | A restore dropped most of the log |
+| [restore_overrules_silent_balancer](restore_overrules_silent_balancer.md) | A restore overrules a silent balancer |
 | [restore_refused_when_needed](restore_refused_when_needed.md) | A restore was refused when it was needed |
 | [restore_skips_backends](restore_skips_backends.md) | A restore succeeds without what only the backup has |
+| [restore_undoes_later_requests](restore_undoes_later_requests.md) | A restore undid later requests |
 | [restore_undoes_stamps](restore_undoes_stamps.md) | An old backup switches stamps back |
 | [restore_undoes_undrain](restore_undoes_undrain.md) | A restore undoes an undrain that altered nothing |
 | [restored_disk_votes](restored_disk_votes.md) | A restored disk voted at once |
 | [retired_balancer_stays_trusted](retired_balancer_stays_trusted.md) | A retired balancer's address stayed trusted |
 | [retiring_takes_every_gate](retiring_takes_every_gate.md) | Retiring one backend takes every gate away |
+| [retry_makes_deadline_late](retry_makes_deadline_late.md) | A command's own retries made a deadline late |
+| [retry_shortens_another_drain](retry_shortens_another_drain.md) | A retry cut another request's drain short |
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
 | [reused_port_sticks_to_ill_backend](reused_port_sticks_to_ill_backend.md) | A phone that dialled again from the same port never left an ill backend |
@@ -163,11 +207,18 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
 | [rotation_keeps_old_control_key](rotation_keeps_old_control_key.md) | An interrupted rotation keeps the old control key |
 | [rotation_without_new_signature](rotation_without_new_signature.md) | A rotation by restarts left the old signature |
+| [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [same_isn_locked_out](same_isn_locked_out.md) | A device with a fixed first number was locked out |
+| [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
+| [shrunk_buffer_shuts_window](shrunk_buffer_shuts_window.md) | A spliced phone stops sending once its server has shrunk its buffer |
+| [silent_gate_draws_next_call](silent_gate_draws_next_call.md) | A port's next connection followed the entry of a silent gate |
+| [silent_gate_stops_stamped_resets](silent_gate_stops_stamped_resets.md) | One silent gate stopped the resets of stamped phones |
+| [silent_gates_entry_strays](silent_gates_entry_strays.md) | A new connection followed a silent gate's entry |
+| [slow_lone_controller_refounds](slow_lone_controller_refounds.md) | A lone controller that was short of CPU founded etcd again and again |
 | [slow_readers_block_metrics](slow_readers_block_metrics.md) | One host stopped a node's scrapes |
 | [small_receive_buffer_stalls](small_receive_buffer_stalls.md) | Uploads to a server with a tiny receive buffer crawled |
 | [small_segment_size](small_segment_size.md) | A phone that asked for small segments got large ones |
@@ -184,8 +235,14 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [stamp_names_backend](stamp_names_backend.md) | A SYN-ACK's timestamp told backends apart |
 | [stamped_acks_block_lookups](stamped_acks_block_lookups.md) | One sender's bounced fakes filled the room for lookups |
 | [status_lacks_ready_column](status_lacks_ready_column.md) | Status did not show which controllers were ready |
+| [stopped_balancer_fails_removals](stopped_balancer_fails_removals.md) | `remove --wait` failed with "not an object" |
+| [syn_beside_reset_misleads_firewall](syn_beside_reset_misleads_firewall.md) | A SYN that raced a RST left a firewall dropping the port's next phone |
+| [syn_copy_by_another_balancer](syn_copy_by_another_balancer.md) | A SYN's copy by another balancer reached a second backend |
+| [syn_copy_loses_options](syn_copy_loses_options.md) | A SYN's copy got other options than the first |
+| [syn_flood_grows_balancer](syn_flood_grows_balancer.md) | A SYN flood grew a balancer |
 | [syn_row_shared_name](syn_row_shared_name.md) | Two handshakes could share one entry of the SYN cache |
 | [sysctl_resets_phones](sysctl_resets_phones.md) | A sysctl that changed in mid-handshake reset phones |
+| [timeout_leaves_no_grave](timeout_leaves_no_grave.md) | A short `TCP_USER_TIMEOUT` left no grave |
 | [two_backends_one_handshake](two_backends_one_handshake.md) | Two backends answered one handshake |
 | [two_cookies_one_handshake](two_cookies_one_handshake.md) | A SYN repeated without ECN got another number |
 | [two_cores_show_one_handshake](two_cores_show_one_handshake.md) | A firewall resets a phone whose handshake two cores show it |
@@ -193,13 +250,19 @@ Each file tells who found a bug, how it showed, its cause, its fix and what that
 | [two_servers_read_one_message](two_servers_read_one_message.md) | A crashed backend's successor read its messages |
 | [unaccepted_never_reset](unaccepted_never_reset.md) | A phone that had not been accepted was never told of a deadline or a reboot |
 | [undrain_does_not_stop_resets](undrain_does_not_stop_resets.md) | Phones were reset after an acknowledged `undrain` |
+| [undrain_wait_forgets_a_port](undrain_wait_forgets_a_port.md) | `undrain --wait` forgot a port when the controllers restarted |
 | [undrain_wait_passes_bad_build](undrain_wait_passes_bad_build.md) | `undrain --wait` passed a build that served nobody |
 | [unlisted_balancers_never_meet](unlisted_balancers_never_meet.md) | Balancers that no file lists never met |
 | [useless_balancer_stays](useless_balancer_stays.md) | A balancer that could deliver nothing stayed in ECMP |
 | [viewers_block_operator](viewers_block_operator.md) | Viewers kept the operator out |
 | [wait_asks_a_cut_off_controller](wait_asks_a_cut_off_controller.md) | `--wait` believes the one controller that is cut off |
+| [wait_passes_unreachable_backend](wait_passes_unreachable_backend.md) | `--wait` passed a backend that no balancer hears |
+| [wait_passes_with_no_balancer_heard](wait_passes_with_no_balancer_heard.md) | `--wait` passed while the controllers heard no balancer |
 | [waiting_drains_block_backup](waiting_drains_block_backup.md) | Waiting drains blocked a backup |
+| [way_back_reopens_a_port](way_back_reopens_a_port.md) | Going back to 0.3.0 and upgrading again opens a removed port |
+| [withdrawn_balancer_joins_island](withdrawn_balancer_joins_island.md) | A drain succeeded beside a balancer that had returned unheard |
 | [wrong_flow_key_hangs_phones](wrong_flow_key_hangs_phones.md) | A start with the wrong flow key hung phones for good |
 | [xdp_on_a_narrow_link](xdp_on_a_narrow_link.md) | XDP sent frames that its own link dropped |
 | [xdp_way_is_not_polled](xdp_way_is_not_polled.md) | Polls took another device than XDP's frames |
+| [yielding_ends_the_only_detour](yielding_ends_the_only_detour.md) | A balancer yielded to peers that depended on it |
 | [yields_to_unrouted_peer](yields_to_unrouted_peer.md) | The last routed balancers withdrew for a peer that no router used |
