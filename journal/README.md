@@ -69,6 +69,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [merging-histories](merging-histories.md) | Each backend and setting is as it was last asked to be |
 | [record-recoveries](record-recoveries.md) | The control plane's record through lost disks and restores |
 | [refounding](refounding.md) | Every recovery founds a new cluster |
+| [recollection](recollection.md) | What a controller keeps beside etcd |
 | [set-delivery](set-delivery.md) | Balancers get signed differences, and do not read etcd |
 | [settings-in-the-set](settings-in-the-set.md) | Settings travel in the set's own entries |
 | [fresh-word](fresh-word.md) | A drain ends only on a quorum's fresh word |
@@ -91,7 +92,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [kestrel-peak](kestrel-peak.md) | The full rate, the attack and the soak, and why the lab spares no machine |
 | [simulation](simulation.md) | A deterministic simulation, and what it found |
 | [independent-check](independent-check.md) | A checker written without reading the code |
-| [record-checks](record-checks.md) | Twelve runs of the record check after the first fixes |
+| [record-checks](record-checks.md) | Every run of the record check, by seed |
+| [procedures](procedures.md) | The operator's procedures, run as written and interrupted |
 | [review](review.md) | What reading the code taught |
 | [gate-sources](gate-sources.md) | The gate's programs against Linux and the RFCs |
 | [debian-kernels](debian-kernels.md) | Load the programs on the users' kernels |

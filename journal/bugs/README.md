@@ -18,9 +18,11 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 splits the store in mid-upgrade |
 | [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
 | [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |
+| [queued_syn_meets_host_cookie](queued_syn_meets_host_cookie.md) | No phone is accepted where NFQUEUE meets the kernel's own cookies |
 | [reading_firewall_spoils_late_ack](reading_firewall_spoils_late_ack.md) | A firewall that reads packets spoils the gate's reply to a late answer |
 | [restart_hides_a_dead_bfd](restart_hides_a_dead_bfd.md) | A restart made a balancer without BFD pass for one with traffic |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
+| [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
@@ -165,7 +167,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [power_cut_stops_new_signature](power_cut_stops_new_signature.md) | After a power cut, a rotation never signs the set afresh |
 | [previous_phone_resets_accepted](previous_phone_resets_accepted.md) | A previous phone's late packets reset an accepted connection |
 | [probe_trips_rate_limit](probe_trips_rate_limit.md) | The probe tripped a firewall's rate limit |
-| [queued_syn_meets_host_cookie](queued_syn_meets_host_cookie.md) | No phone is accepted where NFQUEUE meets the kernel's own cookies |
 | [queueing_firewall_stalls](queueing_firewall_stalls.md) | Behind a firewall that queues to user space, no handshake was finished |
 | [rate_limited_phone_loses_contest](rate_limited_phone_loses_contest.md) | A Linux phone that loses no packet loses its socket in a contest |
 | [read_only_folder](read_only_folder.md) | A gate would not start on a read-only disk |
@@ -207,7 +208,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
 | [rotation_keeps_old_control_key](rotation_keeps_old_control_key.md) | An interrupted rotation keeps the old control key |
 | [rotation_without_new_signature](rotation_without_new_signature.md) | A rotation by restarts left the old signature |
-| [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [same_isn_locked_out](same_isn_locked_out.md) | A device with a fixed first number was locked out |
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |

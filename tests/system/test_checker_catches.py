@@ -40,7 +40,7 @@ event = [{ at_s = 0.2, do = "drain", target = "backend:0" }, { at_s = 1.5, do = 
 # The report's row that must catch it, and the edits that make the fault: (file, old text, new text).
 FAULTS = {
     "1-a-drain-closes-at-once": ("broken", [
-        ("gate/standing.cpp", "due_drain(now) != 0 && seeker_.has_word(due_drain(now), now)", "is_draining()")]),
+        ("gate/gate.cpp", "member_.close_until(now)", "(member_.drain(now) != 0 ? Instant::max() : Instant::min())")]),
     "2-a-draining-backend-stays-in-service": ("new_on_draining", [
         ("gate/gate.cpp", "member_.is_active()", "true"),
         ("gate/drain.cpp", "opens_nothing_, drain_ != 0 &&", "opens_nothing_, false &&"),

@@ -114,7 +114,8 @@ def test_nodes_whose_files_name_no_service_take_it_and_a_new_mtu_from_the_set(la
         fleet.do("kill", node, "for_s=0.2", "disk=empty")
     eventually(lambda: set(phones.dial(20)[40:]) == set(answers))
     assert phones.ask()[:40] == answers
-    assert " mtu 1400 " in fleet.sh("backend:0", "ip link show hover0")
+    # The programs of the gate's last process serve phones before the new one has the set.
+    eventually(lambda: " mtu 1400 " in fleet.sh("backend:0", "ip link show hover0"), 3)
 
 
 def test_a_drains_own_deadline_is_met_through_two_balancers_in_a_row(lab, tmp_path):

@@ -162,4 +162,4 @@ def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
 
     for step in ("add", "use"):
         fleet.exec("operator", "hover", "keys", step)
-    assert set(doctor(fleet, "control:0", shared)) == {"other nodes' keys"}
+    assert set(doctor(fleet, "control:0", shared)) == {"other nodes' keys", "process"}

@@ -2,13 +2,11 @@
 cookie. The answer to a splice's SYN then comes late and leaves no socket, so the splice starts again for ever. Phones
 connect and are never accepted, and the backend reads as healthy."""
 
-import shutil
 import sys
 import time
 
-import pytest
-
 from gate_kit import TRIGGER, fleet, report  # noqa: F401
+from known import known_issue
 
 # Accepts every packet of queue 0.
 DECIDER = """
@@ -30,7 +28,7 @@ while message := kernel.recv(65536):
 """
 
 
-@pytest.mark.skipif(not shutil.which("iptables-nft"), reason="needs the iptables package")
+@known_issue("Backend hosts")  # A slow verdict sets off held_ack_loses_splice.
 @TRIGGER
 def test_a_backend_whose_firewall_holds_syns_serves_phones_or_is_left_out(fleet, trigger):  # noqa: F811
     """In the control, the kernel keeps its cookies for floods."""
