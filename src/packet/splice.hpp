@@ -36,6 +36,15 @@ struct Splice {
     stamped = opening.terms.stamped;
   }
 
+  // A host that answers with a cookie keeps nothing, so a phone's repeat begins the splice again. A firewall may still
+  // hold the last ACK of the earlier try. So that answer stands for a socket that opens before the next one comes.
+  HOVER_INLINE void follow(const Splice& earlier) {
+    if (earlier.phone_isn != phone_isn || earlier.cookie != cookie) return;
+    host_isn = socket_isn = earlier.host_isn;
+    host_clock = earlier.host_clock;
+    host_scale = earlier.host_scale;
+  }
+
   // Takes a SYN-ACK from the host. Returns false if it is another handshake's.
   HOVER_INLINE bool take_answer(const Packet& syn_ack, uint8_t scale) {
     if (syn_ack.ack != phone_isn + 1 || (is_answered() && syn_ack.seq != host_isn)) return false;
@@ -59,7 +68,7 @@ struct Splice {
 
   // Whether this handshake made the socket, which is in the kernel's numbers.
   [[nodiscard]] HOVER_INLINE bool made(const SocketView& socket) const {
-    return is_answered() && (socket.own_isn() == host_isn || socket.phone_isn() == phone_isn);
+    return (is_answered() || host_isn != 0) && (socket.own_isn() == host_isn || socket.phone_isn() == phone_isn);
   }
 
   // All else in a gate sees the socket as its phone does.

@@ -74,11 +74,13 @@ HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, 
   auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL);
   if (splice == nullptr) {
     splice = recent_splice(hash);
-    if (splice == nullptr || !splice->is_answered()) return nullptr;
+    if (splice == nullptr) return nullptr;
     if (!is_restored(socket)) {
       if (!splice->made(view)) return nullptr;
       if (view.bytes_acked == 0) splice->socket_isn = view.own_isn();
+      if (!splice->is_answered()) splice->answers.set(1);  // By an earlier try.
     }
+    if (!splice->is_answered()) return nullptr;
     call<void*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, splice, uint64_t{BPF_SK_STORAGE_GET_F_CREATE});
   } else if (view.may_end && recent_splice(hash) == nullptr) {
     call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &hash.bits, splice, uint64_t{BPF_NOEXIST});
@@ -152,6 +154,7 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
   }
   Splice splice{};
   splice.begin(work.judgement, work.in.packet, Stamp{tables.id, 0}.write(work.in.hash));
+  if (const Splice* earlier = recent_splice(work.in.hash)) splice.follow(*earlier);
   if (call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, &splice, uint64_t{BPF_ANY}) != 0) {
     work.judgement.again = Step::none;
     return work.judgement.drop(Drop::not_opened);

@@ -11,10 +11,7 @@ from scapy.layers.inet import TCP
 
 from clients_kit import TRIGGER, fates, own_wire  # noqa: F401
 from conftest import eventually
-from known import known_issue
 from wire import decoded
-
-pytestmark = known_issue("Backend hosts")
 
 NETLINK_NETFILTER = 12
 PACKET, VERDICT, CONFIG = 0x300, 0x301, 0x302
