@@ -88,6 +88,16 @@ HOVER_INLINE bool replace_packet(__sk_buff* buffer, const Replacement& packet) {
          overwrite(buffer, ethernet_size, packet.data(), size);
 }
 
+// The same for a segment of the host's, whose checksum may be left to the card. A firewall that reads the replacement
+// would finish that sum, and spoil it. The kernel forgets the sum once the place where it starts has been cut off.
+template <typename Replacement>
+HOVER_INLINE bool replace_own_segment(__sk_buff* buffer, const Packet& segment, const Replacement& packet) {
+  const uint32_t cut = ethernet_size + segment.transport_at + 2;
+  return call<long>(BPF_FUNC_skb_change_tail, buffer, ethernet_size + cut + packet.size(), 0ULL) == 0 &&
+         call<long>(BPF_FUNC_skb_adjust_room, buffer, -static_cast<int>(cut), BPF_ADJ_ROOM_MAC, 0ULL) == 0 &&
+         replace_packet(buffer, packet);
+}
+
 // The outer headers go on one large segment, and the kernel or the card repeats them as it cuts that up.
 HOVER_INLINE bool wrap(__sk_buff* buffer, Ipv4 from, Ipv4 to, FlowHash hash) {
   constexpr uint64_t flags = BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP;

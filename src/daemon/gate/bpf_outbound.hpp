@@ -81,7 +81,7 @@ HOVER_INLINE int send_inward(__sk_buff* buffer) {
 // TCP sees only the MTU of the gate's device, so it is told of a narrower way out as a router would tell it.
 HOVER_STEP(refuse_as_too_big) {
   const TooBig error(work.in.packet, work.room);
-  return replace_packet(buffer, error) ? send_inward(buffer) : TC_ACT_SHOT;
+  return replace_own_segment(buffer, work.in.packet, error) ? send_inward(buffer) : TC_ACT_SHOT;
 }
 
 // TCP takes a refusal on the way out for a full queue: it tries twice a second, and gives up in 8 s. So a packet that

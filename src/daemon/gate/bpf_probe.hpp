@@ -29,7 +29,7 @@ HOVER_INLINE bool is_translated(const volatile bpf_sock& sender, const Packet& p
 HOVER_STEP(put_next_segment) {
   const Packet& packet = work.in.packet;
   const BarePacket next(packet.source, packet.outbound_flow(), work.judgement.segment);
-  return replace_packet(buffer, next) ? TC_ACT_OK : TC_ACT_SHOT;
+  return replace_own_segment(buffer, packet, next) ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
 // It counts only if it could have gone on to a phone. The answer of a host behind this one came in by some device.

@@ -11,9 +11,6 @@ import pytest
 
 from clients_kit import TRIGGER, fates, own_wire  # noqa: F401
 from conftest import eventually
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 NETLINK_NETFILTER = 12
 PACKET, VERDICT, CONFIG = 0x300, 0x301, 0x302
