@@ -33,6 +33,18 @@ struct FlowSizes {
   uint16_t* value;
 };
 
+// When the gate began to challenge SYNs for a socket, in milliseconds.
+struct Challenges {
+  int (*type)[BPF_MAP_TYPE_LRU_HASH];
+  int (*max_entries)[16'384];
+  uint64_t* key;
+  uint64_t* value;
+};
+
+extern "C" {
+[[gnu::section(".maps")]] Challenges challenges_map;  // NOLINT(misc-definitions-in-headers)
+}
+
 // The next process takes these over.
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {
@@ -125,8 +137,19 @@ HOVER_SPLICE_STEP(pass_ack_alone) {
 // For a SYN that meets an open socket. If that closed on another core, a firewall would be left with a handshake that
 // nobody answers, and would drop the next splice's ACK. So the gate challenges the SYN itself. The number is a
 // keepalive's, from which a connected phone takes no window.
+//
+// A firewall that has forgotten the socket drops the phone's RST unless it has seen a SYN. So one is let through if the
+// socket has long outlived a challenge, by when no RST is on its way.
 HOVER_STEP(challenge_syn) {
+  constexpr uint64_t longest_reset_ms = 700;  // A phone repeats its SYN after a second.
   if (!has_firewall(buffer, work.in.packet.source.is_ipv4())) return 0;
+  const uint64_t key = work.in.hash.bits ^ work.socket.own_isn();
+  const uint64_t now_ms = work.now_us / 1000;
+  const auto* since_ms = call<uint64_t*>(BPF_FUNC_map_lookup_elem, &challenges_map, &key);
+  if (since_ms == nullptr || now_ms > *since_ms + longest_reset_ms) {
+    call<long>(BPF_FUNC_map_update_elem, &challenges_map, &key, &now_ms, uint64_t{BPF_ANY});
+    if (since_ms != nullptr) return 0;
+  }
   work.judgement.replace(Action::answer, {.seq = work.socket.send_unacked - 1,
                                           .ack = work.socket.receive_next,
                                           .window = 1,

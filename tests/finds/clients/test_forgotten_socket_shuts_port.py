@@ -6,10 +6,7 @@ import socket
 import time
 
 from clients_kit import HOST_CHECK_S, TRIGGER, begin_dialling, connected, own_wire, vanish  # noqa: F401
-from known import known_issue
 from wire import Call
-
-pytestmark = known_issue("Backend hosts")
 
 FIREWALL = """nft 'table inet host { chain in { type filter hook input priority 0;
     tcp dport '$HOVER_PORT' ct state invalid drop; }; }'"""
