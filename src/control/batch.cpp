@@ -169,11 +169,9 @@ bool Batch::is_stranger(const Record& backup) const {
 
 Effect Batch::edit(const Change& change) {
   const bool names_settings = change.op == Op::settings || change.op == Op::stamps;
-  const BackendSet before = names_settings ? roster_.set : BackendSet{};
+  const BackendSet before = names_settings || footing_.own_since > 1 ? roster_.set : BackendSet{};
   Effect effect = apply_change(roster_, change, counter_);
-  if (!is_routine(change) && effect.ruling == Ruling::done) {
-    date_request(roster_, before, change, footing_.own_since, counter_);
-  }
+  if (effect.ruling == Ruling::done) date_request(roster_, before, change, footing_.own_since, counter_);
   return effect;
 }
 

@@ -20,7 +20,7 @@ std::vector<Ipv4> stopped_by(const Change& change, const BackendSet& set) {
   if (change.op == Op::drain || change.op == Op::remove) return named_by(change);
   std::vector<Ipv4> gates;
   for (const Backend& backend : set.backends) {
-    if (change.op == Op::apply && backend.drain != 0) gates.push_back(backend.address);
+    if (change.op == Op::apply && backend.is_member() && backend.drain != 0) gates.push_back(backend.address);
   }
   return gates;
 }

@@ -1,7 +1,5 @@
 #include "control/dates.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 namespace hover {
@@ -10,11 +8,16 @@ namespace {
 constexpr uint16_t date_weight = max_weight;
 constexpr ptrdiff_t max_dated_ports = 64;
 
-bool is_date(const Backend& entry) { return is_note(entry) && entry.weight == date_weight; }
+bool is_date(const Backend& entry) { return is_note(entry) && entry.weight == date_weight && !is_part_note(entry); }
 bool is_text(const Backend& entry) { return is_note(entry) && entry.weight != date_weight; }
-bool is_port(Ipv4 named) { return named.value >> 16 == subject::port(0).value >> 16; }
+bool is_port(Subject named) { return named.address.value >> 16 == subject::port(0).address.value >> 16; }
 
-void raise(Dates& dates, Ipv4 named, uint64_t date) {
+uint64_t own_date(const Dates& dates, Subject named) {
+  const auto found = dates.find(named);
+  return found != dates.end() ? found->second : 0;
+}
+
+void raise(Dates& dates, Subject named, uint64_t date) {
   if (date > 0) dates[named] = std::max(dates[named], date);
 }
 
@@ -47,17 +50,17 @@ void add_unnoted(Dates& dates, const BackendSet& set, const ServiceSettings& set
   }
 }
 
-Backend* note_of(Roster& roster, Ipv4 named) {
+Backend* note_of(Roster& roster, Subject named) {
   const auto found = std::ranges::find_if(
-      roster.set.backends, [&](const Backend& entry) { return entry.address == named && is_date(entry); });
+      roster.set.backends, [&](const Backend& entry) { return entry.address == named.address && is_date(entry); });
   return found != roster.set.backends.end() ? &*found : nullptr;
 }
 
 // The note of a port that has long been gone, if too many have one, or else a free id.
-std::optional<BackendId> id_for(const BackendSet& set, Ipv4 named) {
+std::optional<BackendId> id_for(const BackendSet& set, Subject named) {
   std::vector<Backend> ports;
   std::ranges::copy_if(set.backends, std::back_inserter(ports),
-                       [](const Backend& entry) { return is_date(entry) && is_port(entry.address); });
+                       [](const Backend& entry) { return is_date(entry) && is_port({entry.address}); });
   if (is_port(named) && std::ssize(ports) >= max_dated_ports) {
     const std::vector<uint16_t> open = settings_in(set).value_or(ServiceSettings{}).ports;
     return std::ranges::min(ports, {},
@@ -72,18 +75,18 @@ std::optional<BackendId> id_for(const BackendSet& set, Ipv4 named) {
 }
 
 // A set that is full of members goes without.
-bool set_date(Roster& roster, Ipv4 named, uint64_t date) {
+bool set_date(Roster& roster, Subject named, uint64_t date) {
   const Backend* note = note_of(roster, named);
   const std::optional<BackendId> id = note != nullptr ? note->id : id_for(roster.set, named);
-  if (id) put_entry(roster, {*id, named, date_weight, BackendState::abandoned, 0, date}, true);
+  if (id) put_entry(roster, {*id, named.address, date_weight, BackendState::abandoned, 0, date}, true);
   return id.has_value();
 }
 
 // Each subject that the request names, and whether it has altered it.
-std::map<Ipv4, bool> settings_named(const BackendSet& before, const BackendSet& after, const SettingsEdit& edit) {
+std::map<Subject, bool> settings_named(const BackendSet& before, const BackendSet& after, const SettingsEdit& edit) {
   const ServiceSettings old = settings_in(before).value_or(ServiceSettings{});
   const ServiceSettings now = settings_in(after).value_or(ServiceSettings{});
-  std::map<Ipv4, bool> named;
+  std::map<Subject, bool> named;
   if (edit.ipv4) named[subject::ipv4] = old.ipv4 != now.ipv4;
   if (edit.ipv6) named[subject::ipv6] = old.ipv6 != now.ipv6;
   if (edit.drain_deadline_s) named[subject::drain_deadline] = old.drain_deadline_s != now.drain_deadline_s;
@@ -97,27 +100,66 @@ std::map<Ipv4, bool> settings_named(const BackendSet& before, const BackendSet& 
   // The text is about to stop telling which ports an older release has changed.
   for (const auto& [port, date] : dates_in(before)) {
     const auto notes_it = [&](const Backend& entry) {
-      return entry.address == port && is_date(entry) && entry.changed_at == date;
+      return entry.address == port.address && is_date(entry) && entry.changed_at == date;
     };
     if (is_port(port) && std::ranges::none_of(before.backends, notes_it)) named[port] = true;
   }
   return named;
 }
 
+// Whether the change has asked for this part of a backend that was `old` and is `now`. `target` is null if it is not
+// listed. The end of a removal is nobody's request.
+bool asks_for(Part part, Op op, const Target* target, const Backend& old, const Backend& now) {
+  if (op == Op::finish || op == Op::crashed) return false;
+  if (part == Part::weight)
+    return op == Op::apply || (target != nullptr && target->weight) || (op == Op::add && !old.is_member());
+  if (part == Part::place) return op != Op::drain && op != Op::weight;
+  return op == Op::apply ? old.state != now.state || (target != nullptr && target->state) : op != Op::weight;
+}
+
+void date_backends(Roster& roster, const BackendSet& before, const Change& change, uint64_t own_since,
+                   uint64_t counter) {
+  absl::flat_hash_map<Ipv4, const Target*> targets;
+  for (const Target& target : change.targets) targets[target.address] = &target;
+  const Backend* list = note_of(roster, subject::list);
+  const uint64_t listed = list != nullptr ? list->changed_at : 0;
+  const PartNotes old_notes(before);
+  std::vector<std::tuple<BackendId, Part, uint64_t>> dates;
+  for (const Backend& old : before.backends) {
+    Backend& now = roster.set.backends[index_of(old.id)];
+    const Target* target = targets.contains(old.address) ? targets.at(old.address) : nullptr;
+    if (is_note(old) || now.address != old.address || (target == nullptr && now == old)) continue;
+    bool is_due = now != old;
+    for (const Part part : all_parts) {
+      const uint64_t date = std::max(old_notes.date_of(before, old, part), part == Part::drain ? 0 : listed);
+      const bool asked = asks_for(part, change.op, target, old, now);
+      is_due = is_due || (asked && date < own_since);
+      dates.emplace_back(old.id, part, asked || date >= own_since ? counter : date);
+    }
+    if (is_due) {
+      now.changed_at = roster.set.counter = counter;
+    } else {
+      dates.resize(dates.size() - all_parts.size());
+    }
+  }
+  PartNotes notes(roster.set, own_since);
+  for (const auto& [id, part, date] : dates) notes.set_date(roster, id, part, date);
+}
+
 }  // namespace
 
-uint64_t date_of(const Dates& dates, Ipv4 named) {
-  const auto own = [&](Ipv4 key) {
-    const auto found = dates.find(key);
-    return found != dates.end() ? found->second : 0;
-  };
-  return std::max(own(named), subject::is_backend(named) ? own(subject::list) : 0);
+uint64_t date_of(const Dates& dates, Subject named) {
+  return std::max(own_date(dates, named),
+                  subject::is_backend(named) && named.part != Part::drain ? own_date(dates, subject::list) : 0);
 }
 
 Dates dates_in(const BackendSet& set) {
   Dates dates;
+  const PartNotes notes(set);
   for (const Backend& entry : set.backends) {
-    if (!is_text(entry)) raise(dates, entry.address, entry.changed_at);
+    if (is_date(entry)) raise(dates, {entry.address}, entry.changed_at);
+    if (is_note(entry)) continue;
+    for (const Part part : all_parts) raise(dates, {entry.address, part}, notes.date_of(set, entry, part));
   }
   if (const std::optional<ServiceSettings> settings = settings_in(set)) add_unnoted(dates, set, *settings);
   return dates;
@@ -128,7 +170,7 @@ uint64_t seeded_at(const BackendSet& set) { return written_at(set, 1, 1); }
 
 void date_request(Roster& roster, const BackendSet& before, const Change& change, uint64_t own_since,
                   uint64_t counter) {
-  std::map<Ipv4, bool> named;
+  std::map<Subject, bool> named;
   if (change.op == Op::settings) named = settings_named(before, roster.set, change.settings);
   if (change.op == Op::stamps) named[subject::stamps] = before.settings.stamps != change.stamps;
   if (change.op == Op::apply) named[subject::list] = false;
@@ -137,24 +179,28 @@ void date_request(Roster& roster, const BackendSet& before, const Change& change
     const bool is_due = altered || note == nullptr || note->changed_at < own_since;
     if (is_due && set_date(roster, one, counter)) roster.set.counter = counter;
   }
-
-  if (change.op == Op::apply) return;
-  absl::flat_hash_set<Ipv4> targets;
-  for (const Target& target : change.targets) targets.insert(target.address);
-  for (Backend& entry : roster.set.backends) {
-    if (entry.changed_at >= own_since || is_note(entry) || !targets.contains(entry.address)) continue;
-    entry.changed_at = roster.set.counter = counter;
-  }
+  if (own_since > 1) date_backends(roster, before, change, own_since, counter);
 }
 
 void write_dates(Roster& roster, const Dates& dates) {
+  std::vector<Backend> dated;
   for (Backend& entry : roster.set.backends) {
-    const auto date = dates.find(entry.address);
     if (is_text(entry)) entry.changed_at = 1;  // Or it would be read as an older release's change.
-    if (!is_note(entry) && date != dates.end()) entry.changed_at = date->second;
+    if (is_part_note(entry)) entry.changed_at = 0;
+    if (is_note(entry) || !dates.contains({entry.address})) continue;
+    entry.changed_at = 0;
+    for (const Part part : all_parts)
+      entry.changed_at = std::max(entry.changed_at, own_date(dates, {entry.address, part}));
+    dated.push_back(entry);
   }
   for (const auto& [named, date] : dates) {
     if (!subject::is_backend(named)) set_date(roster, named, date);
+  }
+  PartNotes notes(roster.set);
+  for (const Backend& entry : dated) {
+    for (const Part part : all_parts) {
+      notes.set_date(roster, entry.id, part, std::min(entry.changed_at, date_of(dates, {entry.address, part})));
+    }
   }
 }
 

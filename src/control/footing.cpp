@@ -6,11 +6,19 @@ namespace hover {
 namespace {
 
 // Whether `theirs` cannot have come from a set that had this entry.
-bool never_had(const BackendSet& theirs, const Backend& entry) {
+bool never_had(const History& ours, const History& other, const Backend& entry) {
+  const BackendSet& theirs = other.roster.set;
   if (is_note(entry)) return false;
   if (index_of(entry.id) >= theirs.backends.size()) return true;
   const Backend& same_id = theirs.backends[index_of(entry.id)];
   if (same_id.address != entry.address && theirs.backends.size() < max_backends) return true;  // No id is reused yet.
+  const auto is_later = [&](Part part) {
+    return date_of(other.dates, {entry.address, part}) > date_of(ours.dates, {entry.address, part});
+  };
+  // A merge can alter an older part and leave `changed_at`.
+  if (same_id.changed_at == entry.changed_at && same_id.address == entry.address &&
+      std::ranges::any_of(all_parts, is_later))
+    return false;
   return same_id.changed_at <= entry.changed_at && same_id != entry;
 }
 
@@ -21,7 +29,7 @@ bool missed_epoch(const History& ours, const History& theirs, uint64_t opened, S
       std::min(opened + counters_missed, ours.roster.set.counter + (loss == StoreLoss::likely ? 0 : 1));
   const auto within = [&](uint64_t date) { return date >= opened && date < end; };
   const auto lacks_entry = [&](const Backend& entry) {
-    return within(entry.changed_at) && never_had(theirs.roster.set, entry);
+    return within(entry.changed_at) && never_had(ours, theirs, entry);
   };
   const auto lacks_setting = [&](const auto& one) {
     return !subject::is_backend(one.first) && within(one.second) && date_of(theirs.dates, one.first) < one.second;

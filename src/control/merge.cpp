@@ -24,7 +24,7 @@ uint64_t forgotten_before(const BackendSet& set) {
   if (set.backends.size() < max_backends) return 0;
   uint64_t oldest = set.counter + 1;
   for (const Backend& entry : set.backends) {
-    if (entry.state == BackendState::removed) oldest = std::min(oldest, entry.changed_at);
+    if (entry.state == BackendState::removed && !is_note(entry)) oldest = std::min(oldest, entry.changed_at);
   }
   return oldest;
 }
@@ -50,8 +50,10 @@ class Merger {
   }
 
  private:
-  [[nodiscard]] bool other_wins(Ipv4 named) const { return date_of(other_.dates, named) > date_of(base_.dates, named); }
-  [[nodiscard]] bool other_sets(Ipv4 named) const {
+  [[nodiscard]] bool other_wins(Subject named) const {
+    return date_of(other_.dates, named) > date_of(base_.dates, named);
+  }
+  [[nodiscard]] bool other_sets(Subject named) const {
     return other_wins(named) || (other_seeded_first_ && date_of(base_.dates, named) == 0);
   }
 
@@ -68,9 +70,10 @@ class Merger {
   void merge_known_backends() {
     const Entries theirs = entries_of(other_.roster.set);
     for (Backend& entry : roster().set.backends) {
-      if (is_note(entry) || !other_wins(entry.address)) continue;
+      if (is_note(entry)) continue;
       const auto found = theirs.find(entry.address);
-      take(entry, found != theirs.end() ? found->second : Backend{.state = BackendState::removed});
+      take(entry,
+           found != theirs.end() ? found->second : Backend{.weight = entry.weight, .state = BackendState::removed});
     }
   }
 
@@ -80,7 +83,7 @@ class Merger {
     const uint64_t forgotten = forgotten_before(base_.roster.set);
     for (const Backend& theirs : other_.roster.set.backends) {
       if (is_note(theirs) || theirs.is_member() != members || known.contains(theirs.address)) continue;
-      if (!other_wins(theirs.address) || date_of(other_.dates, theirs.address) < forgotten) continue;
+      if (!other_wins({theirs.address}) || date_of(other_.dates, {theirs.address}) < forgotten) continue;
       if (!members && roster().set.backends.size() == max_backends) return;
       const std::vector<BackendId> ids = free_ids(roster().set, 1);
       if (ids.empty()) {
@@ -88,23 +91,38 @@ class Merger {
         return;
       }
       Backend entry{ids.front(), theirs.address, theirs.weight, theirs.state};
-      if (members) take(entry, theirs);
-      merged_.history.dates[entry.address] = date_of(other_.dates, entry.address);
+      if (theirs.drain != 0) entry.drain = new_drain(theirs.drain, other_);
+      for (const Part part : all_parts) take_date({entry.address, part});
       put_entry(roster(), entry, other_.roster.crashed[index_of(theirs.id)]);
     }
   }
 
-  void take(Backend& entry, const Backend& wanted) {
-    merged_.history.dates[entry.address] = date_of(other_.dates, entry.address);
-    if (wanted.is_member()) {
-      entry.weight = wanted.weight;
-      entry.state = wanted.state;
-      // Under an old name a drain could end early, since nodes remember when that began.
-      if (wanted.drain != entry.drain) entry.drain = wanted.drain == 0 ? 0 : new_drain(wanted.drain, other_);
-    } else if (entry.is_member()) {
+  void take_date(Subject named) { merged_.history.dates[named] = date_of(other_.dates, named); }
+
+  // Each part comes from the side that was asked for it last.
+  void take(Backend& entry, const Backend& theirs) {
+    const Backend ours = entry;
+    const auto last_asked = [&](Part part) {
+      if (!other_wins({ours.address, part})) return ours;
+      take_date({ours.address, part});
+      return theirs;
+    };
+    const Backend placed = last_asked(Part::place);
+    const Backend drained = last_asked(Part::drain);
+    entry.weight = last_asked(Part::weight).weight;
+    if (!placed.is_member()) {
+      if (!ours.is_member()) return;
       entry.state = BackendState::leaving;
       if (entry.drain == 0) entry.drain = new_drain(0, base_);
+      return;
     }
+
+    const bool leaves = placed.state == BackendState::leaving;
+    const uint64_t drain = !drained.is_member() || (leaves && drained.drain == 0) ? placed.drain : drained.drain;
+    entry.state = drain == 0 ? BackendState::active : BackendState::draining;
+    if (leaves) entry.state = BackendState::leaving;
+    // Under an old name a drain could end early, since nodes remember when that began.
+    if (drain != entry.drain) entry.drain = drain == 0 ? 0 : new_drain(drain, other_);
   }
 
   [[nodiscard]] uint64_t new_drain(uint64_t like, const History& source) const {

@@ -20,6 +20,8 @@ Posting posting_of(const Backend& backend) {
   return backend.is_member() ? Posting{backend.state, backend.weight} : Posting{};
 }
 
+bool keeps_its_id(const Backend& entry) { return is_note(entry) && entry.state == BackendState::abandoned; }
+
 // Makes one change to a copy of the roster, and throws if it has to be refused.
 class Edit {
  public:
@@ -139,7 +141,7 @@ class Edit {
 
   [[noreturn]] void refuse_as_full() const {
     throw Error("backends: the set holds {} at most, those still leaving included; remove some first",
-                max_backends - std::ranges::count_if(after_.set.backends, is_note));
+                max_backends - std::ranges::count_if(after_.set.backends, keeps_its_id));
   }
 
   std::vector<BackendId> take_ids(size_t count) {
@@ -255,7 +257,8 @@ Effect compare_sets(const BackendSet& before, const BackendSet& after) {
     const Backend& backend = after.backends[index];
     const bool known = index < before.backends.size() && before.backends[index].address == backend.address;
     const Posting old = known ? posting_of(before.backends[index]) : Posting{};
-    const bool new_deadline = known && backend.drain != 0 && backend.drain != before.backends[index].drain;
+    const bool new_deadline =
+        known && backend.is_member() && backend.drain != 0 && backend.drain != before.backends[index].drain;
     if (old != posting_of(backend) || new_deadline)
       effect.changed.push_back({backend.address, old, posting_of(backend)});
   }
@@ -300,7 +303,8 @@ std::vector<BackendId> free_ids(const BackendSet& set, size_t count) {
 
   std::vector<std::tuple<BackendState, uint64_t, BackendId>> former;
   for (const Backend& backend : set.backends) {
-    if (!backend.is_member() && !is_note(backend)) former.emplace_back(backend.state, backend.changed_at, backend.id);
+    if (!backend.is_member() && !keeps_its_id(backend))
+      former.emplace_back(backend.state, backend.changed_at, backend.id);
   }
   std::ranges::sort(former);
   former.resize(std::min(former.size(), count - ids.size()));

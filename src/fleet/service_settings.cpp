@@ -35,9 +35,7 @@ std::optional<ServiceSettings> settings_in(const BackendSet& set) {
   return settings;
 }
 
-bool is_note(const Backend& entry) {
-  return entry.state == BackendState::abandoned && entry.address.value >> 24 == note_network;
-}
+bool is_note(const Backend& entry) { return !entry.is_member() && entry.address.value >> 24 == note_network; }
 
 std::vector<Backend> notes_for(const ServiceSettings& settings) {
   const Bytes bytes = encode(settings);

@@ -17,12 +17,12 @@ constexpr uint32_t backends = 6;
 constexpr uint16_t ports = 4;  // Beside 443, which stays.
 const ServiceSettings first_settings{.ipv4 = *parse_address("192.0.2.10"), .ports = {443, 1}};
 
-// The last request for one subject. Zero means gone, or off.
+// The last request for one subject. Zero means gone, or off. A backend that goes has no drain or weight to keep.
 struct Asked {
   int time = 0;
-  uint64_t value = 0;
+  std::optional<uint64_t> value;
 };
-using Model = std::map<Ipv4, Asked>;
+using Model = std::map<Subject, Asked>;
 
 // A backup, a disk or a balancer's set.
 struct Copy {
@@ -30,17 +30,20 @@ struct Copy {
   Model model;
 };
 
-uint64_t value_in(const BackendSet& set, Ipv4 named) {
+std::optional<uint64_t> value_in(const BackendSet& set, Subject named) {
   const ServiceSettings settings = settings_in(set).value_or(ServiceSettings{});
   if (named == subject::stamps) return set.settings.stamps ? 1 : 0;
   if (named == subject::ipv4) return settings.ipv4.tail;
   if (named == subject::ipv6) return settings.ipv6.tail;
   if (named == subject::drain_deadline) return settings.drain_deadline_s;
   if (named == subject::mtu) return settings.mtu;
-  if (!subject::is_backend(named)) return std::ranges::count(settings.ports, static_cast<uint16_t>(named.value));
-  const Backend* entry = set.find(named);
-  if (entry == nullptr || entry->state > draining) return 0;
-  return 2 * entry->weight + (entry->state == draining ? 1 : 0);
+  if (!subject::is_backend(named))
+    return std::ranges::count(settings.ports, static_cast<uint16_t>(named.address.value));
+  const Backend* entry = set.find(named.address);
+  const bool stays = entry != nullptr && entry->state <= draining;
+  if (named.part == Part::place) return stays ? 1 : 0;
+  if (!stays) return std::nullopt;
+  return named.part == Part::weight ? entry->weight : entry->state == draining ? 1 : 0;
 }
 
 class World {
@@ -48,12 +51,13 @@ class World {
   explicit World(uint32_t seed) : random_(seed) { found(); }
 
   void step() {
-    const uint32_t kind = draw(20);
+    const uint32_t kind = draw(22);
     if (kind < 11) ask();
     if (kind >= 11 && kind < 14) copies_.push_back({ledger_.whole(), model_});
     if (kind >= 14 && kind < 17) restore();
     if (kind == 17 || kind == 18) lose_store();
     if (kind == 19) cut_power();
+    if (kind >= 20) end_removal();
   }
 
   // The fleet is founded again, and knows nothing of its past.
@@ -71,8 +75,10 @@ class World {
     Change change = draw_change();
     change.request_id = request_id();
     change.force = change.op != Op::remove || draw(2) == 0;
-    if (commit(nullptr, draw(2) == 0, [&](Batch& batch) { return batch.add(change); })) note(change);
-    story_ += fmt::format("{} at {}\n", to_string(change.op), set().counter);
+    const BackendSet before = set();
+    if (commit(nullptr, draw(2) == 0, [&](Batch& batch) { return batch.add(change); })) note(change, before);
+    story_ += fmt::format("{} {} at {}\n", to_string(change.op),
+                          change.targets.empty() ? 0 : change.targets[0].address.value, set().counter);
   }
 
   // From a backup, or from a balancer that returns.
@@ -86,9 +92,10 @@ class World {
 
   [[nodiscard]] testing::AssertionResult holds() const {
     for (const auto& [named, asked] : model_) {
-      if (value_in(set(), named) == asked.value) continue;
-      return testing::AssertionFailure() << to_string(named) << " is " << value_in(set(), named) << ", not "
-                                         << asked.value << ", after\n"
+      const std::optional<uint64_t> value = value_in(set(), named);
+      if (!value || !asked.value || value == asked.value) continue;
+      return testing::AssertionFailure() << to_string(named.address) << " part " << static_cast<int>(named.part)
+                                         << " is " << *value << ", not " << *asked.value << ", after\n"
                                          << story_;
     }
     return testing::AssertionSuccess();
@@ -114,11 +121,11 @@ class World {
   }
 
   Change draw_change() {
-    const Target target{{1 + draw(backends)}, 1 + draw(3)};
+    Target target{{1 + draw(backends)}, 1 + draw(3)};
     const auto port = static_cast<uint16_t>(1 + draw(ports));
     const std::array<Address, 2> ipv4 = {first_settings.ipv4, *parse_address("192.0.2.11")};
     const std::array<Address, 2> ipv6 = {Address{}, *parse_address("2001:db8::1")};
-    switch (draw(12)) {
+    switch (draw(14)) {
       case 0:
         return {.op = Op::drain, .targets = {{target.address}}};
       case 1:
@@ -136,23 +143,64 @@ class World {
       case 7:
         return {.op = Op::settings, .settings = {.ipv6 = ipv6.at(draw(2))}};
       case 8:
-        return {.op = draw(3) == 0 ? Op::apply : Op::weight, .targets = {target}};
+        return {.op = Op::weight, .targets = {target}};
+      case 9:
+        return {.op = Op::apply, .targets = draw_list()};
       default:
+        if (draw(3) == 0) target.weight.reset();
         return {.op = Op::add, .targets = {target}};
     }
   }
 
-  void note(const Change& change) {
+  std::vector<Target> draw_list() {
+    std::vector<Target> list;
+    for (uint32_t address = 1; address <= backends; ++address) {
+      if (draw(4) == 0) continue;
+      list.push_back({{address}, 1 + draw(2)});
+      if (draw(4) == 0) list.back().state = draw(2) == 0 ? active : draining;
+    }
+    return list;
+  }
+
+  // It is no request, so the model does not hear of it.
+  void end_removal() {
+    const Backend* entry = set().find({1 + draw(backends)});
+    if (entry == nullptr || entry->state != leaving) return;
+    const Change change{
+        .op = Op::finish, .targets = {{entry->address, {}, removed, entry->drain}}, .request_id = request_id()};
+    commit(nullptr, false, [&](Batch& batch) { return batch.add(change); });
+    story_ += fmt::format("finish {} at {}\n", change.targets[0].address.value, set().counter);
+  }
+
+  static std::set<Subject> parts_named(const Change& change, const BackendSet& before) {
+    std::set<Subject> named;
+    const auto name = [&](Ipv4 address, Part part, bool is_named) {
+      if (is_named) named.insert({address, part});
+    };
+    for (uint32_t address = 1; change.op == Op::apply && address <= backends; ++address) {
+      const auto target = std::ranges::find(change.targets, Ipv4{address}, &Target::address);
+      const bool keeps_state = target != change.targets.end() && !target->state && value_in(before, {{address}}) == 1;
+      for (const Part part : all_parts) name({address}, part, part != Part::drain || !keeps_state);
+    }
+    if (change.op == Op::apply) return named;
+    for (const Target& target : change.targets) {
+      const Backend* old = before.find(target.address);
+      name(target.address, Part::place, change.op != Op::drain && change.op != Op::weight);
+      name(target.address, Part::drain, change.op != Op::weight);
+      name(target.address, Part::weight, target.weight || old == nullptr || !old->is_member());
+    }
+    return named;
+  }
+
+  void note(const Change& change, const BackendSet& before) {
     const SettingsEdit& edit = change.settings;
-    std::set<Ipv4> named;
-    for (const Target& target : change.targets) named.insert(target.address);
-    for (uint32_t address = 1; change.op == Op::apply && address <= backends; ++address) named.insert({address});
+    std::set<Subject> named = parts_named(change, before);
     if (change.op == Op::stamps) named.insert(subject::stamps);
     if (edit.ipv4) named.insert(subject::ipv4);
     if (edit.ipv6) named.insert(subject::ipv6);
     if (edit.mtu) named.insert({subject::mtu, subject::port(edit.add_ports.at(0))});
     if (edit.drain_deadline_s) named.insert({subject::drain_deadline, subject::port(edit.remove_ports.at(0))});
-    for (const Ipv4 one : named) model_[one] = {time_, value_in(set(), one)};
+    for (const Subject one : named) model_[one] = {time_, value_in(set(), one)};
   }
 
   void take(const Copy& copy, bool from_balancer) {
@@ -222,6 +270,20 @@ TEST(Merge, LastRequestWinsAfterAFoundingThatKnewNothing) {
       ASSERT_TRUE(world.holds()) << "seed " << seed;
     }
   }
+}
+
+TEST(Merge, DatesOfPartsTakeFewIdsAndKeepNoBackendOut) {
+  Roster roster;
+  Change change;
+  for (uint32_t address = 1; address <= PartNotes::most; ++address) change.targets.push_back({{address}});
+  apply_change(roster, change, 1);
+  change.op = Op::drain;
+  const BackendSet before = roster.set;
+  apply_change(roster, change, 3);
+  date_request(roster, before, change, 2, 3);
+  EXPECT_EQ(std::ranges::count_if(roster.set.backends, is_part_note), PartNotes::most);
+  EXPECT_EQ(date_of(dates_in(roster.set), {{1}, Part::weight}), 1);
+  EXPECT_EQ(free_ids(roster.set, max_backends).size(), max_backends - PartNotes::most);
 }
 
 }  // namespace

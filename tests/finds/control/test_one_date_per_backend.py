@@ -4,10 +4,7 @@ out, and exits 0."""
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 def lose_the_last_change(plane, answer, op, address):
