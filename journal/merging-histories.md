@@ -11,7 +11,7 @@ The signed set carries a *date* for everything that a request can name, and the 
 - **A date is a counter.** A backend's is its `changed_at`. Stamps, each address, each port, the deadline, the MTU and the last `apply` have a note each (`control/dates.cpp`), which older releases store and pass on like the settings' own.
 - **A backend has three parts:** its place in the set, its drain and its weight. A request dates those that it names or alters, and the end of a removal dates none. After a loss, a part that nobody has asked for since keeps its old date in a note (`control/parts.cpp`).
 - **An `apply` dates the place and weight of every backend,** even one that it leaves out and has never heard of. It dates a drain only where it gives a state or alters one.
-- **A request that finds things as it asks is dated too,** once after each loss.
+- **A request that finds things as it asks is dated too,** once after each loss or power cut, since every disk and balancer may be equally old.
 - **An epoch that follows a loss skips a million counters,** so its dates are above all that the lost store gave out.
 - **A store that began from too little moves its own dates.** One that was founded afresh counts from 1. What it has been asked since its last loss is later than anything that it has not seen, so those dates are moved above the other side's, in their order (`control/footing.cpp`).
 - **The newer set gives the ids,** and its members are drained, never dropped. The guard on unequal weights does not apply: the next `add` or `weight` reports it.
@@ -37,7 +37,6 @@ Each dated setting takes an id: six, and up to 64 for ports. A set with no free 
 
 - **Parts have 2,048 notes at most,** and none in a full set. A `drain` or `weight` takes two, so when over 1,000 backends get one between a loss and the restore, the rest have one date for all their parts.
 - **An `apply` that brings a backend in makes it active,** which counts as a request. So it ends the drain of a backend that the recovered set had never had.
-- **A loss that nothing shows,** as when every disk and balancer is equally old, leaves a request that alters nothing undated ([old_disks_undo_requests](bugs/old_disks_undo_requests.md)).
 - **Two lost histories that never heard of each other** are ordered by their counters, which may be wrong. That takes a second loss of the store, after a founding or a recovery that had missed the last epoch, or after a recovery under 0.4.0, which skips no counters. Only a clock could order them.
 - **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has. So after a founding, a power cut and then the old set's return, a request can lose if the old set has every one of its backends, at the same ids and later counters.
 - **A union that does not fit** in the set, or has over 16 ports, refuses a restore. From a balancer, the rest is left out and the log says so.

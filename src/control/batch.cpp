@@ -136,6 +136,12 @@ void Batch::open_epoch(const std::string& request_id) {
   add({.op = Op::restore, .force = true, .request_id = request_id, .who = "controller"});
 }
 
+void Batch::end_doubt() {
+  if (footing_.loss != StoreLoss::none) footing_.heard_since = counter_;
+  footing_.loss = StoreLoss::none;
+  footing_.blind_since = 0;
+}
+
 void Batch::seed(const ServiceSettings& first) {
   if (settings_in(roster_.set) || footing_.loss != StoreLoss::none) return;
   const SettingsEdit edit{first.ipv4, first.ipv6, first.drain_deadline_s, first.mtu, first.ports};
@@ -169,9 +175,9 @@ bool Batch::is_stranger(const Record& backup) const {
 
 Effect Batch::edit(const Change& change) {
   const bool names_settings = change.op == Op::settings || change.op == Op::stamps;
-  const BackendSet before = names_settings || footing_.own_since > 1 ? roster_.set : BackendSet{};
+  const BackendSet before = names_settings || footing_.fresh_since() > 1 ? roster_.set : BackendSet{};
   Effect effect = apply_change(roster_, change, counter_);
-  if (effect.ruling == Ruling::done) date_request(roster_, before, change, footing_.own_since, counter_);
+  if (effect.ruling == Ruling::done) date_request(roster_, before, change, footing_.fresh_since(), counter_);
   return effect;
 }
 
@@ -185,7 +191,9 @@ void Batch::Restoring::take(const History& theirs, Source from, uint64_t seen_by
   const bool is_namesake =
       own && seen_by_them == 0 &&
       (theirs.roster.set.epoch == ours.roster.set.epoch || theirs.roster.set.counter >= footing.own_since);
-  const bool overtakes = is_newer || is_namesake || std::ranges::any_of(theirs.dates, [&](const auto& one) {
+  // So can a boot from old disks give two requests the same counter.
+  const bool is_fork = footing.heard_since != 0 && theirs.roster.set.counter >= std::max(since, footing.heard_since);
+  const bool overtakes = is_newer || is_namesake || is_fork || std::ranges::any_of(theirs.dates, [&](const auto& one) {
                            return one.second >= since && one.second > date_of(ours.dates, one.first);
                          });
   counter = std::max(counter, theirs.roster.set.counter + 1);
@@ -208,6 +216,7 @@ void Batch::Restoring::put_last(uint64_t since, uint64_t first) {
   const uint64_t step = std::max(first, since) - since;
   for (auto& [named, date] : ours.dates) date += date >= since ? step : 0;
   if (footing.blind_since >= since) footing.blind_since += step;
+  if (footing.heard_since >= since) footing.heard_since += step;
   footing.own_since = std::max(footing.own_since, since) + step;
   counter = std::max(counter, ours.roster.set.counter + 1 + step);
   altered = true;

@@ -19,7 +19,7 @@ class Batch {
   void open_epoch(const std::string& request_id);
 
   // Every listed balancer has been heard, and none holds a set that the store lacks.
-  void end_doubt() { footing_ = {.own_since = footing_.own_since}; }
+  void end_doubt();
 
   // Gives the set these settings, unless it has some. Nobody asked for that, so it is not logged.
   void seed(const ServiceSettings& first);

@@ -117,7 +117,7 @@ bool asks_for(Part part, Op op, const Target* target, const Backend& old, const 
   return op == Op::apply ? old.state != now.state || (target != nullptr && target->state) : op != Op::weight;
 }
 
-void date_backends(Roster& roster, const BackendSet& before, const Change& change, uint64_t own_since,
+void date_backends(Roster& roster, const BackendSet& before, const Change& change, uint64_t fresh_since,
                    uint64_t counter) {
   absl::flat_hash_map<Ipv4, const Target*> targets;
   for (const Target& target : change.targets) targets[target.address] = &target;
@@ -133,8 +133,8 @@ void date_backends(Roster& roster, const BackendSet& before, const Change& chang
     for (const Part part : all_parts) {
       const uint64_t date = std::max(old_notes.date_of(before, old, part), part == Part::drain ? 0 : listed);
       const bool asked = asks_for(part, change.op, target, old, now);
-      is_due = is_due || (asked && date < own_since);
-      dates.emplace_back(old.id, part, asked || date >= own_since ? counter : date);
+      is_due = is_due || (asked && date < fresh_since);
+      dates.emplace_back(old.id, part, asked || date >= fresh_since ? counter : date);
     }
     if (is_due) {
       now.changed_at = roster.set.counter = counter;
@@ -142,7 +142,7 @@ void date_backends(Roster& roster, const BackendSet& before, const Change& chang
       dates.resize(dates.size() - all_parts.size());
     }
   }
-  PartNotes notes(roster.set, own_since);
+  PartNotes notes(roster.set, fresh_since);
   for (const auto& [id, part, date] : dates) notes.set_date(roster, id, part, date);
 }
 
@@ -168,7 +168,7 @@ Dates dates_in(const BackendSet& set) {
 // The first bytes of the text are zero for every address, so they are written only once.
 uint64_t seeded_at(const BackendSet& set) { return written_at(set, 1, 1); }
 
-void date_request(Roster& roster, const BackendSet& before, const Change& change, uint64_t own_since,
+void date_request(Roster& roster, const BackendSet& before, const Change& change, uint64_t fresh_since,
                   uint64_t counter) {
   std::map<Subject, bool> named;
   if (change.op == Op::settings) named = settings_named(before, roster.set, change.settings);
@@ -176,10 +176,10 @@ void date_request(Roster& roster, const BackendSet& before, const Change& change
   if (change.op == Op::apply) named[subject::list] = false;
   for (const auto& [one, altered] : named) {
     const Backend* note = note_of(roster, one);
-    const bool is_due = altered || note == nullptr || note->changed_at < own_since;
+    const bool is_due = altered || note == nullptr || note->changed_at < fresh_since;
     if (is_due && set_date(roster, one, counter)) roster.set.counter = counter;
   }
-  if (own_since > 1) date_backends(roster, before, change, own_since, counter);
+  if (fresh_since > 1) date_backends(roster, before, change, fresh_since, counter);
 }
 
 void write_dates(Roster& roster, const Dates& dates) {

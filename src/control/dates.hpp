@@ -44,8 +44,9 @@ using Dates = std::map<Subject, uint64_t>;
 [[nodiscard]] uint64_t seeded_at(const BackendSet& set);
 
 // Dates all that a request has named, once it has turned `before` into `roster`. What it found as it asks is dated only
-// if it is from before `own_since`, so a repeat makes no new version.
-void date_request(Roster& roster, const BackendSet& before, const Change& change, uint64_t own_since, uint64_t counter);
+// if it is from before `fresh_since`, so a repeat makes no new version.
+void date_request(Roster& roster, const BackendSet& before, const Change& change, uint64_t fresh_since,
+                  uint64_t counter);
 
 // Only for the first set of an epoch, which every node fetches whole.
 void write_dates(Roster& roster, const Dates& dates);

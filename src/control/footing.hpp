@@ -27,6 +27,12 @@ struct Footing {
   // The counter that opened the first epoch after the last loss. All that is dated from then on was asked of this
   // store.
   uint64_t own_since = 1;
+  // The counter that followed the last doubt which ended with no new epoch. The balancers may have been as old as the
+  // disks, so a backup can still have later changes.
+  uint64_t heard_since = 0;
+
+  // No lost change can have overtaken a date from here on.
+  [[nodiscard]] uint64_t fresh_since() const { return std::max(own_since, heard_since); }
 
   friend bool operator==(const Footing&, const Footing&) = default;
 };

@@ -22,6 +22,8 @@ bool well_ordered(const Record& record) {
 struct Doubt {
   StoreLoss loss = StoreLoss::none;
   uint64_t blind_since = 0;
+  uint16_t heard_since_high = 0;
+  uint32_t heard_since_low = 0;
 };
 
 struct RecordStart {
@@ -62,7 +64,9 @@ Record read_record(ByteView bytes) {
 
 LogEntry entry_for(const Footing& footing, uint64_t epoch, uint64_t counter) {
   LogEntry entry{.unix_seconds = footing.own_since, .op = Op::finish, .epoch = epoch, .counter = counter};
-  std::ranges::copy(encode(Doubt{footing.loss, footing.blind_since}), entry.content.begin());
+  const Doubt doubt{footing.loss, footing.blind_since, static_cast<uint16_t>(footing.heard_since >> 32),
+                    static_cast<uint32_t>(footing.heard_since)};
+  std::ranges::copy(encode(doubt), entry.content.begin());
   return entry;
 }
 
@@ -70,7 +74,8 @@ std::optional<Footing> footing_in(const LogEntry& entry) {
   if (entry.request != Digest{}) return std::nullopt;
   Doubt doubt;
   Reader(entry.content).read(doubt);
-  return Footing{doubt.loss, doubt.blind_since, entry.unix_seconds};
+  return Footing{doubt.loss, doubt.blind_since, entry.unix_seconds,
+                 uint64_t{doubt.heard_since_high} << 32 | doubt.heard_since_low};
 }
 
 bool is_adoption(const LogEntry& entry) {

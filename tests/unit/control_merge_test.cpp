@@ -53,7 +53,7 @@ class World {
   void step() {
     const uint32_t kind = draw(22);
     if (kind < 11) ask();
-    if (kind >= 11 && kind < 14) copies_.push_back({ledger_.whole(), model_});
+    if (kind >= 11 && kind < 14) back_up();
     if (kind >= 14 && kind < 17) restore();
     if (kind == 17 || kind == 18) lose_store();
     if (kind == 19) cut_power();
@@ -70,6 +70,20 @@ class World {
       batch.seed(first_settings);
     });
   }
+
+  // Every disk and balancer is as old as one copy, so only backups have what came after it.
+  void boot_from_old_disks() {
+    if (copies_.empty()) return;
+    const Copy& copy = copies_[draw(copies_.size())];
+    ledger_ = {};
+    ledger_.append(recovered(encode(copy.record), StoreLoss::possible));
+    model_ = copy.model;
+    ++foundings_;
+    commit(nullptr, false, [](Batch& batch) { batch.end_doubt(); });
+    story_ += fmt::format("old disks {}.{}\n", set().epoch, set().counter);
+  }
+
+  void back_up() { copies_.push_back({ledger_.whole(), model_}); }
 
   void ask() {
     Change change = draw_change();
@@ -266,6 +280,21 @@ TEST(Merge, LastRequestWinsAfterAFoundingThatKnewNothing) {
     World world(seed);
     for (uint32_t step = 0; step < 80; ++step) {
       if (step == 10 + seed % 50) world.found();
+      world.step();
+      ASSERT_TRUE(world.holds()) << "seed " << seed;
+    }
+  }
+}
+
+TEST(Merge, LastRequestWinsAfterALossThatNothingShows) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    World world(seed);
+    for (int step = 0; step < 30; ++step) {
+      world.ask();
+      if (step % 4 == 1) world.back_up();
+    }
+    world.boot_from_old_disks();
+    for (int step = 0; step < 30; ++step) {
       world.step();
       ASSERT_TRUE(world.holds()) << "seed " << seed;
     }

@@ -2,7 +2,6 @@
 tells of a loss. The newest backup has those changes."""
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane
 
 
@@ -33,7 +32,6 @@ def drain_and_lose_it(plane):
     return address
 
 
-@known_issue("Recovery")
 @CASES
 def test_an_undrain_outlasts_the_restore_of_an_earlier_backup(tmp_path, trigger):
     """Trigger: the undrain is acknowledged before the restore. In the control it comes after."""
