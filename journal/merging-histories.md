@@ -13,7 +13,7 @@ The signed set carries a *date* for everything that a request can name, and the 
 - **An `apply` dates the place and weight of every backend,** even one that it leaves out and has never heard of. It dates a drain only where it gives a state or alters one.
 - **A request that finds things as it asks is dated too,** once after each loss or power cut, since every disk and balancer may be equally old.
 - **An epoch that follows a loss skips a million counters,** so its dates are above all that the lost store gave out.
-- **A store that began from too little moves its own dates.** One that was founded afresh counts from 1. What it has been asked since its last loss is later than anything that it has not seen, so those dates are moved above the other side's, in their order (`control/footing.cpp`).
+- **A store that began from too little moves its own dates.** One that was founded afresh counts from 1. What it has been asked since its last loss is later than anything that it has not seen, so those dates are moved above the other side's, in their order (`control/footing.cpp`). A founding leaves a random number in the set, so the old fleet's set never passes for the store's own future.
 - **The newer set gives the ids,** and its members are drained, never dropped. The guard on unequal weights does not apply: the next `add` or `weight` reports it.
 
 What 0.4.0 changed is dated by the `changed_at` of the notes that spell it. For stamps the log gives the date, or else the last change of any setting.
@@ -31,17 +31,17 @@ A gate follows no set that looks older than its own. A controller that finds a g
 
 ## What it costs
 
-Each dated setting takes an id: six, and up to 64 for ports. A set with no free id goes without, and is dated as 0.4.0's is. The first `apply`, or the first request that names a setting, makes a version even if it alters nothing, and the log shows it.
+The founding takes an id, and so does each dated setting: six, and up to 64 for ports. A set with no free id goes without, and is dated as 0.4.0's is. The first `apply`, or the first request that names a setting, makes a version even if it alters nothing, and the log shows it.
 
 ## What is left
 
 - **Parts have 2,048 notes at most,** and none in a full set. A `drain` or `weight` takes two, so when over 1,000 backends get one between a loss and the restore, the rest have one date for all their parts.
 - **An `apply` that brings a backend in makes it active,** which counts as a request. So it ends the drain of a backend that the recovered set had never had.
 - **Two lost histories that never heard of each other** are ordered by their counters, which may be wrong. That takes a second loss of the store, after a founding or a recovery that had missed the last epoch, or after a recovery under 0.4.0, which skips no counters. Only a clock could order them.
-- **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has. So after a founding, a power cut and then the old set's return, a request can lose if the old set has every one of its backends, at the same ids and later counters.
+- **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has. A founding's note settles that, but for a founding by an older release.
 - **A union that does not fit** in the set, or has over 16 ports, refuses a restore. From a balancer, the rest is left out and the log says so.
 
 ## The evidence
 
-`tests/unit/control_merge_test.cpp` runs requests, losses, power cuts and restores in random order against a model that knows the true time of each. It found three mistakes in the first draft. It keeps to the histories that the rule can order, so it tries none of the points above.
+`tests/unit/control_merge_test.cpp` runs requests, losses, power cuts and restores in random order against a model that knows the true time of each. It also founds the fleet again, and boots it from old disks. It keeps to the histories that the rule can order, so it tries none of the points above.
 `RECORD_RECOVERIES=1` does the like with real controllers ([record-recoveries.md](record-recoveries.md)).

@@ -136,6 +136,11 @@ void Batch::open_epoch(const std::string& request_id) {
   add({.op = Op::restore, .force = true, .request_id = request_id, .who = "controller"});
 }
 
+void Batch::found(const std::string& request_id, uint64_t token) {
+  open_epoch(request_id);
+  mark_founding(roster_, token);
+}
+
 void Batch::end_doubt() {
   if (footing_.loss != StoreLoss::none) footing_.heard_since = counter_;
   footing_.loss = StoreLoss::none;

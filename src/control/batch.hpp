@@ -18,6 +18,9 @@ class Batch {
   // A restore without a backup, which opens an epoch even if the batch is blind.
   void open_epoch(const std::string& request_id);
 
+  // The first epoch of a fleet that has no set anywhere. `token` is random.
+  void found(const std::string& request_id, uint64_t token);
+
   // Every listed balancer has been heard, and none holds a set that the store lacks.
   void end_doubt();
 

@@ -43,7 +43,9 @@ std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant
     return std::nullopt;
 
   Batch batch(ledger_, fleet.set, unix_seconds, fleet.silent > 0);
-  if (new_epoch) {
+  if (new_epoch && !founded()) {
+    batch.found(new_request_id(), seed_);
+  } else if (new_epoch) {
     batch.open_epoch(new_request_id());
   } else if (catch_up) {
     batch.add({.op = Op::restore, .request_id = new_request_id(), .who = "controller"});

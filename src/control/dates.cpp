@@ -8,7 +8,9 @@ namespace {
 constexpr uint16_t date_weight = max_weight;
 constexpr ptrdiff_t max_dated_ports = 64;
 
-bool is_date(const Backend& entry) { return is_note(entry) && entry.weight == date_weight && !is_part_note(entry); }
+bool is_date(const Backend& entry) {
+  return is_note(entry) && entry.weight == date_weight && entry.state == BackendState::abandoned;
+}
 bool is_text(const Backend& entry) { return is_note(entry) && entry.weight != date_weight; }
 bool is_port(Subject named) { return named.address.value >> 16 == subject::port(0).address.value >> 16; }
 

@@ -5,10 +5,15 @@
 namespace hover {
 namespace {
 
+constexpr Ipv4 founding_note{0xef000007};
+
+// A note of the settings' text can spell the same address.
+bool is_founding_note(const Backend& note) { return note.address == founding_note && note.weight == max_weight; }
+
 // Whether `theirs` cannot have come from a set that had this entry.
 bool never_had(const History& ours, const History& other, const Backend& entry) {
   const BackendSet& theirs = other.roster.set;
-  if (is_note(entry)) return false;
+  if (is_note(entry) && !is_founding_note(entry)) return false;
   if (index_of(entry.id) >= theirs.backends.size()) return true;
   const Backend& same_id = theirs.backends[index_of(entry.id)];
   if (same_id.address != entry.address && theirs.backends.size() < max_backends) return true;  // No id is reused yet.
@@ -38,6 +43,13 @@ bool missed_epoch(const History& ours, const History& theirs, uint64_t opened, S
 }
 
 }  // namespace
+
+void mark_founding(Roster& roster, uint64_t token) {
+  const BackendId id = backend_id(roster.set.backends.size());
+  put_entry(roster,
+            {id, founding_note, max_weight, BackendState::removed, drain_has_deadline | token, roster.set.counter},
+            false);
+}
 
 // A store that has lost nothing has no future elsewhere. Any other needs proof that `theirs` is not its own future, and
 // so does one that finds a newer set at a balancer that it has heard before.

@@ -37,6 +37,10 @@ struct Footing {
   friend bool operator==(const Footing&, const Footing&) = default;
 };
 
+// A fleet that is founded again and given the same requests would look like the old fleet's past. So a founding leaves
+// a note with a random `token`, which the old fleet's sets lack.
+void mark_founding(Roster& roster, uint64_t token);
+
 // The date from which the store's requests are known to be later than all of `theirs`, if there is one.
 [[nodiscard]] std::optional<uint64_t> later_since(const Footing& footing, const History& ours, const History& theirs,
                                                   Source source);

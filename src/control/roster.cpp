@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/last_server.hpp"
+#include "control/parts.hpp"
 #include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
@@ -20,7 +21,7 @@ Posting posting_of(const Backend& backend) {
   return backend.is_member() ? Posting{backend.state, backend.weight} : Posting{};
 }
 
-bool keeps_its_id(const Backend& entry) { return is_note(entry) && entry.state == BackendState::abandoned; }
+bool keeps_its_id(const Backend& entry) { return is_note(entry) && !is_part_note(entry); }
 
 // Makes one change to a copy of the roster, and throws if it has to be refused.
 class Edit {

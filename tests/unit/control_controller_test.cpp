@@ -82,7 +82,8 @@ TEST_F(Controllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
 
 TEST_F(Controllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
   Change fill{.op = Op::add};
-  for (uint32_t index = 1; index < max_backends; ++index) fill.targets.push_back({{1000 + index}});
+  // The first backend and the founding's note have an id each.
+  for (uint32_t index = 2; index < max_backends; ++index) fill.targets.push_back({{1000 + index}});
   ASSERT_EQ(commit(fill).effect.ruling, Ruling::done);
   commit({.op = Op::remove, .targets = {{first}}, .force = true});
   now += 2h;
@@ -171,7 +172,7 @@ TEST_F(Controllers, EachChangeIsMadeOnceWhateverTheStoreLoses) {
   }
   run(1s);
   EXPECT_EQ(controller().ledger().last_changes(1000).size(), 202);
-  EXPECT_EQ(balancer().set()->set.backends.size(), 201);
+  EXPECT_EQ(balancer().set()->set.backends.size(), 202) << "with the founding's note";
 }
 
 TEST_F(Controllers, ReadSeesWhatAnotherControllerAcknowledged) {

@@ -61,12 +61,12 @@ class World {
   }
 
   // The fleet is founded again, and knows nothing of its past.
-  void found() {
+  void found(bool blind = true) {
     ledger_ = {};
     model_ = {};
     ++foundings_;
-    commit(nullptr, true, [&](Batch& batch) {
-      batch.open_epoch(request_id());
+    commit(nullptr, blind, [&](Batch& batch) {
+      batch.found(request_id(), foundings_);
       batch.seed(first_settings);
     });
   }
@@ -82,6 +82,9 @@ class World {
     commit(nullptr, false, [](Batch& batch) { batch.end_doubt(); });
     story_ += fmt::format("old disks {}.{}\n", set().epoch, set().counter);
   }
+
+  void repeat_requests(uint32_t seed) { random_.seed(seed); }
+  void meet_last_copy() { take(copies_.back(), copies_.back().record.counter > set().counter); }
 
   void back_up() { copies_.push_back({ledger_.whole(), model_}); }
 
@@ -283,6 +286,19 @@ TEST(Merge, LastRequestWinsAfterAFoundingThatKnewNothing) {
       world.step();
       ASSERT_TRUE(world.holds()) << "seed " << seed;
     }
+  }
+}
+
+TEST(Merge, LastRequestWinsAfterAFoundingThatRepeatsTheFirst) {
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    World world(seed);
+    for (int step = 0; step < 30; ++step) world.ask();
+    world.back_up();
+    world.found(seed % 2 == 0);
+    world.repeat_requests(seed);
+    for (uint32_t step = 0; step < seed % 29; ++step) world.ask();
+    world.meet_last_copy();
+    ASSERT_TRUE(world.holds()) << "seed " << seed;
   }
 }
 

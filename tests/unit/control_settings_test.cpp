@@ -43,7 +43,7 @@ TEST_F(Settings, FirstComeFromTheControllersFileAndNoFileOverridesThem) {
   EXPECT_TRUE(settings.opening.has_port(443));
   EXPECT_FALSE(settings.service.has_port(1));
   EXPECT_EQ(std::pair(settings.drain_deadline, settings.mtu), std::pair(drain_deadline, 1500U));
-  EXPECT_EQ(entry(first).id, backend_id(0)) << "no backend moves";
+  EXPECT_EQ(entry(first).id, backend_id(1)) << "no backend moves, and only the founding's note is before it";
 }
 
 TEST_F(Settings, ChangeConcernsEveryGateAndIsLogged) {

@@ -5,10 +5,7 @@ one of them drains. That drain, which is older than the add, is put back. In the
 import time
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES
