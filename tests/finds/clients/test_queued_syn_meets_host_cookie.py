@@ -6,7 +6,6 @@ import sys
 import time
 
 from gate_kit import TRIGGER, fleet, report  # noqa: F401
-from known import known_issue
 
 # Accepts every packet of queue 0.
 DECIDER = """
@@ -28,7 +27,6 @@ while message := kernel.recv(65536):
 """
 
 
-@known_issue("Backend hosts")  # A slow verdict sets off held_ack_loses_splice.
 @TRIGGER
 def test_a_backend_whose_firewall_holds_syns_serves_phones_or_is_left_out(fleet, trigger):  # noqa: F811
     """In the control, the kernel keeps its cookies for floods."""
