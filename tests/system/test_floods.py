@@ -5,9 +5,10 @@ import select
 import time
 
 import pytest
+from scapy.layers.inet import TCP
 
 from conftest import eventually
-from wire import Call, shared_xdp_wire  # noqa: F401
+from wire import PHONES, Call, decoded, packets_in, shared_xdp_wire  # noqa: F401
 
 ALL_BUT_SYNS = "tcp flags & syn == 0"
 
@@ -58,6 +59,24 @@ def test_a_flood_makes_no_gate_forget_a_real_handshake(wire):
     assert {Call(phone).backend for phone in phones} == {"backend:0"}
 
 
+def first_cookies(taps, phones):
+    """Waits until each phone has been sent a SYN-ACK, and returns the first one's number for each."""
+    ends, cookies = {phone.getsockname()[:2] for phone in phones}, {}
+
+    def all_answered():
+        for packet in (decoded(data) for tap in taps for data in packets_in(tap)):
+            if TCP in packet and packet[TCP].flags.S and (packet.dst, packet[TCP].dport) in ends:
+                cookies.setdefault((packet.dst, packet[TCP].dport), packet[TCP].seq)
+        return len(cookies) == len(ends)
+
+    eventually(all_answered)
+    return set(cookies.values())
+
+
+def connected(phones):
+    return select.select([], phones, [], 0)[1]
+
+
 def test_a_syn_that_two_backends_answered_is_accepted_by_one(wire):
     """The phone's first bytes come when the table names the other backend, and the right gate cannot be asked."""
     wire.activate(0, 1)
@@ -68,18 +87,22 @@ def test_a_syn_that_two_backends_answered_is_accepted_by_one(wire):
         wire.lab.do("weight", f"backend:{1 - backend}", "weight=1")
         time.sleep(0.4)
 
-    with flood(wire, 32_000, 8):
+    with flood(wire, 56_000, 14):
         prefer(1)
         time.sleep(1)
         prefer(0)
+        taps = [wire.new_tap(node) for node in PHONES.values()]
         with wire.losing(received="tcp flags & syn == syn"):
             for phone in phones:
                 phone.setblocking(False)
                 phone.connect_ex(wire.service_for(phone))
-            time.sleep(0.2)
+            # A SYN's copies follow it for some seconds. So its first answer stays lost until another backend's comes.
+            lost = ", ".join(map(str, first_cookies(taps, phones)))
+            for node in PHONES.values():
+                wire.lab.exec(node, "nft", f"insert rule netdev loss ingress tcp sequence != {{ {lost} }} accept")
             prefer(1)
-            wire.lab.do("rehash")  # The same balancer would send a copy after the first.
-        eventually(lambda: len(select.select([], phones, [], 0)[1]) == len(phones))
+            eventually(lambda: len(connected(phones)) > len(phones) / 2, 30)
+        eventually(lambda: len(connected(phones)) == len(phones), 30)
         owners = eventually(lambda: all(found := wire.accepted(phones)) and found)
         assert ["backend:1"] in owners
 
