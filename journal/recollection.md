@@ -18,4 +18,5 @@ Two options lost:
 - **In etcd.** Ages change every second, and would crowd requests out of the log. Earlier releases must also be able to read every record.
 - **At the gate.** A dead gate can say nothing, and a new kind of ailment is a message that 0.4.0's nodes cannot decode.
 
-A controller with a new disk learns the balancers from its peers, and ages from live gates. It does not know the ports of a backend that is in mid-deploy.
+The file alone was not enough for ports: a controller that was killed within a second of seeing one forgot it, and a new disk knows none.
+So a controller learns balancers and ports from its peers too, and ages from live gates. A port is forgotten only if all controllers lose it at once.

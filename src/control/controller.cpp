@@ -134,7 +134,8 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                    [&](const SetPart& part) {
                      if (exchange_.take(*received, part, now)) publish(now);
                    },
-                   [&](const PollAnswer& answer) { gates_.handle(from, answer, now); },
+                   [&](const PollAnswer& answer) { handle_answer(from, answer, now); },
+                   [&](const ServedDoors& served) { gates_.handle(served, now); },
                    [&](const Checkup& checkup) { gates_.handle(from, checkup); },
                    [&](const NodeReport& report) { handle_report(from, report); },
                    [&](const Reach& reach) { gates_.handle(reach, balancers_.note_reach(from, now), now); },
@@ -164,6 +165,17 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
   }
   exchange_.heard(message, theirs.version, now);
+}
+
+void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
+  gates_.handle(from, answer, now);
+  if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty()) tell_controllers(news);
+}
+
+void Controller::tell_controllers(const Message& message) {
+  for (const Ipv4 controller : config_.controllers) {
+    if (controller != address_) channel_.send(controller, message);
+  }
 }
 
 void Controller::handle_report(Ipv4 from, const NodeReport& report) {
@@ -244,11 +256,8 @@ void Controller::greet_controllers(Instant now) {
 void Controller::introduce(Instant now) {
   const NodeReport report{release()};
   controllers_.handle(address_, report);
-  for (const Ipv4 controller : config_.controllers) {
-    if (controller == address_) continue;
-    channel_.send(controller, report);
-    channel_.send(controller, Roll{balancers_.known_to_run()});
-  }
+  tell_controllers(report);
+  tell_controllers(Roll{balancers_.known_to_run()});
   // A balancer greets only the controllers that it knows of, and this one may be at a new address.
   for (const Ipv4 balancer : balancers_.down(now)) channel_.send(balancer, greeting(now));
 }

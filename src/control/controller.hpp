@@ -87,6 +87,8 @@ class Controller {
 
   void pass_on(Arrival arrival);
   void handle_greeting(const Received& message, const Greeting& theirs, Instant now);
+  void handle_answer(Ipv4 from, const PollAnswer& answer, Instant now);
+  void tell_controllers(const Message& message);
   void handle_report(Ipv4 from, const NodeReport& report);
   void answer_inquiries(Instant now);
   void ask_for_signature(Instant now);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <map>
+#include <utility>
 
 namespace hover {
 namespace {
@@ -23,7 +24,7 @@ void DoorWatch::hear_answer(uint32_t serial, std::span<const Door> doors, Instan
   answers_without_ = 0;
   for (const Door door : doors) {
     if (ails(checkup_.ailments, door)) continue;
-    std::erase_if(served_, [&](const Served& served) { return served.door == door; });
+    if (std::erase_if(served_, [&](const Served& served) { return served.door == door; }) == 0) has_new_door_ = true;
     served_.push_back({door, now});
   }
 }
@@ -41,6 +42,22 @@ std::vector<Door> DoorWatch::served() const {
 
 void DoorWatch::recall(std::span<const Door> served, Instant at) {
   for (const Door door : served) served_.push_back({door, at});
+}
+
+std::vector<ServedDoors::Entry> DoorWatch::take_news(Instant now) {
+  std::vector<ServedDoors::Entry> doors;
+  if (!std::exchange(has_new_door_, false) && !has_fault()) return doors;
+  for (const auto& [door, at] : std::span(served_).last(std::min(served_.size(), ServedDoors::max_doors))) {
+    doors.push_back({door, static_cast<uint32_t>((now - at) / 1s)});
+  }
+  return doors;
+}
+
+// A door that is known keeps its time, so controllers cannot keep one another from forgetting it.
+void DoorWatch::hear(std::span<const ServedDoors::Entry> served, Instant now) {
+  for (const auto& [door, served_s_ago] : served) {
+    if (std::ranges::count(served_, door, &Served::door) == 0) served_.push_back({door, now - served_s_ago * 1s - 1s});
+  }
 }
 
 bool DoorWatch::has_fault() const {

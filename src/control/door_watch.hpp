@@ -22,6 +22,9 @@ class DoorWatch {
 
   [[nodiscard]] std::vector<Door> served() const;
   void recall(std::span<const Door> served, Instant at);
+  // What the other controllers should be told, if anything.
+  [[nodiscard]] std::vector<ServedDoors::Entry> take_news(Instant now);
+  void hear(std::span<const ServedDoors::Entry> served, Instant now);
   // Forgets all but the doors that were served.
   void start_over() { checkup_ = {}; }
 
@@ -37,7 +40,8 @@ class DoorWatch {
 
   Checkup checkup_;
   uint32_t answers_without_ = 0;
-  std::vector<Served> served_;
+  std::vector<Served> served_;  // Those that were seen last come last.
+  bool has_new_door_ = false;
 };
 
 [[nodiscard]] bool ails(std::span<const Ailment> ailments, Door door);

@@ -180,6 +180,18 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   judge(*gate, now);
 }
 
+void GateWatch::handle(const ServedDoors& served, Instant now) {
+  Gate* gate = find(served.backend);
+  if (gate == nullptr) return;
+  gate->doors.hear(served.doors, now);
+  if (gate->backend.drain == 0) gate->doors.forget_moved_doors(gate->drain_seen, now);
+}
+
+ServedDoors GateWatch::take_door_news(Ipv4 address, Instant now) {
+  Gate* gate = find(address);
+  return gate == nullptr ? ServedDoors{} : ServedDoors{address, gate->doors.take_news(now)};
+}
+
 // After a loss of the store a gate may hold a set from a history that was given up, and it follows none that looks
 // older. So one that stays behind or ahead is asked for its set. It gives only a newer one, which is then merged.
 void GateWatch::check_history(const Gate& gate, uint64_t applied, Instant now) {

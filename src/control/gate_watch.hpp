@@ -37,6 +37,8 @@ class GateWatch {
   void handle(const Reach& reach, uint64_t counter, Instant now);
   void handle(Ipv4 from, const Checkup& checkup);
   void handle(Ipv4 from, const PollAnswer& answer, Instant now);
+  void handle(const ServedDoors& served, Instant now);
+  [[nodiscard]] ServedDoors take_door_news(Ipv4 address, Instant now);
   void tick(Instant now);
 
   // Whether the gate has yet to say that it refuses new connections, as the set wants.

@@ -57,4 +57,17 @@ struct Checkup {
   Sealing sealing;
 };
 
+// A controller tells the others which doors a backend has served: when it sees a new one, and while it has a fault.
+struct ServedDoors {
+  static constexpr size_t max_doors = 128;
+
+  struct Entry {
+    Door door;
+    uint32_t served_s_ago = 0;
+  };
+
+  Ipv4 backend;
+  std::vector<Entry> doors;
+};
+
 }  // namespace hover

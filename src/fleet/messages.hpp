@@ -297,10 +297,10 @@ struct QuorumPath {
 };
 
 // A message's type on the wire is its place in this list.
-using Message =
-    std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer, Explain,
-                 Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup, NodeReport, FindPhone,
-                 PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses, BetterBalancers, Recall, Recalled>;
+using Message = std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer,
+                             Explain, Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup,
+                             NodeReport, FindPhone, PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses,
+                             BetterBalancers, Recall, Recalled, ServedDoors>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

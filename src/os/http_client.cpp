@@ -75,7 +75,7 @@ class HttpClient::Connection {
   asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, Instant expires) {
     if (!plain_) co_await connect(deadline);
     if (expires != Instant::max()) {
-      message.set(patience_header, std::to_string(std::max(expires - Instant::clock::now(), Duration{}) / 1ms));
+      message.set(patience_header, std::to_string(std::max(expires - now(), Duration{}) / 1ms));
     }
     plain_->expires_at(deadline);
     if (secure_) co_return co_await exchange_on(*secure_, message);

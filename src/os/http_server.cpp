@@ -35,7 +35,8 @@ struct Connection {
   std::string address;
   uint64_t guest = 0;
   // The client writes its next request after this, since it waits for TLS's handshake or for the last response.
-  Instant spoken_at = Instant::clock::now();
+  // It is by now(), as a request's expiry is. Beast's timers go by a clock that stops while the host is suspended.
+  Instant spoken_at = now();
 };
 
 // One request, from its first byte until its response has been sent.
@@ -204,7 +205,7 @@ class HttpServer::Listener {
       HttpResponse response = co_await answer(std::move(exchange.request));
       // A place bounds memory, so a client that is slow to read a small answer need not hold one.
       if (response.body.size() <= small_body_bytes) exchange.place.reset();
-      connection.spoken_at = Instant::clock::now();
+      connection.spoken_at = now();
       co_await write_response(stream, std::move(response), keep_alive);
     }
   }
@@ -246,7 +247,7 @@ class HttpServer::Listener {
     if (error) co_return explain(error);
     if (Instant::clock::now() > deadline)
       co_return error_response(408, "the request took too long to arrive; send it again");
-    if (Instant::clock::now() > head->expires) {
+    if (now() > head->expires) {
       co_return error_response(408, fmt::format("{} has run out. It counts from the last response on this connection, "
                                                 "or from its start; send the request on a new one",
                                                 patience_header));

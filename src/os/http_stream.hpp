@@ -11,6 +11,7 @@
 
 #include "os/http.hpp"
 #include "os/http_meter.hpp"
+#include "os/wait.hpp"
 
 // What the HTTP server and client share. Nothing else includes this.
 namespace hover::http_detail {

@@ -3,6 +3,7 @@
 #include "daemon/alarm.hpp"
 #include "daemon/gate/wiring.hpp"
 #include "os/tcp_sockets.hpp"
+#include "os/wait.hpp"
 
 namespace hover {
 
@@ -12,7 +13,7 @@ class LinuxHost final : public Host {
   LinuxHost(GatePrograms& programs, const Wiring& wiring) : programs_(programs), wiring_(wiring) {}
 
   [[nodiscard]] uint64_t clock_ms() override;
-  [[nodiscard]] bool has_passed(Instant time) override { return Instant::clock::now() >= time; }
+  [[nodiscard]] bool has_passed(Instant time) override { return now() >= time; }
   [[nodiscard]] uint32_t device_mtu() override { return wiring_.device_mtu(); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
