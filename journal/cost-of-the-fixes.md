@@ -13,3 +13,14 @@ The fixes were measured together, and not each by itself.
 A bare kernel took 3.2 to 3.5 µs for a fake SYN, so a gate is no longer cheaper than that. The backend had no firewall, so no connection was [spliced](who-makes-the-socket.md); that entry has a splice's cost.
 
 An earlier try gave no figures, because the gate did not load on that kernel: a new loop had passed the verifier of Linux 7.3 and no older one. `make kernels` had caught the same on 6.12 by then.
+
+## The later fixes
+
+The same method and machine, for e0b2103 and 2cdd84f in turn. Between them lie the fixes to splices, to copies of a SYN and to the resets of connections that have gone.
+
+| | e0b2103 | 2cdd84f | Medians |
+| --- | --- | --- | --- |
+| The mix, ns a packet | 206, 273, 236 | 207, 214, 221 | within the noise |
+| With 1% foreign timestamps | 206, 232, 260 | 207, 214, 245 | within the noise |
+| A fake SYN at a backend, µs | 2.67, 2.80, 2.81 | 2.81, 3.01, 3.09 | 1.07 times |
+| A connection at a backend, µs | 48, 51, 56 | 54, 49, 58 | within the noise |
