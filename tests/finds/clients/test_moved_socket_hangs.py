@@ -2,60 +2,10 @@
 The splice went with the old socket, so the new one's numbers reach the phone untranslated."""
 
 import socket
-import struct
 
-from clients_kit import TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, TRIGGER, own_wire, take_port, vanish  # noqa: F401
+from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
-
-FIREWALL = "nft 'table inet host { chain in { type filter hook input priority 0; ct state established accept; }; }'"
-TCP_REPAIR_OPTIONS, TCP_TIMESTAMP, TCP_REPAIR_WINDOW = 22, 24, 29
-QUEUES = 1, 2
-
-
-def moved(old, new):
-    def put(connection, option, value):
-        connection.setsockopt(socket.IPPROTO_TCP, option, value)
-
-    def get(option, size=4):
-        return old.getsockopt(socket.IPPROTO_TCP, option, size)
-
-    eventually(lambda: get(socket.TCP_INFO, 28)[24:] == bytes(4))  # Nothing is unacknowledged.
-    put(old, TCP_REPAIR, 1)
-    put(new, TCP_REPAIR, 1)
-    for queue in QUEUES:
-        put(old, TCP_REPAIR_QUEUE, queue)
-        put(new, TCP_REPAIR_QUEUE, queue)
-        put(new, TCP_QUEUE_SEQ, get(TCP_QUEUE_SEQ))
-    agreed, scales = get(socket.TCP_INFO, 8)[5:7]
-    options = [(2, 1200), (3, scales % 16 | scales >> 4 << 16), (4, 0)] + [(8, 0)] * (agreed & 1)
-    window, clock, own, phone = get(TCP_REPAIR_WINDOW, 20), get(TCP_TIMESTAMP), old.getsockname(), old.getpeername()
-    vanish(old)
-    new.bind(own)
-    new.connect(phone)
-    put(new, TCP_REPAIR_OPTIONS, b"".join(struct.pack("II", *option) for option in options))
-    put(new, TCP_TIMESTAMP, clock)
-    put(new, TCP_REPAIR_WINDOW, window)
-    put(new, TCP_REPAIR, 0)
-    return new
-
-
-def accept(listener, phone):
-    """The lab's own callers come too."""
-    while True:
-        connection, peer = listener.accept()
-        if peer[0].endswith(phone.getsockname()[0]) and peer[1] == phone.getsockname()[1]:
-            return connection
-        connection.close()
-
-
-def talk(phone, server):
-    phone.settimeout(10)
-    server.settimeout(10)
-    both_ways = (phone, server), (server, phone)
-    try:
-        return all(one.send(b"hello") and other.recv(99) == b"hello" for one, other in both_ways)
-    except OSError:
-        return False
+from move_kit import FIREWALL, accept, moved, talk
 
 
 @TRIGGER
