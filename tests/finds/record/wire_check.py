@@ -25,6 +25,7 @@ import record_check as base
 from record_check import EQUALS, LOAD_BYTE, LOAD_HALF, now
 
 SYN, RST, ACK, HAS_BITS, REPLY_AT = 2, 4, 16, 0x45, 42
+PHONES = "100.64.", "2001:db8:1:"  # A gate calls its server too, from the service's address.
 FIREWALL = """table inet host { chain in { type filter hook input priority 0;
     meta l4proto tcp ct state invalid drop; ct state established,related accept; }; }"""
 
@@ -170,7 +171,7 @@ class Record(base.Record):
         dials = collections.Counter((call["address"], call["port"]) for call in self.calls.values())
         for held in self.sockets.values():
             dials[held["address"], held["port"]] -= 1
-            if dials[held["address"], held["port"]] == -1 and held["address"]:
+            if dials[held["address"], held["port"]] == -1 and held["address"].startswith(PHONES):
                 self.breaks("C1/F1 more sockets than calls", held["t"], str(held))
             node = held["socket"].split("/")[0]
             if held.get("how") == "ECONNABORTED" and not self.faults(held["gone"] - 1, held["gone"], node) and not any(
