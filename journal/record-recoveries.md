@@ -30,3 +30,29 @@ These are all the runs, on a loaded machine. They ran on two builds of [the merg
 | 120 | 6 | 271 | nothing |
 | 121 | 6 | 275 | nothing |
 | 122 | 6 | 259 | nothing |
+
+These ran on bd467ff, where a backend's place, drain and weight have a date each. They are all the runs on it, of 60 s each on a loaded machine.
+They boot no old disks and have no phones, so they met neither [long_log_overrules_backup](bugs/long_log_overrules_backup.md) nor [merge_changes_an_id](bugs/merge_changes_an_id.md).
+
+| Seed | Losses | Acknowledged changes | What broke |
+| --- | --- | --- | --- |
+| 201 | 6 | 248 | nothing |
+| 202 | 6 | 251 | nothing |
+| 203 | 5 | 235 | nothing |
+| 204 | 5 | 233 | nothing |
+| 205 | 5 | 323 | nothing |
+| 206 | 5 | 248 | nothing |
+| 207 | 6 | 275 | nothing |
+| 208 | 5 | 293 | nothing |
+| 209 | 6 | 243 | nothing |
+| 210 | 6 | 239 | nothing |
+| 211 | 5 | 250 | nothing |
+| 212 | 7 | 273 | nothing |
+| 213 | 6 | 260 | nothing |
+| 214 | 6 | 322 | nothing |
+| 215 | 6 | 293 | nothing |
+| 216 | 7 | 310 | nothing |
+| 217 | 6 | 275 | nothing |
+| 218 | 6 | 245 | nothing |
+| 219 | 7 | 258 | nothing |
+| 220 | 6 | 312 | nothing |
