@@ -22,7 +22,7 @@ Each ran once, on 32 cores with a load of about 70, and with no change aimed at 
 | In a large ACK flood, 68% of lookups succeed by the second try | Not reached |
 | Starved balancers are withdrawn | Open in threads, as above |
 | The independent check passed 14 of 22 trials | Not run again. [Two](partly_cut_balancer_stays.md) [causes](lost_balancer_yields_to_nobody.md) of long waits are fixed |
-| Blocking UDP 6081 on every balancer withdraws them all | Open. Each hears nobody, as it would if it alone were cut off. Greeting peers on the data port would tell the two apart |
+| Blocking UDP 6081 on every balancer withdraws them all | [Fixed](blocked_control_port_empties_ecmp.md) |
 | A starved or restarted balancer sends SYNs to ailing backends after 2 s | Not reached |
 | Reused 5-tuples skew shares by 9% | Not reached |
 | In threads, at 0.05 of a core and 167,000 fakes a second, phones wait up to 22 s | Open, as above |

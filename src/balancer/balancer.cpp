@@ -19,8 +19,10 @@ constexpr Duration longest_unnoticed_pause = 10s;
 constexpr Duration backlog_time = 200ms;
 
 // Counted in greetings, and so only while this balancer runs.
+constexpr uint32_t unanswered_greetings_until_deaf = 4;
 constexpr uint32_t unanswered_greetings_until_cut_off = 12;
 constexpr const char* cut_off_fault = "it hears no gate, balancer or controller";
+constexpr const char* deaf_fault = "nothing reaches its control port";
 
 // Until then a peer that reports no fault may not have tried a new address or port of the service.
 constexpr Duration time_to_try_service = 6s;
@@ -71,12 +73,12 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
   if (exchange_.adopt(std::move(stored))) follow_set(now);
 }
 
-void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
+void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   notice_pause(now);
-  const auto received = channel_.receive(source, datagram);
+  const auto received = channel_.receive(source, datagram, port);
   if (!received) return;
   const Ipv4 from = received->from;
-  if (std::ranges::count(config_.routers, from) == 0) note_company(now);
+  if (port == control_port && std::ranges::count(config_.routers, from) == 0) note_company(now);
   uplink_.handle(*received, now);
   std::visit(Match{
                  [&](const Hello&) {
@@ -93,6 +95,8 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now) {
                  [&](const Roll& roll) { peers_.hear(from, roll, now); },
                  [&](const Fitness& theirs) { peers_.hear(from, theirs, now); },
                  [&](const BetterBalancers& better) { peers_.hear(from, better, now); },
+                 [&](const Deaf& word) { peers_.hear(from, word, now); },
+                 [&](const HasBfd&) { router_watch_.note_peer_with_bfd(now); },
                  [&](const SetRequest& request) { exchange_.serve(*received, request); },
                  [&](const SetPart& part) {
                    if (exchange_.take(*received, part, now)) follow_set(now);
@@ -177,7 +181,7 @@ void Balancer::handle_referral(const Referral& referral, Instant now) {
   notice_pause(now);
   const Packet& packet = referral.arrival.packet;
   if (referral.errand == Errand::message) {
-    handle_message({load32(packet.source.data())}, referral.bytes, now);
+    handle_message({load32(packet.source.data())}, referral.bytes, now, data_port);
   } else if (packet.kind == PacketKind::fragment) {
     gather(referral, now);
   } else {
@@ -275,7 +279,7 @@ void Balancer::tick(Instant now) {
     report_at_ = now;
   }
   if (now >= greet_routers_at_) {
-    note_solitude();
+    note_solitude(now);
     note_standing(now);
   }
   // So that no controller takes it for ready on an earlier process's fitness.
@@ -300,11 +304,16 @@ void Balancer::notice_pause(Instant now) {
   start_over(now);
 }
 
-// With no peer to take its traffic it stays, since the fault may be one that spares phones' packets.
-void Balancer::note_solitude() {
-  if (++unanswered_greetings_ < unanswered_greetings_until_cut_off || cut_off_) return;
-  if (!poller_.any_silent() || peers_.count() == 0) return;
-  cut_off_ = true;
+bool Balancer::is_deaf_for(uint32_t greetings) const { return unanswered_greetings_ >= greetings; }
+
+// With no peer to take its traffic it stays, since the fault may be one that spares phones' packets. Peers that it
+// hears on its data port show that it does.
+void Balancer::note_solitude(Instant now) {
+  ++unanswered_greetings_;
+  if (!is_deaf_for(unanswered_greetings_until_cut_off)) return;
+  const bool must_leave =
+      (cut_off_ || poller_.any_silent()) && peers_.count() != 0 && !peers_.are_heard_and_no_help(now);
+  if (std::exchange(cut_off_, must_leave) == must_leave) return;
   greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
 }
 
@@ -340,14 +349,23 @@ bool Balancer::is_far_behind(Instant now) const {
   return 2 * poller_.unreached() > members && 2 * peers_.least_lost(members, now) <= members;
 }
 
-// It leaves the phones only to balancers that do better, so the best always stay. For the sake of a few gates that must
-// be half of the fleet, which has to carry everything, and the gates must stay lost: one that comes and goes is lossy.
+// Those that do better have to carry everything. For the sake of a few gates in many they must be half of the fleet.
+// The more gates it has lost the fewer will do, until at half of the gates one is enough.
+bool Balancer::is_behind(Instant now) const {
+  if (losses_.gates.empty()) return false;
+  const size_t better = peers_.count_better(losses_, now);
+  const size_t balancers = peers_.count() + 1;
+  const size_t members = poller_.members();
+  return better != 0 && 2 * (better * members + poller_.unreached() * balancers) >= balancers * members;
+}
+
+// It leaves the phones only to balancers that do better, so the best always stay. Unless it is far behind, the gates
+// must stay lost: one that comes and goes is lossy.
 // The others may take a round longer to find that a gate has crashed.
 void Balancer::note_standing(Instant now) {
   if (std::exchange(losses_, poller_.losses()).gates.empty() && !losses_.gates.empty()) report_at_ = now;
   if (std::exchange(regained_, poller_.regained()) != poller_.regained()) behind_for_ = {};
-  const bool is_behind = !losses_.gates.empty() && 2 * peers_.count_better(losses_, now) > peers_.count();
-  behind_for_ = is_behind ? behind_for_ + router_greeting_interval : Duration{};
+  behind_for_ = is_behind(now) ? behind_for_ + router_greeting_interval : Duration{};
   far_behind_for_ = is_far_behind(now) ? far_behind_for_ + router_greeting_interval : Duration{};
   const Duration patience = outdone_ ? Duration{} : poller_.interval() + longest_outdone;
   const bool outdone = std::max(behind_for_, far_behind_for_) > patience;
@@ -364,7 +382,9 @@ void Balancer::handle_lost_answers() {
 
 std::string Balancer::fault() const {
   if (fault_.extent != HostFault::Extent::none) return fault_.text;
-  return cut_off_ ? cut_off_fault : outdone_ ? outdone_fault : "";
+  if (cut_off_) return cut_off_fault;
+  if (outdone_) return outdone_fault;
+  return is_deaf_for(unanswered_greetings_until_cut_off) && poller_.any_silent() ? deaf_fault : "";
 }
 
 void Balancer::start_over(Instant now) {
@@ -395,11 +415,11 @@ void Balancer::greet(Instant now) {
   if (now >= greet_peers_at_) {
     greet_peers_at_ = now + peer_greeting_interval;
     for (const Ipv4 peer : peers_.take_retired(now)) view_.tables().trusted.remove(peer);
-    greet_peers(greeting);
+    greet_peers(greeting, now);
   }
 }
 
-void Balancer::greet_peers(const Greeting& greeting) {
+void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   const std::vector<Ipv4> peers = peers_.addresses();
   const std::vector<Reach> pages = poller_.reach();
   Hints news = poller_.take_hints();
@@ -414,7 +434,13 @@ void Balancer::greet_peers(const Greeting& greeting) {
     if (is_briefed || is_news) channel_.send(peer, news);
     if (is_briefed || retells) channel_.send(peer, own);
     channel_.send(peer, greeting);
+    if (is_deaf_for(unanswered_greetings_until_deaf)) channel_.send(peer, Deaf{}, {}, data_port);
+    if (peers_.is_deaf(peer, now)) {
+      channel_.send(peer, own, {}, data_port);
+      channel_.send(peer, greeting, {}, data_port);
+    }
     if (!is_briefed) continue;
+    if (router_watch_.has_had_bfd_beside_bgp()) channel_.send(peer, HasBfd{});
     for (const Reach& page : pages) channel_.send(peer, page);
   }
   next_briefed_ += Reach::peers_per_greeting;

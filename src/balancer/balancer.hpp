@@ -48,7 +48,7 @@ class Balancer {
   Balancer(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const TableView& view,
            SharedSet stored, Instant now);
 
-  void handle_message(Ipv4 source, ByteView datagram, Instant now);
+  void handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port = control_port);
   void handle_referral(const Referral& referral, Instant now);
   void handle_table(const BuiltTable& table);
   void tick(Instant now);
@@ -94,7 +94,8 @@ class Balancer {
   [[nodiscard]] bool must_await_filter(Instant now) const;
   [[nodiscard]] bool has_caught_up(Instant now) const;
   void notice_pause(Instant now);
-  void note_solitude();
+  [[nodiscard]] bool is_deaf_for(uint32_t greetings) const;
+  void note_solitude(Instant now);
   void note_company(Instant now);
   [[nodiscard]] bool must_yield(Instant now) const;
   [[nodiscard]] bool can_relay() const {
@@ -102,11 +103,12 @@ class Balancer {
   }
   [[nodiscard]] bool has_fault() const;
   [[nodiscard]] Fitness fitness() const;
+  [[nodiscard]] bool is_behind(Instant now) const;
   [[nodiscard]] bool is_far_behind(Instant now) const;
   void note_standing(Instant now);
   void start_over(Instant now);
   void greet(Instant now);
-  void greet_peers(const Greeting& greeting);
+  void greet_peers(const Greeting& greeting, Instant now);
   void report(Instant now);
   void run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void offer_to_claimant(const Arrival& arrival, ByteView syn);

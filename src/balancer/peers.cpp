@@ -30,6 +30,7 @@ Peers::Peers(Ipv4 self, const std::vector<Ipv4>& configured) : self_(self) {
 void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
+  known.heard_until = now + greeting_lifetime;
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
   const Fitness* fitness = known.fitness.at(now);
   known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
@@ -72,6 +73,12 @@ void Peers::hear(Ipv4 peer, const Hints& hints, Instant now) {
   known.has_fault = hints.has_fault;
 }
 
+void Peers::hear(Ipv4 peer, Deaf /*word*/, Instant now) {
+  Peer& known = peers_[peer];
+  known.known_until = now + unlisted_lifetime;
+  known.heard_until = known.deaf_until = now + greeting_lifetime;
+}
+
 // Earlier releases send no hints, and withdraw for any fault.
 Peers::Faults Peers::count_faults(Instant now) const {
   Faults faults;
@@ -109,6 +116,16 @@ bool Peers::most_are_out(Instant now) const {
   return 2 * alive <= peers_.size();
 }
 
+bool Peers::is_deaf(Ipv4 peer, Instant now) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && now < found->second.deaf_until;
+}
+
+bool Peers::are_heard_and_no_help(Instant now) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) { return now < entry.second.heard_until; }) &&
+         std::ranges::none_of(peers_, [&](const auto& entry) { return gets_traffic(entry.second, now); });
+}
+
 bool Peers::can_relay(Ipv4 peer, Instant now) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && now < found->second.relays_until;
@@ -130,7 +147,7 @@ size_t Peers::least_lost(size_t members, Instant now) const {
 
 size_t Peers::count_better(const Losses& losses, Instant now) const {
   size_t most = std::ranges::count_if(peers_, [&](const auto& entry) {
-    return now < entry.second.alive_until && entry.second.fitness.does_better_than(losses, router_test_, now);
+    return gets_traffic(entry.second, now) && entry.second.fitness.does_better_than(losses, router_test_, now);
   });
   for (const auto& [controller, told] : better_) {
     if (now < told.good_until) most = std::max(most, told.number);

@@ -17,6 +17,7 @@ class Peers {
   void hear(Ipv4 peer, const Hints& hints, Instant now);
   void hear(Ipv4 peer, const Fitness& fitness, Instant now);
   void hear(Ipv4 controller, const BetterBalancers& better, Instant now);
+  void hear(Ipv4 peer, Deaf /*word*/, Instant now);
   void note_own(RouterSign sign) { router_test_.note(sign); }
 
   // Forgets those that are not listed and have long been silent, and returns them.
@@ -39,6 +40,11 @@ class Peers {
     size_t faulty = 0;  // And running.
   };
   [[nodiscard]] Faults count_faults(Instant now) const;
+
+  [[nodiscard]] bool is_deaf(Ipv4 peer, Instant now) const;
+
+  // Whether some are running, and none of those both gets traffic and hears on its control port.
+  [[nodiscard]] bool are_heard_and_no_help(Instant now) const;
 
   [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
 
@@ -63,6 +69,8 @@ class Peers {
   struct Peer {
     bool listed = false;
     Instant known_until;
+    Instant heard_until;
+    Instant deaf_until;
     Instant alive_until;
     Instant relays_until;
     HeardFitness fitness;
@@ -81,8 +89,9 @@ class Peers {
     Instant good_until;
   };
 
+  // What a deaf one has said of itself is stale, since only its greetings come by the data port.
   [[nodiscard]] bool gets_traffic(const Peer& peer, Instant now) const {
-    return now < peer.alive_until && !peer.fitness.lacks_router(router_test_, now);
+    return now < peer.alive_until && now >= peer.deaf_until && !peer.fitness.lacks_router(router_test_, now);
   }
 
   Ipv4 self_;

@@ -68,11 +68,10 @@ Channel::Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed)
     : self_(self), keys_(std::move(keys)), nonce_(seed), session_(next_nonce()) {}
 
 void Channel::send(Ipv4 to, const Message& message, Ipv4 via, uint16_t port) {
-  seal(to, via, message, link_to(to).echo);
-  outgoing_.back().port = port;
+  seal(to, via, message, link_to(to).echo, port);
 }
 
-std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram) {
+std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, uint16_t hello_port) {
   const auto opened = open_envelope(datagram);
   if (!opened || !authentic(datagram)) return drop(Drop::bad_message);
   const Envelope& envelope = opened->envelope;
@@ -93,7 +92,7 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram) {
   Link& link = link_to(envelope.from);
   if (envelope.session != link.session) {
     if (envelope.echo != link.offer) {
-      if (!std::holds_alternative<Hello>(*message)) seal(envelope.from, via, Hello{}, envelope.offer);
+      if (!std::holds_alternative<Hello>(*message)) seal(envelope.from, via, Hello{}, envelope.offer, hello_port);
       return std::nullopt;
     }
     // What the session sent before this was meant for an earlier process at this address, and may have reached it.
@@ -132,7 +131,7 @@ uint64_t Channel::next_nonce() {
   return nonce_ | 1;
 }
 
-void Channel::seal(Ipv4 to, Ipv4 via, const Message& message, uint64_t echo) {
+void Channel::seal(Ipv4 to, Ipv4 via, const Message& message, uint64_t echo, uint16_t port) {
   Link& link = link_to(to);
   Bytes bytes;
   bytes.reserve(256);
@@ -147,7 +146,7 @@ void Channel::seal(Ipv4 to, Ipv4 via, const Message& message, uint64_t echo) {
   std::visit([&](const auto& body) { writer.write(body); }, message);
   writer.write(mac(keys_.front(), bytes));
   assert(bytes.size() <= max_message_size);
-  outgoing_.push_back({via ? via : to, std::move(bytes)});
+  outgoing_.push_back({via ? via : to, std::move(bytes), port});
 }
 
 std::nullopt_t Channel::drop(Drop reason) {

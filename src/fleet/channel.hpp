@@ -83,8 +83,8 @@ class Channel {
   void send(Ipv4 to, const Message& message, Ipv4 via = {}, uint16_t port = control_port);
   void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
 
-  // `source` is the address that the datagram came from.
-  [[nodiscard]] std::optional<Received> receive(Ipv4 source, ByteView datagram);
+  // `source` is the address that the datagram came from. A Hello that it draws goes to `hello_port`.
+  [[nodiscard]] std::optional<Received> receive(Ipv4 source, ByteView datagram, uint16_t hello_port = control_port);
 
   [[nodiscard]] std::vector<Datagram> take_outgoing() { return std::exchange(outgoing_, {}); }
   [[nodiscard]] const DropCounts& drops() const { return drops_; }
@@ -110,7 +110,7 @@ class Channel {
   [[nodiscard]] bool linked(Ipv4 node) const;
   [[nodiscard]] Link& link_to(Ipv4 node);
   [[nodiscard]] uint64_t next_nonce();
-  void seal(Ipv4 to, Ipv4 via, const Message& message, uint64_t echo);
+  void seal(Ipv4 to, Ipv4 via, const Message& message, uint64_t echo, uint16_t port);
   std::nullopt_t drop(Drop reason);
 
   Ipv4 self_;

@@ -37,6 +37,12 @@ struct BetterBalancers {
   uint16_t count = 0;
 };
 
+// Nothing comes to the sender's control port. It says so to its peers' data ports, and they greet it on its own.
+struct Deaf {};
+
+// A router has held a BFD session with the sender's process. So routers here judge balancers by BFD.
+struct HasBfd {};
+
 struct Fitness {
   static constexpr Duration lifetime = 5s;
 

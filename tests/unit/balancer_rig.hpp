@@ -48,6 +48,7 @@ class BalancerRig {
     std::optional<Mapping> memory;
     TableView view;
     std::optional<Balancer> machine;
+    uint16_t blocked_port = 0;
     size_t polls_and_relays = 0;  // Datagrams sent.
   };
 
@@ -66,7 +67,7 @@ class BalancerRig {
     run_for(3s);
   }
 
-  void start_balancer(size_t i) {
+  void start_balancer(size_t i, RouterWatch::Sessions sessions = {.bfd = true}) {
     const TableLayout layout(config_);
     Node& node = nodes[i];
     node.machine.reset();
@@ -74,7 +75,7 @@ class BalancerRig {
     node.machine.emplace(config_, keys_, Balancer::Identity{balancer_at(i), ++starts_, least_round_}, node.view, set_,
                          now);
     node.machine->handle_table(table_);
-    node.machine->set_sessions({.bfd = true});
+    node.machine->set_sessions(sessions);
   }
 
   // Makes the next set, which the balancers fetch from the controller.
@@ -202,7 +203,8 @@ class BalancerRig {
     while (!flights_.empty() && flights_.begin()->first <= now) {
       const auto [from, datagram] = std::move(flights_.extract(flights_.begin()).mapped());
       if (const size_t i = datagram.to.value - balancer_at(0).value; i < nodes.size()) {
-        nodes[i].machine->handle_message(from, datagram.bytes, now);
+        if (datagram.port == nodes[i].blocked_port) continue;
+        nodes[i].machine->handle_message(from, datagram.bytes, now, datagram.port);
         collect(i);
       } else if (datagram.to == controller) {
         if (const auto received = control_.receive(from, datagram.bytes)) play_controller(*received);

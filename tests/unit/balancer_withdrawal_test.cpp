@@ -25,6 +25,9 @@ struct Withdrawal : ::testing::Test, BalancerRig {
   void leave_routed(size_t count) {
     for (size_t node = 0; node < nodes.size(); ++node) nodes[node].machine->set_sessions({.bfd = node < count});
   }
+  void deafen(size_t count) {
+    for (size_t node = 0; node < nodes.size(); ++node) nodes[node].blocked_port = node < count ? control_port : 0;
+  }
   void expect_all_stay() {
     for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 4);
   }
@@ -53,6 +56,34 @@ TEST_F(Withdrawal, OneThatCanSendNothingLeavesAndComesBack) {
   EXPECT_EQ(ready_after(2s), 4);
 }
 
+TEST_F(Withdrawal, NobodyLeavesWhenEveryControlPortIsBlocked) {
+  deafen(4);
+  expect_all_stay();
+  EXPECT_EQ(nodes[0].machine->fault(), "nothing reaches its control port");
+  afflict(4, HostFault::Extent::every_door);
+  expect_all_stay();
+  deafen(0);
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, DeafBalancersLeaveOnlyWhileOneThatHearsGetsTraffic) {
+  for (const auto& [deaf, ready] : {std::pair{1, 3}, {2, 2}, {3, 1}, {4, 4}, {3, 1}}) {
+    deafen(deaf);
+    for (int spell = 0; spell < 20; ++spell) ASSERT_GE(ready_after(100ms), 1) << deaf;
+    EXPECT_EQ(ready_after(1s), ready) << deaf;
+    EXPECT_EQ(ready_after(10s), ready) << deaf;
+  }
+  leave_routed(3);
+  EXPECT_EQ(ready_after(2s), 4);
+}
+
+TEST_F(Withdrawal, DeafBalancersFindEachOtherAfterARestart) {
+  deafen(4);
+  for (size_t node = 0; node < nodes.size(); ++node) start_balancer(node);
+  EXPECT_EQ(ready_after(5s), 4);
+  expect_all_stay();
+}
+
 TEST_F(Withdrawal, OneThatLacksAGateAndADetourLeavesWhileOthersGetTraffic) {
   cut_off(1, 1);
   EXPECT_EQ(ready_after(5s), 3);
@@ -64,6 +95,13 @@ TEST_F(Withdrawal, OneThatLacksAGateAndADetourLeavesWhileOthersGetTraffic) {
 TEST_F(Withdrawal, MostBalancersDoNotLeaveForOneGate) {
   cut_off(3, 1);
   expect_all_stay();
+}
+
+TEST_F(Withdrawal, MostBalancersLeaveForAQuarterOfTheGates) {
+  cut_off(3, 2);
+  EXPECT_EQ(ready_after(6s), 1);
+  EXPECT_EQ(ready_after(10s), 1);
+  EXPECT_TRUE(nodes[3].machine->ready());
 }
 
 TEST_F(Withdrawal, NobodyYieldsToBalancersThatGetNoTraffic) {
@@ -78,6 +116,25 @@ TEST_F(Withdrawal, BfdAloneIsNoSignOfARouterInAFleetWithBgp) {
   nodes[0].machine->set_sessions({.bfd = true, .bgp = true});
   cut_off(1, 7);
   expect_all_stay();
+}
+
+struct BgpAlone : Withdrawal {
+  // The others are new processes that have had no BFD session. Returns whether the first leaves its phones to them.
+  bool is_yielded_to(RouterWatch::Sessions first, RouterWatch::Sessions others) {
+    for (size_t node = 0; node < nodes.size(); ++node) start_balancer(node, node == 0 ? first : others);
+    run_for(5s);
+    afflict(1, HostFault::Extent::every_door);
+    return ready_after(2s) == 3;
+  }
+};
+
+TEST_F(BgpAlone, IsNoSignOfARouterWhereAPeerHasBfd) {
+  EXPECT_FALSE(is_yielded_to({.bfd = true, .bgp = true}, {.bgp = true}));
+}
+
+TEST_F(BgpAlone, IsASignWhereBalancersAnswerNoBfd) {
+  EXPECT_TRUE(is_yielded_to({.bgp = true}, {.bgp = true}));
+  EXPECT_TRUE(is_yielded_to({.bfd = true, .bgp = true}, {.bgp = true, .bfd_is_anothers = true}));
 }
 
 TEST_F(Withdrawal, PacketsStandInForASession) {

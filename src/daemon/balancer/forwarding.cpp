@@ -93,7 +93,9 @@ void Forwarding::describe(Metrics& metrics) const {
 RouterWatch::Sessions Forwarding::sessions() const {
   const uint64_t now_ns = monotonic_ns();
   const auto is_up = [&](const Session& one) { return one.asked_within(RouterWatch::sign_lifetime / 1ns, now_ns); };
-  return {.bfd = std::ranges::any_of(pulse().sessions, is_up), .bgp = report_.speaks_bgp};
+  return {.bfd = std::ranges::any_of(pulse().sessions, is_up),
+          .bgp = report_.speaks_bgp,
+          .bfd_is_anothers = pulse().host_answers.get() != 0};
 }
 
 PacketCounts Forwarding::counts() {

@@ -5,9 +5,6 @@ and the others take its phones."""
 import time
 
 from balancer_kit import TRIGGER, fates, own_fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Partitions")
 
 RULE = "table inet mistake { chain in { type filter hook input priority 0; udp dport 6081 drop; }; }"
 

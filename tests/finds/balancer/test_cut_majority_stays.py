@@ -5,9 +5,6 @@ third could carry them. In the control only one is cut off, and it leaves."""
 import time
 
 from balancer_kit import TRIGGER, fates, own_fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Partitions")
 
 
 @TRIGGER

@@ -8,9 +8,7 @@ import hosts
 from balancer_kit import TRIGGER, Ipv4Phones
 from conftest import eventually
 from hosts import BALANCERS, NEW_FLEET, OPERATOR, ROUTER
-from known import known_issue
 
-pytestmark = known_issue("Partitions")
 site = hosts.site
 FIRST, *OTHERS = BALANCERS
 
