@@ -10,6 +10,8 @@
 namespace hover {
 namespace {
 
+constexpr Duration longest_stall = 5s;
+
 bool names_a_device(const NodeOptions& options) {
   return !options.interface.empty() && options.interface != no_interface;
 }
@@ -30,9 +32,11 @@ Attachment::Attachment(const NodeOptions& options, std::optional<int> program_fd
   if (name.empty() ? names_a_device(options) : name == XdpEngine::program_name) predecessor_ = held;
 }
 
-void Attachment::tend(const XdpCounts& counts) {
+void Attachment::tend(const std::function<XdpCounts()>& read_counts) {
   const std::string name = balancers_device(options_);
+  const XdpCounts before = read_counts();
   const auto device = describe_device(name);
+  const Counts counts{before, read_counts()};
   attached_ = false;
   resetting_ = resetting_ && device && !device->running;
   if (!device || (device->index == refused_by_ && now() < retry_at_)) return;
@@ -45,22 +49,23 @@ void Attachment::tend(const XdpCounts& counts) {
         throw Error("the device holds another XDP program, number {}", held.id);
       least_patience = 1s;
       attach(*device, held);
-      checked_ = counts;
-      trusted_until_ = {};
+      checked_ = counts.after;
+      trusted_until_ = device->running ? Instant{} : now() + longest_stall;
       checked_drops_ = device->dropped_sends;
       resetting_ = held.id == 0 && !describe_device(name).value_or(DeviceFacts{}).running;
       complaint_.clear();
       spdlog::info("forwarding in XDP on {}", name);
+    } else {
+      least_patience = 1min;
+      check_work(*device, counts);
     }
-    least_patience = 1min;
-    check_work(*device, counts);
     attached_ = program_fd_.has_value();
     if (!attached_) remove_ours(*device);
   } catch (const Error& error) {
     if (is_shortage(error)) throw;
+    if (least_patience != Duration{}) put_off(*device, least_patience);
     if (std::exchange(complaint_, error.what()) != error.what())
       spdlog::warn("forwarding in threads, not in XDP on {}: {}", name, complaint_);
-    if (least_patience != Duration{}) put_off(*device, least_patience);
   }
   predecessor_ = 0;
 }
@@ -94,19 +99,21 @@ void Attachment::attach(const DeviceFacts& device, AttachedXdp held) const {
   attach_native_xdp(device.index, *program_fd_);
 }
 
-void Attachment::check_work(const DeviceFacts& device, const XdpCounts& counts) {
+// Only frames that were sent between two looks at the device are weighed against its drops. One that was sent beside a
+// look would pass for carried.
+void Attachment::check_work(const DeviceFacts& device, const Counts& counts) {
   constexpr uint64_t enough_to_judge = 3;
-  constexpr Duration longest_stall = 5s;
   if (!device.running) {  // The kernel drops all that is sent meanwhile.
-    checked_ = counts;
+    checked_ = counts.after;
     checked_drops_ = device.dropped_sends;
     trusted_until_ = now() + longest_stall;
+    return;
   }
-  const uint64_t sent = counts.forwarded + counts.hellos - checked_.forwarded - checked_.hellos;
-  const uint64_t headless = counts.headless - checked_.headless;
+  const uint64_t sent = counts.before.forwarded + counts.before.hellos - checked_.forwarded - checked_.hellos;
+  const uint64_t headless = counts.before.headless - checked_.headless;
   if (sent + headless < enough_to_judge) return;
   // With a jumbo MTU, mlx5 can put whole frames into the later buffers.
-  if (2 * headless > counts.frames - checked_.frames) {
+  if (2 * headless > counts.before.frames - checked_.frames) {
     throw Error("the driver keeps packets' headers out of XDP's reach. Lower the device's MTU to 3000, and restart");
   }
   // A virtual link takes any program, but carries its frames only if the far end polls for them.
@@ -116,7 +123,7 @@ void Attachment::check_work(const DeviceFacts& device, const XdpCounts& counts) 
   } else if (now() >= trusted_until_) {
     throw Error("the link loses all that XDP sends. Run `ethtool -K DEVICE gro on` at its far end, and restart");
   }
-  checked_ = counts;
+  checked_ = counts.after;
   checked_drops_ = device.dropped_sends;
 }
 

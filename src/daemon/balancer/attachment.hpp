@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "daemon/balancer/pulse.hpp"
@@ -30,9 +31,9 @@ class Attachment {
   // Throws Error if the operator named a device that does not exist.
   Attachment(const NodeOptions& options, std::optional<int> program_fd, Pulse& pulse);
 
-  // Puts the program in its place, unless it is there or has lately been refused there. Takes it away if its `counts`
+  // Puts the program in its place, unless it is there or has lately been refused there. Takes it away if its counts
   // show that it cannot work there.
-  void tend(const XdpCounts& counts);
+  void tend(const std::function<XdpCounts()>& read_counts);
 
   // Tells the program of next hops that the host reaches by another device. Polls go that way, so packets must too.
   // Each call looks at some of them.
@@ -48,8 +49,14 @@ class Attachment {
   [[nodiscard]] bool resetting() const { return resetting_; }
 
  private:
+  // The program's counts on both sides of a look at the device's.
+  struct Counts {
+    XdpCounts before;
+    XdpCounts after;
+  };
+
   void attach(const DeviceFacts& device, AttachedXdp held) const;
-  void check_work(const DeviceFacts& device, const XdpCounts& counts);
+  void check_work(const DeviceFacts& device, const Counts& counts);
   void put_off(const DeviceFacts& device, Duration least);
   void remove_ours(const DeviceFacts& device) const;
 

@@ -64,7 +64,7 @@ Upkeep::Report Upkeep::make_round(const Service& service, bool ready, const Repo
   try {
     parts_.hellos.share_ports();
     if (!attachment.has_predecessor() || ready || now() >= take_over_by_) {
-      attachment.tend(parts_.xdp != nullptr ? parts_.xdp->counts() : XdpCounts{});
+      attachment.tend([&] { return parts_.xdp != nullptr ? parts_.xdp->counts() : XdpCounts{}; });
     }
     if (attachment.resetting()) throw Error("the network device has had no link since it got the XDP program");
     if (parts_.beacon != nullptr) parts_.beacon->mend();
