@@ -11,6 +11,9 @@
   | A tracking entry that fits both numbers stands in for the silent gate's no | It was built, passed the test, and was taken out. A device that redials from the same port and first number fits the old entry once in 11,000, and up to once in 1,024 between gates with neighbouring ids. It would be reset while alive |
   | A SYN voids that entry | The SYN may pass another balancer, while the old gate is down |
 
-- **Fix to try:** Write each connection's cookie and position beside its hash, so that the file holds graves. The programs' notices lack the cookie, and a census lacks the numbers.
+- **Why the disk cannot supply the proof:** A grave names one connection because it holds both numbers as they were at the end. A crash leaves no time to write those, and they move with each packet.
+  A file could hold the numbers of its last writing, which fit a phone that has been idle since. That would need a census with numbers and a new format, and has not been built.
+  A phone that has spoken since fits only within a window, which is the chance that the second row was taken out for.
+- **Why it is left:** Without such proof, the packet is the same whether the silent gate holds the 5-tuple's next connection or not. The wait ends when that gate answers or is removed. A wrong reset is for good.
 - **Test:** `tests/finds/record/test_silent_gate_stops_resets.py`.
 - **Status:** Open.

@@ -1,10 +1,11 @@
 """B5, C1. Two balancers of three are cut off from one backend of three, and from their peers, so they have no detour.
-Under half of the balancers do better, so both stay in ECMP. That backend's phones that hash to them hang, though the
-third could carry them. In the control only one is cut off, and it leaves."""
+Under half of the balancers do better, and if both stay in ECMP, that backend's phones that hash to them hang. In the
+control only one is cut off. The second test is the part that is open: the lost backend is one of eight."""
 
 import time
 
-from balancer_kit import TRIGGER, fates, own_fleet  # noqa: F401
+from balancer_kit import TRIGGER, fates, own_fleet, wired  # noqa: F401
+from known import known_issue
 
 
 @TRIGGER
@@ -16,3 +17,16 @@ def test_phones_are_served_while_most_balancers_lack_a_backend_and_a_detour(flee
     time.sleep(5)
     seen = fates(calls, 15)
     assert seen == {"answered": 100}, f"BROKEN: 20 s into the cut ECMP holds {fleet.lab.ecmp()}, and calls are {seen}"
+
+
+@known_issue("Partitions")
+@TRIGGER
+def test_phones_are_served_while_most_balancers_lack_one_backend_of_many(tmp_path, trigger):
+    with wired(tmp_path / "lab", backends=8) as fleet:
+        calls = fleet.mixed_calls(40)
+        fleet.lab.do("partition", "balancer:0", "from=backend:0,balancer:1-2", "for_s=120")
+        if trigger:
+            fleet.lab.do("partition", "balancer:1", "from=backend:0,balancer:2", "for_s=120")
+        time.sleep(5)
+        seen = fates(calls, 15)
+        assert seen == {"answered": 160}, f"BROKEN: ECMP holds {fleet.lab.ecmp()}, and calls are {seen}"
