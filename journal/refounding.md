@@ -23,7 +23,7 @@ start, a power cut, lost disks, damaged disks, and any state in which etcd finds
 - **A controller uses only its own member**, and only once that has its first record. This removed the race with a half-founded cluster, and with it
   reading from another's damaged member, and `ready` on a controller whose member was dead.
 - **Nothing is thrown away first.** A member saves its chain to a file before it clears its folder, and reports that until it has caught up.
-- **Beside 0.4.0,** which takes part in no founding, a member that has the only data [founds alone](bugs/lost_disks_midway_through_upgrade.md).
+- **Beside 0.4.0,** which takes part in no founding, a member that has the only data [founds alone](bugs/lost_disks_midway_through_upgrade.md). If 0.4.0 has it, the first to join [mends the log](bugs/old_last_disk_splits_store.md).
 - **Members are compared.** Every read is checked against the head's digest, and every 5 s a member brackets the others' heads between two reads of its own.
 
 ## Epochs

@@ -36,12 +36,16 @@ json::object head_is(const Head& head) {
   return {{"key", head_key()}, {"target", "VALUE"}, {"value", to_base64(encode(head))}};
 }
 
+json::object put(const std::string& name, ByteView value) {
+  return operation("request_put", {{"key", name}, {"value", to_base64(value)}});
+}
+
 json::array append(const StoreCall& call) {
   if (call.record.empty()) return {};
   const Head next = call.next();
   json::array writes;
-  writes.push_back(operation("request_put", {{"key", head_key()}, {"value", to_base64(encode(next))}}));
-  writes.push_back(operation("request_put", {{"key", record_key(next.sequence)}, {"value", to_base64(call.record)}}));
+  writes.push_back(put(head_key(), encode(next)));
+  writes.push_back(put(record_key(next.sequence), call.record));
   if (call.whole) writes.push_back(operation("request_delete_range", records_between(0, next.sequence)));
   return writes;
 }
@@ -60,6 +64,11 @@ uint64_t number_in(const json::value& object, std::string_view name) {
 Bytes bytes_in(const json::value& pair, std::string_view name) {
   const json::value* text = pair.as_object().if_contains(name);
   return text != nullptr ? from_base64(text->as_string()).value_or(Bytes{}) : Bytes{};
+}
+
+Head head_in(const json::value& range) {
+  const json::array& heads = list_in(range, "kvs");
+  return heads.empty() ? Head{} : decode<Head>(bytes_in(heads.front(), "value")).value_or(Head{});
 }
 
 std::vector<EtcdMemberInfo> members_in(const json::value& response) {
@@ -104,8 +113,7 @@ StoreReply EtcdClient::call(const StoreCall& call, Duration timeout) {
     for (const json::value& pair : list_in(answer.at("responses").at(0).at("response_range"), "kvs")) {
       reply.records.push_back(bytes_in(pair, "value"));
     }
-    const json::array& heads = list_in(answer.at("responses").at(1).at("response_range"), "kvs");
-    const Head head = heads.empty() ? Head{} : decode<Head>(bytes_in(heads.front(), "value")).value_or(Head{});
+    const Head head = head_in(answer.at("responses").at(1).at("response_range"));
     const bool from_start = call.expected == Head{};
     const bool complete = reply.records.empty() ? !from_start : !from_start || is_whole(reply.records.front());
     if (!complete || sound_records(reply.records, head) != reply.records.size()) throw DamagedChain();
@@ -122,12 +130,28 @@ StoreReply EtcdClient::call(const StoreCall& call, Duration timeout) {
 
 void EtcdClient::found(const Founding& cluster, const Bytes& record) {
   json::array writes = append({.record = record});
-  writes.push_back(
-      operation("request_put", {{"key", key(etcd_founding_key)}, {"value", to_base64(encode_checked(cluster))}}));
+  writes.push_back(put(key(etcd_founding_key), encode_checked(cluster)));
   json::object transaction;
   transaction["compare"] = json::array{is_absent(key(etcd_founding_key)), is_absent(head_key())};
   transaction["success"] = std::move(writes);
   post("kv/txn", transaction, write_timeout);
+}
+
+Head EtcdClient::hand_down(const Head& head, std::span<const Bytes> records) {
+  const uint64_t first = head_before(records.front()).sequence + 1;
+  const Head last{first + records.size() - 1, digest(records.back())};
+  json::array writes;
+  writes.push_back(put(head_key(), encode(last)));
+  for (size_t at = 0; at < records.size(); ++at) writes.push_back(put(record_key(first + at), records[at]));
+  if (is_whole(records.front())) {
+    writes.push_back(operation("request_delete_range", records_between(0, first)));
+    writes.push_back(operation("request_delete_range", records_between(last.sequence + 1, UINT64_MAX)));
+  }
+  json::object transaction;
+  transaction["compare"].emplace_array().push_back(head_is(head));
+  transaction["success"] = std::move(writes);
+  post("kv/txn", transaction, write_timeout);
+  return last;
 }
 
 std::optional<EtcdGlance> EtcdClient::glance() {
@@ -143,6 +167,8 @@ std::optional<EtcdGlance> EtcdClient::glance() {
     return std::nullopt;
   }
 }
+
+Head EtcdClient::head() { return head_in(post("kv/range", {{"key", head_key()}, {"serializable", true}})); }
 
 std::vector<EtcdMemberInfo> EtcdClient::members() { return members_in(post("cluster/member/list", {})); }
 

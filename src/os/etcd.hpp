@@ -56,7 +56,11 @@ class EtcdClient {
   // A linearizable read, or nothing without a quorum. Only this tells a member cut off one way from a healthy one.
   [[nodiscard]] std::optional<EtcdGlance> glance();
 
-  // As far as this member knows.
+  // Gives `records`, which are a stretch of one chain, to each member whose head is `head`, and returns its new head.
+  Head hand_down(const Head& head, std::span<const Bytes> records);
+
+  // As far as this member knows. A learner answers only head() and status().
+  [[nodiscard]] Head head();
   [[nodiscard]] std::vector<EtcdMemberInfo> members();
   [[nodiscard]] EtcdStatus status();
 

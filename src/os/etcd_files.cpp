@@ -236,12 +236,13 @@ EtcdData read_etcd_data(const fs::path& data) {
   }
   for (const auto& [index, puts] : log.writes) {
     if (!cluster) cluster = decode_checked<Founding>(value_in(puts, etcd_founding_key));
-    const std::vector<Bytes> record = records_in(puts);
-    if (sound_records(record, head_in(puts)) != 1) continue;
+    const std::vector<Bytes> written = records_in(puts);
+    if (sound_records(written, head_in(puts)) != written.size()) continue;
     // Whoever wrote a record had seen the one before it committed. Of those that follow the same one, the first won.
     // Without a database, the chain starts at the first whole record.
-    const Head follows = read_record(record.front()).follows;
-    if (follows == ledger.head() || (!intact && ledger.head() == Head{})) ledger.append(record.front());
+    for (const Bytes& record : written) {
+      if (read_record(record).follows == ledger.head() || (!intact && ledger.head() == Head{})) ledger.append(record);
+    }
   }
 
   Salvage salvage{{cluster.value_or(Founding{}), ledger.head().sequence, log.end}, intact};

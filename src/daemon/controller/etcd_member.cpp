@@ -254,7 +254,10 @@ void EtcdMember::finish_joining() {
   stuck_since_.reset();
   if (!quorum->mine || quorum->mine->id != local_.status().member) return stop_etcd();
   if (!quorum->mine->started) return;
-  if (quorum->mine->learner) quorum->etcd->promote(quorum->mine->id);  // Refused until it has caught up.
+  if (quorum->mine->learner) {
+    if (voters_among(quorum->members) == 1 && !learner_check_.is_in_step(local_, *quorum->etcd)) return;
+    quorum->etcd->promote(quorum->mine->id);  // Refused until it has caught up.
+  }
   folder_.set_learner(false);
   folder_.seal(quorum->mine->id, 0);
   voting_ = true;
@@ -435,6 +438,7 @@ void EtcdMember::launch(const std::vector<std::string>& peer_urls) {
                                        fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")});
   if (charter) arguments.push_back("--initial-cluster-token=" + cluster_token(charter->cluster));
   voting_ = !folder_.learner();
+  learner_check_ = {};
   etcd_.emplace(std::move(arguments), std::vector<std::string>{"GOMAXPROCS=2"});  // More threads only spin.
   well_at_ = now();
   audit_at_ = now() + audit_interval;

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "daemon/controller/learner_check.hpp"
 #include "os/etcd.hpp"
 #include "os/etcd_folder.hpp"
 #include "os/process.hpp"
@@ -97,6 +98,7 @@ class EtcdMember {
   Instant well_at_;                     // When it was started, or last had a quorum.
   std::optional<Instant> stuck_since_;  // Since then it has had no quorum, and could have done something about it.
   int foundings_ = 0;                   // Since it last had a quorum.
+  LearnerCheck learner_check_;
   Instant audit_at_;
   unsigned audits_ = 0;
   uint64_t leader_id_ = 0;
