@@ -10,7 +10,7 @@ The signed set carries a *date* for everything that a request can name, and the 
 
 - **A date is a counter.** A backend's is its `changed_at`. Stamps, each address, each port, the deadline, the MTU and the last `apply` have a note each (`control/dates.cpp`), which older releases store and pass on like the settings' own.
 - **A backend has three parts:** its place in the set, its drain and its weight. A request dates those that it names or alters, and the end of a removal dates none. After a loss, a part that nobody has asked for since keeps its old date in a note (`control/parts.cpp`).
-- **An `apply` dates the place and weight of every backend,** even one that it leaves out and has never heard of. It dates a drain only where it gives a state or alters one.
+- **An `apply` dates the place and weight of every backend,** even one that it leaves out and has never heard of. It dates a drain only where it gives a state, or begins or ends one.
 - **A request that finds things as it asks is dated too,** once after each loss or power cut, since every disk and balancer may be equally old.
 - **An epoch that follows a loss skips a million counters,** so its dates are above all that the lost store gave out.
 - **A store that began from too little moves its own dates.** One that was founded afresh counts from 1. What it has been asked since its last loss is later than anything that it has not seen, so those dates are moved above the other side's, in their order (`control/footing.cpp`). A founding leaves a random number in the set, so the old fleet's set never passes for the store's own future.
@@ -38,7 +38,7 @@ The founding takes an id, and so does each dated setting: six, and up to 64 for 
 - **Parts have 2,048 notes at most,** and none in a full set. A `drain` or `weight` takes two, so when over 1,000 backends get one between a loss and the restore, the rest have one date for all their parts.
 - **An `apply` that brings a backend in makes it active,** which counts as a request. So it ends the drain of a backend that the recovered set had never had.
 - **Two lost histories that never heard of each other** are ordered by their counters, which may be wrong. That takes a second loss of the store, after a founding or a recovery that had missed the last epoch, or after a recovery under 0.4.0, which skips no counters. Only a clock could order them.
-- **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has. A founding's note settles that, but for a founding by an older release.
+- **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has, or has given one of its counters to another request. A founding's note settles that, but for a founding by an older release.
 - **A union that does not fit** in the set, or has over 16 ports, refuses a restore. From a balancer, the rest is left out and the log says so.
 
 ## The evidence

@@ -81,6 +81,11 @@ uint64_t last_in_common(const Ledger& ledger, const Record& backup) {
   return counter;
 }
 
+bool shares_a_request(const Ledger& ledger, const Record& backup) {
+  return std::ranges::any_of(
+      backup.log, [&](const LogEntry& entry) { return !footing_in(entry) && ledger.find(entry.request) != nullptr; });
+}
+
 // The signed set does not say which members have crashed, so that is kept from `known` where it still fits.
 Roster roster_from(const BackendSet& set, const Roster& known) {
   Roster roster{set};
@@ -173,9 +178,20 @@ bool Batch::is_stranger(const Record& backup) const {
   }
   return !ours.empty() && std::ranges::none_of(backup.entries, [&](const auto& entry) {
     return ours.contains(entry.backend.address);
-  }) && std::ranges::none_of(backup.log, [&](const auto& entry) {
-    return !footing_in(entry) && ledger_.find(entry.request);
-  });
+  }) && !shares_a_request(ledger_, backup);
+}
+
+// Whether the backup is another founding's, and all that the store has was asked of it since its own. No doubt about
+// its disks alters that.
+bool Batch::is_from_before_founding(const Record& backup, const BackendSet& theirs) const {
+  const Digest own_epoch = content_of({.op = Op::restore, .force = true});
+  const auto has_merged = [&](const LogEntry& entry) {
+    return entry.op == Op::restore && entry.effect.ruling == Ruling::done &&
+           (entry.content != own_epoch || is_adoption(entry));
+  };
+  return lacks_founding(roster_.set, theirs) && ledger_.log().size() < Ledger::max_log &&
+         std::ranges::none_of(ledger_.log(), has_merged) && std::ranges::none_of(log_, has_merged) &&
+         !shares_a_request(ledger_, backup);
 }
 
 Effect Batch::edit(const Change& change) {
@@ -187,9 +203,9 @@ Effect Batch::edit(const Change& change) {
 }
 
 // The newer set of the two gives the ids, since connections carry those.
-void Batch::Restoring::take(const History& theirs, Source from, uint64_t seen_by_them) {
+void Batch::Restoring::take(const History& theirs, Source from, uint64_t seen_by_them, bool before_founding) {
   const bool is_newer = age_of(theirs.roster.set) > age_of(ours.roster.set);
-  const std::optional<uint64_t> own = later_since(footing, ours, theirs, from);
+  const std::optional<uint64_t> own = before_founding ? 1 : later_since(footing, ours, theirs, from);
   const uint64_t since = own ? std::max(*own, seen_by_them + 1) : UINT64_MAX;
   const bool they_seeded_first = seeded_at(ours.roster.set) >= since;
   // Two foundings can give an epoch the same number, and the logs of both must not pass for one.
@@ -241,7 +257,11 @@ Effect Batch::restore(const Change& change) {
   if (backup != nullptr) {
     Roster theirs;
     replay(*backup, theirs);
-    work.take(history_of(std::move(theirs), backup->log), Source::backup, last_in_common(ledger_, *backup));
+    const bool is_before = work.source == Source::store && is_from_before_founding(*backup, theirs.set);
+    const History saved = history_of(std::move(theirs), backup->log);
+    const uint64_t logged = last_in_common(ledger_, *backup);
+    const uint64_t seen = logged != 0 || is_before ? logged : shared_before_doubt(work.footing, work.ours, saved);
+    work.take(saved, Source::backup, seen, is_before);
     if (!work.left_out.empty()) {
       return {Ruling::conflict,
               fmt::format("data: with the backup's changes there is no room for {}; remove some first", work.left_out)};

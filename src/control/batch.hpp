@@ -41,13 +41,14 @@ class Batch {
     std::string left_out;
 
     // `seen_by_them` is the counter of the store's last request that `theirs` is known to have had.
-    void take(const History& theirs, Source from, uint64_t seen_by_them);
+    void take(const History& theirs, Source from, uint64_t seen_by_them, bool before_founding = false);
     void put_last(uint64_t since, uint64_t first);
   };
 
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
   [[nodiscard]] bool would_succeed(const Change& change) const;
   [[nodiscard]] bool is_stranger(const Record& backup) const;
+  [[nodiscard]] bool is_from_before_founding(const Record& backup, const BackendSet& theirs) const;
   Effect edit(const Change& change);
   Effect restore(const Change& change);
   void recover_log(const Record& backup);

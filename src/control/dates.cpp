@@ -116,7 +116,9 @@ bool asks_for(Part part, Op op, const Target* target, const Backend& old, const 
   if (part == Part::weight)
     return op == Op::apply || (target != nullptr && target->weight) || (op == Op::add && !old.is_member());
   if (part == Part::place) return op != Op::drain && op != Op::weight;
-  return op == Op::apply ? old.state != now.state || (target != nullptr && target->state) : op != Op::weight;
+  if (op != Op::apply) return op != Op::weight;
+  const bool only_stays = old.state == BackendState::leaving && now.state == BackendState::draining;
+  return (old.state != now.state && !only_stays) || (target != nullptr && target->state);
 }
 
 void date_backends(Roster& roster, const BackendSet& before, const Change& change, uint64_t fresh_since,

@@ -27,12 +27,15 @@ bool never_had(const History& ours, const History& other, const Backend& entry) 
   return same_id.changed_at <= entry.changed_at && same_id != entry;
 }
 
-// Whether `theirs` lacks something that was asked for in the epoch that `opened` began.
-bool missed_epoch(const History& ours, const History& theirs, uint64_t opened, StoreLoss loss) {
+// The counter after the store's last in the epoch that `opened` is of.
+uint64_t end_of_epoch(const History& ours, uint64_t opened, StoreLoss loss) {
   // The last record of a lone disk may never have been committed.
-  const uint64_t end =
-      std::min(opened + counters_missed, ours.roster.set.counter + (loss == StoreLoss::likely ? 0 : 1));
-  const auto within = [&](uint64_t date) { return date >= opened && date < end; };
+  return std::min(opened + counters_missed, ours.roster.set.counter + (loss == StoreLoss::likely ? 0 : 1));
+}
+
+// Whether `theirs` lacks something that `ours` dates from `first` to before `end`.
+bool lacks_any(const History& ours, const History& theirs, uint64_t first, uint64_t end) {
+  const auto within = [&](uint64_t date) { return date >= first && date < end; };
   const auto lacks_entry = [&](const Backend& entry) {
     return within(entry.changed_at) && never_had(ours, theirs, entry);
   };
@@ -42,7 +45,39 @@ bool missed_epoch(const History& ours, const History& theirs, uint64_t opened, S
   return std::ranges::any_of(ours.roster.set.backends, lacks_entry) || std::ranges::any_of(ours.dates, lacks_setting);
 }
 
+// Whether `theirs` lacks something that was asked for in the epoch that `opened` began.
+bool missed_epoch(const History& ours, const History& theirs, uint64_t opened, StoreLoss loss) {
+  return lacks_any(ours, theirs, opened, end_of_epoch(ours, opened, loss));
+}
+
+// Whether `theirs` has given one of the store's counters since its last doubt to another request.
+bool parted_at_doubt(const Footing& footing, const History& ours, const History& theirs) {
+  if (footing.heard_since <= footing.own_since || theirs.roster.set.epoch != ours.roster.set.epoch) return false;
+  const uint64_t end = end_of_epoch(ours, footing.heard_since, footing.loss);
+  const std::vector<Backend>& known = ours.roster.set.backends;
+  return std::ranges::any_of(theirs.roster.set.backends, [&](const Backend& entry) {
+    if (entry.changed_at < footing.heard_since || entry.changed_at >= end) return false;
+    const size_t index = index_of(entry.id);
+    return index >= known.size() || (known[index].changed_at <= entry.changed_at && known[index] != entry);
+  });
+}
+
 }  // namespace
+
+bool lacks_founding(const BackendSet& ours, const BackendSet& theirs) {
+  const auto note = std::ranges::find_if(ours.backends, is_founding_note);
+  return note != ours.backends.end() && std::ranges::count(theirs.backends, *note) == 0;
+}
+
+uint64_t shared_before_doubt(const Footing& footing, const History& ours, const History& theirs) {
+  if (footing.heard_since <= footing.own_since) return 0;
+  const BackendSet& set = ours.roster.set;
+  const bool same_founding =
+      std::ranges::any_of(set.backends, is_founding_note) && !lacks_founding(set, theirs.roster.set);
+  const bool is_shared =
+      (footing.own_since == 1 && same_founding) || !lacks_any(ours, theirs, footing.own_since, footing.heard_since);
+  return is_shared ? footing.heard_since - 1 : 0;
+}
 
 void mark_founding(Roster& roster, uint64_t token) {
   const BackendId id = backend_id(roster.set.backends.size());
@@ -60,6 +95,7 @@ std::optional<uint64_t> later_since(const Footing& footing, const History& ours,
     return whole ? std::min(footing.blind_since, footing.own_since) : footing.blind_since;
   if (whole && (blind || source == Source::backup || missed_epoch(ours, theirs, footing.own_since, footing.loss)))
     return footing.own_since;
+  if (parted_at_doubt(footing, ours, theirs)) return footing.heard_since;
   return std::nullopt;
 }
 

@@ -40,6 +40,11 @@ struct Footing {
 // A fleet that is founded again and given the same requests would look like the old fleet's past. So a founding leaves
 // a note with a random `token`, which the old fleet's sets lack.
 void mark_founding(Roster& roster, uint64_t token);
+[[nodiscard]] bool lacks_founding(const BackendSet& ours, const BackendSet& theirs);
+
+// For a backup whose log does not reach back to the store's. If it has come from the store as that was at its last
+// doubt, the counter of that time, and otherwise 0.
+[[nodiscard]] uint64_t shared_before_doubt(const Footing& footing, const History& ours, const History& theirs);
 
 // The date from which the store's requests are known to be later than all of `theirs`, if there is one.
 [[nodiscard]] std::optional<uint64_t> later_since(const Footing& footing, const History& ours, const History& theirs,

@@ -29,6 +29,11 @@ uint64_t forgotten_before(const BackendSet& set) {
   return oldest;
 }
 
+// Only `drain` names a backend's drain and not its place. So this shows one even after the end of a removal.
+bool drained_last(const History& history, Ipv4 address) {
+  return date_of(history.dates, {address, Part::drain}) > date_of(history.dates, {address, Part::place});
+}
+
 bool lists(const std::vector<uint16_t>& ports, uint16_t port) { return std::ranges::count(ports, port) > 0; }
 
 class Merger {
@@ -102,6 +107,7 @@ class Merger {
   // Each part comes from the side that was asked for it last.
   void take(Backend& entry, const Backend& theirs) {
     const Backend ours = entry;
+    const History& last_drainer = other_wins({ours.address, Part::drain}) ? other_ : base_;
     const auto last_asked = [&](Part part) {
       if (!other_wins({ours.address, part})) return ours;
       take_date({ours.address, part});
@@ -119,6 +125,11 @@ class Merger {
 
     const bool leaves = placed.state == BackendState::leaving;
     const uint64_t drain = !drained.is_member() || (leaves && drained.drain == 0) ? placed.drain : drained.drain;
+    if (drain == 0 && !drained.is_member() && drained_last(last_drainer, ours.address)) {
+      entry.state = BackendState::draining;
+      if (entry.drain == 0) entry.drain = new_drain(0, base_);
+      return;
+    }
     entry.state = drain == 0 ? BackendState::active : BackendState::draining;
     if (leaves) entry.state = BackendState::leaving;
     // Under an old name a drain could end early, since nodes remember when that began.

@@ -21,6 +21,7 @@ const ServiceSettings first_settings{.ipv4 = *parse_address("192.0.2.10"), .port
 struct Asked {
   int time = 0;
   std::optional<uint64_t> value;
+  bool drains = false;  // If the backend is leaving, this request asked for its drain.
 };
 using Model = std::map<Subject, Asked>;
 
@@ -82,6 +83,14 @@ class World {
     commit(nullptr, false, [](Batch& batch) { batch.end_doubt(); });
     story_ += fmt::format("old disks {}.{}\n", set().epoch, set().counter);
   }
+
+  // The controllers reboot on their own disks, and a balancer stays silent.
+  void reboot() { ledger_.append(recovered(encode(ledger_.whole()), StoreLoss::possible)); }
+  // As if many requests, or a recovery from a balancer, had come before each backup.
+  void forget_logs() {
+    for (Copy& copy : copies_) copy.record.log.clear();
+  }
+  void restore_last_copy() { take(copies_.back(), false); }
 
   void repeat_requests(uint32_t seed) { random_.seed(seed); }
   void meet_last_copy() { take(copies_.back(), copies_.back().record.counter > set().counter); }
@@ -217,7 +226,19 @@ class World {
     if (edit.ipv6) named.insert(subject::ipv6);
     if (edit.mtu) named.insert({subject::mtu, subject::port(edit.add_ports.at(0))});
     if (edit.drain_deadline_s) named.insert({subject::drain_deadline, subject::port(edit.remove_ports.at(0))});
-    for (const Subject one : named) model_[one] = {time_, value_in(set(), one)};
+    for (const Subject one : named) {
+      Asked& asked = model_[one];
+      const Backend* old = before.find(one.address);
+      const bool is_drain = subject::is_backend(one) && one.part == Part::drain;
+      const bool was_leaving = is_drain && old != nullptr && old->state == leaving;
+      const auto target = std::ranges::find(change.targets, one.address, &Target::address);
+      if (was_leaving && change.op == Op::apply && target != change.targets.end() && !target->state) {
+        asked.value = asked.drains ? std::optional(1) : std::nullopt;  // It goes on with the drain that it had.
+        continue;
+      }
+      const bool drains = is_drain && (change.op != Op::apply || !was_leaving);
+      asked = {time_, is_drain && change.op == Op::drain ? 1 : value_in(set(), one), drains};
+    }
   }
 
   void take(const Copy& copy, bool from_balancer) {
@@ -251,7 +272,7 @@ class World {
 
   void cut_power() {
     if (foundings_ > 1) return;
-    ledger_.append(recovered(encode(ledger_.whole()), StoreLoss::possible));
+    reboot();
     story_ += "power cut\n";
     if (ledger_.footing().loss == StoreLoss::likely || draw(2) == 0) return;
     commit(nullptr, false, [](Batch& batch) { batch.end_doubt(); });
@@ -302,6 +323,25 @@ TEST(Merge, LastRequestWinsAfterAFoundingThatRepeatsTheFirst) {
   }
 }
 
+TEST(Merge, LastRequestWinsAfterAFoundingAndAPowerCut) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    World world(seed);
+    for (int step = 0; step < 30; ++step) {
+      world.ask();
+      if (step % 4 == 1) world.back_up();
+    }
+    world.found(seed % 2 == 0);
+    for (uint32_t step = 0; step < seed % 29; ++step) world.ask();
+    world.reboot();
+    for (uint32_t step = 0; step < seed % 3; ++step) world.ask();
+    world.restore_last_copy();
+    for (int step = 0; step < 20; ++step) {
+      ASSERT_TRUE(world.holds()) << "seed " << seed;
+      world.step();
+    }
+  }
+}
+
 TEST(Merge, LastRequestWinsAfterALossThatNothingShows) {
   for (uint32_t seed = 0; seed < 1000; ++seed) {
     World world(seed);
@@ -314,6 +354,21 @@ TEST(Merge, LastRequestWinsAfterALossThatNothingShows) {
       world.step();
       ASSERT_TRUE(world.holds()) << "seed " << seed;
     }
+  }
+}
+
+TEST(Merge, LastRequestWinsWhenOldDisksMeetABackupWithNoLogInCommon) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    World world(seed);
+    for (int step = 0; step < 30; ++step) {
+      world.ask();
+      if (step % 4 == 1) world.back_up();
+    }
+    world.boot_from_old_disks();
+    world.forget_logs();
+    for (uint32_t step = 0; step < seed % 5; ++step) world.ask();
+    world.restore_last_copy();
+    ASSERT_TRUE(world.holds()) << "seed " << seed;
   }
 }
 

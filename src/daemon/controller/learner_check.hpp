@@ -1,6 +1,7 @@
-// A release before 0.5.0 recovers from the last disk with etcd's --force-new-cluster, which cuts the end off the log and
-// leaves its effect in the database. Whoever replays that log lacks records, and fails every later compare-and-swap. So
-// the first to join a lone voter puts the missing records into the log, where those that join later find them too.
+// A release before 0.5.0 recovers from the last disk with etcd's --force-new-cluster, which cuts the end off the log
+// and leaves its effect in the database. Whoever replays that log lacks records, and fails every later
+// compare-and-swap. So the first to join a lone voter puts the missing records into the log, where those that join
+// later find them too.
 #pragma once
 
 #include "os/etcd.hpp"

@@ -7,10 +7,8 @@ from contextlib import closing
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane
 
-pytestmark = known_issue("Recovery")
 NODES = (0, 1, 2, "balancer0")
 CLIENTS = 40
 

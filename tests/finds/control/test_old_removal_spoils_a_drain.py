@@ -2,10 +2,7 @@
 `undrain` that called it off. What is asked of that backend before the restore is then merged wrongly."""
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 def call_off_a_removal_and_lose_that(plane, deadline_s):

@@ -6,10 +6,7 @@ import time
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES

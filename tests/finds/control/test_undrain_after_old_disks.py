@@ -4,10 +4,7 @@
 import signal
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 def start_balancer(plane, index):
