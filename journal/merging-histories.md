@@ -14,7 +14,7 @@ The signed set carries a *date* for everything that a request can name, and the 
 - **A request that finds things as it asks is dated too,** once after each loss or power cut, since every disk and balancer may be equally old.
 - **An epoch that follows a loss skips a million counters,** so its dates are above all that the lost store gave out.
 - **A store that began from too little moves its own dates.** One that was founded afresh counts from 1. What it has been asked since its last loss is later than anything that it has not seen, so those dates are moved above the other side's, in their order (`control/footing.cpp`). A founding leaves a random number in the set, so the old fleet's set never passes for the store's own future.
-- **The newer set gives the ids,** and its members are drained, never dropped. The guard on unequal weights does not apply: the next `add` or `weight` reports it.
+- **The newer set gives the ids,** and its members are drained, never dropped. Phones carry ids, so the other's backends [keep theirs where they can](bugs/merge_changes_an_id.md). The guard on unequal weights does not apply: the next `add` or `weight` reports it.
 
 What 0.4.0 changed is dated by the `changed_at` of the notes that spell it. For stamps the log gives the date, or else the last change of any setting.
 
@@ -35,7 +35,7 @@ The founding takes an id, and so does each dated setting: six, and up to 64 for 
 
 ## What is left
 
-- **Parts have 2,048 notes at most,** and none in a full set. A `drain` or `weight` takes two, so when over 1,000 backends get one between a loss and the restore, the rest have one date for all their parts.
+- **Parts have 4,096 notes at most,** and none in a full set. A `drain` or `weight` takes two, so when over 2,000 backends get one between a loss and the restore, the rest have one date for all their parts.
 - **An `apply` that brings a backend in makes it active,** which counts as a request. So it ends the drain of a backend that the recovered set had never had.
 - **Two lost histories that never heard of each other** are ordered by their counters, which may be wrong. That takes a second loss of the store, after a founding or a recovery that had missed the last epoch, or after a recovery under 0.4.0, which skips no counters. Only a clock could order them.
 - **A store that may be old cannot always tell its own future from another history.** It takes the other for its future unless that lacks something which the store has, or has given one of its counters to another request. A founding's note settles that, but for a founding by an older release.

@@ -261,7 +261,9 @@ Effect Batch::restore(const Change& change) {
     const History saved = history_of(std::move(theirs), backup->log);
     const uint64_t logged = last_in_common(ledger_, *backup);
     const uint64_t seen = logged != 0 || is_before ? logged : shared_before_doubt(work.footing, work.ours, saved);
+    const BackendSet in_use = work.ours.roster.set;
     work.take(saved, Source::backup, seen, is_before);
+    if (!blind_) keep_ids(work.ours.roster, in_use);  // No balancer has the backup's.
     if (!work.left_out.empty()) {
       return {Ruling::conflict,
               fmt::format("data: with the backup's changes there is no room for {}; remove some first", work.left_out)};

@@ -11,7 +11,7 @@ namespace hover {
 struct FleetWitness {
   SharedSet set;         // The newest at hand, or null.
   Version newest;        // The newest that a live node reports.
-  bool forked = false;   // A node holds other content under the number of `set`.
+  bool forked = false;   // A node holds other content under the number of `set`, or a gate under an earlier one.
   bool settled = false;  // The balancers have had time to report since this controller started.
   size_t silent = 0;     // Balancers that are listed and not up.
 };

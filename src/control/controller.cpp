@@ -302,6 +302,7 @@ FleetWitness Controller::witness(Instant now) const {
   const Version mine = exchange_.version();
   FleetWitness fleet{.set = set(), .newest = mine, .settled = settled(now)};
   fleet.silent = balancers_.down(now).size();
+  fleet.forked = gates_.is_forked();
   for (const NodeWatch* nodes : {&balancers_, &controllers_}) {
     for (const auto& [address, theirs] : nodes->up(now)) {
       fleet.newest = std::max(fleet.newest, theirs);

@@ -15,6 +15,7 @@ constexpr Duration shortest_round = 250ms;
 constexpr Duration shortest_turn = 200us;  // So a round of 10,000 gates takes two seconds.
 constexpr Duration hurried_turn = 50us;    // So a drain of 10,000 is confirmed, by two polls each, in a second.
 constexpr Duration longest_catch_up = 50ms;
+constexpr size_t versions_remembered = 16'384;
 constexpr uint32_t silent_after_turns = 3;
 constexpr Duration closing_time = 15s;  // For a live gate to close what is left at the deadline.
 // A draining gate does not try its server, and balancers do not poll a stranger. Each finds a fault in 2 s once it
@@ -80,6 +81,7 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
   // A version that this controller never saw may have held any drain.
   const bool skipped = !set_ || set->set.counter != set_->set.counter + 1;
   if (!set_) surveyed_at_ = now + first_survey_time;
+  note_version(set->version);
   set_ = std::move(set);
   const std::vector<Backend>& backends = set_->set.backends;
   if (backends.size() < gates_.size()) {
@@ -104,6 +106,15 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
     judge(gate, now);
   }
   apply_recollection();
+}
+
+void GateWatch::note_version(const Version& version) {
+  if (set_ && set_->version.epoch != version.epoch) {
+    contents_.clear();
+    is_forked_ = false;
+  }
+  contents_[version.counter] = version.content;
+  if (contents_.size() > versions_remembered) contents_.erase(contents_.begin());
 }
 
 // A backend that returns is still expected to serve the ports that it did.
@@ -164,7 +175,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
     gate->crashed = true;
     crashed_[from] = {from};
   }
-  check_history(*gate, answer.status.applied, now);
+  check_history(*gate, answer, now);
   gate->status = answer.status;
   gate->status_at = now;
   gate->answered = answer.serial;
@@ -194,7 +205,13 @@ ServedDoors GateWatch::take_door_news(Ipv4 address, Instant now) {
 
 // After a loss of the store a gate may hold a set from a history that was given up, and it follows none that looks
 // older. So one that stays behind or ahead is asked for its set. It gives only a newer one, which is then merged.
-void GateWatch::check_history(const Gate& gate, uint64_t applied, Instant now) {
+// One whose counter the store has passed is known by its content, and follows the next epoch.
+void GateWatch::check_history(const Gate& gate, const PollAnswer& answer, Instant now) {
+  const auto known =
+      answer.version.epoch == set_->version.epoch ? contents_.find(answer.version.counter) : contents_.end();
+  if (known != contents_.end() && known->second != answer.version.content) is_forked_ = true;
+
+  const uint64_t applied = answer.status.applied;
   const bool fits = applied >= poll_for(*set_, gate.backend).concerns && applied <= set_->set.counter;
   if (fits || !gate.status || gate.status->applied != applied || now < ask_for_set_at_) return;
   ask_for_set_at_ = now + ask_for_set_interval;

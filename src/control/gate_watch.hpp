@@ -64,6 +64,8 @@ class GateWatch {
   [[nodiscard]] size_t members() const { return members_; }
   [[nodiscard]] bool hears_none() const;
   [[nodiscard]] HealthSurvey survey() const;
+  // Whether a gate holds other content under a version of this epoch that the controller has had.
+  [[nodiscard]] bool is_forked() const { return is_forked_; }
   // The earliest counter at which an id was abandoned that phones may still carry.
   [[nodiscard]] uint64_t resting_from(Instant now) const;
 
@@ -97,7 +99,8 @@ class GateWatch {
   [[nodiscard]] const Gate* find(Ipv4 address) const;
   void start_over(size_t index, Ipv4 address);
   void apply_recollection();
-  void check_history(const Gate& gate, uint64_t applied, Instant now);
+  void note_version(const Version& version);
+  void check_history(const Gate& gate, const PollAnswer& answer, Instant now);
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
@@ -113,6 +116,8 @@ class GateWatch {
   bool reach_is_told_ = false;
   std::pair<std::vector<Recollection::Gate>, Instant> recalled_;
   SharedSet set_;
+  absl::btree_map<uint64_t, Digest> contents_;  // Of the latest versions of its epoch, by counter.
+  bool is_forked_ = false;
   Instant surveyed_at_;
   uint16_t members_ = 0;
   std::vector<Gate> gates_;  // By id.

@@ -47,8 +47,7 @@ class Merger {
     }
     if (other_wins(subject::stamps)) roster().set.settings.stamps = other_.roster.set.settings.stamps;
     merge_known_backends();
-    admit_others(true);
-    admit_others(false);
+    admit_others();
     merge_settings();
     merged_.altered = roster().set != base_.roster.set || has_new_dates();
     return std::move(merged_);
@@ -82,24 +81,49 @@ class Merger {
     }
   }
 
-  // Former members come too while there is room, since their dates keep older backups from bringing them back.
-  void admit_others(bool members) {
+  // Each keeps its id if it can, since its phones carry that. Former members come too while there is room, since their
+  // dates keep older backups from bringing them back.
+  void admit_others() {
     const Entries known = entries_of(base_.roster.set);
     const uint64_t forgotten = forgotten_before(base_.roster.set);
+    std::vector<Backend> displaced;
     for (const Backend& theirs : other_.roster.set.backends) {
-      if (is_note(theirs) || theirs.is_member() != members || known.contains(theirs.address)) continue;
+      if (is_note(theirs) || known.contains(theirs.address)) continue;
       if (!other_wins({theirs.address}) || date_of(other_.dates, {theirs.address}) < forgotten) continue;
-      if (!members && roster().set.backends.size() == max_backends) return;
+      if (vacate(theirs.id)) {
+        admit(theirs, theirs.id);
+      } else {
+        displaced.push_back(theirs);
+      }
+    }
+    std::ranges::stable_partition(displaced, &Backend::is_member);
+    for (const Backend& theirs : displaced) {
+      if (!theirs.is_member() && roster().set.backends.size() == max_backends) return;
       const std::vector<BackendId> ids = free_ids(roster().set, 1);
       if (ids.empty()) {
         merged_.left_out = fmt::format("the backend {}", theirs.address);
         return;
       }
-      Backend entry{ids.front(), theirs.address, theirs.weight, theirs.state};
-      if (theirs.drain != 0) entry.drain = new_drain(theirs.drain, other_);
-      for (const Part part : all_parts) take_date({entry.address, part});
-      put_entry(roster(), entry, other_.roster.crashed[index_of(theirs.id)]);
+      admit(theirs, ids.front());
     }
+  }
+
+  // A note gives way. Those of parts are written anew after a merge.
+  bool vacate(BackendId id) {
+    pad_to(roster(), id);
+    Backend holder = roster().set.backends[index_of(id)];
+    if (is_part_note(holder)) return true;
+    if (!is_note(holder) || roster().set.backends.size() == max_backends) return false;
+    holder.id = backend_id(roster().set.backends.size());
+    put_entry(roster(), holder, roster().crashed[index_of(id)]);
+    return true;
+  }
+
+  void admit(const Backend& theirs, BackendId id) {
+    Backend entry{id, theirs.address, theirs.weight, theirs.state};
+    if (theirs.drain != 0) entry.drain = new_drain(theirs.drain, other_);
+    for (const Part part : all_parts) take_date({entry.address, part});
+    put_entry(roster(), entry, other_.roster.crashed[index_of(theirs.id)]);
   }
 
   void take_date(Subject named) { merged_.history.dates[named] = date_of(other_.dates, named); }
@@ -196,6 +220,23 @@ class Merger {
 
 Merged merge(const History& base, const History& other, bool other_seeded_first, uint64_t counter) {
   return Merger(base, other, other_seeded_first, counter).run();
+}
+
+void keep_ids(Roster& merged, const BackendSet& in_use) {
+  Entries entries = entries_of(merged.set);
+  for (const Backend& member : in_use.backends) {
+    const auto found = entries.find(member.address);
+    if (!member.is_member() || found == entries.end() || found->second.id == member.id) continue;
+    pad_to(merged, member.id);
+    Backend moved = found->second;
+    Backend holder = merged.set.backends[index_of(member.id)];
+    const bool moved_crashed = merged.crashed[index_of(moved.id)];
+    const bool holder_crashed = merged.crashed[index_of(holder.id)];
+    std::swap(moved.id, holder.id);
+    put_entry(merged, moved, moved_crashed);
+    put_entry(merged, holder, holder_crashed);
+    if (!is_note(holder)) entries.at(holder.address) = holder;
+  }
 }
 
 }  // namespace hover

@@ -21,4 +21,7 @@ struct Merged {
 // never dropped, only drained, and drains that begin are named by `counter`.
 [[nodiscard]] Merged merge(const History& base, const History& other, bool other_seeded_first, uint64_t counter);
 
+// Gives the members of `in_use` the ids that they have there, by exchange. write_dates() must follow.
+void keep_ids(Roster& merged, const BackendSet& in_use);
+
 }  // namespace hover

@@ -23,6 +23,14 @@ bool is_part_note(const Backend& entry) {
   return is_note(entry) && (entry.address.value >> 16) - first_network < all_parts.size() && entry.weight == max_weight;
 }
 
+void pad_to(Roster& roster, BackendId id) {
+  while (roster.set.backends.size() <= index_of(id)) {
+    const BackendId next = backend_id(roster.set.backends.size());
+    put_entry(roster, {next, note_address(next, Part::place), max_weight, BackendState::removed, drain_has_deadline},
+              false);
+  }
+}
+
 PartNotes::PartNotes(const BackendSet& set, uint64_t spare_before) {
   for (const Backend& note : set.backends) {
     if (!is_part_note(note)) continue;

@@ -20,11 +20,13 @@ enum class Part : uint8_t {
 inline constexpr std::array all_parts = {Part::place, Part::drain, Part::weight};
 
 [[nodiscard]] bool is_part_note(const Backend& entry);
+// Fills the set with spent notes, which are soon used again, until it has `id`.
+void pad_to(Roster& roster, BackendId id);
 
 // The notes of one set.
 class PartNotes {
  public:
-  static constexpr size_t most = 2048;
+  static constexpr size_t most = 4096;  // Two each for 2,048 backends.
 
   // When there are too many, those that were written before `spare_before` give way, oldest first.
   explicit PartNotes(const BackendSet& set, uint64_t spare_before = 0);

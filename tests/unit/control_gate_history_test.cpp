@@ -54,7 +54,7 @@ class GateHistory : public testing::Test, public ControlRig {
     member_.handle(*received, now);
     const auto* poll = std::get_if<Poll>(&received->message);
     if (poll == nullptr) return;
-    PollAnswer answer{.serial = poll->serial};
+    PollAnswer answer{.serial = poll->serial, .version = member_.version()};
     answer.status.applied = member_.standing().version.counter;
     answer.status.drain = member_.drain_age(now);
     channel_.reply(*received, answer);

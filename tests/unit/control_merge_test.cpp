@@ -241,6 +241,13 @@ class World {
     }
   }
 
+  void expect_same_ids(const BackendSet& before) const {
+    for (const Backend& old : before.backends) {
+      const Backend* entry = old.is_member() ? set().find(old.address) : nullptr;
+      EXPECT_TRUE(entry == nullptr || entry->id == old.id) << story_;
+    }
+  }
+
   void take(const Copy& copy, bool from_balancer) {
     Roster roster;
     replay(copy.record, roster);
@@ -249,7 +256,10 @@ class World {
                         .backup = from_balancer ? nullptr : std::make_shared<Record>(copy.record),
                         .backup_is_ours = true,
                         .request_id = request_id()};
-    EXPECT_TRUE(commit(fleet, draw(2) == 0, [&](Batch& batch) { return batch.add(change); }));
+    const BackendSet before = set();
+    const bool blind = draw(2) == 0;
+    EXPECT_TRUE(commit(fleet, blind, [&](Batch& batch) { return batch.add(change); }));
+    if (!from_balancer && !blind) expect_same_ids(before);
     for (const auto& [named, asked] : copy.model) {
       if (asked.time > model_[named].time) model_[named] = asked;
     }
@@ -370,6 +380,24 @@ TEST(Merge, LastRequestWinsWhenOldDisksMeetABackupWithNoLogInCommon) {
     world.restore_last_copy();
     ASSERT_TRUE(world.holds()) << "seed " << seed;
   }
+}
+
+TEST(Merge, BackendThatComesBackKeepsItsIdUnlessAnotherHasIt) {
+  const auto history = [](std::initializer_list<uint32_t> addresses) {
+    Roster roster;
+    uint64_t counter = 0;
+    for (const uint32_t address : addresses) apply_change(roster, {.op = Op::add, .targets = {{{address}}}}, ++counter);
+    EXPECT_TRUE(put_settings(roster, first_settings));
+    return History{roster, dates_in(roster.set)};
+  };
+  History other = history({1, 3, 4});
+  apply_change(other.roster, {.op = Op::add, .targets = {{{5}}}}, 9);
+  other.dates = dates_in(other.roster.set);
+  const BackendSet merged = merge(history({1, 2}), other, false, 10).history.roster.set;
+  for (const uint32_t address : {1, 4, 5}) EXPECT_EQ(merged.find({address})->id, other.roster.set.find({address})->id);
+  EXPECT_EQ(index_of(merged.find({2})->id), 1);
+  EXPECT_TRUE(merged.find({3})->is_member());
+  EXPECT_EQ(settings_in(merged), first_settings);
 }
 
 TEST(Merge, DatesOfPartsTakeFewIdsAndKeepNoBackendOut) {

@@ -1,16 +1,13 @@
 """Every controller loses its disk, the store comes back from the balancer, and a backend is drained in that new epoch.
 Then it happens again, and the balancer boots from a disk from before, so the next epoch has the same number and no
-drain. Trigger: its counter passes the gate's before that is heard again. The set says active, and the gate goes on
+drain. Trigger: its counter passes the gate's before that is heard again. The set said active, and the gate went on
 refusing phones. In the control the gate is still ahead, so its set is merged."""
 
 import time
 
 from conftest import eventually
 from control_kit import LabPlane, balancers_hold_the_newest, patiently
-from known import known_issue
 from operator_kit import CASES
-
-pytestmark = known_issue("Recovery")
 
 
 def is_accepting(fleet):

@@ -3,10 +3,8 @@ phones hang, though the backend is up and active."""
 
 from conftest import eventually
 from control_kit import LabPlane, balancers_hold_the_newest
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones, served
 
-pytestmark = known_issue("Recovery")
 PHONES = 90
 
 
