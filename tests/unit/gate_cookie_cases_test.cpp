@@ -170,7 +170,9 @@ const std::vector<Case> cases = {
   EXPECT_EQ(phone.say(""), opened);
 }},
 {"ACookieIsNoGoodAfter35Minutes", [](Phone& phone, Bench& bench) {
-  backdate_answer(phone, bench, 35min);
+  // Any older, and it could be two periods old, which draws a reset.
+  static_assert(cookie_lifetime_ms * 1ms <= 35min);
+  backdate_answer(phone, bench, cookie_lifetime_ms * 1ms);
   EXPECT_EQ(phone.say(""), bounced);
 }},
 {"LosingTheCacheRefusesNoPhone", [](Phone& phone, Bench& bench) {
