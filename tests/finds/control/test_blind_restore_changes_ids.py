@@ -1,0 +1,42 @@
+"""B6, C1, K2. Every disk is lost. The fleet is founded again, gives its backends other ids and serves phones, and then
+the backup is restored. Trigger: a listed balancer is down. The backends get the backup's ids, and their phones hang."""
+
+from conftest import eventually
+from control_kit import LabPlane
+from known import known_issue
+from operator_kit import CASES, Fleet, Phones, served
+
+pytestmark = known_issue("Recovery")
+PHONES = 90
+
+
+@CASES
+def test_a_restore_spares_phones_while_a_balancer_is_down(lab, tmp_path, trigger):
+    fleet = Fleet(lab, tmp_path, backends=3, balancers=2)
+    addresses = [fleet.lab.address(f"backend:{index}") for index in range(3)]
+
+    def all_serve():
+        return all(fleet.backend(address)["serving"] for address in addresses)
+
+    with LabPlane(fleet.lab) as plane:
+        for weight in 2, 3, 2, 1:
+            plane.change("weight", addresses, weight=weight)
+        assert fleet.cli("backup", tmp_path / "backup").returncode == 0
+        for nodes in "control:all", "balancer:all", "backend:all":
+            fleet.lab.do("kill", nodes)
+        for nodes in "balancer:0" if trigger else "balancer:all", "backend:all":
+            fleet.lab.do("start", nodes, "disk=empty")
+        for node in (f"control:{index}" for index in range(3)):
+            fleet.lab.sh(node, f"rm -r {fleet.lab.dir}/disks/{node}/*")
+            fleet.run(node, "controller", "--bootstrap")
+        fleet.wait_for_controllers()
+
+        plane.change("add", addresses[-1:])
+        plane.change("add", addresses)
+        eventually(all_serve, 60)
+        phones = Phones(fleet.lab)
+        assert served(phones.dial(PHONES)) == PHONES
+        assert fleet.cli("restore", tmp_path / "backup").returncode == 0
+        eventually(all_serve, 60)
+        answers = phones.ask()
+        assert served(answers) == PHONES, f"BROKEN: the phones that were connected got {answers}"
