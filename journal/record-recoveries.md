@@ -56,3 +56,18 @@ They boot no old disks and have no phones, so they met neither [long_log_overrul
 | 218 | 6 | 245 | nothing |
 | 219 | 7 | 258 | nothing |
 | 220 | 6 | 312 | nothing |
+
+These are all the runs on 1db4766, which has the fixes of those two.
+
+| Seed | Losses | Acknowledged changes | What broke |
+| --- | --- | --- | --- |
+| 221 | 6 | 290 | nothing |
+| 222 | 6 | 269 | nothing |
+| 223 | 4 | 218 | nothing |
+| 224 | 5 | 263 | nothing |
+| 225 | 6 | 272 | nothing |
+| 226 | 6 | 230 | nothing |
+| 227 | 6 | 234 | nothing |
+| 228 | 6 | 274 | nothing |
+| 229 | 6 | 254 | nothing |
+| 230 | 6 | 296 | nothing |
