@@ -1,8 +1,8 @@
 # A drain that only its gate has is lost if the gate returns after the recovery
 
 - **Found by:** A model tester, on bd467ff.
-- **Promise:** B7, B11. [Guarantees](../../docs/guarantees.md#4-an-acknowledged-change-lasts-and-spreads-within-3-s) says that a change survives on a gate that returns.
+- **Promise:** B7, B11. [Guarantees](../../docs/guarantees.md#4-an-acknowledged-change-lasts-and-spreads-within-3-s) said that a change survives on a gate that returns.
 - **How it showed:** The controllers lost their disks, and the set returned from a balancer that had missed a drain. The gate had confirmed it, and its process was down for the recovery. It returned seconds later, with no request in between, and the backend stayed active.
-- **Cause:** By the code, an epoch opens once every listed balancer is heard, and gates are not waited for. The gate's set is then older than the store's, and only a newer one is merged (`Batch::restore`).
-- **Fix:** Open. Restoring a backup that has the drain brings it back.
+- **Cause:** an epoch opens once every listed balancer is heard, and gates are not waited for. The gate's set is then older than the store's, and only a newer one is merged (`Batch::restore`).
+- **Fix:** Open. Restoring a backup that has the drain brings it back. A controller cannot fetch the gate's set in time, since the gate replaces it at the first poll of any balancer, and to wait for every gate would let one dead backend hold up a recovery.
 - **Test:** `tests/finds/control/test_returning_gate_is_overruled.py`.

@@ -400,6 +400,25 @@ TEST(Merge, BackendThatComesBackKeepsItsIdUnlessAnotherHasIt) {
   EXPECT_EQ(settings_in(merged), first_settings);
 }
 
+TEST(Merge, DrainOf1800BackendsAfterALossOverrulesNoWeight) {
+  Roster before;
+  Change change;
+  for (uint32_t address = 1; address <= 1800; ++address) change.targets.push_back({{address}});
+  apply_change(before, change, 1);
+  Roster ours = before;
+  change.op = Op::drain;
+  apply_change(ours, change, counters_missed);
+  date_request(ours, before.set, change, counters_missed, counters_missed);
+  Roster lost = before;
+  change.op = Op::weight;
+  for (Target& target : change.targets) target.weight = 2;
+  apply_change(lost, change, 2);
+
+  const Merged merged = merge({ours, dates_in(ours.set)}, {lost, dates_in(lost.set)}, false, counters_missed + 1);
+  const auto has_both = [](const Backend& entry) { return entry.state == draining && entry.weight == 2; };
+  EXPECT_EQ(std::ranges::count_if(merged.history.roster.set.backends, has_both), 1800);
+}
+
 TEST(Merge, DatesOfPartsTakeFewIdsAndKeepNoBackendOut) {
   Roster roster;
   Change change;

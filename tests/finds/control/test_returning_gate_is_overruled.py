@@ -1,6 +1,6 @@
 """B7, B11. The controllers lose their disks, and the set returns from a balancer that missed a drain. The gate has it,
-and nobody asks for anything. Trigger: the gate is down until the recovery is over. Its drain is then dropped, though
-guarantees.md says that a change survives on a gate that returns. In the control the gate stays up."""
+and nobody asks for anything. Trigger: the gate is down until the recovery is over. Its drain is then dropped.
+In the control the gate stays up."""
 
 import time
 
