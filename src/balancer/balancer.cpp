@@ -75,6 +75,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
 
 void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   notice_pause(now);
+  if (poller_.take_knock(source, datagram)) return;
   const auto received = channel_.receive(source, datagram, port);
   if (!received) return;
   const Ipv4 from = received->from;

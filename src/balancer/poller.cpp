@@ -15,6 +15,9 @@ constexpr Duration longest_silence = missed_turns_until_silent * Rota::longest_s
 constexpr uint32_t ways_in_a_round = 3;
 constexpr uint32_t answers_until_ailments_lapse = 3;
 
+// One may be lost, and the next on its way.
+constexpr uint8_t knocks_until_programs_lapse = 3;
+
 // As shares of the turns in one second. Together with those they make twice the quiet rate.
 constexpr double spare_rate = 0.85;
 constexpr double spare_burst = 0.15;
@@ -110,6 +113,7 @@ void Poller::tick(Duration elapsed, Instant now) {
   calm_.resize(calm_miss_share * turns_per_second, std::max(calm_miss_share * turns_per_second, least_spare_burst));
   calm_.earn(elapsed);
   relayed_.earn(elapsed);
+  knocks_.earn(elapsed);
   rota_.advance(elapsed, gates_.size(), [&](BackendId id) {
     gates_[index_of(id)].has_turn = true;
     pending_[index_of(id)] = 1;
@@ -212,6 +216,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
     channel_.send(gate.address, request);
   }
   if (ways.relay) channel_.send(gate.address, request, ways.relay, peers_.port_for_polls(ways.relay, now));
+  if (gate.misses != 0 && gate.misses % ways_in_a_round == 0) knock(gate);
 
   const bool has_missed_turns = gate.misses >= missed_turns_until_silent && now - gate.asked_at >= longest_silence;
   gate.unreached = gate.unreached || gate.misses >= misses_until_silent || has_missed_turns;
@@ -234,6 +239,23 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   const Duration wait = gate.misses == 1 ? std::max(gate.patience, retry_interval) : retry_interval;
   plan_retry(id, now + (gate.unreached ? rota_.step() : wait));
   gate.rests_until = now + std::max(wait, rota_.step());
+}
+
+// A gate's programs outlive its process, but may never have heard of this balancer. A knock that cannot be paid for
+// counts as lost.
+void Poller::knock(Watched& gate) {
+  if (gate.knocks_in_hand != 0 && --gate.knocks_in_hand == 0) routes_stale_ = true;
+  if (knocks_.spend())
+    channel_.send(gate.address, Knock::between(tables_.key, tables_.self, gate.address), {}, data_port);
+}
+
+bool Poller::take_knock(Ipv4 source, ByteView datagram) {
+  if (datagram.size() < Knock::read_size || !Knock::is_in(datagram.data(), tables_.key, tables_.self, source))
+    return false;
+  const auto id = member_at(source);
+  if (!id || gates_[index_of(*id)].misses < ways_in_a_round) return true;
+  if (std::exchange(gates_[index_of(*id)].knocks_in_hand, knocks_until_programs_lapse) == 0) routes_stale_ = true;
+  return true;
 }
 
 void Poller::take(Ipv4 from, const Checkup& checkup) {
@@ -286,7 +308,7 @@ void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   Watched& gate = gates_[index_of(id)];
   regained_ += gate.unreached ? 1 : 0;
   gate.unreached = gate.probe_answered = false;
-  gate.misses = 0;
+  gate.misses = gate.knocks_in_hand = 0;
   const Backend& entry = set_->set.backends[index_of(id)];
   const bool about_to_accept = entry.state == BackendState::active && status.applied < entry.changed_at;
   const auto detoured = [&](Duration rest) {
@@ -432,7 +454,8 @@ void Poller::publish_routes() {
   routes_stale_ = false;
   for (size_t index = 0; index < gates_.size(); ++index) {
     const Watched& gate = gates_[index];
-    const Route route{gate.detour() ? gate.detour() : gate.address, gate.unreached, bool{gate.detour()}};
+    const Route route{gate.detour() ? gate.detour() : gate.address, gate.unreached, bool{gate.detour()},
+                      gate.unreached && gate.knocks_in_hand != 0};
     if (tables_.routes[index].get() != route.pack()) tables_.routes[index].set(route.pack());
   }
 }

@@ -29,6 +29,8 @@ class Poller {
   void take(const Received& message, const PollAnswer& answer, Instant now);
   void take(const Hints& news);
   void take_hello(const Received& message, Instant now);
+  // Returns false unless the datagram is a knock of this balancer's that has come back.
+  [[nodiscard]] bool take_knock(Ipv4 source, ByteView datagram);
   void tick(Duration elapsed, Instant now);
 
   [[nodiscard]] Hints take_hints() { return hearsay_.take_to_tell(); }
@@ -126,6 +128,7 @@ class Poller {
     bool bounces_offers = false;
     std::optional<uint32_t> first_data_poll;  // Its serial, until it or a later one is answered.
     bool probe_answered = false;              // Since those misses began.
+    uint8_t knocks_in_hand = 0;               // Its programs are taken to run until so many more have been sent.
 
     [[nodiscard]] Ipv4 detour() const { return unreached && relay_is_out ? Ipv4{} : via; }
     [[nodiscard]] Instant polled_at() const { return sent.at(serial % sent.size()).at; }
@@ -156,6 +159,7 @@ class Poller {
   void take_turn(BackendId id, Instant now);
   void retry(BackendId id, Instant now);
   void poll(BackendId id, Ways ways, Instant now);
+  void knock(Watched& gate);
   void note_reached(BackendId id, const GateStatus& status, Instant now);
   void note_status(BackendId id, const GateStatus& status, bool by_phones_way);
   void note_contact(BackendId id, Condition condition);
@@ -181,6 +185,7 @@ class Poller {
   SharedBudget spare_;
   Budget calm_;                   // Each missed poll draws on it.
   SharedBudget relayed_{10'000};  // Enough for 16 peers that are cut off from all the gates of Kestrel's fleet.
+  Budget knocks_{100};
   PollTally tally_;
   Version members_since_;
   uint64_t regained_ = 0;

@@ -31,6 +31,7 @@ struct Envelope {
 
 template <typename Body>
 inline constexpr uint8_t message_type = boost::mp11::mp_find<Message, Body>::value;
+static_assert(message_type<Knock> == Knock::type);
 
 // Kinds of datagram that a balancer queues apart, so that none waits behind another.
 enum class Lane : uint8_t {

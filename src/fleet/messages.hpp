@@ -10,6 +10,7 @@
 #include "fleet/time.hpp"
 #include "fleet/word.hpp"
 #include "packet/numbers.hpp"
+#include "packet/knock.hpp"
 
 namespace hover {
 
@@ -300,7 +301,7 @@ struct QuorumPath {
 using Message = std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer,
                              Explain, Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup,
                              NodeReport, FindPhone, PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses,
-                             BetterBalancers, Recall, Recalled, ServedDoors, Deaf, HasBfd>;
+                             BetterBalancers, Recall, Recalled, ServedDoors, Deaf, HasBfd, Knock>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

@@ -287,9 +287,20 @@ void Gate::trust(Ipv4 balancer, Instant now) {
   tables_.balancers.add(balancer);
 }
 
+// One that the programs trust for its knock may never be heard here.
+void Gate::note_knockers(Instant now) {
+  note_knockers_at_ = now + unlisted_trust;
+  tables_.balancers.for_each([&](Ipv4 balancer) {
+    const auto found = unlisted_.find(balancer);
+    if (found == unlisted_.end() ? !balancers_.contains(balancer) : found->second == Instant::max())
+      unlisted_[balancer] = now + unlisted_trust;
+  });
+}
+
 // A balancer that is not listed is trusted while it polls. Its silence counts only while others are heard.
 void Gate::forget_retired(Instant now) {
   if (now < caught_up_at_ || now >= lonely_at_) return;
+  if (now >= note_knockers_at_) note_knockers(now);
   for (auto& [balancer, until] : unlisted_) {
     if (now < until) continue;
     tables_.balancers.remove(balancer);

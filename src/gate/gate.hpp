@@ -93,6 +93,7 @@ class Gate {
   void call_every_balancer();
   void call_unmet(Instant now);
   void trust(Ipv4 balancer, Instant now);
+  void note_knockers(Instant now);
   void forget_retired(Instant now);
   [[nodiscard]] bool is_abreast() const;
   [[nodiscard]] bool takes_connections(Instant now) const;
@@ -114,6 +115,7 @@ class Gate {
   absl::btree_set<Ipv4> unmet_;              // Those that have not polled since `member_since_`.
   std::optional<Instant> member_since_;
   Instant call_unmet_at_;
+  Instant note_knockers_at_ = Instant::min();
   Instant caught_up_at_;
   Instant last_tick_;
   Instant examine_at_;

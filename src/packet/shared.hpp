@@ -36,9 +36,9 @@ class TrustedHosts {
     return false;
   }
 
-  void add(Ipv4 host) {
+  HOVER_INLINE void add(Ipv4 host) {
     for (auto& cell : rows_[row_of(host)]) {
-      if (cell.get() == 0) cell.set(host.value);
+      if (cell.get() == 0 && cell.replace(0, host.value)) return;
       if (cell.get() == host.value) return;
     }
   }

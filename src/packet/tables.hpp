@@ -17,12 +17,13 @@ struct alignas(8) Route {
   Ipv4 next_hop;  // The gate, or the peer that relays to it. None if the id is not a member's.
   bool silent = false;
   bool detour = false;
+  bool programs_run = false;  // Though it is silent.
 
   [[nodiscard]] HOVER_INLINE uint64_t pack() const {
-    return next_hop.value | uint64_t{silent} << 32 | uint64_t{detour} << 33;
+    return next_hop.value | uint64_t{silent} << 32 | uint64_t{detour} << 33 | uint64_t{programs_run} << 34;
   }
   HOVER_INLINE static Route unpack(uint64_t word) {
-    return {{static_cast<uint32_t>(word)}, (word >> 32 & 1) != 0, (word >> 33 & 1) != 0};
+    return {{static_cast<uint32_t>(word)}, (word >> 32 & 1) != 0, (word >> 33 & 1) != 0, (word >> 34 & 1) != 0};
   }
 };
 

@@ -1,5 +1,7 @@
 #include "simulation/gated_host.hpp"
 
+#include "packet/knock.hpp"
+
 namespace hover::sim {
 
 using Act = hover::Action;
@@ -30,6 +32,15 @@ void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
   world_.time.after(5us, [host = weak_from_this(), source, copy = std::move(admission.copy)] {
     if (const auto up = host.lock()) up->receive(source, copy);
   });
+}
+
+bool GatedHost::answer_knock(Ipv4 source, const Bytes& datagram) {
+  GateTables& tables = *gate_.tables;
+  if (datagram.size() < Knock::read_size || !Knock::is_in(datagram.data(), tables.key, source, tables.self))
+    return false;
+  tables.balancers.add(source);
+  world_.network.send(address_, source, Port::control, datagram);
+  return true;
 }
 
 // The server took the trial's first phones itself, as one does before a gate is put under it.

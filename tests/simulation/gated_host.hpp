@@ -13,6 +13,8 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
 
   // A datagram for the data port.
   void receive(Ipv4 source, const Bytes& datagram);
+  // Returns false if the control message is for the process.
+  [[nodiscard]] bool answer_knock(Ipv4 source, const Bytes& datagram);
 
   [[nodiscard]] GateView tables() const { return gate_; }
   [[nodiscard]] ServerKernel& kernel() { return kernel_; }

@@ -137,6 +137,21 @@ TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstForAFewSeconds) {
   EXPECT_NE(send(syn).next_hop, first);
 }
 
+TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstToASilentGateOnlyIfItsProgramsRun) {
+  const Segment syn = segment(0, tcp::syn);
+  const size_t first = tables_choice(syn);
+  for (const bool programs_run : {true, false}) {
+    ASSERT_EQ(send(syn).next_hop, gate_at(first));
+    gates[first].up = false;
+    gates[first].answers_knocks = programs_run;
+    run_for(2s);
+    ASSERT_EQ(load().silent_backends, 1);
+    EXPECT_EQ(send(syn).next_hop == gate_at(first), programs_run);
+    gates[first].up = true;
+    run_for(5s);
+  }
+}
+
 // The first copy came by another balancer.
 TEST_F(ReusedPort, AfterAChangeASynIsOfferedToTheGateThatWouldHaveAnsweredItsFirstCopy) {
   const size_t first = tables_choice(segment(0));

@@ -28,7 +28,8 @@ class BalancerRig {
     std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
     bool up = true;
     bool bounces = false;
-    bool is_old = false;  // It sends no checkups or outlines, and takes no messages on its data port.
+    bool answers_knocks = false;  // Even if it is not up.
+    bool is_old = false;          // It sends no checkups or outlines, and takes no messages on its data port.
     uint16_t blocked_port = 0;
     Duration data_port_delay{};
     std::vector<Ailment> ailments;
@@ -183,6 +184,8 @@ class BalancerRig {
       if (!takes) continue;
       const size_t gate = datagram.to.value - gate_at(0).value;
       if (datagram.port == data_port && gate < gates.size()) *takes += gates[gate].data_port_delay;
+      if (gate < gates.size() && gates[gate].answers_knocks && datagram.bytes.at(1) == Knock::type)
+        flights_.emplace(now + *takes, std::pair(datagram.to, Datagram{from, datagram.bytes}));
       flights_.emplace(now + *takes, std::pair(from, std::move(datagram)));
     }
   }

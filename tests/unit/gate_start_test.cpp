@@ -39,6 +39,20 @@ TEST(GateStart, AGateThatComesBackIsPolledAtOnceByABalancerThatHadGivenItUp) {
   }
 }
 
+TEST(GateStart, ABalancerThatOnlyKnockedIsForgotten) {
+  constexpr Ipv4 knocker{77};
+  SmallFleet fleet(1, 1);
+  TrustedHosts& trusted = fleet.backends[0].host.view().tables->balancers;
+  for (int twice = 0; twice < 2; ++twice) {
+    trusted.add(knocker);
+    fleet.run_for(50s);
+    EXPECT_TRUE(trusted.contains(knocker));
+    fleet.run_for(75s);
+    EXPECT_FALSE(trusted.contains(knocker));
+    EXPECT_TRUE(trusted.contains(SmallFleet::balancer_address(0)));
+  }
+}
+
 TEST(GateStart, ADrainIsObeyedAtOnceAndConfirmedOnlyWhenItIsOnDisk) {
   SmallFleet fleet(1, 2);
   fleet.backends[0].machine->set_storing(true);

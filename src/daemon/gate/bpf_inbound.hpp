@@ -3,6 +3,7 @@
 #pragma once
 
 #include "daemon/gate/bpf_action.hpp"
+#include "packet/knock.hpp"
 
 namespace hover {
 
@@ -59,6 +60,27 @@ struct ByStep {
   HOVER_INLINE void refuse() const { judge_stranger(buffer, work); }
 };
 
+// For a control message. Swapping the addresses and the ports leaves both checksums as they are.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
+  struct Ends {
+    uint32_t from, to;
+    uint16_t from_port, to_port;
+  } ends;
+  alignas(8) uint8_t datagram[Knock::read_size];
+  GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !read_bytes(buffer, ethernet_size + 12, &ends, sizeof ends) ||
+      !read_bytes(buffer, datagram_at, datagram, sizeof datagram)) {
+    return not_ours;
+  }
+  const Ipv4 balancer{__builtin_bswap32(ends.from)};
+  if (!Knock::is_in(datagram, tables->key, balancer, tables->self)) return not_ours;
+  tables->balancers.add(balancer);
+  ends = {ends.to, ends.from, ends.to_port, ends.from_port};
+  if (!overwrite(buffer, ethernet_size + 12, &ends, sizeof ends)) return drop(Drop::send_failed);
+  return send(buffer, Address::of(balancer), {});
+}
+
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
   if (buffer->tc_index == from_process) call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
@@ -69,7 +91,7 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
   const Frame frame = reach(buffer, tunnelled_at);
   const uint8_t* outer = frame.begin + ethernet_size;
   if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
-  if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return not_ours;
+  if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
   if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
   if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
   return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);

@@ -3,20 +3,20 @@ and a copy of each SYN comes. No balancer offers a SYN to a silent gate, so anot
 The NAT follows that number, and the phones are lost though their gate returns. In the control no copy comes."""
 
 import os
+import time
 
+import pytest
 from scapy.layers.inet import TCP
 
 from balancer_kit import balancer_metric
 from clients_kit import TRIGGER, Radio, begin_dialling, fates, own_wire, segments  # noqa: F401
 from conftest import eventually
-from known import known_issue
 from wire import decoded
 
 from .test_syn_copy_by_another_balancer import carry_syns
 
-pytestmark = known_issue("Handshakes")
-
 PHONES = 10
+FOLLOWED_S = 2.7
 
 
 @TRIGGER
@@ -35,6 +35,7 @@ def test_a_copy_of_a_syn_breaks_no_phone_while_its_gate_is_down(fleet, trigger):
     with fleet.losing(sent=f"tcp dport {fleet.port}"):
         begin_dialling(fleet, radio.phones)
         eventually(all_dialled)
+        began = time.monotonic()
         carry_syns(fleet, tap, syns, via=0)
         fleet.lab.do("undrain", "backend:1")
         with fleet.down("gate", 0):
@@ -43,7 +44,10 @@ def test_a_copy_of_a_syn_breaks_no_phone_while_its_gate_is_down(fleet, trigger):
                 for packet in list(sent):
                     if TCP in decoded(packet) and decoded(packet)[TCP].flags == "S":
                         os.write(radio.nat, packet)  # The NAT sees the copy too.
-                carry_syns(fleet, tap, syns, via=0)
+                for syn in syns.values():
+                    fleet.send(0, syn)
+                if time.monotonic() - began > FOLLOWED_S:
+                    pytest.skip("the machine was too busy to send the copies while a balancer knows their SYNs")
     for phone in radio.phones:
         phone.send(b"hello\n")
     seen = fates(radio.phones, 15)

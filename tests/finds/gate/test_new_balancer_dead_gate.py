@@ -2,13 +2,15 @@
 process can teach the filters a new balancer, so they drop all that it sends. Stamped connections, which need no lookup,
 hang for as long as the process is down, though the old balancers could still carry them."""
 
+import select
+import socket
 import time
 
 from conftest import eventually
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
+from wire import DATA_PORT, packets_in
 
-pytestmark = known_issue("A host's troubles")
+UDP_AT, KNOCK = 20, b"\1\x21"
 
 
 @TRIGGER
@@ -28,3 +30,20 @@ def test_stamped_phones_outlive_a_new_balancer_while_their_gate_is_dead(fleet, t
     found = fates(calls, patience_s=15)
     report(found)
     assert found == {"works": len(calls)}, f"BROKEN: 15 s after a balancer was added, the stamped connections: {found}"
+
+
+def test_a_knock_is_good_only_from_its_own_balancer(fleet):  # noqa: F811
+    site = fleet(balancers=1)
+    gate, tap = site.lab.address("backend:0"), site.new_tap("backend:0")
+    site.lab.do("kill", "gate:0")
+    knock = next(packet[UDP_AT + 8:] for packet in packets_in(tap, 20) if packet[UDP_AT + 8:].startswith(KNOCK))
+
+    def is_answered(node, datagram, patience_s):
+        [sender] = site.sockets(node, 1, socket.AF_INET, socket.SOCK_DGRAM)
+        sender.bind((site.lab.address(node), 0))
+        sender.sendto(datagram, (gate, DATA_PORT))
+        return bool(select.select([sender], [], [], patience_s)[0]) and sender.recv(1500) == datagram
+
+    assert is_answered("balancer:0", knock, 10)
+    assert not is_answered("balancer:0", knock[:42] + bytes(8) + knock[50:], 0.5)
+    assert not is_answered("router:0", knock, 0.5)
