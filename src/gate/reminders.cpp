@@ -23,8 +23,8 @@ constexpr size_t most_overdue = 65'536;
 constexpr double unearned_notices_per_second = 2'000;
 constexpr double most_saved_notices = 2'000;
 
-// An offer is a flood's if so many of its repeats are overdue. SYNs with any other share some more notices, and
-// the last of the budget.
+// An offer is a flood's if so many of its SYNs came in the last second, or of its repeats are overdue. SYNs with any
+// other share some more notices, and the last of the budget.
 constexpr size_t least_flood = 500;
 constexpr double rare_notices_per_second = 200;
 constexpr double repeats_kept_from_flood = 20;
@@ -36,7 +36,7 @@ constexpr uint32_t waits_per_tick = 5'000;
 
 Reminders::Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host) {
   for (const Notice& notice : gate.tables->recent_answers.notices) {
-    if (notice.kind == Notice::Kind::answered) queue_.push({Instant::min(), 2 * first_wait, notice.flow, notice.syn});
+    if (notice.kind == Notice::Kind::answered) expect(notice, Instant::min(), Instant::min());
   }
 }
 
@@ -44,11 +44,18 @@ void Reminders::take(const Notice& notice, Instant now, bool earns) {
   if (notice.kind == Notice::Kind::answered) {
     RecentAnswers& recent = gate_.tables->recent_answers;
     recent.notices[recent.next++ % RecentAnswers::size] = notice;
-    return queue_.push({now + first_wait, 2 * first_wait, notice.flow, notice.syn, false, now});
+    return expect(notice, now + first_wait, now);
   }
   queue_.push({now + time_to_open, {}, notice.flow, notice.syn, earns});
   if (earns) ++opened_since_tick_;
   if (asked_.erase({notice.flow, notice.syn.isn}) != 0) budget_ += 1;
+}
+
+void Reminders::expect(const Notice& notice, Instant at, Instant rank) {
+  const FlowHash hash = hash_flow(gate_.tables->key, notice.flow);
+  const Handshake known = gate_.syns(hash).find(Handshake::named(hash, notice.syn.isn), host_.clock_ms());
+  queue_.push({at, 2 * first_wait, notice.flow, notice.syn, false, rank, known});
+  ++fresh_.at(notice.syn.offer);
 }
 
 void Reminders::tick(Duration elapsed, Instant now) {
@@ -65,6 +72,7 @@ void Reminders::tick(Duration elapsed, Instant now) {
   while (!queue_.empty() && queue_.top().at <= now) {
     const Due due = queue_.top();
     queue_.pop();
+    if (due.next_wait == 2 * first_wait) --fresh_.at(due.syn.offer);
     if (due.next_wait != Duration{}) asked_.erase({due.flow, due.syn.isn});
     const Handshake cached = pending(due);
     if (!cached) continue;
@@ -88,9 +96,11 @@ void Reminders::allow_notices(double seconds, double opened) {
       std::min(tables.syn_notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));
 
   std::array<uint64_t, 4> floods{};
-  for (const auto& [offer, backlog] : overdue_) {
-    if (backlog.size() >= least_flood) floods.at(offer / 64) |= uint64_t{1} << offer % 64;
-  }
+  const auto weigh = [&](size_t offer, size_t syns) {
+    if (syns >= least_flood) floods.at(offer / 64) |= uint64_t{1} << offer % 64;
+  };
+  for (size_t offer = 0; offer < fresh_.size(); ++offer) weigh(offer, fresh_.at(offer));
+  for (const auto& [offer, backlog] : overdue_) weigh(offer, backlog.size());
   for (size_t word = 0; word < floods.size(); ++word) tables.flood_offers[word].set(floods.at(word));
   // A finished handshake earns its notice back.
   const double rare = std::min(tables.rare_notices.left() + rare_notices_per_second * seconds, rare_notices_per_second);
@@ -124,8 +134,9 @@ Handshake Reminders::pending(const Due& due) {
   const uint64_t clock_ms = host_.clock_ms();
   const FlowHash hash = hash_flow(gate_.tables->key, due.flow);
   const bool repeats = due.next_wait != Duration{};
-  const Handshake cached = repeats ? find_handshake(gate_, hash, due.syn, clock_ms)
-                                   : gate_.syns(hash).find(Handshake::named(hash, due.syn.isn), clock_ms);
+  Handshake cached = repeats ? find_handshake(gate_, hash, due.syn, clock_ms)
+                             : gate_.syns(hash).find(Handshake::named(hash, due.syn.isn), clock_ms);
+  if (!cached && was_pushed_out(due.known, hash, clock_ms)) cached = due.known;
   if (!cached && !gate_.syns(hash).find(former::named(hash, due.syn.isn), clock_ms)) return {};
 
   const Address& service = gate_.tables->service.address_for(due.flow);
@@ -142,6 +153,12 @@ Handshake Reminders::pending(const Due& due) {
   return repeats && service ? cached : Handshake{};
 }
 
+// For one that the cache lacks. A handshake that has finished has spent its cookie.
+bool Reminders::was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const {
+  return known.left_ms(clock_ms) != 0 && gate_.syns(hash).may_have_lost(hash, clock_ms) &&
+         !gate_.is_spent(hash, known.cookie, clock_ms);
+}
+
 void Reminders::repeat(const Due& due, const Handshake& cached, Instant now) {
   const GateTables& tables = *gate_.tables;
   const FlowHash hash = hash_flow(tables.key, due.flow);
@@ -152,7 +169,9 @@ void Reminders::repeat(const Due& due, const Handshake& cached, Instant now) {
   Syn syn = due.syn;
   syn.offer = cached.offer();
   const uint64_t clock_ms = host_.clock_ms();
+  // Without the cache, a copy of its SYN may have had another answer since.
   const bool may_invite = takes_phones(tables, due.flow.service_port, clock_ms) &&
+                          find_cookie(gate_, hash, cached.cookie, clock_ms) &&
                           !find_rival(gate_, hash, syn.isn, cached.age_ms(clock_ms), clock_ms);
   host_.send_to_phone(service, due.flow,
                       may_invite ? syn_ack_for(tables, hash, service.is_ipv4(), syn, cached.cookie)
@@ -160,7 +179,7 @@ void Reminders::repeat(const Due& due, const Handshake& cached, Instant now) {
   budget_ -= 1;
   ++sent_;
   asked_.emplace(due.flow, syn.isn);
-  queue_.push({now + due.next_wait, 2 * due.next_wait, due.flow, due.syn, false, due.rank});
+  queue_.push({now + due.next_wait, 2 * due.next_wait, due.flow, due.syn, false, due.rank, cached});
 }
 
 }  // namespace hover

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <queue>
 
 #include "fleet/time.hpp"
@@ -37,16 +38,19 @@ class Reminders {
     Syn syn;
     bool has_earned = false;
     Instant rank = Instant::min();  // When it began, unless its first repeat was late, as in a flood.
+    Handshake known;                // In case the cache loses it.
 
     bool operator<(const Due& other) const { return at > other.at; }
   };
 
   using Backlog = absl::btree_multimap<Instant, Due>;  // By rank.
 
+  void expect(const Notice& notice, Instant at, Instant rank);
   void put_off(const Due& due);
   [[nodiscard]] Due take_overdue();
   void allow_notices(double seconds, double opened);
   [[nodiscard]] Handshake pending(const Due& due);
+  [[nodiscard]] bool was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const;
   void repeat(const Due& due, const Handshake& cached, Instant now);
 
   GateView gate_;
@@ -54,6 +58,7 @@ class Reminders {
   std::priority_queue<Due> queue_;
   absl::btree_map<uint8_t, Backlog> overdue_;  // By their SYNs' offer. None is empty.
   size_t overdue_count_ = 0;
+  std::array<uint32_t, 256> fresh_{};                     // By offer: the SYNs whose first repeat is not due yet.
   absl::flat_hash_set<std::pair<Flow, uint32_t>> asked_;  // With the phone's first number, until the next is due.
   double budget_ = most_saved;
   uint32_t opened_since_tick_ = 0;

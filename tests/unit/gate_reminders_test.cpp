@@ -171,6 +171,38 @@ TEST_F(Reminding, APhoneWhoseSynIsUnlikeAFloodsIsAskedWithinItHoweverFastThatIs)
   EXPECT_LE(reminders.sent(), 500 + 20 * 5);
 }
 
+TEST_F(Reminding, AFloodIsKnownByItsOptionsBeforeItsFirstRepeatIsDue) {
+  for (int ticks = 0; ticks < 5; ++ticks, tick()) flood(1000);
+  flood(1000);
+  Phone phone = next_phone();
+  Segment syn = phone.syn();
+  syn.options = {tcp_option::mss, 4, 5, 0};
+  phone.dial(syn);
+  EXPECT_THAT(reminded_within(2s, phone), ElementsAre(1));
+}
+
+TEST_F(Reminding, AHandshakeThatWasPushedOutIsAskedAboutUnlessItHasFinished) {
+  Phone waiting = next_phone();
+  Phone finished = next_phone();
+  waiting.dial();
+  finished.dial();
+  tick();
+  for (const Phone& phone : {waiting, finished}) {
+    for (uint32_t fake = 1; fake <= 2 * SynRow::ways; ++fake) {
+      bench.pass(1ms);
+      const Handshake other = Handshake::named({uint64_t{fake} << 33}, fake, fake);
+      std::ignore =
+          bench.view().syns(phone.hash()).add(other.in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms());
+    }
+    ASSERT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
+  }
+  EXPECT_EQ(finished.say(""), opened);
+  ASSERT_THAT(reminded_within(2s, waiting), ::testing::SizeIs(1));
+  EXPECT_EQ(parsed(waiting.last_heard).flags, tcp::ack);
+  EXPECT_EQ(reminders.sent(), 1);
+  EXPECT_EQ(waiting.say(""), opened);
+}
+
 TEST_F(Reminding, ADrainingGateAsksInAWayThatOnlyAConnectedPhoneAnswers) {
   Phone phone = next_phone();
   const Packet answer = phone.dial();

@@ -4,11 +4,8 @@ process never hears of the phone, and a server that speaks first never greets it
 
 import time
 
-from known import known_issue
 from line_server import GREETED_PORTS
 from record_kit import ALL_BUT_SYNS, TRIGGER, fleet, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Handshakes")
 
 
 @TRIGGER

@@ -2,11 +2,8 @@
 are unlike its own then pushes its handshake out of the gate's cache. The gate takes that handshake for finished, and
 stops repeating its SYN-ACK, so a server that speaks first never greets it. The control's flood fits in the cache."""
 
-from known import known_issue
 from line_server import GREETED_PORTS
 from record_kit import ALL_BUT_SYNS, TRIGGER, small_fleet, syn_flood, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Handshakes")
 
 
 @TRIGGER
