@@ -44,7 +44,7 @@ Each case that is left needs the SYN's backend to have changed between the copie
 - the copy comes by another balancer, and that lacks the change, or the first was bounced by a full queue, or its slot has moved twice;
 - it comes by another balancer within a round of polls of the first, and the gate had not answered a SYN in that bucket for 35 minutes;
 - it comes over 4 s after the first, by the same balancer or for a draining gate, or 8 s after the change;
-- the first gate's process is down;
+- the first gate's process is down, and the copy comes by another balancer or before the gate's programs have [answered a knock](bugs/new_balancer_dead_gate.md);
 - a SYN flood has emptied the table and used up the 2,000.
 
 ## Old packets

@@ -20,6 +20,7 @@ def test_stamped_phones_outlive_a_new_balancer_while_their_gate_is_dead(fleet, t
     if trigger:
         site.edit_config(f', *"{new}"', "")
     site.restart("backend", 0)
+    eventually(lambda: any(call.backend == "backend:0" for call in site.calls(4)))
     calls = [call for call in site.calls(60) if call.backend == "backend:0"]
     assert len(calls) > 10
 
