@@ -244,7 +244,8 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
 // A gate's programs outlive its process, but may never have heard of this balancer. A knock that cannot be paid for
 // counts as lost.
 void Poller::knock(Watched& gate) {
-  if (gate.knocks_in_hand != 0 && --gate.knocks_in_hand == 0) routes_stale_ = true;
+  if (gate.knocks_in_hand == 1) routes_stale_ = true;
+  if (gate.knocks_in_hand != 0) --gate.knocks_in_hand;
   if (knocks_.spend())
     channel_.send(gate.address, Knock::between(tables_.key, tables_.self, gate.address), {}, data_port);
 }

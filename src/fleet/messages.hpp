@@ -9,8 +9,8 @@
 #include "fleet/fitness.hpp"
 #include "fleet/time.hpp"
 #include "fleet/word.hpp"
-#include "packet/numbers.hpp"
 #include "packet/knock.hpp"
+#include "packet/numbers.hpp"
 
 namespace hover {
 

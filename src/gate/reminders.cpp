@@ -104,7 +104,7 @@ void Reminders::allow_notices(double seconds, double opened) {
   for (size_t word = 0; word < floods.size(); ++word) tables.flood_offers[word].set(floods.at(word));
   // A finished handshake earns its notice back.
   const double rare = std::min(tables.rare_notices.left() + rare_notices_per_second * seconds, rare_notices_per_second);
-  tables.rare_notices.set(floods == std::array<uint64_t, 4>{} ? 0 : static_cast<uint32_t>(rare + opened));
+  tables.rare_notices.set(static_cast<uint32_t>(rare + opened));
 }
 
 void Reminders::put_off(const Due& due) {

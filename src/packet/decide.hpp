@@ -147,19 +147,17 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   const bool former = view.tables().has_met_former_gate.get() != 0;
   bool member = false;
   bool is_likely = false;
-  for_each_cookie_owner(
-      arrival.hash, arrival.packet, former, [&](BackendId gate) __attribute__((always_inline)) {
-        if (!view.tables().route(gate).next_hop) return;
-        member = true;
-        is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
-                     has_or_had_slot(view.tables(), arrival.hash, gate);
-      });
+  for_each_cookie_owner(arrival.hash, arrival.packet, former, [&](BackendId gate) __attribute__((always_inline)) {
+    if (!view.tables().route(gate).next_hop) return;
+    member = true;
+    is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
+                 has_or_had_slot(view.tables(), arrival.hash, gate);
+  });
   if (!member || is_likely) return is_likely;
   const BackendId placed = place_syn(view.tables(), arrival).label.backend;
   bool is_placed = false;
-  for_each_cookie_owner(
-      arrival.hash, arrival.packet,
-      former, [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
+  for_each_cookie_owner(arrival.hash, arrival.packet, former,
+                        [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
   return is_placed;
 }
 
@@ -353,11 +351,10 @@ HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIn
 template <typename View>
 HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
   bool found = false;
-  for_each_recent_choice(
-      view, arrival.hash,
-      view.tables().door_of(arrival.packet.inbound_flow()), [&](BackendId gate) __attribute__((always_inline)) {
-        found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
-      });
+  for_each_recent_choice(view, arrival.hash, view.tables().door_of(arrival.packet.inbound_flow()),
+                         [&](BackendId gate) __attribute__((always_inline)) {
+                           found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+                         });
   return found;
 }
 

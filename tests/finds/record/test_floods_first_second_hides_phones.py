@@ -4,10 +4,13 @@ process never hears of the phone, and a server that speaks first never greets it
 
 import time
 
+import pytest
+
 from line_server import GREETED_PORTS
 from record_kit import ALL_BUT_SYNS, TRIGGER, fleet, small_fleet, wait_for_all  # noqa: F401
 
 
+@pytest.mark.alone
 @TRIGGER
 def test_a_phone_whose_ack_was_lost_as_a_flood_began_is_greeted(fleet, trigger):  # noqa: F811
     fleet.activate(0)
