@@ -49,7 +49,7 @@ Each view of a socket is put into the phone's numbers as it is read, so no other
 | A short connection, µs of one core | 47 | 72 | 109 |
 | A fake SYN | 4.8 | 4.4 | 4.4 |
 
-Every packet of an unspliced socket costs one more lookup in a hash table, which was not measured apart. The tables take about 8 MB.
+Every packet of an unspliced socket costs one more lookup in a hash table, which was not measured apart. The tables take about 9 MB.
 
 ## What remains
 

@@ -9,6 +9,13 @@
 
 namespace hover {
 
+// What a splice keeps of a SYN-ACK of the host's.
+struct HostAnswer {
+  uint32_t isn = 0;
+  uint32_t clock = 0;
+  uint32_t scale = Offer::no_scale;
+};
+
 // The two handshakes of one connection. It does not change once the socket is open.
 struct Splice {
   // What the phone was told.
@@ -39,20 +46,27 @@ struct Splice {
   // A host that answers with a cookie keeps nothing, so a phone's repeat begins the splice again. A firewall may still
   // hold the last ACK of the earlier try. So that answer stands for a socket that opens before the next one comes.
   HOVER_INLINE void follow(const Splice& earlier) {
-    if (earlier.phone_isn != phone_isn || earlier.cookie != cookie) return;
-    host_isn = socket_isn = earlier.host_isn;
-    host_clock = earlier.host_clock;
-    host_scale = earlier.host_scale;
+    if (earlier.phone_isn == phone_isn && earlier.cookie == cookie) go_by(earlier.answer());
+  }
+
+  [[nodiscard]] HOVER_INLINE HostAnswer answer() const { return {host_isn, host_clock, host_scale}; }
+
+  HOVER_INLINE void go_by(const HostAnswer& chosen) {
+    host_clock = chosen.clock;
+    host_scale = static_cast<uint8_t>(chosen.scale);
+    host_isn = socket_isn = chosen.isn;
+  }
+
+  // Whether a SYN-ACK answers this handshake with another number than the host gave before. That takes two SYNs, as
+  // when a firewall holds one until the phone has repeated itself.
+  [[nodiscard]] HOVER_INLINE bool is_second_answer(const Packet& syn_ack) const {
+    return syn_ack.ack == phone_isn + 1 && host_isn != 0 && syn_ack.seq != host_isn;
   }
 
   // Takes a SYN-ACK from the host. Returns false if it is another handshake's.
   HOVER_INLINE bool take_answer(const Packet& syn_ack, uint8_t scale) {
     if (syn_ack.ack != phone_isn + 1 || (is_answered() && syn_ack.seq != host_isn)) return false;
-    if (!is_answered()) {
-      host_isn = socket_isn = syn_ack.seq;
-      host_clock = syn_ack.timestamp;
-      host_scale = scale;
-    }
+    if (!is_answered()) go_by({syn_ack.seq, syn_ack.timestamp, scale});
     answers.increment();
     return true;
   }

@@ -12,8 +12,11 @@ HOVER_STEP(view_sender) {
   constexpr uint32_t stream = 1;  // The socket by which the kernel answers for others is a raw one.
   bpf_sock* sender = buffer->sk;
   if (sender != nullptr) sender = call<bpf_sock*>(BPF_FUNC_sk_fullsock, sender);
-  if (sender == nullptr || sender->type != stream || sender->state == BPF_TCP_LISTEN)
+  if (sender == nullptr || sender->type != stream || sender->state == BPF_TCP_LISTEN) {
+    if (work.in.packet.has(tcp::syn)) weigh_second_answer(buffer, work);
+    if (work.in.packet.has(tcp::rst)) recall_splice(buffer, work);
     return splice_answer(buffer, work);
+  }
   view_open_socket(sender, work.socket);
   work.segment_size = segment_size_of(sender);
   return splice_outbound(buffer, work, follow_open_splice(sender, work.in.hash, work.socket));

@@ -41,8 +41,18 @@ struct Challenges {
   uint64_t* value;
 };
 
+// The answers that a splice has given up for a later one, by the flow's hash and their number. A firewall may still
+// hold the last ACK of any.
+struct EarlierAnswers {
+  int (*type)[BPF_MAP_TYPE_LRU_HASH];
+  int (*max_entries)[16'384];
+  uint64_t* key;
+  uint32_t (*value)[sizeof(hover::HostAnswer) / sizeof(uint32_t)];
+};
+
 extern "C" {
-[[gnu::section(".maps")]] Challenges challenges_map;  // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] Challenges challenges_map;   // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] EarlierAnswers answers_map;  // NOLINT(misc-definitions-in-headers)
 }
 
 // The next process takes these over.
@@ -81,6 +91,15 @@ HOVER_INLINE void forget_splice(const FlowHash& hash) {
   if (recent_splice(hash) != nullptr) call<long>(BPF_FUNC_map_delete_elem, &hover_ends_1, &hash.bits);
 }
 
+// A socket that opens with another number than the host's last answer is an earlier answer's, or behind a SYN proxy.
+HOVER_INLINE void settle_answer(Splice& splice, const FlowHash& hash, uint32_t socket_isn) {
+  if (socket_isn != splice.host_isn) {
+    const uint64_t key = hash.bits ^ socket_isn;
+    if (const auto* earlier = call<HostAnswer*>(BPF_FUNC_map_lookup_elem, &answers_map, &key)) splice.go_by(*earlier);
+  }
+  splice.socket_isn = socket_isn;
+}
+
 // The splice of an open socket, or null if it has none. Puts `view` into the phone's numbers.
 HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, SocketView& view) {
   auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL);
@@ -89,7 +108,7 @@ HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, 
     if (splice == nullptr) return nullptr;
     if (!is_restored(socket)) {
       if (!splice->made(view)) return nullptr;
-      if (view.bytes_acked == 0) splice->socket_isn = view.own_isn();
+      if (view.bytes_acked == 0) settle_answer(*splice, hash, view.own_isn());
       if (!splice->is_answered()) splice->answers.set(1);  // By an earlier try.
     }
     if (!splice->is_answered()) return nullptr;
@@ -292,6 +311,38 @@ HOVER_STEP(read_syn_ack) {
   }
   work.judgement.terms.options = header.read_offer(packet);
   return TC_ACT_OK;
+}
+
+// For a SYN-ACK of the host's. A half-open socket refuses the ACK of any other answer, so the splice makes way for its
+// own. A SYN proxy's answer never has the socket's number.
+HOVER_STEP(weigh_second_answer) {
+  const Packet& packet = work.in.packet;
+  Splice* splice = recent_splice(work.in.hash);
+  if (splice == nullptr || !splice->is_second_answer(packet)) return 0;
+  const uint64_t key = work.in.hash.bits ^ splice->host_isn;
+  const HostAnswer earlier = splice->answer();
+  call<long>(BPF_FUNC_map_update_elem, &answers_map, &key, &earlier, uint64_t{BPF_ANY});
+  if (splice->is_awaited.get() == 0) return 0;
+  bpf_sock* socket = find_socket(buffer, packet.source, packet.outbound_flow());
+  if (socket == nullptr) return 0;
+  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, socket);
+  if (request != nullptr && HOVER_FIELD(request->snt_isn) == packet.seq) splice->answers.set(0);
+  call<long>(BPF_FUNC_sk_release, socket);
+  return 0;
+}
+
+// For a RST that comes from no socket, as a firewall's does. An old connection's splice is left only in its socket.
+HOVER_STEP(recall_splice) {
+  const Packet& packet = work.in.packet;
+  if (recent_splice(work.in.hash) != nullptr) return 0;
+  bpf_sock* socket = find_socket(buffer, packet.source, packet.outbound_flow());
+  if (socket == nullptr) return 0;
+  if (auto* whole = call<bpf_sock*>(BPF_FUNC_sk_fullsock, socket)) {
+    if (auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, whole, 0ULL, 0ULL))
+      call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, splice, uint64_t{BPF_NOEXIST});
+  }
+  call<long>(BPF_FUNC_sk_release, socket);
+  return 0;
 }
 
 // For a segment that the host sends with no open socket. Returns TC_ACT_SHOT if it is for the gate and not the phone,

@@ -1,14 +1,11 @@
 """C1, C10. A backend's kernel answers every SYN with a cookie, and its firewall's program (NFQUEUE) is slow but keeps
 packets in order. The host's cookie changes, as it does once a minute, between two SYNs of one splice. The first one's
-ACK opens the socket, the gate translates by the second's number, and the connection hangs for good."""
+ACK opens the socket, so the gate must translate by that number, though it has taken the second's since."""
 
 from clients_kit import TRIGGER, fates, own_wire  # noqa: F401
 from conftest import eventually
-from known import known_issue
 
 from .test_host_answers_splice_twice import Program, segment_in
-
-pytestmark = known_issue("Backend hosts")
 
 # A cookie holds the segment size, so this changes it with no wait for the next minute.
 NEXT_COOKIE = """nft 'table inet later { chain in { type filter hook input priority 10;

@@ -1,6 +1,6 @@
 """C1, C10. A firewall's program (NFQUEUE) is slow, so a phone's repeat puts a second SYN of its splice in the queue.
 The host answers the first with a cookie and keeps a half-open socket for the second, as it does when its SYN queue
-overflows and then has room. The gate goes on with the cookie, which that socket refuses, and the phone hangs."""
+overflows and then has room. That socket refuses the cookie, so the gate must go on with the second answer."""
 
 import socket
 import struct
@@ -10,10 +10,7 @@ from scapy.layers.inet import TCP
 
 from clients_kit import TRIGGER, fates, own_wire  # noqa: F401
 from conftest import eventually
-from known import known_issue
 from wire import decoded
-
-pytestmark = known_issue("Backend hosts")
 
 NETLINK_NETFILTER = 12
 PACKET, VERDICT, CONFIG = 0x300, 0x301, 0x302

@@ -1,14 +1,11 @@
 """C4, C10. A backend's firewall answers a connected phone with a RST, as a ban does. That RST comes from no socket, so
-the gate looks for its splice among the latest 65,536. An older connection's leaves in the host's own numbers, and the
-phone ignores it and hangs. In the control no later connections come."""
+the gate looks for its splice among the latest 65,536. An older connection's must leave in the phone's numbers too, or
+the phone ignores it and hangs. In the control no later connections come."""
 
 import sys
 import time
 
 from clients_kit import HOST_CHECK_S, TRIGGER, fates, own_wire  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 FIREWALL = """nft 'table inet host { chain in { type filter hook input priority 0;
     tcp dport '$HOVER_PORT' tcp sport 3000-3007 %s; }; }'"""
