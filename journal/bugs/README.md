@@ -9,24 +9,24 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | Bug | What happened |
 | --- | --- |
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
+| [blind_restore_changes_ids](blind_restore_changes_ids.md) | A restore while a balancer is down changes the ids of serving backends |
+| [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
+| [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
-| [forgotten_socket_shuts_port](forgotten_socket_shuts_port.md) | A port's next phone cannot connect once a firewall has forgotten the last |
-| [held_ack_loses_splice](held_ack_loses_splice.md) | A phone is reset when a firewall holds its splice's last ACK |
+| [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
+| [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
+| [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
-| [old_disks_undo_requests](old_disks_undo_requests.md) | After a boot from old disks, a restore gets the order of requests wrong |
-| [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 splits the store in mid-upgrade |
-| [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
-| [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |
-| [queued_syn_meets_host_cookie](queued_syn_meets_host_cookie.md) | No phone is accepted where NFQUEUE meets the kernel's own cookies |
-| [reading_firewall_spoils_late_ack](reading_firewall_spoils_late_ack.md) | A firewall that reads packets spoils the gate's reply to a late answer |
-| [restart_hides_a_dead_bfd](restart_hides_a_dead_bfd.md) | A restart made a balancer without BFD pass for one with traffic |
+| [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
+| [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
+| [upgrade_drops_old_handshakes](upgrade_drops_old_handshakes.md) | Upgrading a 0.3.0 gate loses handshakes that its kernel had given up |
 | [widened_window_backs_off](widened_window_backs_off.md) | An upload to a small buffer backs off until it all but stops |
 
 ## Fixed
@@ -44,6 +44,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |
 | [balancers_stateful_firewall](balancers_stateful_firewall.md) | A stateful firewall passed the probe and dropped phones |
+| [blocked_control_port_empties_ecmp](blocked_control_port_empties_ecmp.md) | Blocking UDP 6081 on every balancer withdrew them all |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
 | [calm_relay_over_budget](calm_relay_over_budget.md) | The simulation blamed a calm relay for its peers' polls |
 | [claims_starve_a_detour](claims_starve_a_detour.md) | Pages of claims used up a relay's budget |
@@ -51,6 +52,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
+| [cookie_test_at_a_periods_start](cookie_test_at_a_periods_start.md) | A test of old cookies failed in the first 3 s of every 35 minutes |
 | [corrupt_rst_cancels_handshake](corrupt_rst_cancels_handshake.md) | One flipped bit called off a handshake |
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
@@ -62,6 +64,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [dead_gate_loses_detour](dead_gate_loses_detour.md) | A detour was dropped when the gate's process died |
 | [dead_member_reads_ready](dead_member_reads_ready.md) | A controller with no member read as ready |
 | [dead_reply_link_stays_healthy](dead_reply_link_stays_healthy.md) | A backend whose reply link had died stayed healthy |
+| [dead_xdp_link_stays_trusted](dead_xdp_link_stays_trusted.md) | A busy balancer kept XDP on a link that lost everything |
 | [detour_collapses_the_lab](detour_collapses_the_lab.md) | One detour collapsed the lab |
 | [detours_starve_each_other](detours_starve_each_other.md) | Three balancers overran their one relay |
 | [device_does_not_forward](device_does_not_forward.md) | A device that did not forward went unnoticed |
@@ -92,21 +95,27 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [flood_reopens_closed](flood_reopens_closed.md) | After a flood a late segment reopened a closed connection |
 | [flood_shuts_phone_out](flood_shuts_phone_out.md) | After a flood, a previous phone's late ACK shut out the next |
 | [flood_stops_reboot_resets](flood_stops_reboot_resets.md) | A flood stopped resets after a reboot |
+| [floods_first_second_hides_phones](floods_first_second_hides_phones.md) | A phone that dials in a flood's first second is never greeted |
 | [forced_removal_ignores_deadline](forced_removal_ignores_deadline.md) | A forced removal drops its deadline without a word |
 | [forced_removal_tells_nobody](forced_removal_tells_nobody.md) | A forced removal told nobody |
 | [forced_removal_trusts_old_drain](forced_removal_trusts_old_drain.md) | A forced removal took a drain that was called off for its confirmation |
 | [foreign_backup_restored](foreign_backup_restored.md) | Another fleet's backup was restored |
+| [forgotten_socket_shuts_port](forgotten_socket_shuts_port.md) | A port's next phone cannot connect once a firewall has forgotten the last |
 | [former_gate_takes_offers](former_gate_takes_offers.md) | A 0.4.0 gate took the SYNs that were only offered to it |
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
 | [fragmented_reply_shows_clock](fragmented_reply_shows_clock.md) | A fragmented reply carried the socket's real clock |
 | [frozen_worker](frozen_worker.md) | A frozen worker among many was found late |
 | [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
+| [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
 | [guard_outlives_its_gate](guard_outlives_its_gate.md) | A filter that the manual leaves behind drops every reply of a backend whose gate is gone |
+| [held_ack_loses_splice](held_ack_loses_splice.md) | A phone is reset when a firewall holds its splice's last ACK |
+| [held_ack_meets_next_cookie](held_ack_meets_next_cookie.md) | A connection hangs when the host's cookie changes within its splice |
 | [held_answer_spoils_splice](held_answer_spoils_splice.md) | A firewall's short pause leaves connected phones unaccepted |
+| [host_answers_splice_twice](host_answers_splice_twice.md) | A phone hangs when its splice draws a cookie and then a half-open socket |
 | [idle_sockets_block_controller](idle_sockets_block_controller.md) | Idle sockets took a controller's descriptors |
 | [impossible_address_stops_service](impossible_address_stops_service.md) | An address that no host can have stopped the service |
 | [ingress_qdisc_hides_filter](ingress_qdisc_hides_filter.md) | A plain `ingress` qdisc left replies unguarded |
@@ -133,16 +142,19 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [later_segment_resets_phone](later_segment_resets_phone.md) | A segment 16,381 bytes into a first flight resets its phone |
 | [listener_segment_size](listener_segment_size.md) | A server's segment size was ignored |
 | [local_redirect_passes_health](local_redirect_passes_health.md) | A redirect to another local port passed for healthy |
+| [long_log_overrules_backup](long_log_overrules_backup.md) | Old disks overrule the newest backup if its log does not reach back to them |
 | [long_trailer_crashes_node](long_trailer_crashes_node.md) | One request ended any node |
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
 | [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
 | [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
+| [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
 | [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |
 | [narrow_link_needs_icmp](narrow_link_needs_icmp.md) | Long answers hang on a narrow link if the firewall drops ICMP |
 | [nat_table_resets_every_phone](nat_table_resets_every_phone.md) | A NAT chain on a backend reset every phone |
 | [new_backend_unknown_for_minutes](new_backend_unknown_for_minutes.md) | A cut-off balancer did not learn of a new backend |
+| [new_balancer_dead_gate](new_balancer_dead_gate.md) | A gate whose process is down drops a new balancer's packets |
 | [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
 | [newest_backup_is_overruled](newest_backup_is_overruled.md) | The newest backup restored nothing |
 | [nine_syns_are_a_flood](nine_syns_are_a_flood.md) | Nine SYNs from one port held a drain to its deadline |
@@ -153,7 +165,13 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [old_backend_resets_live](old_backend_resets_live.md) | A port's last backend reset its next connection |
 | [old_backup_takes_fleet_back](old_backup_takes_fleet_back.md) | An old backup took the fleet back |
 | [old_disk_forgets_drain](old_disk_forgets_drain.md) | A drained backend that booted from an old disk took phones |
+| [old_disks_undo_requests](old_disks_undo_requests.md) | After a boot from old disks, a restore gets the order of requests wrong |
 | [old_drain_cut_short](old_drain_cut_short.md) | A new deadline cut short a drain that 0.3.0 began |
+| [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 split the store in mid-upgrade |
+| [old_removal_spoils_a_drain](old_removal_spoils_a_drain.md) | A removal that was called off in a lost history spoils a later drain or apply |
+| [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
+| [old_splice_misses_reject](old_splice_misses_reject.md) | An old connection's phone is not told that the firewall has rejected it |
+| [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |
 | [own_syn_shuts_phone_out](own_syn_shuts_phone_out.md) | The gate's own SYN shuts a phone out behind a stateful firewall |
 | [packet_socket_resets_every_phone](packet_socket_resets_every_phone.md) | A packet socket on a backend reset every phone |
 | [partly_cut_balancer_stays](partly_cut_balancer_stays.md) | A balancer that lacks a backend and a detour stays in ECMP |
@@ -164,12 +182,16 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [phone_that_reboots](phone_that_reboots.md) | A device on lwIP was served only at its first few boots |
 | [port_pushes_out_spent_cookie](port_pushes_out_spent_cookie.md) | A port's own next 31 connections push out its spent cookie |
 | [power_cut_forgets_kept_changes](power_cut_forgets_kept_changes.md) | A power cut forgets which changes to keep |
+| [power_cut_hides_a_founding](power_cut_hides_a_founding.md) | After a founding and a power cut, the old fleet's backup undoes later requests |
 | [power_cut_stops_new_signature](power_cut_stops_new_signature.md) | After a power cut, a rotation never signs the set afresh |
 | [previous_phone_resets_accepted](previous_phone_resets_accepted.md) | A previous phone's late packets reset an accepted connection |
 | [probe_trips_rate_limit](probe_trips_rate_limit.md) | The probe tripped a firewall's rate limit |
+| [pushed_out_phone_never_greeted](pushed_out_phone_never_greeted.md) | A phone whose handshake a flood has pushed out is never greeted |
+| [queued_syn_meets_host_cookie](queued_syn_meets_host_cookie.md) | No phone is accepted where NFQUEUE meets the kernel's own cookies |
 | [queueing_firewall_stalls](queueing_firewall_stalls.md) | Behind a firewall that queues to user space, no handshake was finished |
 | [rate_limited_phone_loses_contest](rate_limited_phone_loses_contest.md) | A Linux phone that loses no packet loses its socket in a contest |
 | [read_only_folder](read_only_folder.md) | A gate would not start on a read-only disk |
+| [reading_firewall_spoils_late_ack](reading_firewall_spoils_late_ack.md) | A firewall that reads packets spoils the gate's reply to a late answer |
 | [ready_check_over_ipv6](ready_check_over_ipv6.md) | A ready server failed its check over IPv6 |
 | [reboot_reads_twice](reboot_reads_twice.md) | After a reboot and a flood, first messages were read again |
 | [redirect_to_same_port_resets_phones](redirect_to_same_port_resets_phones.md) | NAT that keeps the port resets every phone, and passes for healthy |
@@ -186,6 +208,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [restart_between_key_files](restart_between_key_files.md) | A controller that restarts between two key files refuses every later reload |
 | [restart_forgets_island](restart_forgets_island.md) | A restarted controller called a drain on an island a success |
 | [restart_forgets_unlisted_island](restart_forgets_unlisted_island.md) | A restarted controller forgot an unlisted balancer's island |
+| [restart_hides_a_dead_bfd](restart_hides_a_dead_bfd.md) | A restart made a balancer without BFD pass for one with traffic |
 | [restart_withdraws_the_rest](restart_withdraws_the_rest.md) | One balancer's restart withdrew all the others |
 | [restarts_keep_claims](restarts_keep_claims.md) | Each restart gave every old claim a new hour |
 | [restore_drops_log](restore_drops_log.md) | A restore dropped most of the log |
@@ -236,9 +259,11 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [stamped_acks_block_lookups](stamped_acks_block_lookups.md) | One sender's bounced fakes filled the room for lookups |
 | [status_lacks_ready_column](status_lacks_ready_column.md) | Status did not show which controllers were ready |
 | [stopped_balancer_fails_removals](stopped_balancer_fails_removals.md) | `remove --wait` failed with "not an object" |
+| [suspended_host_refuses_changes](suspended_host_refuses_changes.md) | A host that had been suspended misjudged two time limits |
 | [syn_beside_reset_misleads_firewall](syn_beside_reset_misleads_firewall.md) | A SYN that raced a RST left a firewall dropping the port's next phone |
 | [syn_copy_by_another_balancer](syn_copy_by_another_balancer.md) | A SYN's copy by another balancer reached a second backend |
 | [syn_copy_loses_options](syn_copy_loses_options.md) | A SYN's copy got other options than the first |
+| [syn_copy_while_gate_is_down](syn_copy_while_gate_is_down.md) | A SYN's copy reaches a second backend while the first gate is down |
 | [syn_flood_grows_balancer](syn_flood_grows_balancer.md) | A SYN flood grew a balancer |
 | [syn_row_shared_name](syn_row_shared_name.md) | Two handshakes could share one entry of the SYN cache |
 | [sysctl_resets_phones](sysctl_resets_phones.md) | A sysctl that changed in mid-handshake reset phones |
@@ -249,6 +274,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [two_of_five_never_rejoin](two_of_five_never_rejoin.md) | Two of five controllers never rejoin |
 | [two_servers_read_one_message](two_servers_read_one_message.md) | A crashed backend's successor read its messages |
 | [unaccepted_never_reset](unaccepted_never_reset.md) | A phone that had not been accepted was never told of a deadline or a reboot |
+| [undrain_after_old_disks](undrain_after_old_disks.md) | After a boot from old disks, an earlier drain can still undo an undrain |
 | [undrain_does_not_stop_resets](undrain_does_not_stop_resets.md) | Phones were reset after an acknowledged `undrain` |
 | [undrain_wait_forgets_a_port](undrain_wait_forgets_a_port.md) | `undrain --wait` forgot a port when the controllers restarted |
 | [undrain_wait_passes_bad_build](undrain_wait_passes_bad_build.md) | `undrain --wait` passed a build that served nobody |
