@@ -40,7 +40,10 @@ def tap(log, what, device, direction, start, ipv6, to_phone, **notes):
     link.setsockopt(socket.SOL_SOCKET, 33, 8 << 20)  # SO_RCVBUFFORCE
     link.setsockopt(socket.SOL_SOCKET, 35, 1)  # SO_TIMESTAMPNS, since this thread may be late.
     while True:
-        frame, stamps, *_ = link.recvmsg(256, 64)
+        try:
+            frame, stamps, *_ = link.recvmsg(256, 64)
+        except OSError:  # The lab is going down.
+            return
         seconds, nanoseconds = struct.unpack("qq", stamps[0][2])
         source, destination, seq, ack, _, flags = struct.unpack_from("!HHIIBB", frame, tcp)
         if frame[start] >> 4 == (6 if ipv6 else 4):
