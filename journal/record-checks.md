@@ -50,3 +50,87 @@ From 9311 on, a tracking entry could still stand in for [a silent gate's no](bug
 - **Folder lost.** In each such run the backend rebooted, and its gate later started with an empty or older folder. The phones that were traced had been waiting in silence, and two or more balancers had restarted. A copy of the hashes that lasts as long as the boot would cure it, and has not been built.
 - **The two resets** were of phones that no server had accepted. Each dialled within 20 ms of a backend's stop, that backend heard the SYN along with others, and it had held the port's last call. If it answered, the reset was right. The record does not say which gate answered, so this is not settled.
 - **Not in the log.** Each was a request that changed nothing. It has not been traced.
+
+## With the wire recorded
+
+A model tester made 56 runs of 90 s, three at a time, on a machine with a load of up to 240. 30 held. Seeds 10401 to 10406 ran `record_check.py`. The rest ran `wire_check.py`, which adds to it a record of each SYN-ACK and RST,
+and can give the backends a stateful firewall (`--firewall yes`) or strike all three kinds of node at once (`--faults storms`). Both checkers judged each of those, and they differ only on the first run of 9326.
+
+In 944,256 calls no live connection was reset, nothing was read twice, no packet strayed and no change was lost or missing from the log.
+
+| Seed | Commit | Network and engine | Floods | Calls | What broke |
+| --- | --- | --- | --- | --- | --- |
+| 10401 | bd467ff | clean, xdp | 7 | 25,387 | nothing |
+| 10402 | bd467ff | lossy, xdp | 0 | 16,456 | two reboots: 1 |
+| 10403 | bd467ff | lossy, xdp | 7 | 15,940 | never greeted: 2 |
+| 10404 | bd467ff | messy, xdp | 0 | 18,479 | nothing |
+| 10405 | bd467ff | messy, xdp | 11 | 17,992 | nothing |
+| 10406 | bd467ff | wild, xdp | 0 | 14,842 | nothing |
+| 10407 | bd467ff | wild, xdp | 5 | 13,797 | nothing |
+| 10408 | bd467ff | clean, xdp | 0 | 25,368 | folder lost: 10; two reboots: 2 |
+| 10409 | bd467ff | clean, udp | 6 | 26,577 | nothing |
+| 10410 | bd467ff | lossy, udp | 0 | 16,044 | nothing |
+| 10411 | bd467ff | lossy, udp | 8 | 15,470 | two reboots: 2; folder lost: 1 |
+| 10412 | bd467ff | messy, udp | 0 | 19,118 | nothing |
+| 10413 | bd467ff | messy, udp | 7 | 18,582 | nothing |
+| 10414 | bd467ff | wild, udp | 0 | 13,763 | nothing |
+| 10415 | bd467ff | wild, udp | 8 | 13,572 | never greeted: 1 |
+| 10416 | bd467ff | clean, udp | 0 | 24,427 | nothing |
+| 10417 | bd467ff | clean, xdp | 8 | 24,248 | nothing |
+| 10418 | bd467ff | lossy, xdp | 0 | 16,456 | folder lost: 1 |
+| 10419 | bd467ff | lossy, xdp | 9 | 16,254 | nothing |
+| 10420 | bd467ff | messy, xdp | 0 | 19,562 | folder lost: 8 |
+| 10421 | bd467ff | messy, xdp | 9 | 19,199 | never greeted: 1 |
+| 10422 | bd467ff | wild, xdp | 0 | 14,684 | nothing |
+| 10423 | bd467ff | wild, xdp | 9 | 14,757 | nothing |
+| 10424 | bd467ff | clean, xdp | 0 | 22,419 | folder lost: 9; two reboots: 1 |
+| 10425 | 80422bf | clean, udp, firewall | 5 | 24,782 | last moment: 1 |
+| 10426 | 80422bf | lossy, xdp, storms | 0 | 14,860 | nothing |
+| 10427 | 80422bf | lossy, xdp, firewall, storms | 7 | 14,578 | never greeted: 2 |
+| 10428 | 80422bf | messy, xdp, firewall | 0 | 16,209 | nothing |
+| 10429 | 80422bf | messy, xdp, storms | 3 | 15,921 | nothing |
+| 10430 | 80422bf | wild, udp, firewall, storms | 0 | 13,665 | folder lost: 13 |
+| 10431 | 80422bf | wild, xdp, firewall | 10 | 13,575 | never greeted: 1; folder lost: 1 |
+| 10432 | 80422bf | clean, xdp, storms | 0 | 20,172 | folder lost: 5 |
+| 10433 | 80422bf | clean, xdp, firewall, storms | 6 | 20,008 | nothing |
+| 10434 | 80422bf | lossy, xdp, firewall | 0 | 13,343 | nothing |
+| 10435 | 80422bf | lossy, udp, storms | 6 | 11,987 | folder lost: 9 |
+| 10436 | 80422bf | messy, xdp, firewall, storms | 0 | 14,339 | nothing |
+| 10437 | 80422bf | messy, xdp, firewall | 8 | 13,531 | nothing |
+| 10438 | 80422bf | wild, xdp, storms | 0 | 8,906 | nothing |
+| 10439 | 80422bf | wild, xdp, firewall, storms | 6 | 9,372 | nothing |
+| 10440 | 1db4766 | clean, udp, firewall | 0 | 25,577 | nothing |
+| 10441 | 1db4766 | clean, xdp, storms | 5 | 20,721 | nothing |
+| 10442 | 1db4766 | lossy, xdp, firewall, storms | 0 | 15,647 | nothing |
+| 10443 | 1db4766 | lossy, xdp, firewall | 6 | 16,290 | folder lost: 1 |
+| 10444 | 1db4766 | messy, xdp, storms | 0 | 16,658 | nothing |
+| 10445 | 1db4766 | messy, udp, firewall, storms | 6 | 16,684 | folder lost: 7; not traced: 1 |
+| 10446 | 1db4766 | wild, xdp, firewall | 0 | 14,462 | folder lost: 2 |
+| 10447 | 1db4766 | wild, xdp, storms | 7 | 12,958 | nothing |
+| 10448 | 1db4766 | clean, xdp, firewall, storms | 0 | 24,256 | folder lost: 9 |
+| 10449 | 1db4766 | wild, xdp, firewall | 6 | 14,414 | never greeted: 1; last moment: 1 |
+| 10450 | 1db4766 | wild, udp, storms | 0 | 13,452 | folder lost: 7 |
+| 9325 | bd467ff | wild, udp | 2 | 14,069 | nothing |
+| 9325 | 1db4766 | wild, udp | 2 | 14,019 | never greeted: 2 |
+| 9325 | 1db4766 | wild, udp | 2 | 14,172 | never greeted: 1 |
+| 9326 | bd467ff | wild, xdp | 0 | 14,004 | folder lost: 4 |
+| 9326 | 1db4766 | wild, xdp | 0 | 14,173 | folder lost: 4; last moment: 1 |
+| 9326 | 1db4766 | wild, xdp | 0 | 14,059 | folder lost: 2 |
+
+Every case is the product's, and all but "never greeted" are phones that were not reset after a reboot.
+
+- **Folder lost.** The backend rebooted, its gate later started with an empty or older folder, and two or three balancers had restarted. The record does not show what the third tracked. It includes stamped phones that sent only keepalives, which the lab's router strips.
+- **Two reboots** came before [a phone that had not been accepted](bugs/second_reboot_forgets_handshake.md) spoke.
+- **Last moment.** The server accepted the phone within 20 ms of the order to kill its host, and a balancer restarted, as [the leads](bugs/leads-resets.md) admit.
+- **Never greeted.** Each phone dialled within 2 s of a flood's start, and was served once it spoke. The lab's fakes have options unlike the phones'. Two causes were then shown alone: [a flood's first second](bugs/floods_first_second_hides_phones.md), and [a handshake that is pushed out](bugs/pushed_out_phone_never_greeted.md).
+- **Not traced.** A phone without timestamps went on sending for 45 s, with the folder kept and no balancer restarted. SYN floods had come before, so it may be the one in 260 that the [guarantees](../docs/guarantees.md#a-connection-that-has-gone) admit.
+
+**The reset of seed 9326 was the checker's mistake.** It came again in one of three runs. The wire shows that the stopping backend answered the SYN, and that the other only heard an offer of it. `record_check.py` goes by the order in which its taps
+wrote their notes, and so blames the wrong backend. The reset of seed 9325 did not come again in three runs, though its description is the same.
+
+### What the checkers miss
+
+`record_check.py` lets the crash of any backend that heard a SYN excuse a reset, and a deadline excuse one long after its `undrain`. It overlooks a second socket that reads nothing, and a dial that fails in the calm. `wire_check.py` checks these, and found none.
+Its first draft raised three false alarms, and the table is by the corrected one: a phone's own last socket can hold its port, a gate calls its own server, and any gate that once had a 5-tuple may reset an orphan.
+
+Neither checks how soon a reset or a health verdict comes, that a removal ends, or shares during faults. Neither uses a NAT, `apply`, a forced removal, a restore or an upgrade. Two answers to one SYN are only counted: 1,368 calls had them.
