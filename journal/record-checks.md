@@ -128,6 +128,14 @@ Every case is the product's, and all but "never greeted" are phones that were no
 **The reset of seed 9326 was the checker's mistake.** It came again in one of three runs. The wire shows that the stopping backend answered the SYN, and that the other only heard an offer of it. `record_check.py` goes by the order in which its taps
 wrote their notes, and so blames the wrong backend. The reset of seed 9325 did not come again in three runs, though its description is the same.
 
+Three seeds ran again on e5085ea, which has the fixes to greetings, and every phone was greeted. In 10403 `record_check.py` made the same mistake about a stopping backend, and `wire_check.py` held.
+
+| Seed | Network and engine | Floods | Calls | What broke |
+| --- | --- | --- | --- | --- |
+| 10403 | lossy, xdp | 7 | 15,580 | nothing |
+| 10427 | lossy, xdp, firewall, storms | 7 | 14,564 | nothing |
+| 9325 | wild, udp | 2 | 13,559 | folder lost: 1 |
+
 ### What the checkers miss
 
 `record_check.py` lets the crash of any backend that heard a SYN excuse a reset, and a deadline excuse one long after its `undrain`. It overlooks a second socket that reads nothing, and a dial that fails in the calm. `wire_check.py` checks these, and found none.
