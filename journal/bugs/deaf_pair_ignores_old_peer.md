@@ -1,0 +1,7 @@
+# Two deaf balancers stay in service beside a sound one of 0.4.0
+
+- **Found by:** A model tester, on 4c3acbc, by reading [the fix for a blocked control port](blocked_control_port_empties_ecmp.md).
+- **How it showed:** Two balancers were upgraded and the third ran 0.4.0. UDP 6081 was blocked on the first, which left ECMP. Then it was blocked on the second: that one stayed, the first came back, and 16 of 30 connections without stamps hung. With the third upgraded, or with e0b2103 on the two, both left and all 30 were answered.
+- **Cause:** 0.4.0 does not answer `Deaf`. `Peers::are_heard_and_no_help` sees one peer that is deaf and none that gets traffic, as it would if the third were down.
+- **Fix:** None yet. Open the port, or stop the blocked balancers.
+- **Test:** `tests/finds/balancer/test_deaf_pair_ignores_old_peer.py`.
