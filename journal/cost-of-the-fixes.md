@@ -24,3 +24,12 @@ The same method and machine, for e0b2103 and 2cdd84f in turn. Between them lie t
 | With 1% foreign timestamps | 206, 232, 260 | 207, 214, 245 | within the noise |
 | A fake SYN at a backend, µs | 2.67, 2.80, 2.81 | 2.81, 3.01, 3.09 | 1.07 times |
 | A connection at a backend, µs | 48, 51, 56 | 54, 49, 58 | within the noise |
+
+Then for 2cdd84f and 0ef7611. Between them lie knocks, a splice's second answer and the greetings in a flood. The host was noisier: in the first round the harness alone took 120 ns, and 97 in the others.
+
+| | 2cdd84f | 0ef7611 | Medians |
+| --- | --- | --- | --- |
+| The mix, ns a packet | 312, 199, 203 | 289, 208, 221 | 1.09 times, within the noise |
+| With 1% foreign timestamps | 208, 202, 202 | 287, 222, 212 | 1.10 times |
+| A fake SYN at a backend, µs | 3.28, 2.79, 2.99 | 2.78, 3.06, 3.77 | within the noise |
+| A connection at a backend, µs | 72, 50, 53 | 52, 54, 53 | within the noise |
