@@ -65,6 +65,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [dead_member_reads_ready](dead_member_reads_ready.md) | A controller with no member read as ready |
 | [dead_reply_link_stays_healthy](dead_reply_link_stays_healthy.md) | A backend whose reply link had died stayed healthy |
 | [dead_xdp_link_stays_trusted](dead_xdp_link_stays_trusted.md) | A busy balancer kept XDP on a link that lost everything |
+| [deaf_pair_ignores_old_peer](deaf_pair_ignores_old_peer.md) | Two deaf balancers stay in service beside a sound one of 0.4.0 |
 | [detour_collapses_the_lab](detour_collapses_the_lab.md) | One detour collapsed the lab |
 | [detours_starve_each_other](detours_starve_each_other.md) | Three balancers overran their one relay |
 | [device_does_not_forward](device_does_not_forward.md) | A device that did not forward went unnoticed |
@@ -241,6 +242,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [silent_gate_draws_next_call](silent_gate_draws_next_call.md) | A port's next connection followed the entry of a silent gate |
 | [silent_gate_stops_stamped_resets](silent_gate_stops_stamped_resets.md) | One silent gate stopped the resets of stamped phones |
 | [silent_gates_entry_strays](silent_gates_entry_strays.md) | A new connection followed a silent gate's entry |
+| [silent_socket_draws_a_reset](silent_socket_draws_a_reset.md) | A gate could answer a segment of a live socket with a RST |
 | [slow_lone_controller_refounds](slow_lone_controller_refounds.md) | A lone controller that was short of CPU founded etcd again and again |
 | [slow_readers_block_metrics](slow_readers_block_metrics.md) | One host stopped a node's scrapes |
 | [small_receive_buffer_stalls](small_receive_buffer_stalls.md) | Uploads to a server with a tiny receive buffer crawled |

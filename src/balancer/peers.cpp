@@ -34,6 +34,7 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
   const Fitness* fitness = known.fitness.at(now);
   known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
+  known.may_serve_unheard = greeting.ready && fitness == nullptr && now >= known.hinted_at + longest_without_hints;
   if (now < known.counted_at + shortest_count) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(known.counted_at, now)).count();
   const uint64_t before = std::exchange(known.dropped, greeting.load.dropped);
@@ -77,6 +78,7 @@ void Peers::hear(Ipv4 peer, Deaf /*word*/, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.heard_until = known.deaf_until = now + greeting_lifetime;
+  known.may_serve_unheard = false;
 }
 
 // Earlier releases send no hints, and withdraw for any fault.
@@ -123,7 +125,9 @@ bool Peers::is_deaf(Ipv4 peer, Instant now) const {
 
 bool Peers::are_heard_and_no_help(Instant now) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) { return now < entry.second.heard_until; }) &&
-         std::ranges::none_of(peers_, [&](const auto& entry) { return gets_traffic(entry.second, now); });
+         std::ranges::none_of(peers_, [&](const auto& entry) {
+           return entry.second.may_serve_unheard || gets_traffic(entry.second, now);
+         });
 }
 
 bool Peers::can_relay(Ipv4 peer, Instant now) const {

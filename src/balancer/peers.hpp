@@ -43,7 +43,7 @@ class Peers {
 
   [[nodiscard]] bool is_deaf(Ipv4 peer, Instant now) const;
 
-  // Whether some are running, and none of those both gets traffic and hears on its control port.
+  // Whether some are running, and none is known or likely to get traffic and to hear on its control port.
   [[nodiscard]] bool are_heard_and_no_help(Instant now) const;
 
   [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
@@ -75,6 +75,7 @@ class Peers {
     Instant relays_until;
     HeardFitness fitness;
     Instant hinted_at = Instant::min();
+    bool may_serve_unheard = false;  // It was ready on an earlier release, which does not answer `Deaf`.
     bool has_fault = false;
     uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
     Instant counted_at;

@@ -13,7 +13,8 @@ namespace {
 bool would_reset_its_phone(const SocketView& socket, uint32_t ack) {
   constexpr uint64_t longest_lag = 1U << 30;  // The widest window (RFC 7323, 2.3).
   return socket.owns({Proof::quoted_seq, ack}) ||
-         (socket.state == SocketState::open && socket.send_unacked - ack <= std::min(socket.bytes_acked, longest_lag));
+         (socket.state == SocketState::open &&
+          socket.send_unacked - ack <= std::clamp<uint64_t>(socket.bytes_acked, 1, longest_lag));
 }
 
 // Whether the segment answers a cookie of this boot's or the last one's, which one stranger in 2^20 does. That is all

@@ -70,6 +70,15 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
   }
 }
 
+TEST_F(GatePart, NoSegmentThatASilentSocketOwnsIsResetAsAnOrphan) {
+  Phone phone = next_phone();
+  phone.dial();
+  EXPECT_EQ(phone.say(""), opened);
+  const Orphan orphan{phone.flow, phone.phone_seq, phone.server_seq - 1, phone.echo};
+  EXPECT_TRUE(bench.socket(phone.flow).owns({Proof::seq_and_ack, orphan.seq, orphan.ack}));
+  EXPECT_FALSE(reset_orphan(bench.view(), bench.host, orphan, true));
+}
+
 TEST_F(GatePart, ALookupEndsTheHandshakeOfASilentSocketWhoseNoticeWasLost) {
   Phone phone = next_phone();
   phone.dial();

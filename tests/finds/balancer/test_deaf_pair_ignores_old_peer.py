@@ -1,6 +1,6 @@
 """B5, C1. Midway through an upgrade, a firewall rule drops UDP 6081 on both upgraded balancers. They hear each other on
-the data port, but not the third, which runs 0.4.0 and could carry everything. So both stay in ECMP, where they can look
-nothing up, and phones without stamps hang. In the control the third is upgraded too, and takes their phones."""
+the data port, but not the third, which runs 0.4.0 and could carry everything. Both must leave ECMP, since they can look
+nothing up, and phones without stamps would hang. In the control the third is upgraded too."""
 
 import shutil
 import subprocess
@@ -9,11 +9,8 @@ import time
 import conftest
 from balancer_kit import TRIGGER, fates, wired
 from conftest import BIN, eventually, release_package
-from known import known_issue
 
 from .test_blocked_control_port_empties_ecmp import RULE
-
-pytestmark = known_issue("Partitions")
 
 THIRD = "10.0.16.3"
 
