@@ -136,6 +136,32 @@ Three seeds ran again on e5085ea, which has the fixes to greetings, and every ph
 | 10427 | lossy, xdp, firewall, storms | 7 | 14,564 | nothing |
 | 9325 | wild, udp | 2 | 13,559 | folder lost: 1 |
 
+### Looking for that reset again
+
+`record_check.py` had also reported such a reset in seed 9301, with floods, in a run of 70 s. A model tester made 11 runs of `wire_check.py` on 2e1dfd9, of 70 s each and one at a time, with a load of 3 to 38.
+The new seeds after 10501 were chosen because they stop backends often. Both checkers judged each record.
+
+| Seed | Network and engine | Floods | Calls | What broke |
+| --- | --- | --- | --- | --- |
+| 9301 | messy, xdp | 5 | 17,358 | nothing |
+| 9301 | wild, xdp | 5 | 11,844 | nothing |
+| 9326 | wild, xdp | 0 | 12,272 | nothing |
+| 10501 | messy, xdp | 2 | 16,970 | folder lost: 1 |
+| 10544 | wild, xdp | 0 | 12,564 | nothing |
+| 10544 | messy, xdp | 0 | 17,330 | nothing |
+| 10567 | wild, xdp | 6 | 12,835 | nothing |
+| 10570 | lossy, udp | 0 | 14,086 | nothing |
+| 10589 | messy, xdp | 7 | 16,840 | folder lost: 5 |
+| 10598 | wild, xdp | 0 | 12,634 | nothing |
+| 10673 | wild, xdp | 7 | 11,880 | not reset after a removal: 1 |
+
+Neither checker reported that reset, so the first reports of 9301 and 9325 are not settled. In these runs 48 phones were reset that no server had accepted, and 17 of those had been heard by several backends.
+The wire names the backend that answered each, and each time that backend had stopped, crashed or passed a deadline.
+
+- **Folder lost.** The backend rebooted, and its gate later started with an older folder. In 10589 all three balancers had restarted. In 10501 only one had, and the phone sent only keepalives. It was reset when it closed.
+- **Not reset after a removal.** A backend answered a SYN about 25 ms before its removal was acknowledged, with the deadline already past, and its server never accepted the phone. The backend left the set and was added again 14 s later.
+  The phone waited 40 s for a greeting, then sent for 20 s and drew no reset. It had timestamps, yet its bytes came to no backend. SYN floods had come before. The cause has not been traced, and the seed ran only once.
+
 ### What the checkers miss
 
 `record_check.py` lets the crash of any backend that heard a SYN excuse a reset, and a deadline excuse one long after its `undrain`. It overlooks a second socket that reads nothing, and a dial that fails in the calm. `wire_check.py` checks these, and found none.
