@@ -11,6 +11,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
 | [blind_restore_changes_ids](blind_restore_changes_ids.md) | A restore while a balancer is down changes the ids of serving backends |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
+| [deaf_pair_misses_old_peers_return](deaf_pair_misses_old_peers_return.md) | Two deaf balancers stay in service when a sound one of 0.4.0 returns |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
@@ -127,6 +128,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [island_ignores_drain](island_ignores_drain.md) | `drain` succeeded while its backend went on taking phones |
 | [kept_setting_undoes_the_others](kept_setting_undoes_the_others.md) | Keeping one setting undoes all the others |
 | [killed_upgrade_drops_a_port](killed_upgrade_drops_a_port.md) | A crash during an upgrade dropped what fleet.toml had gained |
+| [large_fleets_starve_their_neighbours](large_fleets_starve_their_neighbours.md) | A scenario failed when two large fleets started beside it |
 | [large_mtu_hangs_phones](large_mtu_hangs_phones.md) | An MTU that no host can carry hangs new phones |
 | [last_disk_splits_store](last_disk_splits_store.md) | Recovering from the last disk split etcd |
 | [last_server_after_restart](last_server_after_restart.md) | A controller that had just started drained the last server |

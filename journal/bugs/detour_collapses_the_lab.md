@@ -7,4 +7,5 @@
 - **Fix:** A lab with a partition and over 100,000 packets a second sets `threaded`. Smaller ones do not, since a thread that waits for a core on a busy machine would lose hellos.
 - **Measured:** At half scale on a machine that was 99% busy, 96 threads shared the work, none over 15% of a core, and no balancer was withdrawn. The lab itself dropped 155,000 packets and 3,099 connections waited over 10 s, so that run is no pass.
   Without the fix, that machine was too busy to reach the load, and the collapse did not show.
+- **On a quiet machine:** At full size with XDP, 2e1dfd9 kept every promise in its one run: 300,000 connections, 225,000 packets a second, no false withdrawal, and a longest wait of 4.8 s.
 - **Test:** `lab/scenarios/one-way-cut-at-load.toml`, which needs most of 32 quiet cores.

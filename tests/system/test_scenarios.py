@@ -18,12 +18,14 @@ NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY
 VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "off")]
 EVERY_VARIANT = bool(os.environ.get("HOVER_EVERY_VARIANT"))
 CONNECTIONS = 3000
+# The first two start 100 gates or more, which takes every core for seconds. The third's waits leave no room for that.
+ALONE = {"change-storm", "deploy-skew", "lossy-full-size"}
 
 
 def cases():
     for turn, name in enumerate(NAMES):
         for variant in VARIANTS if EVERY_VARIANT else [VARIANTS[turn % len(VARIANTS)]]:
-            yield name, *variant
+            yield pytest.param(name, *variant, marks=[pytest.mark.alone] if name in ALONE else [])
 
 
 def run_scaled(run_scenario, text, *flags):
