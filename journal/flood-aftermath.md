@@ -137,3 +137,8 @@ own `/proc`, and they take 3.7. The runs above, with 41 gates to a machine, came
 
 They also came before floods got more threads and a low priority. A flood's thread now runs the gate's program too, and on a busy machine one sent only 64% of `small-fleet-flood`'s
 fakes. More threads alone starved the lab's phones, and six waited over 10 s. At a low priority they give way first.
+
+## On one machine
+
+39d4018 passed every row in its one run at `--scale 0.002` on 32 cores, with all 48 balancers and 1,800 backends: 18,000 connections, none broken, no false withdrawal, and 69 ms for the slowest change.
+At that scale the floods are 212,000 flows, so it tries the fleet's size and not its capacity.

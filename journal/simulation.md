@@ -194,3 +194,10 @@ from the store. The API reads through the store first, so the model now insists 
 
 Two packets in 40,000 seeds reached another gate with no rewritten timestamp, while their own backend was up. A tracking entry
 matches a reused 5-tuple's new sequence number 9 times in 65,536 (calculated), which would do it, as would fault 9, but they were not traced.
+
+On 39d4018, 5 of the 164,000 seeds from 5,000,001 failed. None broke a promise to a phone, and none is fixed.
+
+| Seeds | Rule | What is known |
+| --- | --- | --- |
+| 5002191, 5032088, 5109550, 5141153 | A balancer keeps a detour | In each, a gate's process was killed within 0.2 s of the faults' end. A balancer keeps its last way to a silent gate on purpose, so the rule may be too strict. That is by reading only |
+| 5049986 | A balancer sent 326 polls and relays in 5 s, where 300 are allowed | Not traced |

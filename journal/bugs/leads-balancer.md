@@ -17,7 +17,7 @@ Each ran once, on 32 cores with a load of about 70, and with no change aimed at 
 
 | Lead | Outcome |
 | --- | --- |
-| `flood-aftermath` had 3,173 long waits and 233 false withdrawals | Not reached: it needs many machines. [The lab](detour_collapses_the_lab.md) may have had a part |
+| `flood-aftermath` had 3,173 long waits and 233 false withdrawals | It [passes on one machine](../flood-aftermath.md#on-one-machine), and has not run again on many. [The lab](detour_collapses_the_lab.md) may have had a part |
 | XDP sheds no SYNs, and threads shed none that are sent twice | Not reached for XDP. A fake that is sent twice cannot be told from a phone's repeat |
 | In a large ACK flood, 68% of lookups succeed by the second try | Not reached |
 | Starved balancers are withdrawn | Open in threads, as above |
