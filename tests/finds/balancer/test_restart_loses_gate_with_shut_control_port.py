@@ -1,0 +1,40 @@
+"""B3, B5, B18, C7. A backend's firewall shuts its control port, and running balancers go on by its data port. Trigger:
+a balancer is restarted, or is cut off from that backend. It polls the gate through a peer and finds it well, but its
+lookups go only to the shut port, so the backend's phones without stamps hang on it."""
+
+import time
+
+import pytest
+
+from balancer_kit import TRIGGER, balancer_metric, fates, own_fleet  # noqa: F401
+from conftest import eventually
+from known import known_issue
+
+pytestmark = known_issue("Partitions")
+
+
+def restart(fleet):
+    fleet.lab.do("stop", "balancer:0", "for_s=2")
+    eventually(lambda: len(fleet.lab.ecmp()) == 2)
+    eventually(lambda: len(fleet.lab.ecmp()) == 3)
+
+
+def cut(fleet):
+    fleet.lab.do("partition", "balancer:0", "from=backend:0", "for_s=120")
+    eventually(lambda: balancer_metric(fleet, 0, "detoured_backends") == 1)
+
+
+@pytest.mark.parametrize("fault", [restart, cut])
+@TRIGGER
+def test_every_balancer_serves_a_gate_that_its_peers_serve(fleet, trigger, fault):
+    calls = fleet.calls(200, timestamps=False)
+    fleet.lab.exec("backend:0", "nft", "table ip wall { chain in { type filter hook input priority 0; "
+                                       "udp dport 6081 drop; }; }")
+    time.sleep(11)  # For its first seconds a gate tells every balancer of its data port.
+    if trigger:
+        fault(fleet)
+    fleet.lab.do("rehash")
+    seen = fates(calls, 20)
+    silent, detoured = (balancer_metric(fleet, 0, f"{kind}_backends") for kind in ("silent", "detoured"))
+    assert seen == {"answered": 200}, (f"BROKEN: calls are {seen}. ECMP holds {fleet.lab.ecmp()}, and the first has "
+                                       f"{silent} silent backends and {detoured} detoured")
