@@ -1,0 +1,8 @@
+# A newcomer lets a port's last server go
+
+- **Found by:** A model tester, by reading the capacity rules.
+- **Promise:** A7.
+- **How it showed:** One backend of three served port 8883. An unforced `apply` put a new backend in its place, whose server lacked that port. It exited 0, and none of 20 new phones connected. Without the newcomer in the list, it was refused.
+- **Cause:** `check_last_server` counts a backend of which nothing is known as serving every port. A newcomer is always one, so an `apply` that adds any address is never held to the rule.
+- **Fix:** Open.
+- **Test:** `tests/finds/operator/test_newcomer_frees_last_server.py`.
