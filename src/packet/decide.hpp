@@ -372,8 +372,9 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (is_fresh && last.is_recent) {
     if (placed.next_hop && last.gate == placed.label.backend) return placed;
     const Route route = tables.route(last.gate);
-    if (route.next_hop && (!route.silent || route.programs_run))
-      return forward(tables, last.gate, route, Evidence::tracked);
+    // A silent gate gets no SYNs, but its programs may have answered this one.
+    if (route.programs_run) return Verdict::drop(Drop::out_of_order);
+    if (route.next_hop && !route.silent) return forward(tables, last.gate, route, Evidence::tracked);
   }
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;

@@ -137,7 +137,7 @@ TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstForAFewSeconds) {
   EXPECT_NE(send(syn).next_hop, first);
 }
 
-TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstToASilentGateOnlyIfItsProgramsRun) {
+TEST_F(ReusedPort, ACopyOfASilentGatesSynWaitsOnlyIfItsProgramsRun) {
   const Segment syn = segment(0, tcp::syn);
   const size_t first = tables_choice(syn);
   for (const bool programs_run : {true, false}) {
@@ -146,7 +146,10 @@ TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstToASilentGateOnlyIfItsProgramsRun) 
     gates[first].answers_knocks = programs_run;
     run_for(2s);
     ASSERT_EQ(load().silent_backends, 1);
-    EXPECT_EQ(send(syn).next_hop == gate_at(first), programs_run);
+    const Verdict copy = send(syn);
+    EXPECT_NE(copy.next_hop, gate_at(first));
+    EXPECT_EQ(bool{copy.next_hop}, !programs_run);
+    EXPECT_EQ(copy.reason, programs_run ? Drop::out_of_order : Drop::none);
     gates[first].up = true;
     run_for(5s);
   }
