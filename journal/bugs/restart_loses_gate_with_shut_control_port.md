@@ -5,5 +5,6 @@
   12 and 26 of them had no answer in 20 s. The balancer stayed in ECMP, and counted the backend as detoured and none as silent.
 - **Cause:** A relay passes a poll to the gate's data port, and anything else to its control port (`Balancer::relay_port`). So polls prove a way that lookups do not take.
   A new process polls a data port only after a `Checkup`, which a sound gate sends only for a poll on its control port. So it detours for good, with no cut at all.
-- **Fix:** None yet. A relay could pass lookups as it does polls, and a new process could try the data port of a gate that does not answer.
+- **Fix:** A relay passes a lookup to the port to which it passes polls.
+- **What is left:** The new process keeps its detour. If every balancer restarts while the port is shut, none finds the data port, and the gate reads as silent.
 - **Test:** `tests/finds/balancer/test_restart_loses_gate_with_shut_control_port.py`.

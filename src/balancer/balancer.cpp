@@ -132,7 +132,8 @@ std::optional<uint16_t> Balancer::relay_port(const Envelope& envelope) {
     return poller_.relay_poll(envelope.from, envelope.to);
   }
   const bool answers_poll = envelope.type == message_type<PollAnswer> || envelope.type == message_type<Checkup>;
-  return answers_poll || relays_.spend_share(envelope.from) ? std::optional(control_port) : std::nullopt;
+  if (!answers_poll && !relays_.spend_share(envelope.from)) return std::nullopt;
+  return envelope.type == message_type<Lookup> ? poller_.polled_port(envelope.to) : control_port;
 }
 
 void Balancer::hear_greeting(const Received& message, const Greeting& greeting, Instant now) {

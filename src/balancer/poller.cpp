@@ -199,6 +199,10 @@ void Poller::take(const Hints& news) {
 // balancer's own polls are answered, and it is their one way to the gates.
 std::optional<uint16_t> Poller::relay_poll(Ipv4 peer, Ipv4 gate) {
   if (!(calm_.is_ample() && relayed_.spend_share(peer)) && !spare_.spend_share(peer, 2)) return std::nullopt;
+  return polled_port(gate);
+}
+
+uint16_t Poller::polled_port(Ipv4 gate) const {
   const auto id = member_at(gate);
   return id && gates_[index_of(*id)].hears_data_port ? data_port : control_port;
 }

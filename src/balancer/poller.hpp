@@ -43,6 +43,8 @@ class Poller {
 
   // The port to which a poll of `peer`'s is relayed, if there is room for it and its answer.
   [[nodiscard]] std::optional<uint16_t> relay_poll(Ipv4 peer, Ipv4 gate);
+  // A peer's lookups go there too, since its polls have proved no other way.
+  [[nodiscard]] uint16_t polled_port(Ipv4 gate) const;
 
   // Polls the gate at `address`, if there is one, as the spare budget allows: at once if it was thought lost, and
   // otherwise a step after its last poll.

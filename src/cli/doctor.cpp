@@ -94,7 +94,7 @@ class Doctor {
       findings_.add("announcement",
                     [&] { return check_announcement(config_.service, scrape(patient_.address).value_or("")); });
     }
-    if (patient_.role != "gate") check("process", &Doctor::process);
+    check("process", &Doctor::process);
     check("other nodes", &Doctor::reach);
     if (keys_ && !scrapes_.empty()) check("other nodes' keys", &Doctor::shared_keys);
   }

@@ -1,5 +1,7 @@
 #include "control/last_server.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control/door_watch.hpp"
 #include "fleet/error.hpp"
 #include "fleet/in_force.hpp"
@@ -26,11 +28,17 @@ Serves serves(const HealthSurvey& survey, Ipv4 address, Door door, Serves if_unk
 
 void check_last_server(const BackendSet& before, const BackendSet& after, const HealthSurvey& survey) {
   const std::optional<ServiceSettings> settings = settings_in(before);
+  // One that comes with this very change has had no chance to show what it serves.
+  absl::flat_hash_set<Ipv4> members;
+  for (const Backend& backend : before.backends) {
+    if (backend.is_member()) members.insert(backend.address);
+  }
   for (const Door door : settings ? doors_of(opening_of(*settings)) : survey.doors) {
     Serves staying = Serves::no;
     for (const Backend& backend : after.backends) {
       if (backend.state != BackendState::active) continue;
-      staying = std::max(staying, serves(survey, backend.address, door, Serves::yes));
+      const Serves if_unknown = members.contains(backend.address) ? Serves::yes : Serves::perhaps;
+      staying = std::max(staying, serves(survey, backend.address, door, if_unknown));
       if (staying == Serves::yes) break;
     }
     for (const Backend& backend : before.backends) {

@@ -7,11 +7,8 @@ import time
 import hosts
 from conftest import eventually
 from hosts import BACKENDS, BALANCERS, CONTROLLERS, NEW_FLEET
-from known import known_issue
 from operator_kit import CASES
 site = hosts.site
-
-pytestmark = known_issue("Commands and upgrades")
 NODES = {"controller": CONTROLLERS, "balancer": BALANCERS, "gate": BACKENDS}
 MISSED = BACKENDS[-1]
 

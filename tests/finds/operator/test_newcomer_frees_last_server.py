@@ -6,10 +6,7 @@ nothing is known of that one yet, it counts as serving every port.
 import json
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, PORT, Fleet, Phones, served
-
-pytestmark = known_issue("Commands and upgrades")
 RARE_PORT = 8883
 
 
