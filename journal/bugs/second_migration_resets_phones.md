@@ -1,0 +1,8 @@
+# A second migration resets a backend's phones
+
+- **Found by:** A model tester, by following the manual back to the old balancer and then forward again.
+- **Promise:** K8.
+- **How it showed:** A backend was drained just before its gate was taken away, as step 3 of "Take a gate away" advises. The old balancer then gave it 20 phones. In the next migration its gate started 6 s before `hover backend add`, and reset all 20. Without that drain none failed.
+- **Cause:** The manual leaves the backend in the set, still draining, and starts the gates before it adds the backends. The new gate finds the drain long overdue, and closes every socket on the service's addresses.
+- **Fix:** Open.
+- **Test:** `tests/finds/operator/test_second_migration_resets_phones.py`.

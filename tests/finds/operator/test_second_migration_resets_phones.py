@@ -1,0 +1,38 @@
+"""K8: migrating a running service keeps its phones. A fleet went back to its old balancer by deploy.md's "Take a gate
+away", and is migrated again. Trigger: a backend was drained just before its gate went, as step 3 advises. Its new gate
+finds that drain long overdue, and resets the old balancer's connections before `hover backend add` calls it off.
+"""
+
+import time
+
+import hosts
+from hosts import BACKENDS, IPV4, IPV6, NEW_FLEET, manual
+from known import known_issue
+from operator_kit import CASES, MqttPhones
+from test_deploy import old_way_to
+site = hosts.site
+
+pytestmark = known_issue("Commands and upgrades")
+OTHER_GATES_TAKE_S = 6  # Three start in a moment, but a real fleet's loop takes longer than this.
+
+
+@CASES
+def test_a_second_migration_keeps_the_old_balancers_phones(site, trigger):
+    site.follow(*NEW_FLEET)
+    stamps_off, drain_each, remove_gates = manual()["Take a gate away"]
+    site.type(stamps_off)
+    site.type(drain_each)
+    if trigger:
+        site.type(f"hover backend drain {BACKENDS[0]} --wait --deadline-s 1")
+    old_way_to(site, BACKENDS[:1])("add")
+    site.type(remove_gates)
+
+    phones = MqttPhones(site, IPV4, IPV6)
+    assert phones.failures("talk 20") == []
+    site.type(manual()["Migrate a running service"][0])
+    for line in manual()["Start the gates"][0].splitlines():
+        site.type(line)
+        if "enable --now windhover-gate" in line:
+            time.sleep(OTHER_GATES_TAKE_S)
+    failures = phones.failures("check")
+    assert failures == [], f"BROKEN: {len(failures)} of 20 phones failed: {set(failures)}"
