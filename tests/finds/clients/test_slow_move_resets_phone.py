@@ -1,0 +1,44 @@
+"""C1, C10. A server moves a connection with TCP_REPAIR, as CRIU does: a firewall rule holds the phone's packets back
+while there is no socket. The gate comes before that rule, and resets a phone that speaks meanwhile. In the control the
+same is done to callers of the backend's own address, which pass no gate."""
+
+import socket
+import time
+
+import move_kit
+from clients_kit import TRIGGER, own_wire, take_port, vanish  # noqa: F401
+from conftest import eventually
+from known import known_issue
+
+pytestmark = known_issue("Backend hosts")
+
+LOCK = "nft 'table inet lock { chain in { type filter hook input priority 0; tcp sport %d drop; }; }'"
+
+
+@TRIGGER
+def test_a_phone_that_speaks_while_its_socket_is_moved_is_not_reset(fleet, monkeypatch, trigger):
+    [listener] = take_port(fleet)
+    listener.settimeout(20)
+    eventually(lambda: fleet.gate_metric(0, "accepting") == 1)
+    phones = fleet.mixed_phones(1) if trigger else fleet.sockets("operator", 4, socket.AF_INET, socket.SOCK_STREAM)
+    found = []
+    for phone, new in zip(phones, fleet.sockets("backend:0", 4, socket.AF_INET6, socket.SOCK_STREAM)):
+        phone.settimeout(20)
+        phone.connect(fleet.service_for(phone) if trigger else (fleet.lab.address("backend:0"), fleet.port))
+        old = move_kit.accept(listener, phone)
+        assert move_kit.talk(phone, old)
+
+        def close_for_a_while(connection, phone=phone):
+            fleet.lab.sh("backend:0", LOCK % phone.getsockname()[1])
+            vanish(connection)
+            phone.send(b"meanwhile")
+            time.sleep(1)
+
+        monkeypatch.setattr(move_kit, "vanish", close_for_a_while)
+        move_kit.moved(old, new).settimeout(10)
+        fleet.lab.sh("backend:0", "nft delete table inet lock")
+        if error := phone.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            found.append(f"errno {error}")
+        else:
+            found.append("works" if new.recv(99) == b"meanwhile" and move_kit.talk(phone, new) else "hangs")
+    assert found == ["works"] * 4, f"BROKEN: 4 connections that were moved behind a rule met {found}"
