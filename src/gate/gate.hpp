@@ -77,6 +77,8 @@ class Gate {
   void set_wired(Families wired) { wired_ = wired; }
   // Whether what take_standing() last gave has yet to reach the disk. A drain is confirmed only once it has.
   void set_storing(bool storing) { member_.set_storing(storing); }
+
+  [[nodiscard]] const Service& carried() const { return member_.carried(); }
   // What the server says of itself. It steers balancers, and refuses nobody.
   void set_ready(bool ready) { ready_ = ready; }
   void set_keys(const NodeKeys& keys);

@@ -46,6 +46,7 @@ class Member {
   // The service has no address until the gate knows the fleet's settings.
   [[nodiscard]] const Service& service() const { return in_force_.service; }
   [[nodiscard]] const Service& opening() const { return in_force_.opening; }
+  [[nodiscard]] const Service& carried() const { return in_force_.service; }
   [[nodiscard]] uint32_t mtu() const { return in_force_.mtu; }
   // Of the drain, or of the fleet if there is none.
   [[nodiscard]] Duration drain_deadline() const { return deadline_of(standing_.entry.drain, in_force_.drain_deadline); }

@@ -11,6 +11,13 @@
 namespace hover {
 namespace {
 
+// Debian 12's headers have none of these.
+constexpr uint32_t tcx_before = 1U << 3;
+constexpr uint32_t most_tcx_programs = 64;
+bpf_attach_type tcx_at(const FilterPlace& place) {
+  return static_cast<bpf_attach_type>(place.side == Side::ingress ? 46 : 47);
+}
+
 // Each size leaves out the padding at the end, which libbpf wants zero and a compiler need not make so.
 bpf_tc_hook hook_at(const FilterPlace& place) {
   quieten_libbpf();
@@ -67,12 +74,21 @@ bool has_filter_before(const FilterPlace& place) {
   return !list_whole<uint32_t>("list a device's filters", ask, read).empty();
 }
 
-Fd run_before_filters(unsigned device_index, int program_fd) {
-  // Debian 12's headers have neither BPF_TCX_INGRESS nor BPF_F_BEFORE.
-  constexpr auto tcx_ingress = static_cast<bpf_attach_type>(46);
-  const bpf_link_create_opts first{.sz = offsetof(bpf_link_create_opts, flags) + sizeof(uint32_t), .flags = 1U << 3};
-  return Fd(checked(bpf_link_create(program_fd, static_cast<int>(device_index), tcx_ingress, &first),
+Fd run_before_filters(const FilterPlace& place, int program_fd) {
+  const bpf_link_create_opts first{.sz = offsetof(bpf_link_create_opts, flags) + sizeof(uint32_t), .flags = tcx_before};
+  return Fd(checked(bpf_link_create(program_fd, static_cast<int>(place.device_index), tcx_at(place), &first),
                     "attach a BPF program before a device's filters"));
+}
+
+std::vector<uint32_t> programs_before_filters(const FilterPlace& place) {
+  std::vector<uint32_t> ids(most_tcx_programs);
+  uint32_t count = most_tcx_programs;
+  const int error =
+      -bpf_prog_query(static_cast<int>(place.device_index), tcx_at(place), 0, nullptr, ids.data(), &count);
+  // A kernel without tcx says EINVAL, and some say ENOENT of a device that has no such program.
+  if (error != 0 && error != EINVAL && error != ENOENT && error != ENODEV) fail("list a device's BPF programs", error);
+  ids.resize(error == 0 ? count : 0);
+  return ids;
 }
 
 void detach_filter(const FilterPlace& place) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "os/fd.hpp"
 
@@ -29,7 +30,10 @@ void detach_filter(const FilterPlace& place);
 // Whether a filter of a lower priority sees packets first. Any verdict of that one's keeps them from this place.
 [[nodiscard]] bool has_filter_before(const FilterPlace& place);
 
-// Runs the program on what comes in before any filter, for as long as the descriptor is open (tcx, of Linux 6.6).
-[[nodiscard]] Fd run_before_filters(unsigned device_index, int program_fd);
+// Runs the program before all others on that side, for as long as the descriptor is open (tcx, of Linux 6.6).
+[[nodiscard]] Fd run_before_filters(const FilterPlace& place, int program_fd);
+
+// The ids of the programs that run before every filter on that side, in their order.
+[[nodiscard]] std::vector<uint32_t> programs_before_filters(const FilterPlace& place);
 
 }  // namespace hover

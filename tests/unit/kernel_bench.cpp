@@ -97,7 +97,7 @@ KernelBench::KernelBench()
     routing.capture_to(peer);
   }
   begin();
-  if (const std::string fault = wiring_.mend(wiring_.plan()).fault; !fault.empty()) throw Error("{}", fault);
+  if (const std::string fault = wiring_.mend(wiring_.plan({})).fault; !fault.empty()) throw Error("{}", fault);
 }
 
 uint64_t KernelBench::clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }

@@ -64,7 +64,7 @@ class GateDaemon {
   void run(const std::optional<ReadyTarget>& ready_target) {
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();
-    const auto [wired, fault] = wiring_.mend(wiring_.plan());
+    const auto [wired, fault] = wiring_.mend(wiring_.plan(gate_.carried()));
     if (!wired.any() && !succeeds_a_gate_) throw Error("{}", fault);
     wiring_alarm_.set(fault);
     set_wired(wired);
@@ -142,7 +142,7 @@ class GateDaemon {
 
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
-    set_wired(mender_->ask(wiring_.plan()));
+    set_wired(mender_->ask(wiring_.plan(gate_.carried())));
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     tick_at_ = gate_.tick(time);
     health_alarm_.set(to_string(gate_.ailments()));
@@ -181,11 +181,13 @@ class GateDaemon {
     const size_t count = datagrams_.receive(data_);
     for (size_t i = 0; i < count; ++i) {
       const ByteView datagram = datagrams_.bytes(i);
-      if (programs_.view().tables->balancers.contains(datagrams_.source(i))) wiring_.note_way_in(datagrams_.device(i));
+      const bool is_balancers = programs_.view().tables->balancers.contains(datagrams_.source(i));
+      if (is_balancers) wiring_.note_way_in(datagrams_.device(i));
       if (!datagram.empty() && datagram[0] == Envelope::current_format) {
         gate_.handle_message(datagrams_.source(i), datagram, now(), data_port);
         continue;
       }
+      if (is_balancers) wiring_.note_missed(now());
       Bytes packet(outer_size);
       write_outer_headers(packet.data(), datagrams_.source(i), options_.address, {}, datagram.size());
       packet.insert(packet.end(), datagram.begin(), datagram.end());

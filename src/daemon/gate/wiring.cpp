@@ -14,6 +14,7 @@ constexpr std::array sides = {Side::egress, Side::ingress};
 constexpr uint32_t least_mtu = 1280;  // Below this a device loses IPv6.
 
 constexpr size_t most_ways_in = 16;
+constexpr Duration rest_between_looks = 5s;
 
 void set_own(const char* family, const char* name, long value) {
   const std::string setting = fmt::format("net/{}/conf/{}/{}", family, gate_device, name);
@@ -62,12 +63,17 @@ void Wiring::note_way_in(unsigned device) {
   if (ways_in_.size() > most_ways_in) ways_in_.pop_front();
 }
 
-Wiring::Plan Wiring::plan() const {
+void Wiring::note_missed(Instant now) {
+  if (!missed_at_ || now - *missed_at_ >= rest_between_looks) missed_at_ = now;
+}
+
+Wiring::Plan Wiring::plan(const Service& carried) const {
   const GateTables& tables = *programs_.view().tables;
   Plan plan{tables.service.ipv4, tables.service.ipv6, tables.mtu, {ways_in_.begin(), ways_in_.end()}};
   for (const auto& way : programs_.local().ways_out) plan.ways_out.insert(way.get());
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
-  if (tables.service.has_port(UINT16_MAX)) plan.ipv6_capture = Capture::own;
+  if (tables.service.has_port(UINT16_MAX) || carried.has_port(UINT16_MAX)) plan.ipv6_capture = Capture::own;
+  plan.missed_at = missed_at_;
   return plan;
 }
 
@@ -188,16 +194,24 @@ void Wiring::attach_filters(std::span<const Link> devices) const {
 // ends with the process: if it stayed, `tc` could not remove it, and it would hide an older release's filter.
 void Wiring::overtake_filters(std::span<const Link> devices) {
   std::set<unsigned> hidden;
-  for (const Link& device : devices) {
-    if (!has_filter_before({device.index, Side::ingress, gate_filter_priority})) continue;
-    hidden.insert(device.index);
-    if (overtakers_.contains(device.index)) continue;
-    overtakers_[device.index] = run_before_filters(device.index, programs_.object().program_fd(GatePrograms::in));
+  const auto keep_first = [&](unsigned device, std::string_view name, Side side, const char* program) {
+    const FilterPlace place{device, side, gate_filter_priority};
+    const uint32_t own = programs_.object().program_id(program);
+    const std::vector<uint32_t> earlier = programs_before_filters(place);
+    // Most of those leave the verdict to the filters, so they stay first until a packet is missed.
+    const bool is_suspect = plan_.missed_at && std::ranges::any_of(earlier, [&](uint32_t id) { return id != own; });
+    if (!is_suspect && !has_filter_before(place)) return;
+    hidden.insert(device);
+    if (!earlier.empty() && earlier.front() == own) return;
+    overtakers_.erase(device);
+    overtakers_[device] = run_before_filters(place, programs_.object().program_fd(program));
     spdlog::warn(
         "a filter on {} comes before the gate's, so connections may wait whenever this process is down; give it a "
-        "priority above {}",
-        device.name, gate_filter_priority);
-  }
+        "priority above {}, or if it is attached by tcx, have it return TCX_NEXT",
+        name, gate_filter_priority);
+  };
+  for (const Link& device : devices) keep_first(device.index, device.name, Side::ingress, GatePrograms::in);
+  keep_first(programs_.local().own_device, gate_device, Side::egress, GatePrograms::out);
   std::erase_if(overtakers_, [&](const auto& overtaker) { return !hidden.contains(overtaker.first); });
 }
 
@@ -227,7 +241,10 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
 void Wiring::route_service(const SourceRule& rule) const {
   const Address& address = rule.source;
   if (!address) return;
-  if (!address.is_ipv4()) set_own("ipv6", "disable_ipv6", 0);
+  if (!address.is_ipv4()) {
+    set_own("ipv6", "disable_ipv6", 0);
+    set_own("ipv6", "ignore_routes_with_linkdown", 0);  // The device has a carrier only while this process runs.
+  }
   if (!address.is_ipv4() && options_.fleet.routers.empty()) allow_route_lookups("ipv6");
   DeviceRouting routing(gate_device);
   routing.capture_from(address, gate_routing_table, rule.capture);

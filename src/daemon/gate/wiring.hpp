@@ -35,6 +35,7 @@ class Wiring {
     std::array<unsigned, 2> probe_ways{};
     // Not for IPv4, where Linux files a path's MTU under the route that it finds without ports.
     Capture ipv6_capture = Capture::by_port;
+    std::optional<Instant> missed_at;  // The kernel gives no notice of a program that hides the filters.
 
     friend bool operator==(const Plan&, const Plan&) = default;
   };
@@ -46,9 +47,11 @@ class Wiring {
 
   Wiring(const NodeOptions& options, GatePrograms& programs);
 
-  // These two are only for the thread that writes the tables.
+  // These three are only for the thread that writes the tables.
   void note_way_in(unsigned device);
-  [[nodiscard]] Plan plan() const;
+  void note_missed(Instant now);  // A phone's packet has got past the filters.
+  // `carried` has the removed ports too, which the tables lack.
+  [[nodiscard]] Plan plan(const Service& carried) const;
 
   // Sets up whatever is missing, if the host or the plan has changed since all was well. An earlier gate's filters are
   // replaced with no gap. While the host is too short of something to say how it stands, the last verdict holds.
@@ -78,6 +81,7 @@ class Wiring {
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
   std::deque<unsigned> ways_in_;
+  std::optional<Instant> missed_at_;
   std::map<unsigned, Fd> overtakers_;  // By device.
   std::atomic<uint32_t> device_mtu_ = UINT32_MAX;
   Outcome outcome_;

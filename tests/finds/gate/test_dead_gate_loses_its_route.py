@@ -5,9 +5,6 @@ back. In the control the setting is off."""
 import time
 
 from gate_kit import TRIGGER, fates, fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 
 @TRIGGER

@@ -6,9 +6,6 @@ import sys
 import time
 
 from gate_kit import TRIGGER, fates, fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 TCX_PASS, TCX_NEXT = 0, -1
 

@@ -5,10 +5,7 @@ removed, the gate's IPv6 rule goes by port again, and the replies on that port's
 import time
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, PORT, Fleet, Phones, served
-
-pytestmark = known_issue("Commands and upgrades")
 
 
 @CASES
