@@ -342,7 +342,8 @@ Fitness Balancer::fitness() const {
   std::vector<BackendId> unproven = poller_.unproven(last_ran_);
   const bool is_complete = unproven.size() <= Losses::max_gates;
   if (!is_complete) unproven.clear();
-  return {router_sign_, is_complete && !has_fault(), !ready() && can_relay(), exchange_.version(), std::move(unproven)};
+  return {router_sign_, is_complete && !has_fault(), !is_fit() && can_relay(), exchange_.version(),
+          std::move(unproven)};
 }
 
 // It can serve few phones, so one balancer that can serve most is enough to leave them to.
@@ -404,6 +405,11 @@ void Balancer::set_fault(HostFault fault) {
   if (fault == fault_) return;
   fault_ = std::move(fault);
   greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
+}
+
+void Balancer::set_in_charge(bool is_in_charge) {
+  if (std::exchange(is_in_charge_, is_in_charge) != is_in_charge && is_fit())
+    greet_routers_at_ = greet_peers_at_ = Instant::min();
 }
 
 void Balancer::greet(Instant now) {

@@ -68,14 +68,18 @@ class Balancer {
   // The next tick tells routers and peers of a change.
   void set_fault(HostFault fault);
 
+  // Not while an earlier process's program would forward the packets, by the tables that it was left with.
+  void set_in_charge(bool is_in_charge);
+
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
 
   [[nodiscard]] std::vector<std::string> take_news() { return health_.take_news(); }  // For the log.
 
-  // Whether it wants traffic.
-  [[nodiscard]] bool ready() const { return can_relay() && !yields_ && !outdone_; }
+  // Whether its tables may have traffic, and whether it asks for that.
+  [[nodiscard]] bool is_fit() const { return can_relay() && !yields_ && !outdone_; }
+  [[nodiscard]] bool ready() const { return is_fit() && is_in_charge_; }
   // The host's fault, or this balancer's being cut off from the fleet. Empty if there is none.
   [[nodiscard]] std::string fault() const;
 
@@ -157,6 +161,7 @@ class Balancer {
   uint32_t unanswered_greetings_ = 0;
   bool was_ready_ = false;
   bool awaits_filter_ = false;
+  bool is_in_charge_ = true;
   bool yields_ = false;  // For its host's fault.
   bool told_of_fault_ = false;
   bool cut_off_ = false;

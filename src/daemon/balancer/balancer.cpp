@@ -186,8 +186,9 @@ class BalancerDaemon {
     balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
     balancer_.set_sessions(forwarding_.sessions());
+    balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
-    forwarding_.tend(balancer_.ready());
+    forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
       forwarding_.describe(metrics);

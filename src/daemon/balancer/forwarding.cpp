@@ -11,6 +11,9 @@
 namespace hover {
 namespace {
 
+// It takes the kernel's network lock, which others can hold for seconds. The old tables cost some SYNs a second try.
+constexpr Duration longest_takeover = 500ms;
+
 std::optional<XdpEngine> load_xdp(const NodeOptions& options, const TableLayout& layout) {
   if (options.interface == no_interface) return std::nullopt;
   try {
@@ -52,13 +55,14 @@ void Forwarding::start() {
   upkeep_.emplace(
       Upkeep::Parts{attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_), pointer_to(beacon_), tables},
       tables.service);
-  tend(false);
+  tend(false, false);
 }
 
-void Forwarding::tend(bool ready) {
+void Forwarding::tend(bool is_fit, bool ready) {
+  if (is_fit) waits_until_ = std::min(waits_until_, now() + longest_takeover);
   Tables& tables = view().tables();
   renew_lease(tables);
-  const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, ready));
+  const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, is_fit));
   if (fault().text != before.fault.text && !fault().text.empty())
     spdlog::warn("this host loses packets: {}", fault().text);
   hellos_->set_patient(report_.in_xdp);

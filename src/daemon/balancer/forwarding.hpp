@@ -21,8 +21,11 @@ class Forwarding {
   // Call it once the tables are configured.
   void start();
 
-  // Call it on every tick.
-  void tend(bool ready);
+  // Call it on every tick. It takes over from an earlier process's program once the balancer `is_fit`.
+  void tend(bool is_fit, bool ready);
+
+  // Whether it has taken over, or has waited for that as long as the phones should.
+  [[nodiscard]] bool is_in_charge() const { return !report_.has_predecessor || now() >= waits_until_; }
 
   // Keeps XDP forwarding and the routers answered. On a starved host one turn of the control thread can take longer
   // than their patience, so call it after each small piece of that thread's work.
@@ -51,6 +54,7 @@ class Forwarding {
   std::optional<HelloThread> hellos_;
   std::optional<Upkeep> upkeep_;
   Upkeep::Report report_;
+  Instant waits_until_ = Instant::max();
   std::atomic<uint64_t> stalls_ = 0;
 };
 

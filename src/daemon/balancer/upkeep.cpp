@@ -60,6 +60,12 @@ void Upkeep::run(const std::stop_token& stop) {
 }
 
 Upkeep::Report Upkeep::make_round(const Service& service, bool ready, const Report& last) const {
+  Report report = look_over(service, ready, last);
+  report.has_predecessor = parts_.attachment.has_predecessor();
+  return report;
+}
+
+Upkeep::Report Upkeep::look_over(const Service& service, bool ready, const Report& last) const {
   Attachment& attachment = parts_.attachment;
   try {
     parts_.hellos.share_ports();

@@ -28,6 +28,7 @@ class Upkeep {
     bool in_xdp = false;
     HostFault fault;          // What it could not mend, if anything.
     bool speaks_bgp = false;  // Its host has a session.
+    bool has_predecessor = false;
   };
 
   // Makes the first round before it returns.
@@ -39,6 +40,7 @@ class Upkeep {
  private:
   void run(const std::stop_token& stop);
   [[nodiscard]] Report make_round(const Service& service, bool ready, const Report& last) const;
+  [[nodiscard]] Report look_over(const Service& service, bool ready, const Report& last) const;
 
   Parts parts_;
   Instant take_over_by_;

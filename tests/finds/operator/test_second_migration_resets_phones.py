@@ -7,12 +7,9 @@ import time
 
 import hosts
 from hosts import BACKENDS, IPV4, IPV6, NEW_FLEET, manual
-from known import known_issue
 from operator_kit import CASES, MqttPhones
 from test_deploy import old_way_to
 site = hosts.site
-
-pytestmark = known_issue("Commands and upgrades")
 OTHER_GATES_TAKE_S = 6  # Three start in a moment, but a real fleet's loop takes longer than this.
 
 
