@@ -15,6 +15,13 @@ from .trace import Sighting
 ELSEWHERE = "backend:99@0"
 
 
+class Sighted(dict):
+    """Sightings in which every gate answers a poll as soon as it runs."""
+
+    def next_poll_answer(self, _, at):
+        return at
+
+
 def survivor(record):
     return next(call for call in record.calls.values() if call.how == "open" and call.answers and not call.parts
                 and record.protected_until(call) == inf and len(record.calls_of[call.phone]) == 1
@@ -123,6 +130,22 @@ def hang_after_a_reboot(record):
     record.sightings = {call.phone: [Sighting(at + 5, place, node, False, segment, "")
                                      for place, node in (("phone", "phone"), ("balancer", "balancer:0"))]}
     record.calls = {"forged": call}
+
+
+def hang_once_the_former_gate_is_back(record):
+    """Another gate is still down, but the port was never that one's."""
+    call, at = survivor(record), record.end + 1
+    server = call.acceptances[0]
+    former, other = [name for name in BACKEND_NAMES if name != call.backend][:2]
+    segment = Segment(call.phone, ACK, 1, 0, b"", 0, 0)
+    record.end += 10
+    record.faults = [Fault(at, at, at + seconds, "kill", name.replace("backend", "gate"), {"back": at + seconds})
+                     for name, seconds in ((former, 1), (other, 5))]
+    record.sightings = Sighted({call.phone: [Sighting(at + 1.1, place, node, False, segment, "") for place, node in (
+        ("phone", "phone"), ("balancer", "balancer:0"), ("host", server.server))]})
+    earlier = replace(call, dialled=call.dialled - 1, acceptances=[replace(server, server=f"{former}@0")])
+    call = replace(call, acceptances=[replace(server, released=at, side=replace(server.side, quit=at))])
+    record.calls, record.calls_of = {"forged": call}, {call.phone: [earlier, call]}
 
 
 def lose_weights(record):
@@ -315,4 +338,5 @@ FORGERIES = {
 
 # Each lies just outside the limits of an excuse.
 NEAR_MISSES = [(placement.silent_gates_are_left_out, steer_long_after_starving),
-               (handshakes.terms_agree, offer_an_old_mtu), (resets.resets_arrive, ignore_a_reset)]
+               (handshakes.terms_agree, offer_an_old_mtu), (resets.resets_arrive, ignore_a_reset),
+               (resets.gone_connections_are_reset, hang_once_the_former_gate_is_back)]

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "daemon/gate/preflight.hpp"
+#include "fleet/error.hpp"
 #include "os/routing.hpp"
 #include "os/traffic_control.hpp"
 #include "os/veth.hpp"
@@ -48,6 +49,9 @@ void Merger::set_up() const {
   if (attached_filter(place) != programs_.object().program_id(GatePrograms::merged)) {
     attach_filter(place, programs_.object().program_fd(GatePrograms::merged));
   }
+  // The lease then lapses, and uploads pass unmerged.
+  if (has_filter_before(place))
+    throw Error("uploads are not merged, since a filter on {} comes before the gate's", exit);
   local.merger_device = device_index(entrance);
 }
 

@@ -6,9 +6,6 @@ import time
 
 from conftest import eventually
 from gate_kit import TRIGGER, fates, fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 UPLOAD = "size " + "y" * 400_000
 
