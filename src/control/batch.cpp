@@ -97,6 +97,15 @@ Roster roster_from(const BackendSet& set, const Roster& known) {
   return roster;
 }
 
+// Only those entries of `set` that have one of `ids`.
+BackendSet having_ids(BackendSet set, const std::map<Ipv4, BackendId>& ids) {
+  std::erase_if(set.backends, [&](const Backend& entry) {
+    const auto found = ids.find(entry.address);
+    return found == ids.end() || found->second != entry.id;
+  });
+  return set;
+}
+
 }  // namespace
 
 Batch::Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool blind)
@@ -263,7 +272,9 @@ Effect Batch::restore(const Change& change) {
     const uint64_t seen = logged != 0 || is_before ? logged : shared_before_doubt(work.footing, work.ours, saved);
     const BackendSet in_use = work.ours.roster.set;
     work.take(saved, Source::backup, seen, is_before);
-    if (!blind_) keep_ids(work.ours.roster, in_use);  // No balancer has the backup's.
+    // A silent balancer may be forwarding by the backup's ids, so then only a gate can show that the store's are in
+    // use. An unaltered set keeps its version, and so must keep its ids.
+    if (!blind_ || work.altered) keep_ids(work.ours.roster, blind_ ? having_ids(in_use, change.ids_in_use) : in_use);
     if (!work.left_out.empty()) {
       return {Ruling::conflict,
               fmt::format("data: with the backup's changes there is no room for {}; remove some first", work.left_out)};

@@ -1,6 +1,7 @@
 // What can be asked of the control plane, and what it answers.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,8 @@ struct Change {
   uint64_t resting_from = UINT64_MAX;  // Phones may still carry an id that was abandoned at this counter or later.
 
   bool backup_is_ours = false;  // It names this fleet. One from before 0.5.0 names none.
+  // The controller adds it to a restore: the members that it has seen take phones, with the ids that they had.
+  std::map<Ipv4, BackendId> ids_in_use;
 
   std::string request_id;  // The same for each retry of one request. May be empty.
   std::string who;

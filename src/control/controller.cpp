@@ -91,6 +91,7 @@ void Controller::pass_on(Arrival arrival) {
     return;
   }
   if (needs_survey(change)) change.survey = std::make_shared<HealthSurvey>(gates_.survey());
+  if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::settings) {
     change.resting_from = gates_.resting_from(arrival.at);
     change.nodes = addresses_of(balancers_.up(arrival.at));

@@ -206,13 +206,15 @@ ServedDoors GateWatch::take_door_news(Ipv4 address, Instant now) {
 // After a loss of the store a gate may hold a set from a history that was given up, and it follows none that looks
 // older. So one that stays behind or ahead is asked for its set. It gives only a newer one, which is then merged.
 // One whose counter the store has passed is known by its content, and follows the next epoch.
-void GateWatch::check_history(const Gate& gate, const PollAnswer& answer, Instant now) {
-  const auto known =
-      answer.version.epoch == set_->version.epoch ? contents_.find(answer.version.counter) : contents_.end();
+void GateWatch::check_history(Gate& gate, const PollAnswer& answer, Instant now) {
+  const bool same_epoch = answer.version.epoch == set_->version.epoch;
+  const auto known = same_epoch ? contents_.find(answer.version.counter) : contents_.end();
   if (known != contents_.end() && known->second != answer.version.content) is_forked_ = true;
 
   const uint64_t applied = answer.status.applied;
   const bool fits = applied >= poll_for(*set_, gate.backend).concerns && applied <= set_->set.counter;
+  // One that has only lost its disk holds the set too, but keeps its former id and does not accept.
+  if (same_epoch && fits && !is_forked_ && answer.status.accepting) gate.uses_id = true;
   if (fits || !gate.status || gate.status->applied != applied || now < ask_for_set_at_) return;
   ask_for_set_at_ = now + ask_for_set_interval;
   channel_.send(gate.backend.address, SetRequest{.since = set_->version});
@@ -330,6 +332,14 @@ bool GateWatch::has_surveyed(Instant now) const {
 
 bool GateWatch::hears_none() const {
   return std::ranges::all_of(gates_, [](const Gate& gate) { return !gate.backend.is_member() || gate.silent(); });
+}
+
+std::map<Ipv4, BackendId> GateWatch::ids_in_use() const {
+  std::map<Ipv4, BackendId> ids;
+  for (const Gate& gate : gates_) {
+    if (gate.uses_id && gate.backend.is_member()) ids[gate.backend.address] = gate.backend.id;
+  }
+  return ids;
 }
 
 uint64_t GateWatch::resting_from(Instant now) const {

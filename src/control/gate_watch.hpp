@@ -66,6 +66,8 @@ class GateWatch {
   [[nodiscard]] HealthSurvey survey() const;
   // Whether a gate holds other content under a version of this epoch that the controller has had.
   [[nodiscard]] bool is_forked() const { return is_forked_; }
+  // Of the members whose gates have been seen to accept under this set's entry. Their phones carry those ids.
+  [[nodiscard]] std::map<Ipv4, BackendId> ids_in_use() const;
   // The earliest counter at which an id was abandoned that phones may still carry.
   [[nodiscard]] uint64_t resting_from(Instant now) const;
 
@@ -86,6 +88,7 @@ class GateWatch {
     std::optional<Instant> shunned_since;  // From then on they have said no, though it answers here.
     bool cut_off = false;
     bool crashed = false;
+    bool uses_id = false;
     DoorWatch doors;
     HealthSurvey::Entry logged;
 
@@ -100,7 +103,7 @@ class GateWatch {
   void start_over(size_t index, Ipv4 address);
   void apply_recollection();
   void note_version(const Version& version);
-  void check_history(const Gate& gate, const PollAnswer& answer, Instant now);
+  void check_history(Gate& gate, const PollAnswer& answer, Instant now);
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);

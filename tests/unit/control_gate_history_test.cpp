@@ -20,7 +20,7 @@ class GateHistory : public testing::Test, public ControlRig {
       return datagram.to == backend;
     };
     each_step = [this] {
-      member_.tick(now);
+      member_->tick(now);
       for (const Datagram& datagram : channel_.take_outgoing()) deliver(backend, datagram);
     };
     commit({.op = Op::add, .targets = {{backend}, {other}}});
@@ -44,24 +44,43 @@ class GateHistory : public testing::Test, public ControlRig {
   BackendState state_at_gate() {
     cut = {};
     run(5s);
-    return member_.standing().entry.state;
+    return member_->standing().entry.state;
   }
+
+  // The id that a restore gives the backend, after a founding that gave it another. The balancer is silent throughout.
+  BackendId id_after_blind_restore(bool drains) {
+    for (const uint16_t weight : {2, 3, 4, 5, 6, 7}) change(Op::weight, other, weight);
+    const auto backup = std::make_shared<Record>(controller().ledger().whole());
+    store = {};
+    restart_all(true);
+    member_.emplace(backend, fleet, keys, channel_, ByteView{}, 2, 2, now);
+    change(Op::add, other);
+    change(Op::add, backend);
+    if (drains) change(Op::drain, backend);
+    founded_id = entry(backend).id;
+    EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.source, Source::backup);
+    return entry(backend).id;
+  }
+
+  bool accepts = false;
+  BackendId founded_id{};
 
  private:
   void receive(Ipv4 from, const Datagram& datagram) {
     const std::optional<Received> received = channel_.receive(from, datagram.bytes);
     if (!received) return;
-    member_.handle(*received, now);
+    member_->handle(*received, now);
     const auto* poll = std::get_if<Poll>(&received->message);
     if (poll == nullptr) return;
-    PollAnswer answer{.serial = poll->serial, .version = member_.version()};
-    answer.status.applied = member_.standing().version.counter;
-    answer.status.drain = member_.drain_age(now);
+    PollAnswer answer{.serial = poll->serial, .version = member_->version()};
+    answer.status.applied = member_->standing().version.counter;
+    answer.status.accepting = accepts && member_->is_active();
+    answer.status.drain = member_->drain_age(now);
     channel_.reply(*received, answer);
   }
 
   Channel channel_{backend, keys.control, 5};
-  Member member_{backend, fleet, keys, channel_, {}, 1, 1, now};
+  std::optional<Member> member_{std::in_place, backend, fleet, keys, channel_, ByteView{}, 1, 1, now};
 };
 
 TEST_F(GateHistory, GateOfALaterEpochIsHeardAndThenObeys) {
@@ -80,6 +99,18 @@ TEST_F(GateHistory, GateThatFetchesLateCausesNoNewEpoch) {
   change(Op::weight, other, 3);
   EXPECT_EQ(state_at_gate(), active);
   EXPECT_EQ(controller().set()->version.epoch, 1);
+}
+
+TEST_F(GateHistory, BlindRestoreKeepsTheIdOfAGateThatHasTakenPhones) {
+  accepts = true;
+  const BackendId id = id_after_blind_restore(true);
+  EXPECT_EQ(id, founded_id);
+}
+
+TEST_F(GateHistory, BlindRestoreGivesTheBackupsIdToAGateThatHasNot) {
+  const BackendId saved_id = entry(backend).id;
+  EXPECT_EQ(id_after_blind_restore(false), saved_id);
+  EXPECT_NE(founded_id, saved_id);
 }
 
 }  // namespace

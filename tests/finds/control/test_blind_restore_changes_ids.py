@@ -1,12 +1,10 @@
 """B6, C1, K2. Every disk is lost. The fleet is founded again, gives its backends other ids and serves phones, and then
-the backup is restored. Trigger: a listed balancer is down. The backends get the backup's ids, and their phones hang."""
+the backup is restored. Trigger: a listed balancer is down. The backends must keep their ids, or their phones hang."""
 
 from conftest import eventually
 from control_kit import LabPlane
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones, served
 
-pytestmark = known_issue("Recovery")
 PHONES = 90
 
 
