@@ -1,5 +1,7 @@
 #include "cli/api_command.hpp"
 #include "cli/views.hpp"
+#include "control/ledger.hpp"
+#include "os/base64.hpp"
 #include "os/text_file.hpp"
 
 namespace hover {
@@ -31,6 +33,14 @@ void add_explain(CLI::App& app) {
       ->transform(whole_number(1, 65535));
 }
 
+// Empty if the document is no intact backup.
+Record record_in(const boost::json::value& document) {
+  std::error_code error;
+  const boost::json::value* data = document.find_pointer("/data", error);
+  if (data == nullptr || !data->is_string()) return {};
+  return decode<Record>(from_base64(data->get_string()).value_or(Bytes{})).value_or(Record{});
+}
+
 // After a loss of the store, the file may be all that is left of the set.
 void check_replaces_no_later_backup(const std::string& file, const boost::json::object& backup) {
   std::error_code error;
@@ -48,10 +58,15 @@ void check_replaces_no_later_backup(const std::string& file, const boost::json::
   const boost::json::value latest = backup;
   const bool is_stranger = field(former, "fleet").is_string() && field(latest, "fleet").is_string() &&
                            field(former, "fleet") != field(latest, "fleet");
-  if (is_stranger || version(former) <= version(latest)) return;
-  throw Error(
-      "{} is a backup of version {}.{}, and the controllers have only {}.{}; restore it, or save to another file", file,
-      version(former).first, version(former).second, version(latest).first, version(latest).second);
+  if (is_stranger) return;
+  if (version(former) > version(latest)) {
+    throw Error(
+        "{} is a backup of version {}.{}, and the controllers have only {}.{}; restore it, or save to another file",
+        file, version(former).first, version(former).second, version(latest).first, version(latest).second);
+  }
+  // A recovery opens a later epoch. Controllers before 0.5.0 name no fleet, and may drop a log that they restore.
+  if (field(latest, "fleet").is_string() && has_lost_changes(record_in(latest), record_in(former)))
+    throw Error("{} logs changes that the controllers have lost; restore it, or save to another file", file);
 }
 
 void add_backup_and_restore(CLI::App& app) {

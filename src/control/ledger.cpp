@@ -1,5 +1,7 @@
 #include "control/ledger.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace hover {
 namespace {
 
@@ -114,6 +116,19 @@ void replay(const Record& record, Roster& roster) {
   roster.set.counter = record.counter;
   roster.set.settings = record.settings;
   for (const auto& [backend, crashed] : record.entries) put_entry(roster, backend, crashed);
+}
+
+bool has_lost_changes(const Record& later, const Record& earlier) {
+  absl::flat_hash_set<Digest> known;
+  for (const LogEntry& entry : later.log) known.insert(entry.request);
+  const auto has_aged_out = [&](const LogEntry& entry) {
+    return later.log.size() >= Ledger::max_log &&
+           std::tie(entry.epoch, entry.counter) <= std::tie(later.log.front().epoch, later.log.front().counter);
+  };
+  return std::ranges::any_of(earlier.log, [&](const LogEntry& entry) {
+    return !footing_in(entry) && entry.effect.ruling == Ruling::done && !known.contains(entry.request) &&
+           !has_aged_out(entry);
+  });
 }
 
 bool Ledger::append(ByteView bytes) {

@@ -70,6 +70,9 @@ struct Record {
 [[nodiscard]] Record record_between(const Roster& before, const Roster& after);
 void replay(const Record& record, Roster& roster);
 
+// Of two whole records: whether `earlier` logs a change that `later` does not, and not for want of room.
+[[nodiscard]] bool has_lost_changes(const Record& later, const Record& earlier);
+
 // What the store's chain of records adds up to, as far as this controller has read it.
 class Ledger {
  public:

@@ -1,12 +1,9 @@
 """K1, K2. `hover backup FILE` "never replaces a later backup", and after a loss of disks `hover restore` "brings back
 the log, and any change that only the backup has". Trigger: a scheduled backup runs between the recovery and the
-restore. The recovered set has a later epoch, so it is written over the only copy of both.
+restore. The recovered set has a later epoch, but must not be written over the only copy of both.
 """
 
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES
