@@ -97,6 +97,10 @@ Roster roster_from(const BackendSet& set, const Roster& known) {
   return roster;
 }
 
+bool share_founding(const BackendSet& one, const BackendSet& other) {
+  return !lacks_founding(one, other) && !lacks_founding(other, one);
+}
+
 // Only those entries of `set` that have one of `ids`.
 BackendSet having_ids(BackendSet set, const std::map<Ipv4, BackendId>& ids) {
   std::erase_if(set.backends, [&](const Backend& entry) {
@@ -211,7 +215,7 @@ bool Batch::has_lost_request(const BackendSet& theirs, Ipv4 gate) const {
   if (footing_.loss != StoreLoss::none || (blind_ && footing_.blind_since != 0)) return false;
   if (footing_.own_since < counters_missed || theirs.counter >= footing_.own_since || theirs.epoch >= ours.epoch)
     return false;
-  if (lacks_founding(ours, theirs) || lacks_founding(theirs, ours) || ours.find(gate) == nullptr) return false;
+  if (!share_founding(ours, theirs) || ours.find(gate) == nullptr) return false;
   const Dates our_dates = dates_in(ours);
   const Dates their_dates = dates_in(theirs);
   return std::ranges::any_of(

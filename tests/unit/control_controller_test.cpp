@@ -373,6 +373,19 @@ TEST_F(Controllers, ChangesAfterARecoveryOutlastABalancerThatReturnsWithALongerH
   EXPECT_EQ(std::pair(footing.loss, footing.blind_since), std::pair(StoreLoss::none, uint64_t{0}));
 }
 
+TEST(Backups, ChangeThatAFullLogHasAgedOutIsNotLost) {
+  const auto logging = [](uint64_t from, uint64_t count) {
+    Record record;
+    for (uint64_t counter = from; counter < from + count; ++counter)
+      record.log.push_back({.request = digest(encode(counter)), .epoch = 1, .counter = counter});
+    return record;
+  };
+  EXPECT_FALSE(has_lost_changes(logging(1, 9), logging(1, 5)));
+  EXPECT_TRUE(has_lost_changes(logging(6, 9), logging(1, 5)));
+  EXPECT_FALSE(has_lost_changes(logging(6, Ledger::max_log), logging(1, 5)));
+  EXPECT_TRUE(has_lost_changes(logging(6, Ledger::max_log), logging(20'000, 1)));
+}
+
 TEST_F(Controllers, ChangesAfterABlindFoundingAreMadeAgainOnTheFleetsSet) {
   for (const uint16_t weight : {2, 3, 4}) commit({.op = Op::weight, .targets = {{first, weight}}});
   run(1s);

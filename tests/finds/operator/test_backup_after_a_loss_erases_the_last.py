@@ -28,3 +28,4 @@ def test_a_backup_after_a_loss_keeps_what_only_the_last_one_has(tmp_path, trigge
         assert within(30, lambda: plane.cli("restore", tmp_path / "backup").returncode == 0)
         members, log = sorted(plane.members()), plane.log()
         assert (members, log) == (plane.backends(3), logged), f"BROKEN: {saved}The set is {members}, and the log {log}"
+        assert within(30, lambda: plane.cli("backup", tmp_path / "backup").returncode == 0)
