@@ -33,3 +33,10 @@ Then for 2cdd84f and 0ef7611. Between them lie knocks, a splice's second answer 
 | With 1% foreign timestamps | 208, 202, 202 | 287, 222, 212 | 1.10 times |
 | A fake SYN at a backend, µs | 3.28, 2.79, 2.99 | 2.78, 3.06, 3.77 | within the noise |
 | A connection at a backend, µs | 72, 50, 53 | 52, 54, 53 | within the noise |
+
+Then for a1c4764 and b12db3b, which differ on the packet path by one branch for a repeated SYN. The backend's programs are the same.
+
+| | a1c4764 | b12db3b | Medians |
+| --- | --- | --- | --- |
+| The mix, ns a packet | 201, 197, 208 | 228, 233, 197 | 1.14 times; the ranges overlap |
+| With 1% foreign timestamps | 206, 212, 195 | 202, 223, 197 | within the noise |

@@ -9,22 +9,25 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | Bug | What happened |
 | --- | --- |
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
-| [blind_restore_changes_ids](blind_restore_changes_ids.md) | A restore while a balancer is down changes the ids of serving backends |
+| [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
 | [deaf_pair_misses_old_peers_return](deaf_pair_misses_old_peers_return.md) | Two deaf balancers stay in service when a sound one of 0.4.0 returns |
+| [declined_sack_stalls_upload](declined_sack_stalls_upload.md) | An upload crawls where the host declines the SACK that its gate agreed to |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
+| [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
+| [muted_balancer_stays_after_restart](muted_balancer_stays_after_restart.md) | A balancer that cannot send to control ports stays in service after a restart |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
-| [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
+| [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
 | [upgrade_drops_old_handshakes](upgrade_drops_old_handshakes.md) | Upgrading a 0.3.0 gate loses handshakes that its kernel had given up |
@@ -41,10 +44,12 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [adding_ipv6_stops_ipv4](adding_ipv6_stops_ipv4.md) | Adding an IPv6 address stopped IPv4 |
 | [apply_revives_leaving](apply_revives_leaving.md) | `apply` called off a removal |
 | [apply_shortens_drain](apply_shortens_drain.md) | A retried `apply` shortened other drains |
+| [backup_after_a_loss_erases_the_last](backup_after_a_loss_erases_the_last.md) | A backup after a loss of disks erases the one before it |
 | [backup_needs_a_quorum](backup_needs_a_quorum.md) | A backup needed a quorum |
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |
 | [balancers_stateful_firewall](balancers_stateful_firewall.md) | A stateful firewall passed the probe and dropped phones |
+| [blind_restore_changes_ids](blind_restore_changes_ids.md) | A restore while a balancer is down changes the ids of serving backends |
 | [blocked_control_port_empties_ecmp](blocked_control_port_empties_ecmp.md) | Blocking UDP 6081 on every balancer withdrew them all |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
 | [calm_relay_over_budget](calm_relay_over_budget.md) | The simulation blamed a calm relay for its peers' polls |
@@ -63,6 +68,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [damaged_disk_wedges](damaged_disk_wedges.md) | A damaged disk stopped changes for good |
 | [damaged_keepalive_hangs](damaged_keepalive_hangs.md) | A damaged keepalive hung a new connection |
 | [dead_gate_loses_detour](dead_gate_loses_detour.md) | A detour was dropped when the gate's process died |
+| [dead_gate_loses_its_route](dead_gate_loses_its_route.md) | IPv6 connections wait for a dead gate on a host that ignores dead links |
 | [dead_member_reads_ready](dead_member_reads_ready.md) | A controller with no member read as ready |
 | [dead_reply_link_stays_healthy](dead_reply_link_stays_healthy.md) | A backend whose reply link had died stayed healthy |
 | [dead_xdp_link_stays_trusted](dead_xdp_link_stays_trusted.md) | A busy balancer kept XDP on a link that lost everything |
@@ -71,6 +77,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [detours_starve_each_other](detours_starve_each_other.md) | Three balancers overran their one relay |
 | [device_does_not_forward](device_does_not_forward.md) | A device that did not forward went unnoticed |
 | [doctor_misleads](doctor_misleads.md) | `doctor` misled in three ways |
+| [doctor_passes_a_gates_old_keys](doctor_passes_a_gates_old_keys.md) | `doctor` passes a gate that runs on retired keys |
 | [doctor_passes_unloaded_keys](doctor_passes_unloaded_keys.md) | `doctor` passes a node that runs on retired keys |
 | [drain_not_written_down](drain_not_written_down.md) | A drain was confirmed though it was not on disk |
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
@@ -86,6 +93,8 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [fake_probe_fails_health](fake_probe_fails_health.md) | A stranger's SYN passed for a probe |
 | [far_controller_never_rejoins](far_controller_never_rejoins.md) | A distant controller never rejoined |
 | [few_fakes_stall_one_phone](few_fakes_stall_one_phone.md) | A thousand fakes a second stalled a chosen phone |
+| [filter_on_merger_hangs_uploads](filter_on_merger_hangs_uploads.md) | Another filter on `hover-merged` hangs every upload |
+| [filter_on_own_device_hides_gate](filter_on_own_device_hides_gate.md) | Another filter on `hover0` stops every reply |
 | [firewall_drops_multicast](firewall_drops_multicast.md) | A firewall that drops multicast hung every phone |
 | [firewall_stops_shown_syn_ack](firewall_stops_shown_syn_ack.md) | A hardened firewall hung every phone |
 | [firewall_syn_rule_bypassed](firewall_syn_rule_bypassed.md) | A firewall's rule on SYNs kept nobody out |
@@ -159,6 +168,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [new_backend_unknown_for_minutes](new_backend_unknown_for_minutes.md) | A cut-off balancer did not learn of a new backend |
 | [new_balancer_dead_gate](new_balancer_dead_gate.md) | A gate whose process is down drops a new balancer's packets |
 | [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
+| [newcomer_frees_last_server](newcomer_frees_last_server.md) | A newcomer lets a port's last server go |
 | [newest_backup_is_overruled](newest_backup_is_overruled.md) | The newest backup restored nothing |
 | [nine_syns_are_a_flood](nine_syns_are_a_flood.md) | Nine SYNs from one port held a drain to its deadline |
 | [nine_syns_read_twice](nine_syns_read_twice.md) | Nine SYNs from one port let any closed connection be read again |
@@ -195,6 +205,8 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [rate_limited_phone_loses_contest](rate_limited_phone_loses_contest.md) | A Linux phone that loses no packet loses its socket in a contest |
 | [read_only_folder](read_only_folder.md) | A gate would not start on a read-only disk |
 | [reading_firewall_spoils_late_ack](reading_firewall_spoils_late_ack.md) | A firewall that reads packets spoils the gate's reply to a late answer |
+| [ready_before_taking_over](ready_before_taking_over.md) | A restarted balancer asks for traffic that its predecessor's program then forwards |
+| [ready_check_changes_its_url](ready_check_changes_its_url.md) | A ready check asks for another URL than it was given |
 | [ready_check_over_ipv6](ready_check_over_ipv6.md) | A ready server failed its check over IPv6 |
 | [reboot_reads_twice](reboot_reads_twice.md) | After a reboot and a flood, first messages were read again |
 | [redirect_to_same_port_resets_phones](redirect_to_same_port_resets_phones.md) | NAT that keeps the port resets every phone, and passes for healthy |
@@ -205,6 +217,8 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [remove_passes_a_wrong_address](remove_passes_a_wrong_address.md) | `remove --wait` passes a mistyped address |
 | [remove_wait_passes_island](remove_wait_passes_island.md) | `remove --wait` succeeded while an island took phones |
 | [removed_never_resets](removed_never_resets.md) | A removed backend's phones were never reset |
+| [removing_port_65535_hangs_phones](removing_port_65535_hangs_phones.md) | Removing port 65535 hangs its IPv6 phones |
+| [repeated_syn_follows_dead_gate](repeated_syn_follows_dead_gate.md) | A repeated SYN goes to a gate that has been dead for over 2 s |
 | [replaced_controller_evicts_successor](replaced_controller_evicts_successor.md) | A replaced controller evicted its successor |
 | [reply_link_with_smaller_mtu](reply_link_with_smaller_mtu.md) | Long replies were lost on a narrower way out |
 | [reset_for_keepalive_ignored](reset_for_keepalive_ignored.md) | A reset in answer to a keepalive was bounced |
@@ -212,6 +226,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [restart_forgets_island](restart_forgets_island.md) | A restarted controller called a drain on an island a success |
 | [restart_forgets_unlisted_island](restart_forgets_unlisted_island.md) | A restarted controller forgot an unlisted balancer's island |
 | [restart_hides_a_dead_bfd](restart_hides_a_dead_bfd.md) | A restart made a balancer without BFD pass for one with traffic |
+| [restart_loses_gate_with_shut_control_port](restart_loses_gate_with_shut_control_port.md) | A balancer that detours loses a gate whose control port is shut |
 | [restart_withdraws_the_rest](restart_withdraws_the_rest.md) | One balancer's restart withdrew all the others |
 | [restarts_keep_claims](restarts_keep_claims.md) | Each restart gave every old claim a new hour |
 | [restore_drops_log](restore_drops_log.md) | A restore dropped most of the log |
@@ -226,6 +241,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [retiring_takes_every_gate](retiring_takes_every_gate.md) | Retiring one backend takes every gate away |
 | [retry_makes_deadline_late](retry_makes_deadline_late.md) | A command's own retries made a deadline late |
 | [retry_shortens_another_drain](retry_shortens_another_drain.md) | A retry cut another request's drain short |
+| [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
 | [reused_port_sticks_to_ill_backend](reused_port_sticks_to_ill_backend.md) | A phone that dialled again from the same port never left an ill backend |
@@ -237,6 +253,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [same_isn_locked_out](same_isn_locked_out.md) | A device with a fixed first number was locked out |
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
+| [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
@@ -271,6 +288,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [syn_flood_grows_balancer](syn_flood_grows_balancer.md) | A SYN flood grew a balancer |
 | [syn_row_shared_name](syn_row_shared_name.md) | Two handshakes could share one entry of the SYN cache |
 | [sysctl_resets_phones](sysctl_resets_phones.md) | A sysctl that changed in mid-handshake reset phones |
+| [tcx_program_hides_gate](tcx_program_hides_gate.md) | Another program on the fleet's device hides the gate's filter |
 | [timeout_leaves_no_grave](timeout_leaves_no_grave.md) | A short `TCP_USER_TIMEOUT` left no grave |
 | [two_backends_one_handshake](two_backends_one_handshake.md) | Two backends answered one handshake |
 | [two_cookies_one_handshake](two_cookies_one_handshake.md) | A SYN repeated without ECN got another number |

@@ -270,10 +270,8 @@ std::string restore_view(const json::object& outcome) {
   }
   const json::value* silent = outcome.if_contains("silent_balancers");  // Earlier controllers do not say.
   if (silent == nullptr || silent->as_array().empty()) return text;
-  return text +
-         fmt::format(
-             "NOT HEARD: balancer {}. A newer set there is taken when it answers, but only until the next change.\n",
-             some_of(json::value_to<std::vector<std::string>>(*silent)));
+  return text + fmt::format("NOT HEARD: balancer {}. A newer set there is merged when it answers.\n",
+                            some_of(json::value_to<std::vector<std::string>>(*silent)));
 }
 
 }  // namespace hover

@@ -18,6 +18,7 @@ WireRequest compose(const HttpRequest& request, std::string_view host) {
   target.set_path(request.path);
   for (const auto& [key, value] : request.query) target.params().append({key, value});
   WireRequest message(http::string_to_verb(request.method), target.buffer(), 11);
+  if (!request.target.empty()) message.target(request.target);
   message.set(http::field::host, host);
   if (!request.token.empty()) {
     if (request.token.find_first_of("\r\n") != std::string::npos) throw Error("the token must be a single line");

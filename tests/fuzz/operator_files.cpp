@@ -48,7 +48,7 @@ void read_any_file(FuzzedDataProvider& input) {
     case 4:
       return attempt([&] {
         const ReadyTarget target = ReadyTarget::parse(edited(std::string("http://[::1]:8080/ready?deep=1"), input));
-        require(target.port != 0 && !target.request.path.empty());
+        require(target.port != 0 && target.request.target.starts_with('/'));
       });
     default:
       attempt([&] { return parse_backend_list(parse_toml(edited(backends + backends, input), "backends.toml")); });

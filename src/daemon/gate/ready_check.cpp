@@ -32,9 +32,8 @@ ReadyTarget ReadyTarget::parse(const std::string& url) {
   const uint16_t port = parsed->has_port() || !is_http ? parsed->port_number() : 80;
   if (port == 0) throw Error("--ready-check: {:.80} needs a port from 1 to 65535", url);
 
-  ReadyTarget target{is_http, *address, port, {.path = parsed->path().empty() ? "/" : parsed->path()}};
-  for (const auto& parameter : parsed->params()) target.request.query[parameter.key] = parameter.value;
-  return target;
+  const std::string root = parsed->encoded_path().empty() ? "/" : "";
+  return {is_http, *address, port, {.target = root + std::string(parsed->encoded_target())}};
 }
 
 ReadyCheck::ReadyCheck(ReadyTarget target)

@@ -6,9 +6,6 @@ import sys
 
 from conftest import eventually
 from gate_kit import TRIGGER, comes_true, fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Health")
 
 # It fails a check of the store while the file exists, and prints what it is asked.
 SERVER = """
