@@ -28,7 +28,6 @@ What 0.4.0 changed is dated by the `changed_at` of the notes that spell it. For 
 ## Gates
 
 A gate follows no set that looks older than its own. A controller that finds a gate behind or ahead twice asks for its set, at most once a second in all, and merges a newer one ([gate_keeps_abandoned_set](bugs/gate_keeps_abandoned_set.md)).
-A gate that was away for a recovery offers the set that it had, which is merged if it has a lost request for that gate ([returning_gate_is_overruled](bugs/returning_gate_is_overruled.md)).
 
 ## What it costs
 

@@ -22,14 +22,17 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
+| [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
+| [shut_control_port_stops_resets](shut_control_port_stops_resets.md) | A rebooted backend whose control port is shut resets nobody |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
+| [tcx_program_keeps_new_gate_out](tcx_program_keeps_new_gate_out.md) | A tcx program keeps a restarted gate out of service |
 | [upgrade_drops_old_handshakes](upgrade_drops_old_handshakes.md) | Upgrading a 0.3.0 gate loses handshakes that its kernel had given up |
 | [widened_window_backs_off](widened_window_backs_off.md) | An upload to a small buffer backs off until it all but stops |
 
@@ -173,6 +176,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [nine_syns_are_a_flood](nine_syns_are_a_flood.md) | Nine SYNs from one port held a drain to its deadline |
 | [nine_syns_read_twice](nine_syns_read_twice.md) | Nine SYNs from one port let any closed connection be read again |
 | [no_route_for_ten_seconds](no_route_for_ten_seconds.md) | Ten seconds without a route reset every phone |
+| [offered_set_revives_a_drain](offered_set_revives_a_drain.md) | A returning gate's set revives another backend's drain |
 | [old_address_stays_on_backends](old_address_stays_on_backends.md) | A former service address stayed on every backend |
 | [old_backend_reads_live](old_backend_reads_live.md) | A port's last backend read its next connection's bytes |
 | [old_backend_resets_live](old_backend_resets_live.md) | A port's last backend reset its next connection |
@@ -241,7 +245,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [retiring_takes_every_gate](retiring_takes_every_gate.md) | Retiring one backend takes every gate away |
 | [retry_makes_deadline_late](retry_makes_deadline_late.md) | A command's own retries made a deadline late |
 | [retry_shortens_another_drain](retry_shortens_another_drain.md) | A retry cut another request's drain short |
-| [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
 | [reused_port_sticks_to_ill_backend](reused_port_sticks_to_ill_backend.md) | A phone that dialled again from the same port never left an ill backend |
@@ -254,6 +257,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
 | [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
+| [second_offer_is_passed_over](second_offer_is_passed_over.md) | While a balancer is down, only the first returning gate's set is merged |
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |

@@ -97,10 +97,6 @@ Roster roster_from(const BackendSet& set, const Roster& known) {
   return roster;
 }
 
-bool share_founding(const BackendSet& one, const BackendSet& other) {
-  return !lacks_founding(one, other) && !lacks_founding(other, one);
-}
-
 // Only those entries of `set` that have one of `ids`.
 BackendSet having_ids(BackendSet set, const std::map<Ipv4, BackendId>& ids) {
   std::erase_if(set.backends, [&](const Backend& entry) {
@@ -122,7 +118,6 @@ Batch::Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool 
       counter_(roster_.set.counter + 1) {}
 
 Outcome Batch::add(const Change& change) {
-  if (change.overruled && !has_lost_request(change.overruled->set, change.targets.front().address)) return {};
   const Op logged = change.op == Op::settings ? Op::stamps : change.op;
   LogEntry entry{digest(encode(change.request_id)),       content_of(change), unix_seconds_, change.who, logged,
                  change.force && change.op != Op::restore};
@@ -208,20 +203,6 @@ bool Batch::is_from_before_founding(const Record& backup, const BackendSet& thei
          !shares_a_request(ledger_, backup);
 }
 
-// Whether a gate's set has a request for that gate which the store's last loss took. Nobody has asked for this merge,
-// so it is made only where the dates need no moving, and where its epoch can overrule no silent balancer.
-bool Batch::has_lost_request(const BackendSet& theirs, Ipv4 gate) const {
-  const BackendSet& ours = roster_.set;
-  if (footing_.loss != StoreLoss::none || (blind_ && footing_.blind_since != 0)) return false;
-  if (footing_.own_since < counters_missed || theirs.counter >= footing_.own_since || theirs.epoch >= ours.epoch)
-    return false;
-  if (!share_founding(ours, theirs) || ours.find(gate) == nullptr) return false;
-  const Dates our_dates = dates_in(ours);
-  const Dates their_dates = dates_in(theirs);
-  return std::ranges::any_of(
-      all_parts, [&](Part part) { return date_of(their_dates, {gate, part}) > date_of(our_dates, {gate, part}); });
-}
-
 Effect Batch::edit(const Change& change) {
   const bool names_settings = change.op == Op::settings || change.op == Op::stamps;
   const BackendSet before = names_settings || footing_.fresh_since() > 1 ? roster_.set : BackendSet{};
@@ -279,11 +260,9 @@ Effect Batch::restore(const Change& change) {
             "data: this backup does not name its fleet, and has no backend or change in common with this one"};
   }
   Restoring work{history_of(roster_, ledger_.log()), footing_, counter_};
-  const auto take_signed = [&](const BackendSet& set) {
-    work.take(history_of(roster_from(set, roster_), std::span<LogEntry>()), Source::fleet, 0);
-  };
-  if (fleet_ && age_of(fleet_->set) > age_of(roster_.set)) take_signed(fleet_->set);
-  if (change.overruled) take_signed(change.overruled->set);
+  if (fleet_ && age_of(fleet_->set) > age_of(roster_.set)) {
+    work.take(history_of(roster_from(fleet_->set, roster_), std::span<LogEntry>()), Source::fleet, 0);
+  }
   if (backup != nullptr) {
     Roster theirs;
     replay(*backup, theirs);

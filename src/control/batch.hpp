@@ -49,7 +49,6 @@ class Batch {
   [[nodiscard]] bool would_succeed(const Change& change) const;
   [[nodiscard]] bool is_stranger(const Record& backup) const;
   [[nodiscard]] bool is_from_before_founding(const Record& backup, const BackendSet& theirs) const;
-  [[nodiscard]] bool has_lost_request(const BackendSet& theirs, Ipv4 gate) const;
   Effect edit(const Change& change);
   Effect restore(const Change& change);
   void recover_log(const Record& backup);

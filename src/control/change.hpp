@@ -52,8 +52,7 @@ struct Change {
   std::optional<uint32_t> deadline_s;  // For `drain` and `remove`, in place of the fleet's.
   bool force = false;
   bool dry_run = false;
-  std::shared_ptr<const Record> backup;  // For `restore`.
-  SharedSet overruled;  // For a controller's own `restore`: an earlier epoch's set, from the gate that is the target.
+  std::shared_ptr<const Record> backup;        // For `restore`.
   std::shared_ptr<const HealthSurvey> survey;  // The controller adds it to a change that can take backends out.
   // It adds these two to one that can bring addresses in.
   std::vector<Ipv4> nodes;             // The controllers, balancers and routers.

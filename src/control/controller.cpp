@@ -132,7 +132,9 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   std::visit(Match{[&](const Hello&) { gates_.hurry(from); },
                    [&](const Greeting& theirs) { handle_greeting(*received, theirs, now); },
                    [&](const SetRequest& request) { exchange_.serve(*received, request); },
-                   [&](const SetPart& part) { handle_part(*received, part, now); },
+                   [&](const SetPart& part) {
+                     if (exchange_.take(*received, part, now)) publish(now);
+                   },
                    [&](const PollAnswer& answer) { handle_answer(from, answer, now); },
                    [&](const ServedDoors& served) { gates_.handle(served, now); },
                    [&](const Checkup& checkup) { gates_.handle(from, checkup); },
@@ -166,15 +168,6 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
   exchange_.heard(message, theirs.version, now);
 }
 
-void Controller::handle_part(const Received& message, const SetPart& part, Instant now) {
-  if (part.version.epoch >= exchange_.version().epoch) {
-    if (exchange_.take(message, part, now)) publish(now);
-  } else if (SharedSet theirs = overruled_.take(message, part, exchange_.keys(), now)) {
-    submit(no_answer,
-           {.op = Op::restore, .targets = {{message.from}}, .overruled = std::move(theirs), .who = "controller"}, now);
-  }
-}
-
 void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
   gates_.handle(from, answer, now);
   if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty()) tell_controllers(news);
@@ -195,7 +188,6 @@ void Controller::handle_report(Ipv4 from, const NodeReport& report) {
 
 void Controller::tick(Instant now) {
   exchange_.tick(now);
-  overruled_.tick(now);
   if (now >= greet_at_) {
     greet_controllers(now);
     balancers_.tick(now);

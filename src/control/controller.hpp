@@ -10,7 +10,7 @@
 #include "control/notary.hpp"
 #include "control/phone_search.hpp"
 #include "fleet/in_force.hpp"
-#include "fleet/overruled_set.hpp"
+#include "fleet/set_exchange.hpp"
 
 namespace hover {
 
@@ -87,7 +87,6 @@ class Controller {
 
   void pass_on(Arrival arrival);
   void handle_greeting(const Received& message, const Greeting& theirs, Instant now);
-  void handle_part(const Received& message, const SetPart& part, Instant now);
   void handle_answer(Ipv4 from, const PollAnswer& answer, Instant now);
   void tell_controllers(const Message& message);
   void handle_report(Ipv4 from, const NodeReport& report);
@@ -119,7 +118,6 @@ class Controller {
 
   Channel channel_;
   SetExchange exchange_;
-  OverruledFetch overruled_{channel_};
   Committer committer_;
   News news_;
   GateWatch gates_;

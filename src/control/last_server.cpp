@@ -24,19 +24,24 @@ Serves serves(const HealthSurvey& survey, Ipv4 address, Door door, Serves if_unk
   return health == GateHealth::not_listening || ails(ailments, door) ? Serves::no : Serves::yes;
 }
 
+absl::flat_hash_set<Ipv4> members_of(const BackendSet& set) {
+  absl::flat_hash_set<Ipv4> members;
+  for (const Backend& backend : set.backends) {
+    if (backend.is_member()) members.insert(backend.address);
+  }
+  return members;
+}
+
 }  // namespace
 
 void check_last_server(const BackendSet& before, const BackendSet& after, const HealthSurvey& survey) {
   const std::optional<ServiceSettings> settings = settings_in(before);
-  // One that comes with this very change has had no chance to show what it serves.
-  absl::flat_hash_set<Ipv4> members;
-  for (const Backend& backend : before.backends) {
-    if (backend.is_member()) members.insert(backend.address);
-  }
+  const absl::flat_hash_set<Ipv4> members = members_of(before);
   for (const Door door : settings ? doors_of(opening_of(*settings)) : survey.doors) {
     Serves staying = Serves::no;
     for (const Backend& backend : after.backends) {
       if (backend.state != BackendState::active) continue;
+      // One that comes with this very change has had no chance to show what it serves.
       const Serves if_unknown = members.contains(backend.address) ? Serves::yes : Serves::perhaps;
       staying = std::max(staying, serves(survey, backend.address, door, if_unknown));
       if (staying == Serves::yes) break;

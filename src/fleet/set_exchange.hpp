@@ -34,9 +34,6 @@ class SetExchange {
   // Sends, unasked, the start of what a node that holds `theirs` lacks.
   void push(Ipv4 to, const Version& theirs);
 
-  // Sends, unasked, the first part of the whole set. The sender of `message` may ask for the rest.
-  void offer(const Received& message) { send_parts(message.from, message.via, *set_, {}, {0}); }
-
   void serve(const Received& message, const SetRequest& request);
 
   // Returns whether the set has changed.

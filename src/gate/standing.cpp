@@ -40,7 +40,6 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
     : self_(self),
       config_(config),
       life_(life),
-      channel_(channel),
       exchange_(channel, keys.set),
       in_force_(in_force(nullptr, config)),
       polled_at_(now),
@@ -60,24 +59,12 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
 
 bool Member::handle(const Received& message, Instant now) {
   if (const auto* poll = std::get_if<Poll>(&message.message)) hear(message, *poll, now);
-  if (const auto* request = std::get_if<SetRequest>(&message.message)) {
-    if (!overruled_ || !overruled_->serve(message, *request)) exchange_.serve(message, *request);
-  }
+  if (const auto* request = std::get_if<SetRequest>(&message.message)) exchange_.serve(message, *request);
   if (const auto* word = std::get_if<DrainStands>(&message.message)) seeker_.take(*word, exchange_.keys(), now);
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
   const auto* part = std::get_if<SetPart>(&message.message);
-  return part != nullptr && take(message, *part, now);
-}
-
-// A new epoch that alters this gate's entry may have been opened without a change that only this gate has.
-bool Member::take(const Received& message, const SetPart& part, Instant now) {
-  const SharedSet former = exchange_.set();
-  const Backend was = standing_.entry;
-  if (!exchange_.take(message, part, now)) return false;
+  if (part == nullptr || !exchange_.take(message, *part, now)) return false;
   follow_set(now);
-  const Backend& is = standing_.entry;
-  const bool is_altered = std::tie(was.state, was.drain, was.weight) != std::tie(is.state, is.drain, is.weight);
-  if (was.is_member() && is_altered && former->version.epoch != version().epoch) overruled_.emplace(channel_, former);
   return true;
 }
 
@@ -127,10 +114,7 @@ void Member::hear(const Received& message, const Poll& poll, Instant now) {
   fetch_for_straggler(message, poll, now);
   seeker_.hear_from(message.via ? message.via : message.from, now);
   polled_at_ = now;
-  if (std::ranges::find(config_.controllers, message.from) != config_.controllers.end()) {
-    watched_at_ = now;
-    if (overruled_ && !overruled_->repeat(message, now)) overruled_.reset();
-  }
+  if (std::ranges::find(config_.controllers, message.from) != config_.controllers.end()) watched_at_ = now;
   hear_of(poll.drain, now);
 }
 

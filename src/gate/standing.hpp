@@ -2,7 +2,7 @@
 
 #include "fleet/drain.hpp"
 #include "fleet/in_force.hpp"
-#include "fleet/overruled_set.hpp"
+#include "fleet/set_exchange.hpp"
 #include "gate/word_seeker.hpp"
 
 namespace hover {
@@ -73,7 +73,6 @@ class Member {
   };
 
   [[nodiscard]] uint64_t stored_drain() const { return storing_ ? earlier_drain_ : taken_drain_; }
-  bool take(const Received& message, const SetPart& part, Instant now);
   void follow_set(Instant now);
   void hear(const Received& message, const Poll& poll, Instant now);
   void fetch_for_straggler(const Received& message, const Poll& poll, Instant now);
@@ -87,9 +86,7 @@ class Member {
   Ipv4 self_;
   FleetConfig config_;
   uint64_t life_;
-  Channel& channel_;
   SetExchange exchange_;
-  std::optional<OverruledOffer> overruled_;
   InForce in_force_;
   Enrolment standing_;
   Instant drain_began_;

@@ -150,6 +150,9 @@ TEST_F(ReusedPort, ACopyOfASilentGatesSynWaitsOnlyIfItsProgramsRun) {
     EXPECT_NE(copy.next_hop, gate_at(first));
     EXPECT_EQ(bool{copy.next_hop}, !programs_run);
     EXPECT_EQ(copy.reason, programs_run ? Drop::out_of_order : Drop::none);
+    run_for(2100ms);
+    const Ipv4 later = send(syn).next_hop;
+    EXPECT_TRUE(later && later != gate_at(first));
     gates[first].up = true;
     run_for(5s);
   }

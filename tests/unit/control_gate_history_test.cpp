@@ -93,52 +93,6 @@ TEST_F(GateHistory, GateOfALaterEpochIsHeardAndThenObeys) {
   EXPECT_EQ(entry(other).weight, 5) << "only the gate had that";
 }
 
-TEST_F(GateHistory, DrainThatOnlyAnAbsentGateHasIsMergedOnce) {
-  change(Op::drain, backend);
-  lose_store();
-  change(Op::weight, backend, 3);
-  EXPECT_EQ(state_at_gate(), draining);
-  EXPECT_EQ(entry(backend).weight, 3);
-  run(70s);
-  EXPECT_EQ(controller().set()->version.epoch, 3);
-}
-
-TEST_F(GateHistory, SetOfManyPartsIsFetchedFromAnAbsentGate) {
-  Change many{.op = Op::add};
-  for (uint32_t index = 0; index < 2000; ++index) many.targets.push_back({Ipv4{1000 + index}});
-  commit(many);
-  change(Op::drain, backend);
-  lose_store();
-  EXPECT_EQ(state_at_gate(), draining);
-  EXPECT_EQ(entry(Ipv4{2999}).state, active);
-}
-
-TEST_F(GateHistory, UndrainThatOnlyAnAbsentGateHasIsMerged) {
-  cut = {};
-  change(Op::drain, backend);
-  cut = {balancer_address};
-  change(Op::undrain, backend);
-  lose_store();
-  EXPECT_EQ(state_at_gate(), active);
-}
-
-TEST_F(GateHistory, UndrainAfterTheRecoveryOutlastsAnAbsentGatesDrain) {
-  change(Op::drain, backend);
-  lose_store();
-  change(Op::undrain, backend);
-  EXPECT_EQ(state_at_gate(), active);
-  EXPECT_EQ(controller().set()->version.epoch, 2);
-}
-
-TEST_F(GateHistory, AbsentGateThatIsOnlyBehindCausesNoMerge) {
-  change(Op::drain, backend);
-  cut = {backend};
-  change(Op::undrain, backend);
-  lose_store();
-  EXPECT_EQ(state_at_gate(), active);
-  EXPECT_EQ(controller().set()->version.epoch, 2);
-}
-
 TEST_F(GateHistory, GateThatFetchesLateCausesNoNewEpoch) {
   cut = {backend};
   change(Op::weight, backend, 2);

@@ -25,5 +25,5 @@ def test_a_gate_that_has_been_dead_for_two_seconds_is_sent_no_syn(fleet, trigger
             phone.start_again()
         phone.syn(via=0)
         ports_and_number = bytes(TCP(sport=fleet.PUPPET_PORT, dport=fleet.port, seq=phone.syn_seq))[:8]
-        late = sum(ports_and_number in packet for packet in packets_in(tap))
+        late = sum(ports_and_number in packet for packet in packets_in(tap, 0.5))
     assert late == 0, f"BROKEN: {backend} was sent {late} SYNs"

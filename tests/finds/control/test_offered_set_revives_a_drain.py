@@ -1,15 +1,12 @@
 """B7, B11, C1. Two backends are drained, and one is undrained. The controllers lose their disks, and the set returns
 from a balancer that missed both requests. Trigger: the two gates are down until the recovery is over. The set that the
-drained one offers must not drain the other again, and so reset its phones. In the control the gates stay up."""
+drained one holds must not drain the other again, and so reset its phones. In the control the gates stay up."""
 
 import time
 
 from conftest import eventually
 from control_kit import LabPlane, balancers_hold_the_newest, patiently
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones, served
-
-pytestmark = known_issue("Recovery")
 
 PHONES = 60
 DEADLINE_S = 5

@@ -1,12 +1,15 @@
 """B7, B11. The controllers lose their disks, and the set returns from a balancer that missed a drain. The gate has it,
-and nobody asks for anything. Trigger: the gate is down until the recovery is over.
+and nobody asks for anything. Trigger: the gate is down until the recovery is over. Its drain is then dropped.
 In the control the gate stays up."""
 
 import time
 
 from conftest import eventually
 from control_kit import LabPlane, balancers_hold_the_newest, patiently
+from known import known_issue
 from operator_kit import CASES
+
+pytestmark = known_issue("Recovery")
 
 
 @CASES

@@ -152,7 +152,7 @@ def gone_connections_are_reset(record, seen):
             calm = is_calm(record, call, each) and is_recognised(record, call, each)
             if calm or not rebooted and each.hops[1].at < since + LATELY_S and at_host < inf:
                 at = each.hops[1].at if calm else at_host  # A balancer in trouble may have held it.
-                if awaits_former_holder(record, call, at):
+                if (rebooted or not is_stamped(record, call, each)) and awaits_former_holder(record, call, at):
                     seen["known issue: packets that awaited their port's former gate"] += 1
                     continue
                 kind = "a reboot" if rebooted else "a close"
