@@ -21,7 +21,9 @@ ReadyTarget ReadyTarget::parse(const std::string& url) {
   const auto parsed = boost::urls::parse_uri(url);
   const bool is_http = parsed && parsed->scheme() == "http";
   // No fragment is ever sent, and Boost 1.81 reads past the end of an empty query that one follows.
-  if (!parsed || (!is_http && parsed->scheme() != "tcp") || parsed->has_userinfo() || parsed->has_fragment()) {
+  // It also takes whatever follows an IPv6 address, such as a port with no colon, for a path.
+  if (!parsed || (!is_http && parsed->scheme() != "tcp") || parsed->has_userinfo() || parsed->has_fragment() ||
+      !(parsed->encoded_path().empty() || parsed->encoded_path().starts_with('/'))) {
     throw Error("--ready-check: \"{:.80}\" is not a URL such as http://127.0.0.1:8080/ready or tcp://127.0.0.1:9000",
                 url);
   }
