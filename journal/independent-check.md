@@ -110,3 +110,13 @@ The fleet itself is soon back: in six losses of all balancers, the first carried
 
 Silences of 30 minutes and the 10-minute deadline, since a trial lasts two; floods beyond capacity; fleets large enough that balancers share the watch over gates; phones other than Linux's;
 BGP; and upgrades, key rotation and restores, which the system tests have. On separate machines all balancers still share one kernel.
+
+## One seed, many times
+
+The seed fixes the faults, but not how they interleave, so one pass of `make test` says little. After that test had failed once, its seed ran 76 times, up to three at once and mostly on a busy machine.
+
+| Build | Runs | Failed |
+| --- | --- | --- |
+| a1c4764 | 9 | 6: [a repeated SYN followed a dead gate](bugs/repeated_syn_follows_dead_gate.md) |
+| 15158a8 | 20 | 1: [a balancer was ready before it had taken over](bugs/ready_before_taking_over.md). 1: [a silent gate held up a reset](bugs/former_gate_stops_resets.md), which is still open and now excused |
+| b12db3b and 7e85ae9 | 47 | None |

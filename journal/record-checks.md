@@ -168,3 +168,16 @@ The wire names the backend that answered each, and each time that backend had st
 Its first draft raised three false alarms, and the table is by the corrected one: a phone's own last socket can hold its port, a gate calls its own server, and any gate that once had a 5-tuple may reset an orphan.
 
 Neither checks how soon a reset or a health verdict comes, that a removal ends, or shares during faults. Neither uses a NAT, `apply`, a forced removal, a restore or an upgrade. Two answers to one SYN are only counted: 1,368 calls had them.
+
+## Twenty more seeds
+
+A model tester ran 11001 to 11012 on a1c4764 and 11013 to 11020 on b12db3b, for 90 s each and with 383,325 calls. It took turns with `record_check.py`, `wire_check.py` and a variant that adds balancers and cuts between them.
+No live connection was reset, nothing was read twice or strayed, and no change was lost. Twelve held every promise, and these did not:
+
+| Seed | What broke | By the tester's reading |
+| --- | --- | --- |
+| 11002, 11006, 11011 | 2, 1 and 1 phones not reset after a reboot | The gate's folder was lost |
+| 11003 | 1 not reset | Probably the one in 260 after a flood; not proved |
+| 11013 | 3 not reset | Accepted at the last moment, and all balancers restarted |
+| 11014, 11019 | 1 each not reset | Never accepted, then two reboots |
+| 11016 | A change took over 3 s | The checker's mistake: balancers were cut off, and then all controllers were down |

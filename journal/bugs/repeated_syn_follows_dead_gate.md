@@ -1,6 +1,6 @@
 # A repeated SYN goes to a gate that has been dead for over 2 s
 
-- **Found by:** The [independent check](../independent-check.md), on a1c4764: one SYN among 37,202 connections broke `silent_gates_are_left_out`. The same seed had passed twice, by luck: on a busier machine it then failed 5 times of 6.
+- **Found by:** The [independent check](../independent-check.md), on a1c4764: one SYN among 37,202 connections broke `silent_gates_are_left_out`. The same seed had passed twice, by luck: on a busier machine it then failed 6 times of 9.
 - **How it showed:** A gate's process died. Half a second later a phone dialled from a port whose last socket was still open there, so its SYN was offered to that gate. The kernel challenged it, and the phone's RST needed a lookup that nobody could answer. The phone repeated its SYN, and the balancer sent that to the dead gate too, 1.5 and 2.5 s after its death (H3).
 - **Cause:** The fix for [syn_copy_while_gate_is_down](syn_copy_while_gate_is_down.md) let a copy follow its SYN to a silent gate for up to 4 s. It takes a handshake that began in the 0.7 s before the gate was missed, and stays unfinished for 2 s.
 - **Fix:** The balancer drops such a copy. It reaches neither the dead gate nor a second backend, and after 4 s the table places it. The other ways by which a SYN is offered already pass over silent gates.

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <csignal>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -102,10 +103,15 @@ bool checker_catches(const SabotageCase& broken) {
   return false;
 }
 
+// A sabotage can take hundreds of seeds to show, so each is sought on a thread of its own.
 bool run_quick_set() {
+  std::vector<std::future<bool>> searches;
+  searches.reserve(sabotages.size());
+  for (const SabotageCase& broken : sabotages)
+    searches.push_back(std::async(std::launch::async, checker_catches, broken));
   return run_campaign({.seeds = 300}) && run_campaign({.seeds = 2, .settings = {.length = 1h}}) &&
          run_campaign({.seeds = 100, .settings = {.partition = true}}) && seeds_replay_exactly() &&
-         std::ranges::all_of(sabotages, checker_catches);
+         std::ranges::all_of(searches, &std::future<bool>::get);
 }
 
 int run_command_line(int argc, char** argv) {
