@@ -140,6 +140,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [island_ignores_drain](island_ignores_drain.md) | `drain` succeeded while its backend went on taking phones |
 | [kept_setting_undoes_the_others](kept_setting_undoes_the_others.md) | Keeping one setting undoes all the others |
 | [killed_upgrade_drops_a_port](killed_upgrade_drops_a_port.md) | A crash during an upgrade dropped what fleet.toml had gained |
+| [lab_is_up_before_its_third_controller](lab_is_up_before_its_third_controller.md) | The lab says that it is up before its third controller has joined |
 | [large_fleets_starve_their_neighbours](large_fleets_starve_their_neighbours.md) | A scenario failed when two large fleets started beside it |
 | [large_mtu_hangs_phones](large_mtu_hangs_phones.md) | An MTU that no host can carry hangs new phones |
 | [last_disk_splits_store](last_disk_splits_store.md) | Recovering from the last disk split etcd |

@@ -107,6 +107,12 @@ std::optional<Node> Operator::leader() {
   return host_at(address_in(answer->at("etcd_leader")));
 }
 
+bool Operator::all_controllers_are_ready() {
+  const auto answer = status();
+  return answer && std::ranges::all_of(answer->at("controllers").as_array(),
+                                       [](const json::value& controller) { return controller.at("ready") == true; });
+}
+
 // Empty if no controller answered within the client's patience.
 std::optional<json::object> Operator::ask(const std::function<json::object(ApiClient&)>& call) {
   const NetNamespace::Visit visit(space_);

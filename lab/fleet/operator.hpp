@@ -48,6 +48,7 @@ class Operator {
   // Without the list of backends.
   [[nodiscard]] std::optional<boost::json::object> status();
   [[nodiscard]] std::optional<Node> leader();
+  [[nodiscard]] bool all_controllers_are_ready();
 
  private:
   void send(ChangeKind change, const std::vector<Subject>& subjects, bool force);

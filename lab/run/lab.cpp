@@ -54,6 +54,8 @@ void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
   start_backends(options);
   machines->reach(Stage::backends_up);
   start_balancers();
+  // Two controllers are a quorum, and the third may need seconds more to join. A fault must not meet that moment.
+  if (plan.machine == 0) std::ignore = await(10s, [&] { return api->all_controllers_are_ready(); }, 50ms);
   machines->reach(Stage::serving);
 }
 
