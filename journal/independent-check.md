@@ -120,3 +120,11 @@ The seed fixes the faults, but not how they interleave, so one pass of `make tes
 | a1c4764 | 9 | 6: [a repeated SYN followed a dead gate](bugs/repeated_syn_follows_dead_gate.md) |
 | 15158a8 | 20 | 1: [a balancer was ready before it had taken over](bugs/ready_before_taking_over.md). 1: [a silent gate held up a reset](bugs/former_gate_stops_resets.md), which is still open and now excused |
 | b12db3b and 7e85ae9 | 47 | None |
+
+Twelve new seeds, 7001 to 7012, then ran on e1f10c0, three at once and beside other tests. **Seven passed.** None broke a rule on resets, strays, bytes or changes.
+
+| Seed | Broke | What the stories show |
+| --- | --- | --- |
+| 7001, 7003, 7008 | `unanswered_handshakes_are_repeated`, 4 times | In the first of each, the phone's ACK was lost and its backend was drained within a second. A draining gate repeats no SYN-ACK, lest it connect a new phone. The rule and that fix disagree, and neither has been changed |
+| 7003 | `waits_are_short`, once | 10.3 s: tries met a starved balancer and then a crash of four |
+| 7007, 7009 | `waits_are_short`, 8 times; `tries_are_lost_only_to_faults`, 81 times; `streams_keep_moving`, 3 times | The two ran together, and the lab's router overflowed. That the machine also lost the other tries is likely, and not proved |
