@@ -5,7 +5,7 @@ repeat theirs. A tracking entry, a grave and a TIME_WAIT all outlive their conne
 
 ## The order
 
-`best_lead()` in `src/packet/decide.hpp` is the one place that ranks a packet's evidence. XDP's short way, the full decision and the control thread all call it.
+`best_lead()` in `src/packet/balancer/decide.hpp` is the one place that ranks a packet's evidence. XDP's short way, the full decision and the control thread all call it.
 
 1. An entry whose connection is known to have foreign timestamps.
 2. A stamp, even of a silent gate.

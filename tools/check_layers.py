@@ -8,7 +8,8 @@ from pathlib import Path
 # A folder may include itself and the folders of earlier rows. Those that share a row know nothing of each other.
 LAYERS = [
     ["packet"],
-    ["fleet"],
+    ["packet/balancer", "packet/gate", "bpf"],
+    ["bpf/balancer", "bpf/gate", "fleet"],
     ["balancer", "gate", "control"],
     ["os"],
     ["daemon"],

@@ -5,7 +5,7 @@
 #include "balancer/allowances.hpp"
 #include "lab/bench/workload.hpp"
 #include "os/files.hpp"
-#include "packet/decide.hpp"
+#include "packet/balancer/decide.hpp"
 
 using namespace hover;
 using namespace hover::lab;

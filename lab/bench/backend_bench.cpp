@@ -8,7 +8,7 @@
 #include <deque>
 #include <future>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "embedded/echo_phone_bpf.hpp"
 #include "fleet/build_packet.hpp"

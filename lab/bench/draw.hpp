@@ -1,7 +1,7 @@
 // One packet of a benchmark's traffic. This is shared with the reflector, which runs in XDP.
 #pragma once
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 
 namespace hover::lab {
 

@@ -1,7 +1,7 @@
 // Plays the phones at the egress of a backend's device. It checks each frame that leaves, and turns it into what the
 // phone would send next, so the backend's core does almost nothing but the backend's work.
 #include "lab/bench/echo_phone.hpp"
-#include "daemon/gate/bpf_buffer.hpp"
+#include "bpf/gate/buffer.hpp"
 
 using namespace hover;
 using namespace hover::lab;

@@ -1,6 +1,6 @@
 // The far end of a veth. It checks where a balancer sent each frame, turns it into the next flow's, and sends it back,
 // so that frames circulate as fast as the core can take them.
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "lab/bench/draw.hpp"
 #include "packet/checksum.hpp"
 #include "packet/tunnel.hpp"

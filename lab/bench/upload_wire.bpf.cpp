@@ -1,6 +1,6 @@
 // The one hop between a phone and a backend. On the fleet's path it wraps the phone's packets as a balancer does.
 #include "lab/bench/upload_wire.hpp"
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 
 using namespace hover;
 

@@ -5,7 +5,7 @@
 
 #include "balancer/claim_index.hpp"
 #include "balancer/tracking.hpp"
-#include "packet/decide.hpp"
+#include "packet/balancer/decide.hpp"
 
 namespace hover::lab {
 namespace {

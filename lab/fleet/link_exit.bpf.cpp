@@ -2,7 +2,7 @@
 // device can, and leaves the device's own queue to control traffic. Some are taken sooner, as they leave their host.
 #include <linux/pkt_cls.h>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "lab/fleet/link_exit.hpp"
 
 using namespace hover;

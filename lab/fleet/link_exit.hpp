@@ -1,7 +1,7 @@
 // What the tunnel between machines shares with its BPF program.
 #pragma once
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 
 namespace hover::lab {
 

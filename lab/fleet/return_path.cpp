@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "lab/fleet/layout.hpp"
 #include "packet/tunnel.hpp"
 

@@ -6,7 +6,7 @@
 
 #include <thread>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "fleet/ports.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "lab/wire/marks.hpp"

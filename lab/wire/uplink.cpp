@@ -1,6 +1,6 @@
 #include "lab/wire/uplink.hpp"
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 
 namespace hover::lab {
 

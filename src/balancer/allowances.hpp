@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fleet/time.hpp"
-#include "packet/tables.hpp"
+#include "packet/balancer/tables.hpp"
 
 namespace hover {
 

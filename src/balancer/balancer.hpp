@@ -25,8 +25,8 @@ struct BalancerStats {
   DropCounts drops;
 };
 
-// A balancer's control thread, as a state machine: it keeps the tables that packet/decide.hpp reads, and does the
-// errands that the decision refers to it. It makes no system call, and is not thread-safe.
+// A balancer's control thread, as a state machine: it keeps the tables that packet/balancer/decide.hpp reads, and does
+// the errands that the decision refers to it. It makes no system call, and is not thread-safe.
 //
 // Give it each control datagram and each referral, and call tick() every tick_interval. After any of them, send
 // take_datagrams() and take_packets(). When take_new_set() gives a set, store it, and

@@ -6,7 +6,7 @@
 #include "balancer/claim_bucket.hpp"
 #include "balancer/outline.hpp"
 #include "fleet/messages.hpp"
-#include "packet/tables.hpp"
+#include "packet/balancer/tables.hpp"
 
 namespace hover {
 

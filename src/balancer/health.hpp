@@ -2,7 +2,7 @@
 
 #include "balancer/budget.hpp"
 #include "fleet/messages.hpp"
-#include "packet/tables.hpp"
+#include "packet/balancer/tables.hpp"
 
 namespace hover {
 

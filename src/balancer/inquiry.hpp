@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "balancer/poller.hpp"
-#include "packet/decide.hpp"
+#include "packet/balancer/decide.hpp"
 
 namespace hover {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fleet/channel.hpp"
-#include "packet/decide.hpp"
+#include "packet/balancer/decide.hpp"
 
 namespace hover {
 

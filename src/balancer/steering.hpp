@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fleet/in_force.hpp"
-#include "packet/tables.hpp"
+#include "packet/balancer/tables.hpp"
 
 namespace hover {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "fleet/time.hpp"
+#include "packet/balancer/syn_sieve.hpp"
 #include "packet/drop.hpp"
-#include "packet/syn_sieve.hpp"
 
 namespace hover {
 

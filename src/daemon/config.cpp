@@ -8,7 +8,7 @@
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
 #include "os/udp.hpp"
-#include "packet/handshake.hpp"
+#include "packet/gate/handshake.hpp"
 
 namespace hover {
 namespace {

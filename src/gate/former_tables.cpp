@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "packet/former_handshake.hpp"
+#include "packet/gate/former_handshake.hpp"
 
 namespace hover {
 

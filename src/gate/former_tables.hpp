@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "packet/gate_tables.hpp"
+#include "packet/gate/tables.hpp"
 
 namespace hover {
 

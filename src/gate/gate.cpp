@@ -4,7 +4,7 @@
 
 #include "fleet/release.hpp"
 #include "gate/ownership.hpp"
-#include "packet/handshake.hpp"
+#include "packet/gate/handshake.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {

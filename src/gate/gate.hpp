@@ -28,8 +28,8 @@ struct GateStats {
   DropCounts drops;
 };
 
-// A gate's process, as a state machine. It sees no phone's packet: it keeps the tables that packet/judge.hpp reads,
-// answers polls and lookups, keeps the claims and runs the drain. It makes no system call but through Host.
+// A gate's process, as a state machine. It sees no phone's packet: it keeps the tables that packet/gate/judge.hpp
+// reads, answers polls and lookups, keeps the claims and runs the drain. It makes no system call but through Host.
 //
 // Give it each control datagram, and call tick() when it asks. After either, write take_standing() to disk, or
 // call set_storing(), and send take_datagrams(). Whenever begin_census() says so, list the service's sockets for

@@ -3,10 +3,10 @@
 #include <vector>
 
 #include "fleet/time.hpp"
-#include "packet/bare_segment.hpp"
-#include "packet/examination.hpp"
-#include "packet/gate_tables.hpp"
-#include "packet/socket_view.hpp"
+#include "packet/gate/bare_segment.hpp"
+#include "packet/gate/examination.hpp"
+#include "packet/gate/socket_view.hpp"
+#include "packet/gate/tables.hpp"
 
 namespace hover {
 

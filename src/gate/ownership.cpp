@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "packet/judge.hpp"
+#include "packet/gate/judge.hpp"
 
 namespace hover {
 namespace {

@@ -1,4 +1,4 @@
-// A gate's answers to balancers about single connections. They follow the rules of packet/judge.hpp.
+// A gate's answers to balancers about single connections. They follow the rules of packet/gate/judge.hpp.
 #pragma once
 
 #include "fleet/messages.hpp"

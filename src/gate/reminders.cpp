@@ -4,8 +4,8 @@
 #include <array>
 #include <utility>
 
-#include "packet/handshake.hpp"
-#include "packet/release.hpp"
+#include "packet/gate/handshake.hpp"
+#include "packet/gate/release.hpp"
 
 namespace hover {
 namespace {

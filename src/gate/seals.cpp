@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "fleet/crypto.hpp"
-#include "packet/handshake.hpp"
+#include "packet/gate/handshake.hpp"
 
 namespace hover {
 namespace {

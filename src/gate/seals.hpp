@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "fleet/codec.hpp"
-#include "packet/gate_tables.hpp"
+#include "packet/gate/tables.hpp"
 
 namespace hover {
 

@@ -1,10 +1,10 @@
 // What reads a frame before the balancer's full parser does. None reads past its end, and XDP's short way accepts only
 // what the full parser does, and reads it alike.
-#include "daemon/balancer/hello_frames.hpp"
+#include "bpf/balancer/hello_frames.hpp"
+#include "bpf/balancer/usual_packet.hpp"
 #include "daemon/balancer/plain_ip.hpp"
-#include "daemon/balancer/usual_packet.hpp"
 #include "fuzz/rig.hpp"
-#include "packet/ecn.hpp"
+#include "packet/balancer/ecn.hpp"
 
 namespace hover::fuzz {
 namespace {

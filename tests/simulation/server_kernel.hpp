@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gate/host.hpp"
-#include "packet/judge.hpp"
+#include "packet/gate/judge.hpp"
 #include "simulation/tcp_socket.hpp"
 #include "simulation/world.hpp"
 

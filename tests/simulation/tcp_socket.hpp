@@ -5,7 +5,7 @@
 
 #include "fleet/build_packet.hpp"
 #include "fleet/time.hpp"
-#include "packet/socket_view.hpp"
+#include "packet/gate/socket_view.hpp"
 
 namespace hover::sim {
 

@@ -4,7 +4,7 @@
 
 #include "fleet/build_packet.hpp"
 #include "fleet/codec.hpp"
-#include "packet/judge.hpp"
+#include "packet/gate/judge.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {

@@ -1,4 +1,4 @@
-#include "balancer/bfd.hpp"
+#include "packet/balancer/bfd.hpp"
 
 #include <gtest/gtest.h>
 

@@ -4,10 +4,10 @@
 #include <random>
 #include <set>
 
-#include "balancer/bfd.hpp"
-#include "daemon/balancer/pulse.hpp"
+#include "bpf/balancer/pulse.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
 #include "os/socket.hpp"
+#include "packet/balancer/bfd.hpp"
 #include "packet/checksum.hpp"
 #include "support/own_network.hpp"
 #include "unit/frames.hpp"

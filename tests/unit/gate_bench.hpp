@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "support/model_host.hpp"
 #include "unit/call.hpp"
 #include "unit/frames.hpp"

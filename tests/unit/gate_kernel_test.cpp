@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "daemon/gate/patience.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "lab/fleet/child.hpp"

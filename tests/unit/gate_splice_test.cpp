@@ -4,7 +4,7 @@
 #include "lab/fleet/child.hpp"
 #include "os/links.hpp"
 #include "os/socket.hpp"
-#include "packet/splice.hpp"
+#include "packet/gate/splice.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {

@@ -11,7 +11,7 @@
 #include <latch>
 #include <thread>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "os/routing.hpp"
 #include "os/socket.hpp"

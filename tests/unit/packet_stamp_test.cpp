@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "packet/echo.hpp"
-#include "packet/handshake.hpp"
+#include "packet/gate/echo.hpp"
+#include "packet/gate/handshake.hpp"
 
 namespace hover {
 namespace {

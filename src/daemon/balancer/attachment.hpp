@@ -3,8 +3,8 @@
 #include <functional>
 #include <optional>
 
-#include "daemon/balancer/pulse.hpp"
-#include "daemon/balancer/xdp_layout.hpp"
+#include "bpf/balancer/layout.hpp"
+#include "bpf/balancer/pulse.hpp"
 #include "daemon/node.hpp"
 #include "os/host_facts.hpp"
 #include "os/xdp.hpp"

@@ -5,11 +5,11 @@
 
 #include <array>
 
-#include "balancer/bfd.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "fleet/build_packet.hpp"
 #include "os/host_facts.hpp"
 #include "os/routing.hpp"
+#include "packet/balancer/bfd.hpp"
 
 namespace hover {
 namespace {

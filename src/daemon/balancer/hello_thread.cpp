@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "balancer/bfd.hpp"
 #include "daemon/balancer/monotonic.hpp"
 #include "os/udp.hpp"
 #include "os/wait.hpp"
+#include "packet/balancer/bfd.hpp"
 
 namespace hover {
 namespace {

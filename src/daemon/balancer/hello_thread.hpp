@@ -5,11 +5,11 @@
 #include <mutex>
 #include <thread>
 
+#include "bpf/balancer/pulse.hpp"
 #include "daemon/balancer/beacon.hpp"
-#include "daemon/balancer/pulse.hpp"
 #include "fleet/time.hpp"
 #include "os/hello_port.hpp"
-#include "packet/tables.hpp"
+#include "packet/balancer/tables.hpp"
 
 namespace hover {
 

@@ -2,7 +2,7 @@
 
 #include "daemon/balancer/monotonic.hpp"
 #include "os/socket.hpp"
-#include "packet/ecn.hpp"
+#include "packet/balancer/ecn.hpp"
 
 namespace hover {
 namespace {

@@ -1,7 +1,7 @@
 #include "daemon/balancer/xdp_engine.hpp"
 
+#include "bpf/balancer/pulse.hpp"
 #include "daemon/balancer/monotonic.hpp"
-#include "daemon/balancer/pulse.hpp"
 #include "embedded/balancer_bpf.hpp"
 #include "fleet/error.hpp"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "balancer/steering.hpp"
-#include "daemon/balancer/xdp_layout.hpp"
+#include "bpf/balancer/layout.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
 

@@ -6,7 +6,7 @@
 
 #include <future>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "daemon/gate/folder.hpp"
 #include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/mender.hpp"

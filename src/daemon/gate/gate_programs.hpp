@@ -3,7 +3,7 @@
 #include <mutex>
 #include <span>
 
-#include "daemon/gate/gate_layout.hpp"
+#include "bpf/gate/layout.hpp"
 #include "gate/former_tables.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"

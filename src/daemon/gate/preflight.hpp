@@ -5,7 +5,7 @@
 
 #include "fleet/fleet_config.hpp"
 #include "os/links.hpp"
-#include "packet/gate_tables.hpp"
+#include "packet/gate/tables.hpp"
 
 namespace hover {
 

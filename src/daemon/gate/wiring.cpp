@@ -3,7 +3,7 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
-#include "daemon/bpf_frame.hpp"
+#include "bpf/frame.hpp"
 #include "os/host_facts.hpp"
 #include "packet/tunnel.hpp"
 

@@ -1,0 +1,281 @@
+// The XDP engine: packet/balancer/decide.hpp between an Ethernet frame coming in and one going back out.
+// Whatever it does not finish itself it passes up, and the socket engine decides it again.
+#include "bpf/balancer/hello_frames.hpp"
+#include "bpf/balancer/layout.hpp"
+#include "bpf/balancer/usual_packet.hpp"
+#include "bpf/frame.hpp"
+#include "packet/balancer/decide.hpp"
+#include "packet/balancer/ecn.hpp"
+
+extern "C" {
+
+[[gnu::section(".maps")]] MappedValue tables_map;
+[[gnu::section(".maps")]] MappedValue pulse_map;
+[[gnu::section(".maps")]] PerCpuValue counts_map;
+[[gnu::section(".rodata")]] extern const volatile hover::XdpConstants constants = {};
+
+}  // extern "C"
+
+namespace hover {
+namespace {
+
+constexpr uint32_t any_links_mtu = 576;
+
+struct XdpView {
+  Tables* fixed;
+
+  [[nodiscard]] HOVER_INLINE Tables& tables() const { return *fixed; }
+  [[nodiscard]] HOVER_INLINE Credits& credits() const { return fixed->credits[static_cast<int>(Engine::xdp)]; }
+  [[nodiscard]] HOVER_INLINE TrackingBucket& bucket(uint32_t index) const {
+    return tracking()[bounded(index, constants.tracking_buckets)];
+  }
+  [[nodiscard]] HOVER_INLINE Shared<uint64_t>& filter_word(uint32_t index) const {
+    return reinterpret_cast<Shared<uint64_t>*>(tracking() +
+                                               constants.tracking_buckets)[bounded(index, constants.filter_words)];
+  }
+
+  [[nodiscard]] HOVER_INLINE TrackingBucket* tracking() const { return reinterpret_cast<TrackingBucket*>(fixed + 1); }
+};
+
+// A link inside the fleet may be narrower than the fleet's MTU says. A router must then be free to fragment, as it is
+// with what the threads send: nobody would act on its error. Fragments are matched by the identification.
+HOVER_INLINE void allow_fragments(uint8_t* ip, uint16_t identification) {
+  const uint32_t word = uint32_t{identification} << 16;
+  store16(ip + 10, with_word_replaced(load16(ip + 10), load32(ip + 4), word));
+  store32(ip + 4, word);
+}
+
+// A frame, and how far it has been read.
+struct Job {
+  xdp_md* context;
+  Tables& tables;
+  Pulse& pulse;
+  XdpCounts& counts;
+  Frame frame{context};
+  uint32_t packet_at = ethernet_size;  // Where the phone's packet starts.
+
+  [[nodiscard]] HOVER_INLINE const uint8_t* packet() const { return frame.begin + packet_at; }
+
+  // A switch floods what is for a host that it has lost track of. Sent back, such a frame would bear that host's
+  // address.
+  [[nodiscard]] HOVER_INLINE bool holds_ip_for_us() const {
+    if (frame.begin + ethernet_size + outer_size > frame.end) return false;
+    const uint64_t own_mac = pulse.own_mac.get();
+    if ((load<uint64_t>(frame.begin) ^ own_mac) << 16 != 0 && own_mac != 0) return false;
+    return ethertype() == ethertype_ipv4 || ethertype() == ethertype_ipv6;
+  }
+
+  // Steps over the tunnel's headers, if there are any.
+  [[nodiscard]] HOVER_INLINE Drop open_tunnel(Label& label) {
+    const uint8_t* ip = packet();
+    if (ethertype() != ethertype_ipv4 || !is_tunnelled(ip, tables.self)) return Drop::none;
+    packet_at += outer_size;
+    return open_datagram(tables, {load32(ip + 12)}, ip + outer_size, frame.end, label, packet_at);
+  }
+
+  // Once open_tunnel() has found no label.
+  [[nodiscard]] HOVER_INLINE bool holds_message() const {
+    const uint8_t* payload = frame.begin + ethernet_size + outer_size;
+    return packet_at == ethernet_size + outer_size && payload + 1 <= frame.end && *payload == control_format;
+  }
+
+  // The ECN field of the tunnel's header, once open_tunnel() has stepped over it.
+  [[nodiscard]] HOVER_INLINE Ecn outer_ecn() const {
+    return packet_at == ethernet_size ? Ecn::not_ect : ecn_in(frame.begin[ethernet_size + 1]);
+  }
+
+  // Only the first buffer of a jumbo frame is in reach, so its packet looks cut short.
+  [[nodiscard]] HOVER_INLINE int drop(Drop reason) const {
+    if (reason == Drop::truncated) {
+      const auto whole_size = call<long>(BPF_FUNC_xdp_get_buff_len, context);
+      if (const Frame first(context); whole_size > first.end - first.begin) return XDP_PASS;
+    }
+    counts.drops.count(reason);
+    return XDP_DROP;
+  }
+
+  [[nodiscard]] HOVER_INLINE uint16_t ethertype() const { return load16(frame.begin + 12); }
+};
+
+// A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
+// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
+HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
+  const uint8_t* ip = job.packet();
+  const uint8_t* tcp = ip + bounded(tcp_at, 256);
+  if (tcp + 18 > job.frame.end || ip + 40 > job.frame.end) return true;
+  // The sum is the same in either byte order.
+  uint64_t sum = __builtin_bswap32(protocol::tcp + length - tcp_at);
+  const auto add = [&](int from, int to) __attribute__((always_inline)) {
+    for (int at = from; at < to; at += 4) sum += load<uint32_t>(ip + at);
+  };
+  ipv4 ? add(12, 20) : add(8, 40);
+  return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
+}
+
+// Only the kernel's stack can fragment a packet, or finish its checksum.
+HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint64_t length, bool ipv4) {
+  const uint32_t link_mtu = job.pulse.link_mtu.get();
+  if (tunnel_overhead + length > job.tables.mtu || (tunnel_overhead + length > link_mtu && link_mtu != 0)) return true;
+  return constants.virtual_link != 0 && may_be_unfinished(job, tcp_at, length, ipv4);
+}
+
+// Sends the phone's packet back to the router that it came from, now addressed to the next hop.
+HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash, uint32_t length, bool ipv4) {
+  if (job.pulse.is_elsewhere(verdict.label.backend)) [[unlikely]]
+    return XDP_PASS;
+  const Frame before(job.context);
+  if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
+  const auto our_mac_and_more = load<uint64_t>(before.begin);
+  const auto router_mac_and_more = load<uint64_t>(before.begin + 6);
+  if (call<long>(BPF_FUNC_xdp_adjust_head, job.context,
+                 static_cast<int>(job.packet_at - ethernet_size - tunnel_overhead)) != 0) {
+    return XDP_PASS;
+  }
+
+  const Frame frame(job.context);
+  if (frame.begin + ethernet_size + tunnel_overhead > frame.end) return XDP_ABORTED;
+  store(frame.begin, router_mac_and_more);
+  store(frame.begin + 6, our_mac_and_more);
+  store16(frame.begin + 12, ethertype_ipv4);
+
+  uint8_t* outer = frame.begin + ethernet_size;
+  write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
+  if (length > any_links_mtu - tunnel_overhead) allow_fragments(outer, job.counts.frames + hash.low());
+  write_label(outer + outer_size, verdict.label, ipv4);
+  ++job.counts.forwarded;
+  return XDP_TX;
+}
+
+HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
+  const Tables& tables = job.tables;
+  if (verdict.reason != Drop::none) [[unlikely]] {
+    const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
+    return for_the_host ? XDP_PASS : job.drop(verdict.reason);
+  }
+  // A peer or gate on this link would be sent the frame back, and is no router.
+  if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
+  const Packet& packet = arrival.packet;
+  const bool ipv4 = packet.destination.is_ipv4();
+  if (needs_the_stack(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
+  if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq)) return job.drop(Drop::first_syn);
+  return send_back(job, verdict, arrival.hash, packet.length, ipv4);
+}
+
+template <bool ipv4>
+HOVER_INLINE int take_hello(const Job& job) {
+  if (!answer_hello<ipv4>(job.context, job.tables.self, job.pulse)) return XDP_PASS;
+  ++job.counts.hellos;
+  return XDP_TX;
+}
+
+struct Case {
+  Arrival arrival;
+  Label label;
+  Verdict verdict;
+};
+
+}  // namespace
+}  // namespace hover
+
+// A global function takes only C types.
+struct CaseWords {
+  uint64_t words[sizeof(hover::Case) / sizeof(uint64_t)];
+};
+
+// The verifier checks a global function once. Inlined, it would be checked again for each way through the parser,
+// which is more than Linux 6.12 allows.
+extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  Case& one = *reinterpret_cast<Case*>(words->words);
+  const auto [next_hop, label, errand, reason] = decide_arrival(XdpView{tables}, one.arrival, one.label);
+  // By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
+  one.verdict = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
+  return 0;
+}
+
+namespace hover {
+namespace {
+
+constexpr int unusual = -1;
+
+// A short way to what balance_frame() would do with a router's usual packet.
+HOVER_INLINE int balance_usual_frame(Job job) {
+  const Tables& tables = job.tables;
+  if (!job.holds_ip_for_us()) return unusual;
+  if (const uint8_t* ip = job.packet(); job.ethertype() == ethertype_ipv4 && ip[9] != protocol::tcp) {
+    job.packet_at += outer_size;
+    const bool from_router = is_tunnelled(ip, tables.self) && tables.trusted.contains({load32(ip + 12)});
+    if (!from_router || may_change_inner(job.outer_ecn())) return unusual;
+  }
+  UsualPacket packet;
+  if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
+  if (needs_the_stack(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
+  const FlowHash hash = packet.flow.hash(tables.key);
+  const XdpView view{&job.tables};
+  if (!packet.opens()) [[likely]] {
+    const Verdict verdict = follow_plain_evidence(view, hash, packet.timestamp_echo, packet.numbers());
+    if (verdict.next_hop) [[likely]]
+      return send_back(job, verdict, hash, packet.length, packet.flow.is_ipv4());
+    // A fake misses the cache at its tracking bucket, and will again at the filter. This makes the two waits one.
+    (void)filter_word_of(view, {hash.high()}).get();
+  }
+
+  // Reads the frame afresh, so that the lines above have the registers to themselves.
+  asm volatile("" : : : "memory");
+  job.frame = Frame(job.context);
+  Case one{{.hash = hash}};
+  if (!parse_usual(job.packet(), job.frame.end, one.arrival.packet)) return unusual;
+  hover_decide(reinterpret_cast<CaseWords*>(&one));
+  return act(job, one.arrival, one.label, one.verdict);
+}
+
+HOVER_INLINE int balance_frame(Job job) {
+  if (job.frame.begin + ethernet_size > job.frame.end) ++job.counts.headless;
+  if (!job.holds_ip_for_us()) return XDP_PASS;
+  if (is_ipv4_hello(job.frame, job.tables)) return take_hello<true>(job);
+  if (is_ipv6_hello(job.frame)) return take_hello<false>(job);
+  Case one;
+  if (const Drop fault = job.open_tunnel(one.label); fault != Drop::none) return job.drop(fault);
+  if (job.holds_message()) return XDP_PASS;
+  if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
+  one.verdict.reason = parse_inbound(job.tables.service, job.packet(), job.frame.end, one.arrival.packet);
+  if (one.verdict.reason == Drop::none) {
+    one.arrival.complete(job.tables.key, one.label);
+    hover_decide(reinterpret_cast<CaseWords*>(&one));
+  }
+  return act(job, one.arrival, one.label, one.verdict);
+}
+
+}  // namespace
+}  // namespace hover
+
+// Global, so that the verifier checks it apart from the packets' path.
+extern "C" [[gnu::noinline]] int hover_repeat(xdp_md* context) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  auto* pulse = only_value<Pulse>(&pulse_map);
+  return tables != nullptr && pulse != nullptr && repeat_answer(context, tables->self, *pulse) ? 1 : 0;
+}
+
+extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  auto* pulse = only_value<Pulse>(&pulse_map);
+  auto* counts = only_value<XdpCounts>(&counts_map);
+  if (tables == nullptr || pulse == nullptr || counts == nullptr) return XDP_ABORTED;
+  // The clock is too dear to read for every frame. Once the lease has ended the count stands still, and so does this.
+  if (counts->frames % 256 == 0) [[unlikely]] {
+    if (call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) return XDP_PASS;
+    if (hover_repeat(context) != 0) {
+      ++counts->frames;
+      return XDP_TX;
+    }
+  }
+  ++counts->frames;
+  if (const int action = balance_usual_frame({context, *tables, *pulse, *counts}); action != unusual) return action;
+  // Reads the frame afresh. Otherwise the verifier goes through the whole parser again for each way of being unusual.
+  asm volatile("" : : : "memory");
+  return balance_frame({context, *tables, *pulse, *counts});
+}

@@ -1,0 +1,67 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// The gate's programs: packet/gate/judge.hpp where the balancers' packets come in, and packet/gate/release.hpp where
+// the server's go out. They need no process.
+#include "bpf/gate/inbound.hpp"
+#include "bpf/gate/outbound.hpp"
+#include "bpf/gate/queue.hpp"
+
+// The kernel lets only a program whose licence is compatible with its own read or make a socket.
+extern "C" {
+[[gnu::section("license")]] char licence[] = "Dual MIT/GPL";
+}
+
+// Where the fleet's packets come in.
+extern "C" [[gnu::section("tc")]] int hover_gate_in(__sk_buff* buffer) { return hover::take_in(buffer); }
+
+// On the gate's own device, into which a rule routes all that is sent from the service's addresses.
+extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
+  using namespace hover;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !add_link_header(buffer) || !is_from_service(buffer, tables->service)) return lost;
+  return let_out(buffer, *tables, false);
+}
+
+// On the devices that replies leave by, for when that rule has been removed. One segment with the socket's real clock
+// could make the phone refuse every stamp after it.
+extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
+  using namespace hover;
+  if (buffer->tc_index == released) return not_ours;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
+  return let_out(buffer, *tables, false);
+}
+
+// What the process writes into the gate's own device: a packet for a phone, a probe, or a datagram that came in
+// fragments.
+extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
+  using namespace hover;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
+  if (is_from_service(buffer, tables->service)) return let_out(buffer, *tables, true);
+  return send_inward(buffer);
+}
+
+// Where segments come out of the merger. They go back to the fleet's device.
+extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {
+  using namespace hover;
+  if (buffer->tc_index != merging) return TC_ACT_SHOT;
+  buffer->queue_mapping = 0;
+  return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
+}
+
+// Never attached. The process runs it on a SocketQuestion.
+extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
+  using namespace hover;
+  SocketQuestion question;
+  if (!read_bytes(buffer, 0, &question, sizeof question)) return TC_ACT_SHOT;
+  if (bpf_sock* socket = find_socket(buffer, question.service, question.flow)) {
+    view_socket(buffer, question.service, question.flow, socket, question.socket);
+    if (const GateTables* tables = find_gate().tables)
+      follow_splice(socket, hash_flow(tables->key, question.flow), question.socket);
+    if (const auto* whole = call<bpf_sock*>(BPF_FUNC_sk_fullsock, socket)) question.bound_device = whole->bound_dev_if;
+    if (question.flow.phone_port == 0) question.queue = view_queue(socket);
+    call<long>(BPF_FUNC_sk_release, socket);
+  }
+  if (question.flow.phone_port == 0) question.queue.oldest = hover_find_oldest(buffer);
+  return overwrite(buffer, 0, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
+}

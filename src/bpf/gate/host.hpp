@@ -1,0 +1,132 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Reads what lies between the gate's filter and TCP. It is read for each packet, so no change to the host is missed.
+#pragma once
+
+#include "bpf/frame.hpp"
+#include "bpf/gate/queue.hpp"
+
+// NOLINTBEGIN(readability-identifier-naming)
+struct nf_hook_entry {
+  void* priv;
+};
+struct nf_hook_entries {
+  uint16_t num_hook_entries;
+  nf_hook_entry hooks[];
+};
+struct hlist_head {
+  hlist_node* first;
+};
+struct netns_nf {
+  nf_hook_entries* hooks_ipv4[5];
+  nf_hook_entries* hooks_ipv6[5];
+};
+struct netns_packet {
+  hlist_head sklist;
+};
+struct netns_ipv4 {
+  uint8_t sysctl_tcp_syncookies, sysctl_tcp_timestamps, sysctl_tcp_window_scaling, sysctl_tcp_sack, sysctl_tcp_retries2;
+};
+struct net {
+  netns_ipv4 ipv4;
+  netns_packet packet;
+  netns_nf nf;
+};
+struct net_device {
+  struct {
+    struct net* net;
+  } nd_net;
+  nf_hook_entries* nf_hooks_ingress;
+};
+struct sk_buff {
+  net_device* dev;
+  unsigned long _nfct;
+};
+struct packet_sock {
+  uint16_t num;
+};
+// NOLINTEND(readability-identifier-naming)
+
+extern "C" [[gnu::section(".ksyms")]] void* bpf_cast_to_kern_ctx(void*);
+
+#define HOVER_HAS(field) (HOVER_FIELD_INFO(field, BPF_CORE_FIELD_EXISTS) != 0)
+
+namespace hover {
+namespace detail {
+
+HOVER_INLINE const sk_buff* kernel_buffer(__sk_buff* buffer) {
+  return static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(buffer));
+}
+
+// AppArmor, which Debian turns on, has a hook after routing in every namespace. It acts only on marks that a firewall
+// has set. A firewall's own hook carries its rules.
+HOVER_INLINE bool has_rules(const nf_hook_entries* list) {
+  if (list == nullptr) return false;
+  const auto* entries = struct_around<nf_hook_entries>(list);
+  const auto* first = struct_around<nf_hook_entry>(reinterpret_cast<const uint8_t*>(list) +
+                                                   HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET));
+  return HOVER_FIELD(entries->num_hook_entries) > 1 || HOVER_FIELD(first->priv) != nullptr;
+}
+
+HOVER_INLINE bool has_hooks(const net* host, bool ipv4) {
+  if (!HOVER_HAS(host->nf)) return false;
+  const auto any = [](nf_hook_entries* const* hooks) __attribute__((always_inline)) {
+    return hooks[0] != nullptr || hooks[1] != nullptr || hooks[3] != nullptr || has_rules(hooks[4]);  // Not forwarding.
+  };
+  if (ipv4) return any(HOVER_FIELD(&host->nf.hooks_ipv4[0]));
+  asm volatile("");  // Or the compiler merges the two, and the verifier cannot tell the field.
+  return any(HOVER_FIELD(&host->nf.hooks_ipv6[0]));
+}
+
+// One that takes every protocol, as tcpdump's does, has had its turn before the gate.
+HOVER_INLINE bool has_packet_socket(const net* host, uint16_t protocol) {
+  constexpr int most_sockets = 16;
+  [[maybe_unused]] const sock_common* const any_socket = nullptr;
+  [[maybe_unused]] const packet_sock* const any_packet_socket = nullptr;
+  const hlist_node* next = HOVER_FIELD(host->packet.sklist.first);
+  if (!HOVER_HAS(any_packet_socket->num)) return next != nullptr;
+  for (int seen = 0; seen < most_sockets && next != nullptr; ++seen, next = HOVER_FIELD(next->next)) {
+    const auto* socket =
+        struct_around<packet_sock>(next, HOVER_FIELD_INFO(any_socket->skc_node, BPF_CORE_FIELD_BYTE_OFFSET));
+    if (HOVER_FIELD(socket->num) == protocol) return true;
+  }
+  return next != nullptr;
+}
+
+// Its settings may have changed since the SYN.
+HOVER_INLINE bool takes_cookie(const net* host, const Offer& options) {
+  return HOVER_FIELD(host->ipv4.sysctl_tcp_syncookies) != 0 &&
+         (!options.timestamps || HOVER_FIELD(host->ipv4.sysctl_tcp_timestamps) != 0) &&
+         (!options.sack || HOVER_FIELD(host->ipv4.sysctl_tcp_sack) != 0) &&
+         (options.scale == Offer::no_scale || HOVER_FIELD(host->ipv4.sysctl_tcp_window_scaling) != 0);
+}
+
+}  // namespace detail
+
+// Whether TCP would make a socket from a cookie's ACK, with no netfilter hook and no second receiver on the way.
+HOVER_INLINE bool needs_no_handshake(__sk_buff* buffer, bool ipv4, const Offer& options) {
+  const uint16_t protocol = __builtin_bswap16(ipv4 ? ethertype_ipv4 : ethertype_ipv6);
+  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  if (HOVER_HAS(device->nf_hooks_ingress) && HOVER_FIELD(device->nf_hooks_ingress) != nullptr) return false;
+  const net* host = HOVER_FIELD(device->nd_net.net);
+  return detail::takes_cookie(host, options) && !detail::has_hooks(host, ipv4) &&
+         !detail::has_packet_socket(host, protocol);
+}
+
+HOVER_INLINE bool has_firewall(__sk_buff* buffer, bool ipv4) {
+  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  return detail::has_hooks(HOVER_FIELD(device->nd_net.net), ipv4);
+}
+
+// A bridge may have shown netfilter the tunnel's datagram. The packet within would then pass for that one.
+HOVER_INLINE bool is_tracked(__sk_buff* buffer) {
+  const sk_buff* whole = detail::kernel_buffer(buffer);
+  return HOVER_HAS(whole->_nfct) && HOVER_FIELD(whole->_nfct) != 0;
+}
+
+// TCP_MAXSEG.
+HOVER_INLINE bool limits_segments(bpf_sock* listener) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, listener);
+  return tcp != nullptr && HOVER_FIELD(tcp->rx_opt.user_mss) != 0;
+}
+
+}  // namespace hover

@@ -1,0 +1,170 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Reads a balancer's packet, and has packet/gate/judge.hpp judge it.
+#pragma once
+
+#include "bpf/gate/action.hpp"
+#include "packet/knock.hpp"
+
+namespace hover {
+
+HOVER_STEP(parse_syn) {
+  Packet& packet = work.in.packet;
+  SynHeader header;
+  const Frame frame(buffer);
+  const uint8_t* ip = frame.begin + tunnelled_at;
+  if (ip + 2 > frame.end || !read_bytes(buffer, tunnelled_at + packet.transport_at, header.bytes,
+                                        bounded(packet.payload_at - packet.transport_at - 1, 60) + 1)) {
+    return TC_ACT_SHOT;
+  }
+  const Offer offer = header.read_offer(packet);
+  note_small_segments(work.in.hash, offer, packet.source.is_ipv4());
+  work.in.syn = read_syn(gate.tables->host, packet, offer, packet.source.is_ipv4() ? ip[1] : ip[0] << 4 | ip[1] >> 4);
+  return TC_ACT_OK;
+}
+
+HOVER_STEP(judge_syn) { return answer_syn(gate, work.socket, work.in, work.now_us / 1000, work.judgement), 0; }
+HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
+HOVER_STEP(judge_rival) { return dispute(gate, work.socket, work.in, work.now_us / 1000, work.judgement), 0; }
+HOVER_STEP(judge_opening) {
+  return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.judgement), 0;
+}
+HOVER_STEP(judge_delivery) { return deliver(gate, work.socket, work.in, work.now_us, work.judgement), 0; }
+HOVER_STEP(judge_stranger) {
+  return refuse(gate, work.socket, work.in, work.finish, work.now_us / 1000, work.judgement), 0;
+}
+
+HOVER_STEP(judge_echo) {
+  return static_cast<int>(shift_past_echo(work.socket, work.in.packet, gate.tables->id, work.in.hash, work.now_us));
+}
+
+HOVER_INLINE void follow_echo(__sk_buff* buffer, bpf_sock* socket, Work& work) {
+  if (socket == nullptr || work.judgement.action != Action::deliver || work.judgement.replaced) return;
+  if (const uint32_t shift = judge_echo(buffer, work); shift != work.socket.count_shift) set_count_shift(socket, shift);
+}
+
+HOVER_STEP(narrow_answer) {
+  if (const auto* local = only_value<GateLocal>(&local_map))
+    local->segment_limits.narrow(gate.tables->service, work.in.packet.inbound_flow(), work.judgement.segment.window);
+  return 0;
+}
+
+struct ByStep {
+  __sk_buff* buffer;
+  Work& work;
+
+  HOVER_INLINE void answer_syn() const { judge_syn(buffer, work); }
+  [[nodiscard]] HOVER_INLINE bool finishes() const { return judge_cookie(buffer, work), work.finish.valid; }
+  HOVER_INLINE void dispute() const { judge_rival(buffer, work); }
+  HOVER_INLINE void open_socket() const { judge_opening(buffer, work); }
+  HOVER_INLINE void deliver() const { judge_delivery(buffer, work); }
+  HOVER_INLINE void refuse() const { judge_stranger(buffer, work); }
+};
+
+// For a control message. Swapping the addresses and the ports leaves both checksums as they are.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
+  struct Ends {
+    uint32_t from, to;
+    uint16_t from_port, to_port;
+  } ends;
+  alignas(8) uint8_t datagram[Knock::read_size];
+  GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !read_bytes(buffer, ethernet_size + 12, &ends, sizeof ends) ||
+      !read_bytes(buffer, datagram_at, datagram, sizeof datagram)) {
+    return not_ours;
+  }
+  const Ipv4 balancer{__builtin_bswap32(ends.from)};
+  if (!Knock::is_in(datagram, tables->key, balancer, tables->self)) return not_ours;
+  tables->balancers.add(balancer);
+  ends = {ends.to, ends.from, ends.to_port, ends.from_port};
+  if (!overwrite(buffer, ethernet_size + 12, &ends, sizeof ends)) return drop(Drop::send_failed);
+  return send(buffer, Address::of(balancer), {});
+}
+
+// Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
+HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
+  if (buffer->tc_index == from_process) call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
+      buffer->vlan_present != 0 || buffer->gso_size != 0) {
+    return not_ours;
+  }
+  const Frame frame = reach(buffer, tunnelled_at);
+  const uint8_t* outer = frame.begin + ethernet_size;
+  if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
+  if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
+  if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
+  if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
+  return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
+}
+
+HOVER_STEP(place_inbound) {
+  work.now_us = call<uint64_t>(BPF_FUNC_ktime_get_ns) / 1000;
+  work.in.hash = hash_flow(gate.tables->key, work.in.packet.inbound_flow());
+  return 0;
+}
+
+HOVER_INLINE Drop read_inbound(__sk_buff* buffer, const Service& service, Work& work) {
+  const Packet& packet = work.in.packet;
+  if (const auto fault = static_cast<Drop>(parse_tunnelled(buffer, work)); fault != Drop::none) return fault;
+  if (!service.has_address(packet.destination)) return Drop::not_service;
+  if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;  // Balancers reassemble.
+  place_inbound(buffer, work);
+  if (needs_checksum(packet) && is_damaged(buffer, work) != 0) return Drop::bad_checksum;
+  return !packet.opens() || parse_syn(buffer, work) == TC_ACT_OK ? Drop::none : Drop::truncated;
+}
+
+// Its socket may have gone while it was in the merger.
+HOVER_INLINE int take_merged(__sk_buff* buffer, Work& work) {
+  const Packet& packet = work.in.packet;
+  if (const auto fault = static_cast<Drop>(parse_plain(buffer, work)); fault != Drop::none) return drop(fault);
+  bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
+  if (socket == nullptr) return drop(Drop::out_of_order);
+  if (socket->state != BPF_TCP_LISTEN) view_open_socket(socket, work.socket);
+  const bool taken = work.socket.owns(Numbers::of(packet)) && call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) == 0;
+  call<long>(BPF_FUNC_sk_release, socket);
+  return taken && call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST) == 0 ? TC_ACT_OK : drop(Drop::out_of_order);
+}
+
+HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const Label& label, Work& work) {
+  // Coming in again clears that.
+  if (is_tracked(buffer)) return call<int>(BPF_FUNC_redirect, buffer->ifindex, uint64_t{BPF_F_INGRESS});
+  work.in.step = static_cast<Step>(label.attempt);
+  work.in.evidence = label.evidence;
+  if (const Drop fault = read_inbound(buffer, gate.tables->service, work); fault != Drop::none) return drop(fault);
+
+  const Packet& packet = work.in.packet;
+  bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
+  if (socket != nullptr) view_socket(buffer, packet.destination, packet.inbound_flow(), socket, work.socket);
+  Splice* splice = socket != nullptr ? follow_splice(socket, work.in.hash, work.socket) : nullptr;
+  if (packet.opens() && refuses_family_of(packet.source)) work.socket.listener = Listener::none;
+  ByStep parts{buffer, work};
+  if (judge_splice(buffer, work, splice) == 0) judge_with(work.socket, packet, parts);
+  if (work.judgement.action == Action::answer) narrow_answer(buffer, work);
+  if (packet.opens() && work.socket.state == SocketState::open && work.judgement.action == Action::deliver)
+    challenge_syn(buffer, work);
+  if (splice != nullptr && socket != nullptr && work.judgement.action == Action::deliver && !work.judgement.replaced)
+    work.overshoot = overshoot_of(socket, packet);
+  if (work.overshoot != 0) pass_ack_alone(buffer, work, splice);
+  follow_echo(buffer, socket, work);
+  const int action = act(buffer, socket, splice, work);
+  if (socket != nullptr) call<long>(BPF_FUNC_sk_release, socket);
+  return action;
+}
+
+HOVER_INLINE int take_in(__sk_buff* buffer) {
+  const GateView gate = find_gate();
+  if (gate.tables == nullptr) return not_ours;
+  const bool is_merged = buffer->tc_index == merging;
+  Label label;
+  if (const int action = is_merged ? TC_ACT_OK : open_tunnel(buffer, *gate.tables, label); action != TC_ACT_OK)
+    return action;
+
+  auto* desk = only_value<Desk>(&desk_map);
+  if (desk == nullptr || !desk->is_taken.replace(0, 1)) return drop(Drop::queue_full);
+  desk->work = {};
+  const int action = is_merged ? take_merged(buffer, desk->work) : take_tunnelled(buffer, gate, label, desk->work);
+  desk->is_taken.set(0);
+  return action;
+}
+
+}  // namespace hover

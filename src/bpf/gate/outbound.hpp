@@ -1,0 +1,136 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Has packet/gate/release.hpp stamp a segment of the server's, and sends it to its phone.
+#pragma once
+
+#include "bpf/gate/probe.hpp"
+#include "packet/gate/too_big.hpp"
+
+namespace hover {
+
+// Views the socket that sent a segment, if that is open, and puts both into the phone's numbers.
+HOVER_STEP(view_sender) {
+  constexpr uint32_t stream = 1;  // The socket by which the kernel answers for others is a raw one.
+  bpf_sock* sender = buffer->sk;
+  if (sender != nullptr) sender = call<bpf_sock*>(BPF_FUNC_sk_fullsock, sender);
+  if (sender == nullptr || sender->type != stream || sender->state == BPF_TCP_LISTEN) {
+    if (work.in.packet.has(tcp::syn)) weigh_second_answer(buffer, work);
+    if (work.in.packet.has(tcp::rst)) recall_splice(buffer, work);
+    return splice_answer(buffer, work);
+  }
+  view_open_socket(sender, work.socket);
+  work.segment_size = segment_size_of(sender);
+  return splice_outbound(buffer, work, follow_open_splice(sender, work.in.hash, work.socket));
+}
+
+// Returns TC_ACT_OK if the splice goes on, with `work.judgement.segment`.
+HOVER_STEP(take_late_answer) {
+  const Splice* splice = recent_splice(work.in.hash);
+  if (splice == nullptr) return TC_ACT_SHOT;
+  work.judgement.segment = splice->after_late_answer(half_open_sender(buffer) != nullptr);
+  return TC_ACT_OK;
+}
+
+HOVER_STEP(stamp_segment) {
+  const Packet& packet = work.in.packet;
+  const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000;
+  const Release leaving = release(gate, work.socket, packet, work.in.hash, now_ms);
+  notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1});
+  if (packet.timestamp_at == 0) return TC_ACT_OK;
+  if (leaving.reason != Drop::none) return drop(leaving.reason);
+  return rewrite_tcp_word(buffer, packet, packet.timestamp_at, packet.timestamp, leaving.timestamp) ? TC_ACT_OK
+                                                                                                    : TC_ACT_SHOT;
+}
+
+// Makes a first fragment read as its segment. Returns a Drop.
+HOVER_STEP(parse_fragment) {
+  Packet& packet = work.in.packet;
+  alignas(4) uint8_t header[10];
+  if (!read_bytes(buffer, ethernet_size + (packet.source.is_ipv4() ? 0 : packet.transport_at), header, sizeof header))
+    return static_cast<int>(Drop::truncated);
+  const uint64_t tcp_at = tcp_in_fragment(packet, header);
+  if (tcp_at == 0) return static_cast<int>(Drop::none);
+  packet.kind = PacketKind::segment;
+  packet.transport_at = tcp_at;
+  const Frame frame = reach(buffer, ethernet_size + tcp_at + 60);
+  const uint8_t* tcp = frame.begin + ethernet_size + bounded(tcp_at, 1U << 14);
+  return static_cast<int>(detail::parse_tcp(tcp, frame.end, packet, Seek::everywhere));
+}
+
+HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
+  const Frame frame = reach(buffer, ethernet_size + 24);
+  const uint8_t* ip = frame.begin + ethernet_size;
+  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4)) {
+    return ip + 16 <= frame.end && service.has_address(Address::from_ipv4(ip + 12));
+  }
+  return buffer->protocol == __builtin_bswap16(ethertype_ipv6) && ip + 24 <= frame.end &&
+         service.has_address(Address::from_ipv6(ip + 8));
+}
+
+// A step, so that its stack is not added to stamping's: Linux 6.12 gives a chain of calls 512 bytes in all.
+HOVER_STEP(send_outbound) {
+  const Packet& packet = work.in.packet;
+  const uint32_t size = buffer->gso_size != 0 ? packet.payload_at + buffer->gso_size : packet.length;
+  return send_to_phone(buffer, *gate.tables, packet.destination, work.in.hash,
+                       packet.kind == PacketKind::segment ? size : 0);
+}
+
+// Hands a packet to the host's own kernel, as if it had come in by the fleet's device.
+HOVER_INLINE int send_inward(__sk_buff* buffer) {
+  buffer->tc_index = from_process;
+  buffer->queue_mapping = 0;
+  return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
+}
+
+// TCP sees only the MTU of the gate's device, so it is told of a narrower way out as a router would tell it.
+HOVER_STEP(refuse_as_too_big) {
+  const TooBig error(work.in.packet, work.room);
+  return replace_own_segment(buffer, work.in.packet, error) ? send_inward(buffer) : TC_ACT_SHOT;
+}
+
+// TCP takes a refusal on the way out for a full queue: it tries twice a second, and gives up in 8 s. So a packet that
+// cannot leave is lost as the network would lose it.
+inline constexpr int lost = TC_ACT_STOLEN;
+
+HOVER_INLINE int lose(Drop reason) { return drop(reason), lost; }
+
+HOVER_INLINE int answer_host(__sk_buff* buffer, Work& work) {
+  return put_next_segment(buffer, work) == TC_ACT_OK ? send_inward(buffer) : lost;
+}
+
+// `stamped` says that the gate's process made the packet, and it is finished.
+HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamped) {
+  Work work;
+  const Packet& packet = work.in.packet;
+  auto fault = static_cast<Drop>(parse_plain(buffer, work));
+  if (fault == Drop::none && packet.kind == PacketKind::fragment)
+    fault = static_cast<Drop>(parse_fragment(buffer, work));
+  if (fault != Drop::none) return lose(fault);
+  if (packet.kind == PacketKind::too_big || packet.opens()) return lose(Drop::not_service);
+  if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
+  if (!stamped && is_probe(packet.outbound_flow()))
+    return take_probe_answer(buffer, work) == TC_ACT_OK ? answer_host(buffer, work) : lost;
+  work.in.hash = hash_flow(tables.key, packet.outbound_flow());
+  const uint32_t kernels_seq = packet.seq;
+  if (!stamped && packet.kind == PacketKind::segment) {
+    const int viewed = view_sender(buffer, work);
+    if (viewed == TC_ACT_REDIRECT && take_late_answer(buffer, work) == TC_ACT_OK) return answer_host(buffer, work);
+    if (viewed != TC_ACT_OK || stamp_segment(buffer, work) != TC_ACT_OK) return lost;
+  }
+  count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
+  int action = send_outbound(buffer, work);
+  if (action < 0) {
+    work.room = -action;
+    work.in.packet.seq = kernels_seq;
+    action = refuse_as_too_big(buffer, work);
+  }
+  return action == TC_ACT_REDIRECT ? action : lost;
+}
+
+// A TUN device's packets have no link header. The kernel fills in this blank one as it sends the frame.
+HOVER_INLINE bool add_link_header(__sk_buff* buffer) {
+  const auto ethertype = static_cast<uint16_t>(buffer->protocol);
+  return call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) == 0 &&
+         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0;
+}
+
+}  // namespace hover

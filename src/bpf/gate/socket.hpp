@@ -1,0 +1,238 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Reads the kernel's own socket, for a BPF program.
+#pragma once
+
+#include "bpf/interface.hpp"
+#include "packet/gate/echo.hpp"
+
+// The kernel's types, with only the fields that are read. libbpf finds each by name in the running kernel.
+// NOLINTBEGIN(readability-identifier-naming, bugprone-reserved-identifier)
+struct list_head {
+  list_head* next;
+};
+struct wait_queue_head {
+  list_head head;
+};
+struct socket_wq;  // It starts with a wait_queue_head.
+struct sock;
+struct sock_reuseport;
+struct request_sock {
+  sock* sk;
+};
+struct request_sock_queue {
+  request_sock* rskq_accept_head;
+};
+struct sock {
+  socket_wq* sk_wq;
+  sock_reuseport* sk_reuseport_cb;
+  int sk_rcvbuf;
+  uint8_t sk_userlocks : 4;
+  uint32_t sk_ack_backlog, sk_max_ack_backlog;
+};
+struct inet_connection_sock {
+  request_sock_queue icsk_accept_queue;
+  uint8_t icsk_retransmits, icsk_probes_out;
+  uint32_t icsk_probes_tstamp, icsk_user_timeout;
+  struct {
+    uint16_t rcv_mss;
+  } icsk_ack;
+};
+struct minmax_sample {
+  uint32_t v;
+};
+struct minmax {
+  minmax_sample s[3];
+};
+struct tcp_options_received {
+  uint16_t user_mss;
+};
+struct tcp_sock {
+  tcp_options_received rx_opt;
+  inet_connection_sock inet_conn;
+  minmax rtt_min;
+  uint32_t rcv_nxt, rcv_wup, rcv_wnd, snd_una, write_seq, tsoffset, srtt_us, retrans_stamp, rto_stamp, segs_in,
+      lsndtime;
+  uint64_t bytes_received, bytes_acked, first_tx_mstamp;
+  uint16_t total_rto;
+  bool is_mptcp;
+  uint8_t tcp_usec_ts : 1;
+};
+struct hlist_node {
+  hlist_node* next;
+};
+struct sock_common {
+  hlist_node skc_node;
+  uint16_t skc_num;
+  struct {
+    struct net* net;
+  } skc_net;
+  uint32_t skc_tw_rcv_nxt, skc_tw_snd_nxt;
+};
+struct inet_timewait_sock {
+  sock_common __tw_common;
+};
+struct tcp_timewait_sock {
+  inet_timewait_sock tw_sk;
+  uint32_t tw_rcv_wnd;
+};
+struct tcp_request_sock {
+  uint32_t snt_isn, rcv_nxt;
+};
+// NOLINTEND(readability-identifier-naming, bugprone-reserved-identifier)
+
+// C++ ignores the attribute that does this for a whole type. The index of these files is compiled for the host.
+#ifdef __bpf__
+#define HOVER_FIELD(field) __builtin_preserve_access_index(field)
+#define HOVER_FIELD_INFO(field, what) __builtin_preserve_field_info(field, what)
+#define HOVER_TYPE_ID(value) __builtin_btf_type_id(value, 1)
+#else
+#define HOVER_FIELD(field) (field)
+#define HOVER_FIELD_INFO(field, what) \
+  uint32_t { what }
+#define HOVER_TYPE_ID(value) sizeof(value)
+#endif
+
+// A field of a few bits, within one byte.
+#define HOVER_BITS(whole, field)                                                         \
+  detail::read_bits(whole, HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_BYTE_OFFSET), \
+                    HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_LSHIFT_U64),         \
+                    HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_RSHIFT_U64))
+
+// SocketView::count_shift, for the few sockets that have one. The next process takes it over.
+extern "C" {
+[[gnu::section(".maps")]] SocketWord hover_shifts_1;  // NOLINT(misc-definitions-in-headers)
+}
+
+namespace hover {
+namespace detail {
+
+HOVER_INLINE uint64_t read_bits(const void* whole, uint32_t offset, uint32_t left_shift, uint32_t right_shift) {
+  const uint8_t* at = static_cast<const uint8_t*>(whole) + offset;
+  asm("" : "+r"(at));  // libbpf refuses to move a load whose field has another type in the running kernel.
+  return uint64_t{*at} << left_shift >> right_shift;
+}
+
+HOVER_INLINE SocketClock read_clock(const tcp_sock* tcp) {
+  return {HOVER_BITS(tcp, tcp_usec_ts) != 0 ? 1U : 1000U, HOVER_FIELD(tcp->tsoffset)};
+}
+
+HOVER_INLINE void read_recovery(const tcp_sock* tcp, uint32_t tick_us, Recovery& recovery) {
+  recovery.timeouts = HOVER_FIELD(tcp->inet_conn.icsk_retransmits);
+  recovery.first_copy_at = HOVER_FIELD(tcp->retrans_stamp);
+  if (recovery.first_copy_at == 0) return;
+  recovery.first_timeout_at = HOVER_FIELD(tcp->rto_stamp) * (1000 / tick_us);
+  recovery.flight_began_at = HOVER_FIELD(tcp->first_tx_mstamp) / tick_us;
+  recovery.round_trip = HOVER_FIELD(tcp->srtt_us) / 8 / tick_us;
+  recovery.least_round_trip = HOVER_FIELD(tcp->rtt_min.s[0].v) / tick_us;
+}
+
+// With a TCP_USER_TIMEOUT the first retransmission may be the last, and so may any probe of a shut window.
+HOVER_INLINE bool may_time_out(const tcp_sock* tcp, uint32_t timeouts) {
+  if (timeouts > 1 || HOVER_FIELD(tcp->inet_conn.icsk_probes_out) > 1) return true;
+  return HOVER_FIELD(tcp->inet_conn.icsk_user_timeout) != 0 &&
+         (timeouts | HOVER_FIELD(tcp->inet_conn.icsk_probes_tstamp)) != 0;
+}
+
+}  // namespace detail
+
+HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tcp == nullptr) return;
+  view.state = SocketState::open;
+  view.clock = detail::read_clock(tcp);
+  view.stamped = StampMark::is_on(view.clock);
+  if (const auto* shift = call<uint32_t*>(BPF_FUNC_sk_storage_get, &hover_shifts_1, socket, 0ULL, 0ULL))
+    view.count_shift = *shift;
+  view.receive_next = HOVER_FIELD(tcp->rcv_nxt);
+  view.bytes_received = HOVER_FIELD(tcp->bytes_received);
+  view.window = HOVER_FIELD(tcp->rcv_wnd);
+  view.buffer = HOVER_FIELD(reinterpret_cast<const sock*>(tcp)->sk_rcvbuf);
+  view.send_unacked = HOVER_FIELD(tcp->snd_una);
+  view.bytes_acked = HOVER_FIELD(tcp->bytes_acked);
+  view.send_next =
+      HOVER_FIELD(tcp->write_seq);  // snd_nxt moves only once a segment has left, and its ACK can be quicker.
+  view.segments_in = HOVER_FIELD(tcp->segs_in);
+  view.all_timeouts = HOVER_FIELD(tcp->total_rto);
+  asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
+  detail::read_recovery(tcp, view.clock.tick_us, view.recovery);
+  view.may_end = socket->state != BPF_TCP_ESTABLISHED || detail::may_time_out(tcp, view.recovery.timeouts);
+  view.finished = socket->state == BPF_TCP_FIN_WAIT1;
+}
+
+// Of the phone's full segments, as the kernel has measured them.
+HOVER_INLINE uint16_t segment_size_of(bpf_sock* socket) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  return tcp != nullptr ? HOVER_FIELD(tcp->inet_conn.icsk_ack.rcv_mss) : 0;
+}
+
+// Whether a server made it with TCP_REPAIR, to go on with another socket's connection. Only then was it bound by name.
+HOVER_INLINE bool is_restored(bpf_sock* socket) {
+  constexpr uint64_t has_bound_port = 8;  // SOCK_BINDPORT_LOCK
+  const auto* whole = call<sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  return whole != nullptr && (HOVER_BITS(whole, sk_userlocks) & has_bound_port) != 0;
+}
+
+// If there is no memory for it, the phone's next segment asks again.
+HOVER_INLINE void set_count_shift(bpf_sock* socket, uint32_t count_shift) {
+  constexpr uint64_t create = BPF_SK_STORAGE_GET_F_CREATE;
+  if (auto* shift = call<uint32_t*>(BPF_FUNC_sk_storage_get, &hover_shifts_1, socket, 0ULL, create))
+    *shift = count_shift;
+}
+
+HOVER_INLINE Listener view_listener(bpf_sock* socket) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tcp == nullptr) return Listener::none;
+  if (HOVER_FIELD_INFO(tcp->is_mptcp, BPF_CORE_FIELD_EXISTS) != 0 && HOVER_FIELD(tcp->is_mptcp))
+    return Listener::multipath;
+  const auto* queue = reinterpret_cast<const sock*>(tcp);
+  return HOVER_FIELD(queue->sk_ack_backlog) > HOVER_FIELD(queue->sk_max_ack_backlog) ? Listener::full : Listener::ready;
+}
+
+HOVER_INLINE void view_time_wait(bpf_sock* socket, SocketView& view) {
+  const auto* remnant = call<tcp_timewait_sock*>(BPF_FUNC_skc_to_tcp_timewait_sock, socket);
+  if (remnant == nullptr) return;
+  view.state = SocketState::time_wait;
+  view.receive_next = HOVER_FIELD(remnant->tw_sk.__tw_common.skc_tw_rcv_nxt);
+  view.send_next = view.send_unacked = HOVER_FIELD(remnant->tw_sk.__tw_common.skc_tw_snd_nxt);
+  view.bytes_received = view.buffer = view.window = HOVER_FIELD(remnant->tw_rcv_wnd);
+  view.bytes_acked = Position::slack;
+}
+
+HOVER_INLINE void view_handshake(bpf_sock* socket, SocketView& view) {
+  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, socket);
+  if (request == nullptr) return;
+  view.state = SocketState::handshake;
+  view.receive_next = HOVER_FIELD(request->rcv_nxt);
+  view.send_next = view.send_unacked = HOVER_FIELD(request->snt_isn) + 1;
+}
+
+// The flow's socket, or else its listener, or null. Release it.
+HOVER_INLINE bpf_sock* find_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
+  const uint64_t ports = __builtin_bswap32(flow.phone_port << 16 | flow.service_port);
+  const uint64_t this_namespace = BPF_F_CURRENT_NETNS;
+  if (flow.phone.is_ipv4()) {
+    const uint64_t tuple[] = {flow.phone.tail >> 32 | service.tail >> 32 << 32, ports};
+    return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv4, this_namespace, 0ULL);
+  }
+  const uint64_t tuple[] = {flow.phone.head, flow.phone.tail, service.head, service.tail, ports};
+  return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv6, this_namespace, 0ULL);
+}
+
+// `socket` is what find_socket() gave.
+HOVER_INLINE void view_socket(__sk_buff* buffer, const Address& service, const Flow& flow, bpf_sock* socket,
+                              SocketView& view) {
+  const uint32_t state = socket->state;
+  if (state == BPF_TCP_LISTEN) {
+    view.listener = view_listener(socket);
+    return;
+  }
+  if (state != BPF_TCP_NEW_SYN_RECV && state != BPF_TCP_TIME_WAIT) return view_open_socket(socket, view);
+  state == BPF_TCP_TIME_WAIT ? view_time_wait(socket, view) : view_handshake(socket, view);
+  // No phone has port 0, so this can only find a listener.
+  if (bpf_sock* listener = find_socket(buffer, service, {flow.phone, 0, flow.service_port})) {
+    view.listener = view_listener(listener);
+    call<long>(BPF_FUNC_sk_release, listener);
+  }
+}
+
+}  // namespace hover

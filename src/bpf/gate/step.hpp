@@ -1,0 +1,168 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// What all of the gate's programs share: their maps, the work on one frame, and the steps that it is done in.
+// Only gate.bpf.cpp may include this and the headers built on it, since they define the programs' global symbols.
+#pragma once
+
+#include "bpf/gate/buffer.hpp"
+#include "bpf/gate/layout.hpp"
+#include "packet/gate/judge.hpp"
+
+// NOLINTBEGIN(misc-definitions-in-headers)
+extern "C" {
+
+// The next process takes over a map of the same name, so a name changes with its map's layout.
+[[gnu::section(".maps")]] MappedValue hover_tables_2;
+[[gnu::section(".maps")]] RingBuffer hover_notices_1;
+[[gnu::section(".maps")]] MappedValue local_map;
+[[gnu::section(".maps")]] PerCpuValue counts_map;
+[[gnu::section(".maps")]] PerCpuValue desk_map;
+[[gnu::section(".rodata")]] extern const volatile hover::GateConstants constants = {};
+
+}  // extern "C"
+// NOLINTEND(misc-definitions-in-headers)
+
+namespace hover {
+
+inline constexpr int not_ours = TC_ACT_UNSPEC;  // Leaves the frame to any other filter, and then to the kernel.
+inline constexpr uint32_t datagram_at = ethernet_size + outer_size;
+inline constexpr uint32_t tunnelled_at = datagram_at + label_size;
+// In a frame's tc_index. Its link header is blank, so the kernel drops it unless the gate's filter takes it.
+inline constexpr uint32_t from_process = released + 1;
+inline constexpr uint32_t merging =
+    released + 2;  // It has been judged and unwrapped, and is on its way through the merger.
+inline constexpr uint32_t usual_headers_size = 40 + 60;
+
+// All that is known of one frame.
+struct Work {
+  Inbound in;
+  SocketView socket;
+  Finish finish;
+  Judgement judgement;
+  uint64_t now_us = 0;
+  uint16_t room = 0;          // On the way out, for a packet that is too long.
+  uint16_t segment_size = 0;  // On the way out, that of the phone's full segments.
+  uint32_t overshoot = 0;     // On the way in, for a segment that starts this far beyond a spliced socket's window.
+};
+
+// Where a core keeps its work on a frame that has come in, so that the steps have the stack.
+struct Desk {
+  Work work;
+  Shared<uint32_t> is_taken;  // A real-time kernel may begin a second frame on the core before the first is done.
+};
+static_assert(sizeof(Desk) <= desk_size);
+
+}  // namespace hover
+
+// The verifier checks a global function once, whoever calls it and with what. Checked as one, the steps' paths would
+// multiply past its limit. It takes only C types, so the work is passed as plain words.
+struct WorkWords {
+  uint64_t words[sizeof(hover::Work) / sizeof(uint64_t)];
+};
+
+#define HOVER_STEP(name)                                                                          \
+  HOVER_INLINE int name##_body(__sk_buff*, const GateView&, Work&);                               \
+  /* NOLINTNEXTLINE(misc-definitions-in-headers) */                                               \
+  extern "C" [[gnu::noinline]] int hover_##name(__sk_buff* buffer, WorkWords* words) {            \
+    asm volatile("" : "+r"(buffer)); /* Or the compiler leaves out an argument that is unused. */ \
+    const GateView gate = find_gate();                                                            \
+    if (words == nullptr || gate.tables == nullptr) return TC_ACT_SHOT;                           \
+    return name##_body(buffer, gate, *reinterpret_cast<Work*>(words->words));                     \
+  }                                                                                               \
+  HOVER_INLINE int name(__sk_buff* buffer, Work& work) {                                          \
+    return hover_##name(buffer, reinterpret_cast<WorkWords*>(&work));                             \
+  }                                                                                               \
+  HOVER_INLINE int name##_body([[maybe_unused]] __sk_buff* buffer, [[maybe_unused]] const GateView& gate, Work& work)
+
+namespace hover {
+
+HOVER_INLINE GateView find_gate() { return {only_value<GateTables>(&hover_tables_2), {constants.rows}}; }
+
+HOVER_INLINE uint32_t device(uint32_t GateLocal::* which) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr ? local->*which : 0;
+}
+
+HOVER_INLINE bool refuses_family_of(const Address& phone) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && (phone.is_ipv4() ? local->refuses_ipv4.get() : local->refuses_ipv6.get());
+}
+
+HOVER_INLINE void count(uint64_t GateCounts::* what, uint64_t packets = 1) {
+  if (auto* counts = only_value<GateCounts>(&counts_map)) counts->*what += packets;
+}
+
+HOVER_INLINE int drop(Drop reason) {
+  if (auto* counts = only_value<GateCounts>(&counts_map)) counts->drops.count(reason);
+  return TC_ACT_SHOT;
+}
+
+HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn) {
+  if (kind == Notice::Kind::none) return;
+  auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
+  if (notice == nullptr) {
+    GateTables* tables = find_gate().tables;
+    if (tables != nullptr && kind != Notice::Kind::answered) tables->lost_notice.set(1);
+    return;
+  }
+  *notice = {flow, syn, kind};
+  call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
+}
+
+HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Packet& packet) {
+  // Only extension headers reach further than the usual.
+  const Frame start = reach(buffer, at + usual_headers_size);
+  if (start.begin + at + 20 > start.end) return Drop::truncated;
+  const bool extended = start.begin[at] >> 4 == 6 && start.begin[at + 6] != protocol::tcp;
+  const Frame frame = extended ? reach(buffer, buffer->len) : start;
+  return parse_headers(frame.begin + at, frame.end, buffer->len - at, packet, Seek::except_in_syns);
+}
+
+// These two return a Drop.
+HOVER_STEP(parse_tunnelled) { return static_cast<int>(parse_at(buffer, tunnelled_at, work.in.packet)); }
+HOVER_STEP(parse_plain) { return static_cast<int>(parse_at(buffer, ethernet_size, work.in.packet)); }
+
+HOVER_INLINE int leave_by(__sk_buff* buffer, const bpf_fib_lookup& route) {
+  if (auto* local = only_value<GateLocal>(&local_map)) {
+    Shared<uint32_t>& way = local->ways_out[route.ifindex % GateLocal::way_cells];
+    if (way.get() != route.ifindex) way.set(route.ifindex);
+  }
+  return send_by(buffer, route);
+}
+
+HOVER_INLINE int send(__sk_buff* buffer, const Address& to, FlowHash hash) {
+  alignas(8) bpf_fib_lookup route{};
+  const bool routed = read_source(buffer, route) &&
+                      find_route(buffer, device(&GateLocal::own_device), to, hash, route) == BPF_FIB_LKUP_RET_SUCCESS;
+  return routed ? leave_by(buffer, route) : drop(Drop::send_failed);
+}
+
+HOVER_INLINE Ipv4 router_for(const GateTables& tables, FlowHash hash) {
+  return tables.routers[bounded(scale(hash.low(), tables.router_count), GateTables::max_routers)];
+}
+
+// As find_route(), for the frame's bare packet, which goes in UDP to a router if the fleet names any.
+HOVER_INLINE long find_way_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
+                                    bpf_fib_lookup& route) {
+  const bool wraps = tables.router_count != 0;
+  route.ipv4_src = __builtin_bswap32(tables.self.value);
+  if (!wraps && !read_source(buffer, route)) return BPF_FIB_LKUP_RET_UNREACHABLE;
+  return find_route(buffer, device(&GateLocal::own_device), wraps ? Address::of(router_for(tables, hash)) : phone, hash,
+                    route);
+}
+
+// `size` is that of the bare packet's longest segment, if it may be too long for its route. If it is, this returns the
+// size that would fit, negated.
+HOVER_INLINE int send_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
+                               uint32_t size = 0) {
+  const bool wraps = tables.router_count != 0;
+  const uint32_t overhead = wraps ? outer_size : 0;
+  alignas(8) bpf_fib_lookup route{};
+  route.tot_len = size != 0 ? size + overhead : 0;
+  const long found = find_way_to_phone(buffer, tables, phone, hash, route);
+  if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && size != 0) return static_cast<int>(overhead) - route.mtu_result;
+  if (found != BPF_FIB_LKUP_RET_SUCCESS || (wraps && !wrap(buffer, tables.self, router_for(tables, hash), hash)))
+    return drop(Drop::send_failed);
+  return leave_by(buffer, route);
+}
+
+}  // namespace hover

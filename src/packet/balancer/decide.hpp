@@ -1,0 +1,453 @@
+// The one decision that a balancer makes for each packet. It makes no system call and allocates nothing, and the socket
+// threads, XDP and the simulation all run this same code. The file builds upward to decide_datagram().
+#pragma once
+
+#include "packet/balancer/tables.hpp"
+#include "packet/cookie.hpp"
+#include "packet/offer.hpp"
+#include "packet/stamp.hpp"
+#include "packet/tunnel.hpp"
+
+namespace hover {
+
+// Work that a packet makes for the control thread.
+enum class Errand : uint8_t {
+  none,
+  reserved_lookup,     // A claim, or the evidence that it was bounced on, says that the packet is probably real.
+  handshake_lookup,    // It answers the cookie of a gate that its SYN may have gone to.
+  best_effort_lookup,  // Nothing speaks for it.
+  doubt,               // It has gone to a silent gate. See whether another claims it.
+  claimed_syn,         // Some gate may hold its 5-tuple. Offer it there first.
+  message,             // It is a peer's poll, which comes this way to try it.
+  route_fragment,      // Send it to the balancer that gathers its packet.
+  gather_fragment,     // This is that balancer.
+};
+
+// A packet is forwarded if there is a `next_hop`, goes to the control thread if there is an `errand`, and is dropped
+// for `reason` if there is neither.
+struct Verdict {
+  Ipv4 next_hop;
+  Label label;
+  Errand errand = Errand::none;
+  Drop reason = Drop::none;
+
+  HOVER_INLINE static Verdict drop(Drop why) { return {.reason = why}; }
+};
+
+// A packet on its way through the decision.
+struct Arrival {
+  Packet packet;
+  FlowHash hash;
+  uint32_t packet_at = 0;      // Where the phone's packet starts in the datagram.
+  uint16_t next_claimant = 0;  // A SYN has been offered to the claimants below this id.
+  bool bounced = false;
+
+  // Call it once `packet` is parsed.
+  HOVER_INLINE void complete(const FlowKey& key, const Label& label) {
+    hash = hash_flow(key, packet.inbound_flow());
+    bounced = label.leg == Leg::bounce;
+    next_claimant = label.leg == Leg::bounce || label.leg == Leg::detour ? index_of(label.backend) + 1 : 0;
+  }
+};
+
+HOVER_INLINE Verdict forward(LiveTable live, BackendId backend, Route route, Evidence evidence) {
+  return {route.next_hop, {backend, route.detour ? Leg::detour : Leg::to_gate, evidence, 0, live.counter}};
+}
+
+HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route route, Evidence evidence) {
+  return forward(LiveTable::unpack(tables.live_table.get()), backend, route, evidence);
+}
+
+// A SYN gets `syn_rounds` gates at most. Each round hashes into the table until it finds one that accepts, and ends
+// with the standby list. `bounce` is the label that came back from the last round's gate, if there was one.
+inline constexpr uint32_t syn_rounds = 4;
+inline constexpr uint32_t attempts_per_round = 8;
+
+HOVER_INLINE uint32_t bits_for_attempt(FlowHash hash, uint32_t attempt) {
+  return attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
+}
+
+HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex door, const Label& bounce = {}) {
+  if (!door) return Verdict::drop(Drop::not_service);
+  const uint32_t round = bounce.leg == Leg::bounce ? bounce.attempt / attempts_per_round + 1 : 0;
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  if (live.size == 0 || round >= syn_rounds) return Verdict::drop(Drop::no_backend);
+  for (uint32_t step = 0; step < attempts_per_round; ++step) {
+    const uint32_t attempt = round * attempts_per_round + step;
+    const uint32_t bits = bits_for_attempt(hash, attempt);
+    const bool last = step + 1 == attempts_per_round;
+    const BackendId backend =
+        last ? tables.standby[bounded(door.value, DoorIndex::count)][bits % Tables::standby_slots].get()
+             : tables.maglev[live.buffer][scale(bits, live.size) % Tables::max_slots].get();
+    if (round != 0 && backend == bounce.backend && !last) continue;
+    if ((tables.open_doors[index_of(backend)].get() & door.bit()) != 0) {
+      const Route route = tables.route(backend);
+      if (!route.next_hop) break;  // It has just left the set.
+      Verdict verdict = forward(live, backend, route, Evidence::table);
+      verdict.label.attempt = attempt;
+      return verdict;
+    }
+  }
+  return Verdict::drop(Drop::no_backend);
+}
+
+HOVER_INLINE Verdict place_syn(const Tables& tables, const Arrival& arrival, const Label& bounce = {}) {
+  return place_syn(tables, arrival.hash, tables.door_of(arrival.packet.inbound_flow()), bounce);
+}
+
+// The entry for a segment, which it moves along as the connection does. A 5-tuple's next connection often begins near
+// the last one's sequence number, so only the two numbers together tell them apart. But an ACK can leap by a whole
+// window, so a gate that can answer no lookup is given that much slack.
+template <typename View>
+HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers& numbers) {
+  if (numbers.proof > Proof::seq) return {};
+  TrackingBucket& bucket = bucket_of(view, hash);
+  uint64_t place = 0;
+  // No branch: a mispredicted one would wait for the cache miss before anything else could start.
+  // If racing writers have left two entries, the first is the one that a lookup corrects.
+  for (uint32_t way = TrackingBucket::ways; way-- > 0;) {
+    uint64_t matches = static_cast<int64_t>(((bucket.words[way].get() ^ hash.bits) >> 32) - 1) >> 63;
+    asm("" : "+r"(matches));  // Or the compiler sees a mask, and makes it a branch again.
+    place ^= (place ^ way) & matches;
+  }
+  place = bounded(place, TrackingBucket::ways);
+  const Tracked found = bucket.get(place);
+  if (!found || found.hash_high() != hash.high() || !found.fits_seq(numbers.seq)) return {};
+  if (numbers.proof == Proof::seq || !found.fits_ack(numbers.ack)) [[unlikely]] {
+    if (!view.tables().route(found.backend()).silent) return {};
+    if (numbers.proof == Proof::seq) return found;
+    if (!found.may_leap_to(numbers.ack)) return {};
+  }
+  if (found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) [[unlikely]]
+    bucket.replace(place, found, Tracked::make(hash, numbers, found.backend(), found.is_foreign()));
+  return found;
+}
+
+template <typename View>
+HOVER_INLINE bool filter_holds(const View& view, FilterEntry entry) {
+  return (filter_word_of(view, entry).get() & entry.mask) == entry.mask;
+}
+
+template <typename View>
+HOVER_INLINE bool may_be_claimed(const View& view, Claim claim) {
+  return filter_holds(view, FilterEntry::exact(claim));
+}
+
+// Whether the gate has this hash's slot in the table or in the one before, though it may have fallen ill or begun to
+// drain since it was sent a SYN.
+HOVER_INLINE bool has_or_had_slot(const Tables& tables, FlowHash hash, BackendId gate) {
+  const uint32_t slot = scale(hash.high(), LiveTable::unpack(tables.live_table.get()).size) % Tables::max_slots;
+  return tables.maglev[0][slot].get() == gate || tables.maglev[1][slot].get() == gate;
+}
+
+// Whether the cookie that a segment answers names a recent choice of the table's, or a gate that has answered SYNs in
+// its bucket.
+template <typename View>
+HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
+  const bool former = view.tables().has_met_former_gate.get() != 0;
+  bool member = false;
+  bool is_likely = false;
+  for_each_cookie_owner(arrival.hash, arrival.packet, former, [&](BackendId gate) __attribute__((always_inline)) {
+    if (!view.tables().route(gate).next_hop) return;
+    member = true;
+    is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
+                 has_or_had_slot(view.tables(), arrival.hash, gate);
+  });
+  if (!member || is_likely) return is_likely;
+  const BackendId placed = place_syn(view.tables(), arrival).label.backend;
+  bool is_placed = false;
+  for_each_cookie_owner(arrival.hash, arrival.packet, former,
+                        [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
+  return is_placed;
+}
+
+// In a flood, most of the packets that look worth a lookup are fakes that do so by chance.
+template <typename View>
+HOVER_INLINE bool outlasts_flood(const View& view, FlowHash hash) {
+  Credits& credits = view.credits();
+  return credits.calm.left() != 0 || (view.tables().turned_away.comes_again(hash) && credits.second_tries.spend());
+}
+
+// A mid-stream packet with no evidence is never sent on a guess. This is also where a flood of them dies.
+template <typename View>
+HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
+  Credits& credits = view.credits();
+  if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) {
+    if (outlasts_flood(view, arrival.hash)) return {.errand = Errand::reserved_lookup};
+  } else if (may_end_handshake(view, arrival)) {
+    if (outlasts_flood(view, arrival.hash) && credits.handshakes.spend()) return {.errand = Errand::handshake_lookup};
+  } else {
+    (void)credits.calm.spend();
+    // For its first moments a balancer has only outlines, which every packet fits.
+    if (view.tables().is_unfiltered(arrival.hash)) [[unlikely]] {
+      const bool again = view.tables().turned_away.comes_again(arrival.hash) && credits.early.spend();
+      if (again || credits.passed_up.spend()) return {.errand = Errand::reserved_lookup};
+    }
+  }
+  if (credits.best_effort.spend()) return {.errand = Errand::best_effort_lookup};
+  return Verdict::drop(Drop::over_budget);
+}
+
+// Makes a tracking entry, unless that would push out one that a gate may claim.
+template <typename View>
+HOVER_INLINE bool track_if_room(const View& view, FlowHash hash, Tracked fresh) {
+  TrackingBucket& bucket = bucket_of(view, hash);
+  for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
+    if (const Tracked old = bucket.get(way); !old || old.hash_high() == hash.high())
+      return bucket.replace(way, old, fresh);
+  }
+  for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
+    const Tracked old = bucket.get(way);
+    if (!may_be_claimed(view, Claim::exact(old.hash_high()))) return bucket.replace(way, old, fresh);
+  }
+  return false;
+}
+
+// The table's choice, if this is a first segment without timestamps that answers its cookie. Any other segment does so
+// once in 2^26.
+HOVER_INLINE Verdict answered_choice(const Tables& tables, const Arrival& arrival) {
+  const Packet& packet = arrival.packet;
+  if (!may_answer_cookie(packet) || packet.timestamp_at != 0) return {};
+  const Cookie cookie = Cookie::read(packet.ack - 1, arrival.hash, packet.seq - 1);
+  if (!tables.route(cookie.backend).next_hop || !cookie.is_possible() || Offer::unpack(cookie.offer, true).timestamps)
+    return {};
+  if (cookie.seal != tables.sealing(cookie.backend).seal(tables.key, arrival.hash, packet.seq - 1, cookie.offer))
+    return {};
+  const Verdict placed = place_syn(tables, arrival);
+  return placed.label.backend == cookie.backend ? placed : Verdict{};
+}
+
+// So a new phone needs no lookup. But a fleet sees 2^26 segments, so a connection that some gate may claim is never
+// taken for new.
+template <typename View>
+HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival, Verdict choice) {
+  if (may_be_claimed(view, Claim::exact(arrival.hash.high())) || view.tables().is_unfiltered(arrival.hash)) return {};
+  const Tracked entry = Tracked::make(arrival.hash, Numbers::of(arrival.packet), choice.label.backend);
+  if (!track_if_room(view, arrival.hash, entry)) return {};
+  choice.label.evidence = Evidence::tracked;
+  choice.label.attempt = 0;
+  return choice;
+}
+
+// A gate that is thought dead still gets its packets, but it would bounce none, so the evidence for it is checked.
+template <typename View>
+HOVER_INLINE Verdict follow(const View& view, BackendId backend, Route route, Evidence evidence) {
+  Verdict verdict = forward(view.tables(), backend, route, evidence);
+  if (route.silent && view.credits().doubts.spend()) [[unlikely]]
+    verdict.errand = Errand::doubt;
+  return verdict;
+}
+
+HOVER_INLINE bool is_stamp(const Tables& tables, uint32_t echo, FlowHash hash) {
+  return Stamp::is_one(echo, hash) && tables.stamps.get() != 0;
+}
+
+HOVER_INLINE bool carries_stamp(const Tables& tables, const Arrival& arrival) {
+  return is_stamp(tables, arrival.packet.timestamp_echo, arrival.hash);
+}
+
+// A backend that a packet points to.
+struct Lead {
+  BackendId backend = {};
+  Evidence evidence = Evidence::table;  // Which stands for none.
+
+  HOVER_INLINE explicit operator bool() const { return evidence != Evidence::table; }
+};
+
+// Ranks a mid-stream packet's evidence. A foreign timestamp passes for a given member's stamp once in 2^24 values, so
+// the entry of a connection that is known to have such timestamps comes first. Any other entry may be of the 5-tuple's
+// last connection, and comes after a stamp.
+template <typename View>
+HOVER_INLINE Lead best_lead(const View& view, FlowHash hash, uint32_t echo, const Numbers& numbers) {
+  const Tables& tables = view.tables();
+  const Lead stamp{Stamp::read(echo, hash).backend, Evidence::stamp};
+  const bool is_stamped = is_stamp(tables, echo, hash) && tables.route(stamp.backend).next_hop;
+  if (is_stamped && !tables.foreign_flows.may_hold(hash)) [[likely]]
+    return stamp;
+  const Tracked entry = find_tracked(view, hash, numbers);
+  if (entry && (entry.is_foreign() || !is_stamped)) return {entry.backend(), Evidence::tracked};
+  return is_stamped ? stamp : Lead{};
+}
+
+// What decide_mid_stream() makes of nearly every router's packet: its best lead is a gate that answers polls directly.
+// For any other packet the verdict has no next hop.
+template <typename View>
+HOVER_INLINE Verdict follow_plain_evidence(const View& view, FlowHash hash, uint32_t echo, const Numbers& numbers) {
+  const Lead lead = best_lead(view, hash, echo, numbers);
+  if (!lead) return {};
+  const Route route = view.tables().route(lead.backend);
+  return route.silent || route.detour ? Verdict{}
+                                      : forward(view.tables(), lead.backend, {route.next_hop}, lead.evidence);
+}
+
+// A bounce comes to the last balancer on the way, whose entry may be newer than the first one's. A stamp is still
+// tried if its gate can answer no lookup, since its programs may be running. No packet can go round for ever: the entry
+// is followed only to a gate that would bounce it back here, and such a stamp comes last.
+template <typename View>
+HOVER_INLINE Lead lead_after_bounce(const View& view, const Arrival& arrival, const Label& label) {
+  const Tables& tables = view.tables();
+  const BackendId named = Stamp::read(arrival.packet.timestamp_echo, arrival.hash).backend;
+  if (carries_stamp(tables, arrival) && tables.route(named).silent)
+    return label.evidence == Evidence::tracked && label.backend != named ? Lead{named, Evidence::stamp} : Lead{};
+  const Tracked entry = find_tracked(view, arrival.hash, Numbers::of(arrival.packet));
+  if (!entry || entry.backend() == label.backend || tables.route(entry.backend()).detour) return {};
+  return {entry.backend(), Evidence::tracked};
+}
+
+template <typename View>
+HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival, const Label& label) {
+  const Packet& packet = arrival.packet;
+  const Lead lead = arrival.bounced ? lead_after_bounce(view, arrival, label)
+                                    : best_lead(view, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
+  const Route route = lead ? view.tables().route(lead.backend) : Route{};
+  // A silent gate's entry fits loosely, and may be of the 5-tuple's last connection.
+  const bool may_be_new = !lead || (route.silent && lead.evidence == Evidence::tracked);
+  const Verdict choice = may_be_new && !arrival.bounced ? answered_choice(view.tables(), arrival) : Verdict{};
+  if (route.next_hop && (!choice.next_hop || choice.label.backend == lead.backend))
+    return follow(view, lead.backend, route, lead.evidence);
+  // A rebooted gate may claim nothing. Only evidence gets a packet as far as a bounce, so a flood cannot come this way.
+  if (arrival.bounced) return {.errand = Errand::reserved_lookup};
+  if (choice.next_hop && !lead) {
+    if (const Verdict verdict = follow_cookie(view, arrival, choice); verdict.next_hop) return verdict;
+  }
+  return ask_for_lookup(view, arrival);
+}
+
+// Sends a SYN to a gate that is to take it only if it knows it already. None if that gate would not bounce it.
+HOVER_INLINE Verdict offer_syn(const Tables& tables, BackendId gate) {
+  const Route route = tables.route(gate);
+  return route.silent ? Verdict{} : forward(tables, gate, route, Evidence::tracked);
+}
+
+HOVER_INLINE Verdict note_placed(Tables& tables, const Arrival& arrival, const Verdict& placed) {
+  if (placed.next_hop) tables.recent_syns.add(arrival.hash, arrival.packet.seq, placed.label.backend);
+  return placed;
+}
+
+// Calls `visit(gate)` for those that may have been sent this flow's SYN in the last seconds, when the table or their
+// health was different. Only those that claim its bucket count, as one that answered it does from the next poll on.
+template <typename View, typename Visit>
+HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIndex door, Visit visit) {
+  constexpr uint32_t attempts = 3;
+  const Tables& tables = view.tables();
+  if (!tables.moves.any()) return;
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
+    if (filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate))) visit(gate);
+  };
+#pragma GCC unroll 1
+  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
+    const uint32_t slot = scale(bits_for_attempt(hash, attempt), live.size) % Tables::max_slots;
+    const BackendId gate = tables.maglev[live.buffer][slot].get();
+    const Moves::Former former = tables.moves.of_slot(slot);
+    const bool has_changed = tables.moves.has_changed_doors(gate);
+    const bool is_open = (tables.open_doors[index_of(gate)].get() & door.bit()) != 0;
+    if (former.is_recent) consider(former.gate);
+    if (is_open || has_changed) consider(gate);
+    if (is_open && !has_changed && !former.is_recent) return;
+  }
+}
+
+template <typename View>
+HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
+  bool found = false;
+  for_each_recent_choice(view, arrival.hash, view.tables().door_of(arrival.packet.inbound_flow()),
+                         [&](BackendId gate) __attribute__((always_inline)) {
+                           found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+                         });
+  return found;
+}
+
+// If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
+// to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
+// before the table places it.
+template <typename View>
+HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label label) {
+  Tables& tables = view.tables();
+  const bool is_fresh = label.leg != Leg::bounce;
+  if (label.evidence != Evidence::table) label.leg = Leg::to_gate;  // An offer uses up no round.
+  const Verdict placed = place_syn(tables, arrival, label);
+  if (placed.reason == Drop::not_service) return placed;
+  const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
+  if (is_fresh && last.is_recent) {
+    if (placed.next_hop && last.gate == placed.label.backend) return placed;
+    const Route route = tables.route(last.gate);
+    // A silent gate gets no SYNs, but its programs may have answered this one.
+    if (route.programs_run) return Verdict::drop(Drop::out_of_order);
+    if (route.next_hop && !route.silent) return forward(tables, last.gate, route, Evidence::tracked);
+  }
+  // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
+  const bool insists = last.was_offered && !last.is_recent;
+  if (label.leg != Leg::bounce && !insists &&
+      (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
+       ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
+      view.credits().claimed_syns.spend()) {
+    return {.errand = Errand::claimed_syn};
+  }
+  return note_placed(tables, arrival, placed);
+}
+
+// Decides a parsed packet that came by `label`'s leg. One from a router has the default label.
+template <typename View>
+HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, Label label) {
+  const Packet& packet = arrival.packet;
+  if (packet.kind == PacketKind::fragment) {
+    const uint64_t sender = packet.source.is_ipv4() ? packet.source.tail : packet.source.head;
+    const uint64_t share = bounded(remix(sender ^ view.tables().key.first) % Credits::sources, Credits::sources);
+    if (!view.credits().fragments_by_source[share].spend() && !view.credits().fragments.spend())
+      return Verdict::drop(Drop::over_budget);
+    return {.errand = label.leg == Leg::fragment ? Errand::gather_fragment : Errand::route_fragment};
+  }
+  // A peer that was paused or starved may not know that the gate is silent, so its SYN counts as bounced.
+  if (label.leg == Leg::detour && packet.opens() && view.tables().route(label.backend).silent) label.leg = Leg::bounce;
+  if (label.leg == Leg::detour) {
+    const Route route = view.tables().route(label.backend);
+    if (!route.next_hop || route.detour) return Verdict::drop(Drop::no_backend);  // One hop at most.
+    label.leg = Leg::to_gate;
+    return {route.next_hop, label};
+  }
+  if (packet.opens()) return decide_syn(view, arrival, label);
+  // An ICMP error quotes the server's sequence number, which only the gate can check.
+  if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
+  return decide_mid_stream(view, arrival, label);
+}
+
+// Decides the bare IP packet in [begin, end), and fills in `arrival`.
+template <typename View>
+[[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
+                                                 Arrival& arrival, const Label& label = {}) {
+  const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet);
+  if (fault != Drop::none) return Verdict::drop(fault);
+  arrival.complete(view.tables().key, label);
+  return decide_arrival(view, arrival, label);
+}
+
+// Checks a datagram that `source` sent to the data port: a router's bare packet, or a peer's or gate's labelled one.
+[[nodiscard]] HOVER_INLINE Drop open_datagram(const Tables& tables, Ipv4 source, const uint8_t* begin,
+                                              const uint8_t* end, Label& label, uint32_t& packet_at) {
+  if (begin + 1 > end) return Drop::truncated;
+  if (is_labelled(*begin) && *begin != control_format) {
+    if (const Drop fault = read_label(begin, end, label); fault != Drop::none) return fault;
+    if (label.leg == Leg::to_gate) return Drop::bad_tunnel;
+    packet_at += label_size;
+  }
+  const bool trusted =
+      label.leg == Leg::bounce ? tables.route(label.backend).next_hop == source : tables.trusted.contains(source);
+  return trusted ? Drop::none : Drop::untrusted_source;
+}
+
+template <typename View>
+[[nodiscard]] HOVER_INLINE Verdict decide_datagram(const View& view, Ipv4 source, const uint8_t* begin,
+                                                   const uint8_t* end, Arrival& arrival) {
+  Label label;
+  const Drop fault = open_datagram(view.tables(), source, begin, end, label, arrival.packet_at);
+  if (fault != Drop::none) return Verdict::drop(fault);
+  if (*begin == control_format) {
+    arrival.packet.source = Address::of(source);
+    arrival.packet.length = end - begin;
+    return {.errand = Errand::message};
+  }
+  return decide_packet(view, begin + arrival.packet_at, end, arrival, label);
+}
+
+}  // namespace hover

@@ -1,0 +1,316 @@
+// All that a balancer needs to place a packet, as flat memory. One control thread writes it while socket threads and
+// XDP read it with no lock. Every cell is one aligned word, and a stale one costs a bounce or a lookup, never a
+// connection.
+#pragma once
+
+#include "packet/balancer/moves.hpp"
+#include "packet/balancer/syn_sieve.hpp"
+#include "packet/claim.hpp"
+#include "packet/cookie.hpp"
+#include "packet/numbers.hpp"
+#include "packet/shared.hpp"
+
+namespace hover {
+
+// How to reach one backend.
+struct alignas(8) Route {
+  Ipv4 next_hop;  // The gate, or the peer that relays to it. None if the id is not a member's.
+  bool silent = false;
+  bool detour = false;
+  bool programs_run = false;  // Though it is silent.
+
+  [[nodiscard]] HOVER_INLINE uint64_t pack() const {
+    return next_hop.value | uint64_t{silent} << 32 | uint64_t{detour} << 33 | uint64_t{programs_run} << 34;
+  }
+  HOVER_INLINE static Route unpack(uint64_t word) {
+    return {{static_cast<uint32_t>(word)}, (word >> 32 & 1) != 0, (word >> 33 & 1) != 0, (word >> 34 & 1) != 0};
+  }
+};
+
+// The number of one of the ports that take SYNs, in one family.
+struct DoorIndex {
+  static constexpr uint32_t count = 2 * Service::max_ports;
+
+  uint32_t value = 0;  // `count` or more if there is no such port.
+
+  HOVER_INLINE explicit operator bool() const { return value < count; }
+  [[nodiscard]] HOVER_INLINE uint32_t bit() const { return 1U << value % count; }
+};
+
+// Which of the two Maglev buffers is in use. Changing this one word swaps tables.
+struct LiveTable {
+  uint32_t counter = 0;  // Of the set that it was built from.
+  uint32_t size = 0;
+  uint32_t buffer = 0;
+
+  [[nodiscard]] HOVER_INLINE uint64_t pack() const { return uint64_t{counter} << 32 | size << 1 | buffer; }
+  HOVER_INLINE static LiveTable unpack(uint64_t word) {
+    return {static_cast<uint32_t>(word >> 32), static_cast<uint32_t>(word) >> 1, static_cast<uint32_t>(word & 1)};
+  }
+};
+
+struct alignas(64) Credits {
+  static constexpr uint32_t sources = 256;
+
+  Credit best_effort;   // Lookups for packets that nothing speaks for.
+  Credit handshakes;    // Lookups for an ACK that answers a likely gate's cookie.
+  Credit doubts;        // Second looks at packets that were sent to a silent gate.
+  Credit claimed_syns;  // SYNs whose 5-tuple some gate may hold.
+  Credit fragments;
+  Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
+  Credit second_tries;  // Lookups for the flows that come again in a flood.
+  Credit early;         // And for those that come again while the filter cannot judge them.
+  Credit passed_up;     // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
+  Credit fragments_by_source[sources];  // Their own shares, which come before `fragments`.
+};
+
+// The flows whose lookups a flood has put off. A phone sends its packet again, and most floods do not.
+class TurnedAway {
+ public:
+  // Whether this flow was last here before the latest turn(), so no flow passes twice in one turn.
+  [[nodiscard]] HOVER_INLINE bool comes_again(FlowHash hash) {
+    Shared<uint32_t>& cell = cells_[bounded(hash.low() % size, size)];
+    const auto now = static_cast<uint16_t>((hash.low() / size | 1) * turns + turn_.get());
+    const uint32_t marks = cell.get();
+    const uint32_t newer = marks & 0xffff;
+    const uint32_t older = marks >> 16;
+    const bool is_newer = (newer ^ now) < turns;
+    const uint32_t before = is_newer ? newer : older;
+    if (newer != now) cell.set((is_newer ? older : newer) << 16 | now);
+    return before != now && (before ^ now) < turns;
+  }
+
+  void turn() { turn_.set((turn_.get() + 1) % turns); }
+
+ private:
+  static constexpr uint32_t size = 1U << 18;  // A flood of 10 M packets a second pushes a mark out in three seconds.
+  static constexpr uint32_t turns = 32;
+
+  Shared<uint32_t> turn_;
+  // Two marks each, or two phones in one cell would wipe out each other's at every try.
+  Shared<uint32_t> cells_[size];  // A mark: | the flow's tag, never zero: 11 | turn: 5 |
+};
+
+// A packet that XDP passes up is decided again by a socket thread, so each has allowances of its own.
+enum class Engine : uint8_t { sockets, xdp };
+
+// A tracking entry: a gate or its cookie said that the connection with this hash, near these numbers, is its own.
+struct Tracked {
+  static constexpr int max_steps = 4;
+  static constexpr int longest_leap = 256;  // Of an ACK: a window of 16 MiB.
+
+  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | 1 |
+  uint64_t word = 0;
+  uint16_t ack = 0;  // The acknowledgement number / 65,536.
+
+  // A connection is `foreign` if its timestamps are not its own gate's stamps.
+  HOVER_INLINE static Tracked make(FlowHash hash, const Numbers& numbers, BackendId backend, bool foreign = false) {
+    return {uint64_t{hash.high()} << 32 | (numbers.seq & 0xffff0000) | index_of(backend) << 2 | (foreign ? 3 : 1),
+            static_cast<uint16_t>(numbers.ack >> 16)};
+  }
+
+  HOVER_INLINE explicit operator bool() const { return word != 0; }
+  [[nodiscard]] HOVER_INLINE uint32_t hash_high() const { return word >> 32; }
+  [[nodiscard]] HOVER_INLINE BackendId backend() const { return backend_id(word >> 2); }
+  [[nodiscard]] HOVER_INLINE bool is_foreign() const { return (word & 2) != 0; }
+
+  // How far a number is past the entry's, in steps of 64 KiB.
+  [[nodiscard]] HOVER_INLINE int seq_steps_to(uint32_t number) const {
+    return static_cast<int16_t>((number >> 16) - (word >> 16));
+  }
+  [[nodiscard]] HOVER_INLINE int ack_steps_to(uint32_t number) const {
+    return static_cast<int16_t>((number >> 16) - ack);
+  }
+
+  [[nodiscard]] HOVER_INLINE bool fits_seq(uint32_t number) const {
+    return seq_steps_to(number) >= -max_steps && seq_steps_to(number) <= max_steps;
+  }
+  [[nodiscard]] HOVER_INLINE bool fits_ack(uint32_t number) const {
+    return ack_steps_to(number) >= -1 && ack_steps_to(number) <= max_steps;
+  }
+  [[nodiscard]] HOVER_INLINE bool may_leap_to(uint32_t number) const {
+    return ack_steps_to(number) >= -longest_leap && ack_steps_to(number) <= longest_leap;
+  }
+};
+
+// An entry is written in two parts. One that is read in between matches as a stale one would, or not at all.
+struct alignas(64) TrackingBucket {
+  static constexpr uint32_t ways = 6;
+
+  Shared<uint64_t> words[ways];
+  Shared<uint16_t> acks[ways];
+
+  [[nodiscard]] HOVER_INLINE Tracked get(uint64_t way) const { return {words[way].get(), acks[way].get()}; }
+  HOVER_INLINE void set(uint64_t way, Tracked entry) {
+    words[way].set(entry.word);
+    acks[way].set(entry.ack);
+  }
+  // Returns false, and changes nothing, if another writer came first.
+  HOVER_INLINE bool replace(uint64_t way, Tracked old, Tracked entry) {
+    if (!words[way].replace(old.word, entry.word)) return false;
+    acks[way].set(entry.ack);
+    return true;
+  }
+};
+
+// The flows that may have a foreign entry. It is small enough to stay in the cache, so other stamped packets need not
+// wait for their bucket.
+class ForeignFlows {
+ public:
+  [[nodiscard]] HOVER_INLINE bool may_hold(FlowHash hash) const {
+    return (words_[bounded(hash.high() % size, size)].get() >> (hash.high() >> 26) & 1) != 0;
+  }
+  void add(FlowHash hash) { words_[hash.high() % size].set_bits(uint64_t{1} << (hash.high() >> 26)); }
+
+ private:
+  static constexpr uint32_t size = 4096;
+
+  Shared<uint64_t> words_[size];
+};
+
+// Where the SYNs of the last three seconds went, so that their copies can follow. A phone that is still unanswered
+// after that is better off elsewhere. Each SYN pushes out whatever was in its cell.
+class RecentSyns {
+ public:
+  struct Memory {
+    BackendId gate = {};
+    bool is_known = false;
+    bool is_recent = false;
+    bool was_offered = false;  // To a claimant, and not placed by the table.
+  };
+
+  [[nodiscard]] HOVER_INLINE Memory find(FlowHash hash, uint32_t seq) const {
+    const FlowHash syn{remix(hash.bits ^ seq)};
+    const uint32_t held = cells_[bounded(syn.high() % size, size)].get();
+    if (held >> 19 != tag_of(syn)) return {};
+    return {backend_id(held), true, (second_.get() - (held >> 14)) % 16 <= 3, (held >> 18 & 1) != 0};
+  }
+  HOVER_INLINE void add(FlowHash hash, uint32_t seq, BackendId gate, bool offered = false) {
+    const FlowHash syn{remix(hash.bits ^ seq)};
+    cells_[bounded(syn.high() % size, size)].set(tag_of(syn) << 19 | (offered ? 1U << 18 : 0) |
+                                                 second_.get() % 16 << 14 | index_of(gate));
+  }
+
+  void set_second(uint32_t second) { second_.set(second); }
+
+ private:
+  static constexpr uint32_t size = 1U << 20;
+
+  HOVER_INLINE static uint32_t tag_of(FlowHash syn) { return syn.low() >> 19 | 1; }
+
+  Shared<uint32_t> second_;
+  Shared<uint32_t> cells_[size];  // | the SYN's tag: 13 | offered: 1 | second: 4 | backend: 14 |
+};
+
+// What the filter holds of a claim. The leading 18 bits of `place` are its bucket, so a word serves one bucket alone.
+struct FilterEntry {
+  uint32_t place = 0;
+  uint64_t mask = 0;  // Three bits of that word.
+
+  // Some gate holds a connection with this hash.
+  HOVER_INLINE static FilterEntry exact(Claim claim) { return of(claim.plain().bits); }
+
+  // This gate claims the whole of the claim's bucket.
+  HOVER_INLINE static FilterEntry whole_bucket(Claim claim, BackendId gate) {
+    const uint32_t place = claim.whole_bucket().bits | (index_of(gate) * 0x2779 & Claim::rest_mask);
+    return of(uint64_t{1} << 32 | place);
+  }
+
+ private:
+  HOVER_INLINE static FilterEntry of(uint64_t key) {
+    const uint64_t mixed = key * 0x9e3779b97f4a7c15;
+    const auto bit = [&](int shift) { return uint64_t{1} << (mixed >> shift & 63); };
+    return {static_cast<uint32_t>(key), bit(58) | bit(52) | bit(46)};
+  }
+};
+
+// The tables of fixed size. Zeroed memory is a valid, empty set of them.
+struct Tables {
+  static constexpr uint32_t max_slots = Moves::max_slots;
+  static constexpr uint32_t standby_slots = 16'384;
+
+  // Written before the first packet.
+  FlowKey key;
+  Ipv4 self;
+  uint32_t tracking_buckets;
+  uint32_t filter_bits;  // The filter has 2^filter_bits words, and a claim's leading bits pick its word.
+
+  // From the set. A packet that is decided just as they change may be dropped.
+  Service service;
+  Service opening;  // The ports of `service` that take SYNs.
+  uint32_t mtu;
+
+  Shared<uint64_t> lease_ns;            // XDP stands aside after this time, by CLOCK_MONOTONIC.
+  Shared<uint32_t> stamps;              // Whether gates are writing them.
+  Shared<uint32_t> unfiltered_buckets;  // A starting balancer's filter lacks claims in this many, which are the last.
+  Shared<uint64_t> live_table;
+  Credits credits[2];  // By Engine.
+  TrustedHosts trusted;
+  Shared<uint64_t> routes[max_backends];
+  Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
+  // Those backends by weight, for when most of the table is not among them.
+  Shared<BackendId> standby[DoorIndex::count][standby_slots];
+  Shared<BackendId> maglev[2][max_slots];
+  Shared<uint64_t> lives[max_backends];  // With the next, the Sealing that each gate last told of.
+  Shared<uint16_t> periods[max_backends];
+  Shared<uint32_t> has_met_former_gate;  // One of 0.4.0. Reading its cookies too lets twice as many fakes by.
+  TurnedAway turned_away;
+  SynSieve syn_sieve;
+  ForeignFlows foreign_flows;
+  RecentSyns recent_syns;
+  Moves moves;
+
+  [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
+    const uint64_t index = bounded(index_of(id), max_backends);
+    return {lives[index].get(), periods[index].get()};
+  }
+  void set_sealing(BackendId id, const Sealing& sealing) {
+    lives[index_of(id)].set(sealing.life);
+    periods[index_of(id)].set(sealing.period);
+  }
+
+  [[nodiscard]] HOVER_INLINE bool is_unfiltered(FlowHash hash) const {
+    return Claim::bucket_for(~hash.high()) < unfiltered_buckets.get();
+  }
+
+  [[nodiscard]] HOVER_INLINE Route route(BackendId id) const {
+    return Route::unpack(routes[bounded(index_of(id), max_backends)].get());
+  }
+
+  // Past the first port it does not branch, or the BPF verifier would follow the rest of a SYN's way once for each.
+  [[nodiscard]] HOVER_INLINE DoorIndex door_at(uint16_t port, bool ipv6) const {
+    if (opening.ports[0] == port && port != 0) return {ipv6 ? 1U : 0U};
+    uint32_t places_from_end = 0;
+    for (uint32_t place = 0; place < Service::max_ports; ++place) {
+      places_from_end += detail::is_zero(opening.ports[place] ^ port) * (Service::max_ports - place);
+    }
+    return {2 * (Service::max_ports - places_from_end) + (ipv6 ? 1 : 0)};
+  }
+  [[nodiscard]] HOVER_INLINE DoorIndex door_of(const Flow& flow) const {
+    return door_at(flow.service_port, !flow.phone.is_ipv4());
+  }
+};
+
+// How user space sees the tables. XDP has a type of its own with the same functions, over BPF maps.
+struct TableView {
+  Tables* fixed = nullptr;
+  TrackingBucket* tracking = nullptr;
+  Shared<uint64_t>* filter = nullptr;
+
+  [[nodiscard]] Tables& tables() const { return *fixed; }
+  [[nodiscard]] Credits& credits() const { return fixed->credits[static_cast<int>(Engine::sockets)]; }
+  [[nodiscard]] TrackingBucket& bucket(uint32_t index) const { return tracking[index]; }
+  [[nodiscard]] Shared<uint64_t>& filter_word(uint32_t index) const { return filter[index]; }
+};
+
+template <typename View>
+HOVER_INLINE TrackingBucket& bucket_of(const View& view, FlowHash hash) {
+  return view.bucket(scale(hash.low(), view.tables().tracking_buckets));
+}
+
+template <typename View>
+HOVER_INLINE Shared<uint64_t>& filter_word_of(const View& view, FilterEntry entry) {
+  return view.filter_word(entry.place >> (32 - view.tables().filter_bits));
+}
+
+}  // namespace hover

@@ -1,0 +1,35 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Two phones have had one 5-tuple, and both have a good cookie. The first to be heard has the socket, but it may be the
+// one that has gone. Nothing that a gate remembers or receives says which came later, so it asks the socket's phone.
+#pragma once
+
+#include "packet/gate/socket_view.hpp"
+#include "packet/gate/tables.hpp"
+
+namespace hover {
+
+enum class Contest : uint8_t {
+  wait,       // For the answer to a challenge.
+  challenge,  // Send the socket's phone something that it must answer.
+  won,        // The rival has outlasted two challenges that drew nothing.
+};
+
+// Takes a segment that answers `rival`, a cookie that is not the socket's.
+//
+// A contest's name holds the socket's count of segments, so any sign of life from its phone ends it.
+HOVER_INLINE Contest contest(const GateView& gate, const SocketView& socket, FlowHash hash, uint32_t rival,
+                             uint64_t now_ms) {
+  using enum Handshake::State;
+  // Linux answers one challenge in 500 ms, so of two that are further apart it answers at least one.
+  constexpr uint32_t first_wait_ms = 700;
+  constexpr uint32_t second_wait_ms = 1300;
+  SynRow& row = gate.tables->contests[bounded(hash.low() % GateTables::contest_rows, GateTables::contest_rows)];
+  const Handshake named = Handshake::named({hash.bits ^ uint64_t{rival} << 32}, socket.own_isn() + socket.segments_in);
+  const Handshake held = row.find(named, now_ms);
+  if (!held) return row.add(named.in(answered, now_ms), now_ms) ? Contest::challenge : Contest::wait;
+  if (held.state() == repeated) return held.age_ms(now_ms) >= second_wait_ms ? Contest::won : Contest::wait;
+  const bool is_due = held.age_ms(now_ms) >= first_wait_ms && row.change(held, named.in(repeated, now_ms));
+  return is_due ? Contest::challenge : Contest::wait;
+}
+
+}  // namespace hover

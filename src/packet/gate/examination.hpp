@@ -1,0 +1,69 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// What a gate's programs find out for its process about whether a phone would be served.
+#pragma once
+
+#include "packet/gate/socket_view.hpp"
+#include "packet/offer.hpp"
+
+namespace hover {
+
+// A listener's queue of connections.
+struct QueueView {
+  Listener listener = Listener::none;
+  bool unattended = false;  // No thread sleeps on it: the server is busy, or frozen.
+  uint32_t oldest =
+      0;  // Names the connection that has waited longest, at any listener of the port. Zero if there is none.
+};
+
+// A probe is a handshake that the gate plays to its own kernel, as it does for a splice. But its last ACK stands one
+// short, as a keepalive does, so TCP answers that too and the server sees nothing. The gate then resets it.
+enum class ProbeAnswer : uint8_t { none, answered, diverted };
+
+inline constexpr uint32_t max_probes = 2 * Service::max_ports;
+
+// A firewall may limit each address's rate. So beside 203.0.113.1 and 2001:db8:ffff::1, which are caller 0, probes can
+// come from 203.0.113.128/25 and 2001:db8:ff80::/41. All are reserved for examples.
+inline constexpr uint8_t first_spare_caller = 128;
+
+HOVER_INLINE Flow probe_flow(bool ipv4, uint16_t service_port, uint8_t caller = 0) {
+  const uint64_t network = 0x2001'0db8'ff00'0000 | (caller != 0 ? caller << 16 | 1 : 0xff << 16);
+  const Address ipv6{__builtin_bswap64(network), __builtin_bswap64(1)};
+  return {ipv4 ? Address::of({0xcb007100U | (caller != 0 ? caller : 1)}) : ipv6, 6080, service_port};
+}
+
+HOVER_INLINE bool is_probe(const Flow& flow) {
+  const bool ipv4 = flow.phone.is_ipv4();
+  const uint8_t caller = ipv4 ? flow.phone.tail >> 56 : flow.phone.head >> 40;
+  return flow == probe_flow(ipv4, flow.service_port) ||
+         flow == probe_flow(ipv4, flow.service_port, caller | first_spare_caller);
+}
+
+// The segment size and the window in each door's answer to its probe, which has passed the listener, the routes and the
+// firewall. A gate announces no more.
+class SegmentLimits {
+ public:
+  HOVER_INLINE void set(const Service& service, const Flow& flow, uint16_t size, uint16_t window) {
+    windows_[index_for(service, flow)].set(window);
+    sizes_[index_for(service, flow)].set(size);
+  }
+  HOVER_INLINE void apply(const Service& service, const Flow& flow, Offer& offer) const {
+    const uint16_t limit = sizes_[index_for(service, flow)].get();
+    if (limit != 0 && limit < offer.mss) offer.mss = limit;
+  }
+  HOVER_INLINE void narrow(const Service& service, const Flow& flow, uint16_t& window) const {
+    const uint16_t limit = windows_[index_for(service, flow)].get();
+    if (limit != 0 && limit < window) window = limit;
+  }
+
+ private:
+  HOVER_INLINE static uint64_t index_for(const Service& service, const Flow& flow) {
+    uint32_t place = 0;
+    while (place + 1 < Service::max_ports && service.ports[place] != flow.service_port) ++place;
+    return bounded(2 * place + (flow.phone.is_ipv4() ? 0 : 1), max_probes);
+  }
+
+  Shared<uint16_t> sizes_[max_probes];
+  Shared<uint16_t> windows_[max_probes];
+};
+
+}  // namespace hover

@@ -1,0 +1,278 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// The gate's side of a handshake: the answer to a SYN, and whether a segment finishes one.
+#pragma once
+
+#include "packet/cookie.hpp"
+#include "packet/gate/bare_segment.hpp"
+#include "packet/gate/former_handshake.hpp"
+
+namespace hover {
+
+// Windows of up to 64 MiB. A cookie has no room for the gate's own scale, so it is the same everywhere.
+inline constexpr uint8_t own_window_scale = 10;
+inline constexpr uint16_t first_window = 64'240;
+
+// Linux answers no SYN from an unspecified, loopback, multicast or broadcast address.
+HOVER_INLINE bool may_be_phone(const Address& address) {
+  if (!address.is_ipv4())
+    return (address.head & 0xff) != 0xff && (address.head != 0 || __builtin_bswap64(address.tail) > 1);
+  const uint32_t ipv4 = __builtin_bswap32(address.tail >> 32);
+  return ipv4 != 0 && ipv4 != ~0U && ipv4 >> 24 != 127 && ipv4 >> 28 != 0xe;
+}
+
+HOVER_INLINE bool takes_phones(const GateTables& tables, uint16_t port, uint64_t now_ms) {
+  return now_ms < tables.answers_until_ms.get() && tables.service.has_port(port);
+}
+
+HOVER_INLINE Sealing sealing_at(const GateTables& tables, uint64_t time_ms) {
+  return {tables.sealing.life, static_cast<uint16_t>(tables.sealing.period + time_ms / cookie_lifetime_ms)};
+}
+
+HOVER_INLINE uint32_t seal_for(const GateTables& tables, FlowHash hash, uint32_t phone_isn, uint8_t offer,
+                               uint64_t time_ms) {
+  return sealing_at(tables, time_ms).seal(tables.key, hash, phone_isn, offer);
+}
+
+// A SYN-ACK's stamp. It comes before every socket's first, and most boots give the flow another.
+HOVER_INLINE uint32_t handshake_stamp(const GateTables& tables, FlowHash hash) {
+  return Stamp{tables.id, Stamp::counts - 1 - static_cast<uint32_t>(remix(tables.life ^ hash.bits) % 64)}.write(hash);
+}
+
+HOVER_INLINE bool is_own_stamp(const GateTables& tables, FlowHash hash, uint32_t echo) {
+  return tables.has_id && Stamp::is_one(echo, hash) && Stamp::read(echo, hash).backend == tables.id;
+}
+
+HOVER_INLINE bool is_handshake_stamp(const GateTables& tables, FlowHash hash, uint32_t echo) {
+  return echo == handshake_stamp(tables, hash) ||
+         (tables.former_until_ms != 0 && echo == Stamp{tables.id, former::handshake_count(tables)}.write(hash));
+}
+
+// No SYN-ACK that may still be answered had a later timestamp.
+HOVER_INLINE uint32_t latest_handshake_stamp(const GateTables& tables, FlowHash hash, uint64_t now_ms) {
+  const uint32_t own = handshake_stamp(tables, hash);
+  const uint32_t earlier = Stamp{tables.id, former::handshake_count(tables)}.write(hash);
+  return now_ms < tables.former_until_ms && after(earlier, own) ? earlier : own;
+}
+
+// Whether the echo shows that its connection got further than a handshake with this boot, or began with another.
+HOVER_INLINE bool is_past_handshake(const GateTables& tables, FlowHash hash, uint32_t echo) {
+  return is_own_stamp(tables, hash, echo) && !is_handshake_stamp(tables, hash, echo);
+}
+
+// A packed offer, less what the host would not agree to.
+HOVER_INLINE uint8_t allowed_by(const HostOptions& host, uint8_t offer) {
+  const uint8_t kept = offer & ~((host.timestamps ? 0 : Offer::timestamps_bit) | (host.ecn ? 0 : Offer::ecn_bit));
+  return host.window_scaling ? kept : Offer::without_scale(kept);
+}
+
+HOVER_INLINE Syn read_syn(const HostOptions& host, const Packet& packet, Offer offer, uint8_t traffic_class) {
+  constexpr uint8_t dscp = 0xfc;
+  return {packet.seq, packet.timestamp, allowed_by(host, offer.pack(packet.source.is_ipv4())),
+          static_cast<uint8_t>(host.reflects_traffic_class ? traffic_class & dscp : 0)};
+}
+
+// The phone may go by either answer, so a SYN's copy gets the first one's options, whatever the host has turned off
+// since. But a phone that has given up some options uses them after neither.
+HOVER_INLINE uint8_t offer_for_copy(const HostOptions& host, uint8_t first, uint8_t copy) {
+  const uint8_t kept = first & (copy | ~Offer::ecn_bit);
+  return copy < allowed_by(host, kept) ? copy : kept;
+}
+
+// The options of a connection. The cookie's scale needs its SACK, so the host's word on that is taken only here.
+HOVER_INLINE Offer agreed_options(const GateTables& tables, uint8_t offer, bool ipv4) {
+  Offer agreed = Offer::unpack(offer, ipv4);
+  agreed.sack = agreed.sack && tables.host.sack;
+  return agreed;
+}
+
+// A device may start from the same port and number at each boot, and a late copy of its SYN looks no different. Either
+// gets the next generation of the cookie, whose seal is two less: the seal between is of the period before.
+inline constexpr uint32_t seals_per_generation = 2;
+
+// The first generation that is not spent, or else the last. ECN is left out, since phones repeat a SYN without it and
+// a NAT follows only one answer.
+HOVER_INLINE uint32_t cookie_for(const GateView& gate, FlowHash hash, const Syn& syn, uint64_t now_ms) {
+  const uint8_t offer = syn.offer & ~Offer::ecn_bit;
+  Cookie cookie{gate.tables->id, seal_for(*gate.tables, hash, syn.isn, offer, now_ms), offer};
+  if (const uint32_t first = cookie.write(hash, syn.isn); !gate.is_spent(hash, first, now_ms)) return first;
+#pragma GCC unroll 1
+  for (uint32_t step = Cookie::seals / 2; step >= seals_per_generation; step /= 2) {
+    cookie.seal -= step;
+    if (!gate.is_spent(hash, cookie.write(hash, syn.isn), now_ms)) cookie.seal += step;
+  }
+  cookie.seal -= seals_per_generation;
+  return cookie.write(hash, syn.isn);
+}
+
+// The handshake that a SYN began, if the cache has it.
+HOVER_INLINE Handshake find_handshake(const GateView& gate, FlowHash hash, const Syn& syn, uint64_t now_ms) {
+  former::adopt(gate, hash, syn, now_ms);
+  return gate.syns(hash).find(Handshake::named(hash, syn.isn), now_ms);
+}
+
+HOVER_INLINE Handshake find_cookie(const GateView& gate, FlowHash hash, uint32_t cookie, uint64_t now_ms) {
+  return gate.syns(hash).find_if(Handshake::named(hash, 0), now_ms,
+                                 [&](const Handshake& held)
+                                     __attribute__((always_inline)) { return held.cookie == cookie; });
+}
+
+// One of the flow's from another first number, and younger than `age_ms`.
+HOVER_INLINE Handshake find_rival(const GateView& gate, FlowHash hash, uint32_t phone_isn, uint32_t age_ms,
+                                  uint64_t now_ms) {
+  return gate.syns(hash).find_if(Handshake::named(hash, 0), now_ms,
+                                 [&](const Handshake& held) __attribute__((always_inline)) {
+                                   return held.phone_isn != phone_isn && held.age_ms(now_ms) < age_ms;
+                                 });
+}
+
+HOVER_INLINE void forget_handshake(const GateView& gate, FlowHash hash, uint32_t phone_isn) {
+  gate.syns(hash).forget(Handshake::named(hash, phone_isn));
+  if (gate.tables->former_until_ms != 0) gate.syns(hash).forget(former::named(hash, phone_isn));
+}
+
+// The segment size leaves room for the tunnel. A socket of either rule can follow the timestamp.
+HOVER_INLINE BareSegment syn_ack_for(const GateTables& tables, FlowHash hash, bool ipv4, const Syn& syn,
+                                     uint32_t cookie) {
+  Offer options = agreed_options(tables, syn.offer, ipv4);
+  options.mss = tables.mtu - Offer::headers_size(ipv4);
+  if (options.scale != Offer::no_scale) options.scale = own_window_scale;
+  return {.seq = cookie,
+          .ack = syn.isn + 1,
+          .timestamp = handshake_stamp(tables, hash) - (tables.stamps ? 0 : 1),
+          .echo = syn.timestamp,
+          .options = options,
+          .window = first_window,
+          .flags = static_cast<uint8_t>(tcp::syn | tcp::ack | (options.ecn ? tcp::ece : 0)),
+          .traffic_class = syn.traffic_class,
+          .to_phone = true};
+}
+
+// The same as a keepalive, which connects nobody and moves no NAT. A phone that is connected by it sends its ACK again,
+// and one that is dialling from another number calls it off with a RST (RFC 9293, 3.10.7.3).
+HOVER_INLINE BareSegment question_about(const GateTables& tables, FlowHash hash, const Handshake& handshake) {
+  BareSegment segment =
+      syn_ack_for(tables, hash, true, {.isn = handshake.phone_isn, .offer = handshake.offer()}, handshake.cookie);
+  if (segment.options.scale != Offer::no_scale) segment.window >>= own_window_scale;
+  segment.flags = tcp::ack;
+  segment.options = {.timestamps = segment.options.timestamps};
+  return segment;
+}
+
+// A handshake that a segment finishes.
+struct Finish {
+  bool valid = false;
+  bool is_void = false;  // Its cookie names this backend, but is spent, too old, or of another boot.
+  uint8_t offer = 0;
+  uint32_t phone_isn = 0;
+  Handshake cached;
+
+  // Otherwise it rests on the cookie alone, which one ACK in millions passes by chance.
+  [[nodiscard]] HOVER_INLINE bool is_certain() const { return static_cast<bool>(cached); }
+};
+
+namespace detail {
+
+// The cache knows a handshake by its cookie, whichever segment of the phone's first flight answers that.
+HOVER_INLINE Finish finish_by_cache(const GateView& gate, FlowHash hash, const Numbers& numbers, uint64_t now_ms) {
+  const Handshake cached = find_cookie(gate, hash, numbers.ack - 1, now_ms);
+  if (!cached || numbers.seq - cached.phone_isn > first_window + 1U) return {};
+  return {.valid = true, .offer = cached.offer(), .phone_isn = cached.phone_isn, .cached = cached};
+}
+
+// A cookie is good in the period that it was made in, and in the next. A later generation is good once the one before
+// it is spent.
+HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t phone_isn,
+                                   uint64_t now_ms) {
+  Cookie cookie = Cookie::read(number, hash, phone_isn);
+  if (cookie.backend != gate.tables->id || !cookie.is_possible()) return {};
+  const uint32_t periods =
+      (seal_for(*gate.tables, hash, phone_isn, cookie.offer, now_ms) - cookie.seal) % Cookie::seals;
+  cookie.seal += seals_per_generation;
+  if (periods > 1 && !gate.is_spent(hash, cookie.write(hash, phone_isn), now_ms)) return {.is_void = true};
+  return {.valid = true, .offer = cookie.offer, .phone_isn = phone_isn};
+}
+
+HOVER_INLINE Finish finish_by_former_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t phone_isn,
+                                          uint64_t now_ms) {
+  const GateTables& tables = *gate.tables;
+  const Cookie cookie = Cookie::read_former(number, hash, phone_isn);
+  if (now_ms >= tables.former_until_ms || cookie.backend != tables.id) return {};
+  bool is_sealed = false;
+#pragma GCC unroll 1
+  for (uint64_t periods = 1; periods <= 2; ++periods) {
+    is_sealed |= cookie.seal == former::seal_for(tables, hash, phone_isn, cookie.offer,
+                                                 tables.former_until_ms - periods * cookie_lifetime_ms);
+  }
+  if (!is_sealed) return {};
+  return {.valid = true,
+          .offer = cookie.offer,
+          .phone_isn = phone_isn,
+          .cached = gate.syns(hash).find(former::named(hash, phone_isn), now_ms)};
+}
+
+}  // namespace detail
+
+// Without the cache a cookie is read by the phone's first number, which its first segment gives, and so does a
+// keepalive before that. It is taken only while the cache may have lost it.
+HOVER_INLINE Finish find_finish(const GateView& gate, FlowHash hash, const Numbers& numbers, bool keepalive,
+                                uint64_t now_ms) {
+  if (numbers.proof != Proof::seq_and_ack || !gate.tables->has_id) return {};
+  const uint32_t number = numbers.ack - 1;
+  Finish finish = detail::finish_by_cache(gate, hash, numbers, now_ms);
+  bool is_void = false;
+#pragma GCC unroll 1
+  for (uint32_t reading = 0; reading < 4; ++reading) {
+    if (finish.valid || (reading == 2 && !keepalive)) break;
+    const uint32_t phone_isn = numbers.seq - 1 + reading / 2;
+    finish = reading % 2 == 0 ? detail::finish_by_seal(gate, hash, number, phone_isn, now_ms)
+                              : detail::finish_by_former_seal(gate, hash, number, phone_isn, now_ms);
+    is_void = is_void || finish.is_void;
+  }
+  if (!finish.valid) return {.is_void = is_void};
+  if (gate.is_spent(hash, number, now_ms)) return {.is_void = true};
+  finish.valid = finish.is_certain() || gate.is_unsure(hash, now_ms);
+  return finish;
+}
+
+// Whether a segment's timestamp shows that it is another connection's. An echo that is no stamp shows nothing, since a
+// middlebox may have rewritten it.
+HOVER_INLINE bool belies_cookie(const GateTables& tables, FlowHash hash, const Packet& packet, uint8_t offer) {
+  if (packet.timestamp_at == 0) return false;
+  return !Offer::unpack(offer, true).timestamps ||
+         (Stamp::is_one(packet.timestamp_echo, hash) && !is_handshake_stamp(tables, hash, packet.timestamp_echo));
+}
+
+namespace detail {
+
+// Whether the cookie is good by some first number that is within a first flight of the segment's.
+HOVER_INLINE bool may_follow_cookie(const GateView& gate, FlowHash hash, const Numbers& numbers, uint64_t now_ms) {
+  const uint32_t residue = Cookie::phone_isn_naming(gate.tables->id, numbers.ack - 1, hash);
+  uint32_t latest = numbers.seq;
+#pragma GCC unroll 1
+  for (uint32_t tries = 0; tries < first_window / Cookie::prime + 3; ++tries) {
+    const uint32_t back = (latest % Cookie::prime + Cookie::prime - residue) % Cookie::prime;
+    const uint32_t phone_isn = back <= latest ? latest - back : 0;  // The residues start again where numbers wrap.
+    if (numbers.seq - phone_isn > first_window + 1U) break;
+    if (finish_by_seal(gate, hash, numbers.ack - 1, phone_isn, now_ms).valid) return true;
+    latest = phone_isn - 1;
+  }
+  return false;
+}
+
+}  // namespace detail
+
+// Whether a RST in answer to this segment could reach a phone whose handshake is under way here. Every reset that no
+// socket or grave vouches for asks this first.
+HOVER_INLINE bool may_be_under_way(const GateView& gate, FlowHash hash, const Numbers& numbers, uint32_t echo,
+                                   uint64_t now_ms) {
+  const GateTables& tables = *gate.tables;
+  if (numbers.proof != Proof::seq_and_ack || gate.is_spent(hash, numbers.ack - 1, now_ms)) return false;
+  if (find_cookie(gate, hash, numbers.ack - 1, now_ms)) return true;
+  if (is_past_handshake(tables, hash, echo)) return false;
+  const bool is_unsure = gate.is_unsure(hash, now_ms);
+  if (now_ms < tables.former_until_ms && (is_unsure || gate.syns(hash).has_flow(former::tag_of(hash), now_ms)))
+    return true;
+  return is_unsure && detail::may_follow_cookie(gate, hash, numbers, now_ms);
+}
+
+}  // namespace hover

@@ -1,0 +1,192 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// All that a gate needs to judge a packet, beside the kernel's socket, as flat memory. The gate's programs hold it, so
+// it outlives the process and is handed to the next one. None of it describes a connection that is open.
+#pragma once
+
+#include "packet/claim.hpp"
+#include "packet/cookie.hpp"
+#include "packet/gate/graves.hpp"
+#include "packet/gate/spent.hpp"
+#include "packet/gate/syn_cache.hpp"
+#include "packet/offer.hpp"
+
+namespace hover {
+
+// What the host's own TCP would agree to, and what else about the host changes a handshake.
+struct HostOptions {
+  bool timestamps = true;
+  bool sack = true;
+  bool window_scaling = true;
+  bool ecn = true;
+  bool reflects_traffic_class = false;
+};
+
+// The claim buckets in which SYNs were answered, in this cookie lifetime and in the last.
+struct AnsweredBuckets {
+  static constexpr uint32_t words = Claim::buckets / 64;
+
+  Shared<uint64_t> bits[2][words];
+  Shared<uint32_t> current;
+  Shared<uint32_t> has_news;
+  uint64_t turned_at_ms;
+
+  HOVER_INLINE void add(FlowHash hash) {
+    const uint32_t bucket = Claim::bucket_for(hash.high());
+    Shared<uint64_t>& word = bits[current.get() % 2][bounded(bucket / 64, words)];
+    if ((word.get() >> bucket % 64 & 1) != 0) return;
+    word.set_bits(uint64_t{1} << bucket % 64);
+    has_news.set(1);
+  }
+};
+
+// A SYN, as far as its answer depends on it.
+struct Syn {
+  uint32_t isn = 0;
+  uint32_t timestamp = 0;
+  uint8_t offer = 0;  // Packed, and less what the host would not agree to.
+  uint8_t traffic_class = 0;
+};
+
+// What the gate's programs tell its process. One that is lost is made up for by the next census of the sockets.
+struct Notice {
+  enum class Kind : uint8_t {
+    none,
+    answered,  // `syn` is whole.
+    opened,    // Only `syn.isn` is set.
+    closing,   // And the phone knows, or will.
+    aborted,   // The phone may not hear of it.
+  };
+
+  Flow flow;
+  Syn syn;
+  Kind kind = Kind::none;
+};
+
+// The latest notices of answered SYNs. Only the process uses it, so that the next one can go on repeating SYN-ACKs.
+struct RecentAnswers {
+  static constexpr uint32_t size = 2048;
+
+  Notice notices[size];
+  uint32_t next;
+};
+
+// The part of fixed size. Zeroed memory is valid, and is a gate that opens nothing.
+struct alignas(64) GateTables {
+  static constexpr uint32_t max_routers = 512;
+  static constexpr uint32_t contest_rows = 256;
+
+  FlowKey key;
+  uint64_t life;             // Names this boot of the backend.
+  Sealing sealing;           // As it was when this boot's clock read zero.
+  Sealing last_boot;         // The latest that it can have used, if the disk knew. Only the process uses it.
+  uint64_t former_until_ms;  // Till then, a cookie of the 0.4.0 gate that this one replaced may come back.
+  uint64_t epoch;            // These two name the last change of the set that the rest follows.
+  uint64_t counter;
+  Service service;
+  Ipv4 self;
+  uint32_t mtu;  // What the tunnel leaves.
+  HostOptions host;
+  bool stamps;  // Whether sockets that open now get them.
+  bool has_id;
+  BackendId id;
+  Shared<uint64_t> answers_until_ms;  // The process renews this while the backend is active.
+  uint64_t drain;  // The latest that the process knew of, and when it began. Only the process uses these two.
+  uint64_t drain_began_ms;
+  uint32_t router_count;
+  Ipv4 routers[max_routers];
+
+  alignas(64) Shared<uint64_t> unsure_until_ms;  // Till then, any row may lack a handshake that is under way.
+  Credit syn_notices;                            // So that a flood's cannot crowd out the others.
+  Credit waits;                      // Turns round a core's queue, for segments whose socket another core is opening.
+  Shared<uint32_t> lost_notice;      // The programs set it, and the next census clears it.
+  Credit rare_notices;               // For when `syn_notices` has run out, and the SYN is unlike the flood's.
+  Shared<uint64_t> flood_offers[4];  // A bit for each packed offer.
+  alignas(64) TrustedHosts balancers;
+  AnsweredBuckets answered;
+  RecentAnswers recent_answers;
+  SynRow contests[contest_rows];  // See contest.hpp.
+
+  // Whether to send the process a notice of this SYN.
+  [[nodiscard]] HOVER_INLINE bool may_report(const Syn& syn) {
+    return syn_notices.spend() || (!is_floods(syn) && rare_notices.spend());
+  }
+  [[nodiscard]] HOVER_INLINE bool is_floods(const Syn& syn) const {
+    return (flood_offers[bounded(syn.offer / 64, 4)].get() >> syn.offer % 64 & 1) != 0;
+  }
+};
+
+static_assert(__builtin_offsetof(GateTables, balancers) - __builtin_offsetof(GateTables, unsure_until_ms) == 64,
+              "The next release takes these tables over as they are.");
+
+// The rows follow the fixed part: handshakes, graves and spent cookies, in that order.
+struct GateLayout {
+  // A SYN flood is what few rows cannot hold, and it spends no cookies. So even the least layout has room for these.
+  static constexpr uint32_t spare_spent_rows = 15;
+  static constexpr uint64_t fixed_size = sizeof(GateTables) + spare_spent_rows * sizeof(SpentRow);
+  static constexpr uint64_t row_size = sizeof(SynRow) + sizeof(GraveRow) + sizeof(SpentRow);
+
+  uint32_t rows = 0;  // Of each.
+
+  // For every 16 connections there is room for 11 handshakes, 4 graves and 31 spent cookies.
+  static constexpr GateLayout for_connections(uint32_t connections) { return {connections / 16 + 1024}; }
+  static constexpr GateLayout of_size(uint64_t size) { return {static_cast<uint32_t>((size - fixed_size) / row_size)}; }
+  [[nodiscard]] constexpr uint64_t size() const { return fixed_size + uint64_t{rows} * row_size; }
+};
+
+struct GateView {
+  GateTables* tables = nullptr;
+  GateLayout layout;
+
+  [[nodiscard]] HOVER_INLINE SynRow* syn_rows() const { return reinterpret_cast<SynRow*>(tables + 1); }
+  [[nodiscard]] HOVER_INLINE SynRow& syns(FlowHash hash) const { return syn_rows()[row_of(hash, layout.rows)]; }
+  [[nodiscard]] HOVER_INLINE GraveRow& graves(FlowHash hash) const { return grave_rows()[row_of(hash, layout.rows)]; }
+  [[nodiscard]] HOVER_INLINE GraveRow* grave_rows() const {
+    return reinterpret_cast<GraveRow*>(syn_rows() + layout.rows);
+  }
+
+  [[nodiscard]] HOVER_INLINE bool is_spent(FlowHash hash, uint32_t cookie, uint64_t now_ms) const {
+    const uint64_t key = SpentRow::key(hash, cookie);
+    return spent(key).has(key, now_ms);
+  }
+  HOVER_INLINE void spend(FlowHash hash, uint32_t cookie, uint64_t now_ms) const {
+    const uint64_t key = SpentRow::key(hash, cookie);
+    spent(key).add(key, now_ms);
+  }
+
+  // Whether the cache may lack a handshake of this flow's that is under way.
+  [[nodiscard]] HOVER_INLINE bool is_unsure(FlowHash hash, uint64_t now_ms) const {
+    return now_ms < tables->unsure_until_ms.get() || syns(hash).may_have_lost(hash, now_ms);
+  }
+  // For a gate that has lost its tables. A row keeps track of its own losses.
+  void be_unsure_until(uint64_t time_ms) const {
+    if (time_ms > tables->unsure_until_ms.get()) tables->unsure_until_ms.set(time_ms);
+  }
+
+ private:
+  [[nodiscard]] HOVER_INLINE SpentRow& spent(uint64_t key) const {
+    return reinterpret_cast<SpentRow*>(grave_rows() +
+                                       layout.rows)[row_of({key >> 32}, layout.rows + GateLayout::spare_spent_rows)];
+  }
+  HOVER_INLINE static uint64_t row_of(FlowHash hash, uint32_t rows) { return bounded(scale(hash.low(), rows), rows); }
+};
+
+// What the programs count on each CPU.
+struct GateCounts {
+  uint64_t delivered = 0;
+  uint64_t returned = 0;
+  uint64_t bounced = 0;
+  uint64_t answered = 0;
+  uint64_t resets = 0;
+  DropCounts drops;
+
+  void operator+=(const GateCounts& other) {
+    delivered += other.delivered;
+    returned += other.returned;
+    bounced += other.bounced;
+    answered += other.answered;
+    resets += other.resets;
+    drops += other.drops;
+  }
+};
+
+}  // namespace hover
