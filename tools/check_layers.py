@@ -27,16 +27,21 @@ GENERATED = "embedded"
 PROJECT_INCLUDE = re.compile(r'\s*#\s*include\s*"([^"]+)"')
 
 
+def layer_of(file: Path) -> str:
+    """A subfolder named `upgrade` holds what speaks to the last release, and counts as part of its parent."""
+    return str(file.parent).removeprefix("src/").removesuffix("/upgrade")
+
+
 def violations(root: Path) -> Iterator[str]:
     for path in sorted([*root.glob("src/**/*.[ch]pp"), *root.glob("lab/**/*.[ch]pp")]):
-        folder = str(path.parent.relative_to(root)).removeprefix("src/")
+        folder = layer_of(path.relative_to(root))
         if folder not in ROW_OF:
             yield f"{path}: not in a known layer; move it, or add its folder to LAYERS"
             continue
         allowed = [*(other for other, row in ROW_OF.items() if row < ROW_OF[folder]), folder]
         for number, line in enumerate(path.read_text().splitlines(), start=1):
             include = PROJECT_INCLUDE.match(line)
-            if include and str(Path(include[1]).parent) not in [*allowed, GENERATED]:
+            if include and layer_of(Path(include[1])) not in [*allowed, GENERATED]:
                 yield f'{path}:{number}: includes "{include[1]}", but {folder} may use only {", ".join(allowed)}'
 
 
