@@ -238,6 +238,8 @@ def test_connections_opened_with_stamps_off_outlive_their_gate(site):
 def test_only_a_host_that_starts_a_gate_gets_its_kernel_settings(site):
     names = "net.ipv4.tcp_syncookies net.mptcp.enabled net.ipv4.conf.all.{arp_announce,arp_ignore,rp_filter}"
     host = BACKENDS[0]
+    if refusal := site.sh(host, "sysctl -q net.mptcp.enabled=1 2>&1 || true"):
+        pytest.skip(f"this kernel allows no Multipath TCP: {refusal}")
     site.sh(host, "sysctl net.ipv4.tcp_syncookies=0 net.ipv4.conf.eth0.rp_filter=1")
     site.follow("Install", "Configure")
     assert "sysctl.d" not in site.sh(host, "dpkg --listfiles windhover")

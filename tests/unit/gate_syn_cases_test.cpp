@@ -118,6 +118,7 @@ const std::vector<Case> cases = {
 {"ABackendThatCannotServeLeavesTheSynToAnother", [](Phone& phone, Bench& bench) {
   for (const Listener listener : {Listener::none, Listener::full, Listener::multipath}) {
     bench.set_listener(listener);
+    if (::testing::Test::IsSkipped()) break;
     EXPECT_EQ(bench.socket(phone.flow).listener, listener);
     EXPECT_EQ(phone.send(phone.syn()), bounced);
   }
