@@ -49,6 +49,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [cookie](cookie.md) | Answer every SYN with a cookie that names the backend |
 | [one-entry-one-handshake](one-entry-one-handshake.md) | The SYN cache holds the cookie, and is unsure by row |
 | [who-makes-the-socket](who-makes-the-socket.md) | On ordinary hosts the kernel makes the socket, and the gate shifts its numbers |
+| [kernel-answers-syns](kernel-answers-syns.md) | The gate answers every SYN, even in calm times |
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |
 | [spent-cookies](spent-cookies.md) | A cookie opens one connection, in one boot |
@@ -134,6 +135,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [handshakes-in-a-flood](handshakes-in-a-flood.md) | `handshakes-in-a-flood.toml` |
 | [health-at-scale](health-at-scale.md) | `health_at_scale.cpp`, `other-watches.patch`, `shared-watch.toml` |
 | [hellos](hellos.md) | `failure_waits.py`, `route_return.py`, `starved-balancers.toml` |
+| [kernel-answers-syns](kernel-answers-syns.md) | `handshake.patch`, which applies to 63c55b6 |
 | [lab-tunnel](lab-tunnel.md) | `judge_large.cpp`, `many_machines.sh`, `spare-late-machines.patch`, `steal.py` |
 | [lab-wire](lab-wire.md) | `one-under-attack.toml`, `two-shares.toml` |
 | [lookup-by-claims](lookup-by-claims.md) | `deploy_history.cpp` |
