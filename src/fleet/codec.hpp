@@ -14,20 +14,14 @@
 #include <string>
 #include <vector>
 
-#include "packet/address.hpp"
+#include "fleet/tagged.hpp"
 
 namespace hover {
-
-using Bytes = std::vector<uint8_t>;
-using ByteView = std::span<const uint8_t>;
 
 // All the bytes to the end of a message, with no count. Empty, it leaves the message as it was without the field.
 struct Tail {
   Bytes bytes;
 };
-
-// Every encoded enum declares its greatest value by an overload of this function.
-constexpr BackendId last_of(BackendId /*tag*/) { return backend_id(max_backends - 1); }
 
 class Writer {
  public:
