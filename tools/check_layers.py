@@ -10,6 +10,7 @@ LAYERS = [
     ["packet"],
     ["packet/balancer", "packet/gate", "bpf"],
     ["bpf/balancer", "bpf/gate", "fleet"],
+    ["control/store"],
     ["balancer", "gate", "control"],
     ["os"],
     ["daemon"],

@@ -11,8 +11,8 @@ using CopyParts = std::vector<Bytes>;
 // Whether a recovery may have missed an acknowledged change.
 enum class Doubt : uint8_t {
   none,      // A majority of the copies were sure to be current.
-  possible,  // A majority were undamaged, but all could have been old. A power cut looks like this.
-  likely,    // Most were lost or damaged.
+  possible,  // A majority had data, but all could have been old. A power cut looks like this.
+  likely,    // Most were lost.
 };
 
 class Contents {

@@ -1,0 +1,83 @@
+#include "control/store/local_copy.hpp"
+
+#include <utility>
+
+namespace hover::replication {
+namespace {
+
+constexpr Duration unhurried_pause = 100ms;
+constexpr Duration disk_patience = 5s;
+constexpr size_t least_room = size_t{1} << 20;
+
+}  // namespace
+
+LocalCopy::LocalCopy(SavedCopy saved, const ControlKey& key, Contents& contents)
+    : key_(key),
+      contents_(contents),
+      latest_{std::move(saved.charter), saved.copy.held(), saved.sure},
+      synced_(latest_),
+      committed_(saved.copy.committed),
+      pending_(std::move(saved.copy.pending)) {
+  const std::span parts(saved.copy.parts);
+  if (parts.empty()) return;
+  contents_.replace(parts.front());
+  for (const Bytes& edit : parts.subspan(1)) contents_.apply(edit, false);
+}
+
+void LocalCopy::enter(Charter charter) {
+  append_entry(unwritten_, {.charter = charter}, key_);
+  urgent_ = true;
+  latest_.charter = std::move(charter);
+}
+
+void LocalCopy::hold(Record record) {
+  append_entry(unwritten_, {.pending = record}, key_);
+  urgent_ = true;
+  latest_.held = record.at;
+  latest_.sure = latest_.sure || record.is_origin();
+  pending_ = std::move(record);
+}
+
+void LocalCopy::commit(bool mine) {
+  const std::optional<Record> record = std::exchange(pending_, std::nullopt);
+  if (!record) return;
+  append_entry(unwritten_, {.commits = true}, key_);
+  committed_ = record->at;
+  if (record->is_origin()) return contents_.replace(record->body);
+  contents_.apply(record->body, mine);
+}
+
+std::optional<DiskWrite> LocalCopy::poll_write(Instant now) {
+  const bool failed = trying_since_.has_value();
+  if (writing_ || (unwritten_.empty() && !failed)) return std::nullopt;
+  if ((failed || !urgent_) && now < written_at_ + unhurried_pause) return std::nullopt;
+
+  DiskWrite write{.bytes = std::exchange(unwritten_, {}), .promise = latest_};
+  write.replaces = write.bytes.size() >= room_;
+  if (write.replaces) {
+    write.bytes.clear();
+    append_entry(write.bytes, {.charter = latest_.charter, .snapshot = snapshot()}, key_);
+    room_ = std::max(write.bytes.size(), least_room);  // So snapshots at most double what is written.
+  } else {
+    room_ -= write.bytes.size();
+  }
+  urgent_ = false;
+  writing_ = latest_;
+  if (!failed) trying_since_ = now;
+  return write;
+}
+
+void LocalCopy::handle_written(bool synced, Instant now) {
+  if (synced && writing_) {
+    synced_ = std::move(*writing_);
+    trying_since_.reset();
+  } else {
+    room_ = 0;  // The file may now end in part of an entry.
+  }
+  writing_.reset();
+  written_at_ = now;
+}
+
+bool LocalCopy::disk_works(Instant now) const { return !trying_since_ || now < *trying_since_ + disk_patience; }
+
+}  // namespace hover::replication

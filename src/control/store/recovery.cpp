@@ -1,0 +1,102 @@
+#include "control/store/recovery.hpp"
+
+namespace hover::replication {
+namespace {
+
+constexpr Duration founder_stagger = 100ms;  // Founders that start together are safe, but start etcd twice.
+constexpr Duration stall_patience = 4s;
+constexpr Duration lone_patience = 64s;  // A lone member needs nobody's vote, so it is more often slow than broken.
+constexpr Duration founding_lasted = 10s;
+
+bool is_sure(const Report& report) { return report.promise.sure; }
+bool has_data(const Report& report) { return report.promise.held.has_data(); }
+const Term& term_of(const Report& report) { return report.promise.charter.term; }
+
+bool is_majority(const Reports& reports, const auto& counts) {
+  return static_cast<size_t>(std::ranges::count_if(reports, counts)) >= majority_of(reports.front().controllers.size());
+}
+
+}  // namespace
+
+// Every acknowledged change is on a majority's disks, so any majority that has forgotten nothing has it. Otherwise a
+// silent controller may hold the only copy, and going on without that one takes the operator's word.
+bool are_enough(const Reports& reports) {
+  return reports.size() == reports.front().controllers.size() || is_majority(reports, is_sure) ||
+         (is_majority(reports, &Report::bootstrap) && std::ranges::none_of(reports, has_data));
+}
+
+Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
+  Record origin{.at = {.term = term_of(reports.front()), .sequence = 1, .id = id}};
+  for (const Report& report : reports) origin.joined.push_back(report.address);
+  Doubt doubt = is_majority(reports, has_data) ? Doubt::possible : Doubt::likely;
+  if (is_majority(reports, [](const Report& one) { return is_sure(one) && has_data(one); })) doubt = Doubt::none;
+
+  std::vector<Copy> copies;
+  for (Report& report : reports) {
+    if (report.copy && report.copy->held().has_data()) copies.push_back(std::move(*report.copy));
+  }
+  if (copies.empty()) return origin;
+  std::ranges::sort(copies, std::greater{}, &Copy::held);
+  const Position latest = copies.front().held();
+
+  std::vector<CopyParts> parts;
+  for (Copy& copy : copies) {
+    const Position held = copy.held();
+    if (!parts.empty() && latest.covers(held)) continue;
+    // A record that a sound recovery has left out was never acknowledged, and must not take effect now.
+    const bool was_left_out = doubt == Doubt::none && held.line == latest.line && held.term < latest.term;
+    if (!was_left_out) commit_pending(copy);
+    if (copy.committed.has_data()) parts.push_back(std::move(copy.parts));
+  }
+  origin.at.line = latest.line;
+  origin.body = contents.join(parts, doubt);
+  return origin;
+}
+
+std::optional<Charter> Founder::choose(const Reports& reports, const Term& term, Prospect prospect, uint64_t token,
+                                       Instant now) {
+  const Report& self = reports.front();
+  const Charter& latest = std::ranges::max_element(reports, {}, term_of)->promise.charter;
+  std::optional<Charter> chosen;
+  if (latest.term > term && std::ranges::count(latest.runs, self.run) > 0) {
+    chosen = latest;
+  } else if (prospect == Prospect::serving) {
+    stuck_since_.reset();
+    failed_terms_ = 0;
+    if (now - founded_at_ > founding_lasted) foundings_ = 0;
+  } else if (is_due(reports, prospect == Prospect::hopeless || latest.term > term, now)) {
+    // The clock orders only terms that never heard of each other.
+    chosen = {.term = {std::max(std::max(latest.term, term).generation + 1, self.unix_ms), token},
+              .controllers = static_cast<uint32_t>(self.controllers.size())};
+    for (const Report& report : reports) {
+      chosen->members.push_back(report.address);
+      chosen->runs.push_back(report.run);
+    }
+    founded_at_ = now;
+    ++foundings_;
+  }
+  if (chosen) {
+    stuck_since_.reset();
+    ++failed_terms_;
+  }
+  return chosen;
+}
+
+bool Founder::is_due(const Reports& reports, bool hopeless, Instant now) {
+  if (!are_enough(reports)) {
+    stuck_since_.reset();
+    return false;
+  }
+  if (!stuck_since_) stuck_since_ = now;
+
+  // A controller whose etcd cannot run must not keep interrupting the others, so it tries ever less often.
+  const int most_doublings = std::ranges::any_of(reports, &Report::serving) ? 6 : 3;
+  if (foundings_ > 0 && now - founded_at_ < 1s * (1 << std::min(foundings_, most_doublings))) return false;
+
+  // Each term that comes to nothing gets the next one more time, in case the hosts are only slow.
+  const Duration patience = reports.size() == 1 ? lone_patience : stall_patience * (1 << std::min(failed_terms_, 2));
+  const auto turn = std::ranges::count_if(reports, [&](const Report& one) { return one.address < reports[0].address; });
+  return now - *stuck_since_ >= (hopeless ? Duration{} : patience) + (1 + turn) * founder_stagger;
+}
+
+}  // namespace hover::replication

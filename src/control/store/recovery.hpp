@@ -1,0 +1,44 @@
+// The one recovery, which serves the first start, a reboot, a lost disk and a broken etcd alike:
+//
+// 1. A controller that is in no working cluster draws a charter for all that it hears, if they are enough.
+// 2. Each of them that sees the charter syncs it to disk. That fences the old cluster, which needs a majority's disks.
+// 3. Each starts an empty etcd, fetches the others' copies, and proposes their join as the first record.
+#pragma once
+
+#include "control/store/protocol.hpp"
+#include "fleet/time.hpp"
+
+namespace hover::replication {
+
+// Of controllers whose fleet.toml lists the same controllers as this one's, which comes first.
+using Reports = std::vector<Report>;
+
+// Whether these controllers have between them all that can be saved.
+[[nodiscard]] bool are_enough(const Reports& reports);
+
+// The first record of the term that all the reporters have entered. The first report must have its copy.
+[[nodiscard]] Record make_origin(Reports reports, const Contents& contents, uint64_t id);
+
+enum class Prospect : uint8_t {
+  serving,
+  stalled,   // Its cluster does not work, but may again.
+  hopeless,  // Only a new cluster will do.
+};
+
+// Decides when to found a cluster. Any time would be safe, but each founding pauses changes.
+class Founder {
+ public:
+  // The charter to enter now, if any: another's, or a new one with `token`. This controller has entered `term`.
+  [[nodiscard]] std::optional<Charter> choose(const Reports& reports, const Term& term, Prospect prospect,
+                                              uint64_t token, Instant now);
+
+ private:
+  [[nodiscard]] bool is_due(const Reports& reports, bool hopeless, Instant now);
+
+  std::optional<Instant> stuck_since_;  // Since then it has not served, though enough controllers answer.
+  Instant founded_at_;
+  int foundings_ = 0;     // Its own, lately.
+  int failed_terms_ = 0;  // Entered since it last served.
+};
+
+}  // namespace hover::replication

@@ -1,0 +1,301 @@
+#include "control/store/replica.hpp"
+
+#include <utility>
+
+namespace hover::replication {
+namespace {
+
+constexpr Duration refresh_interval = 250ms;  // A watch can go stale without a sign, so it reads (journal/etcd.md).
+constexpr Duration retry_pause = 20ms;
+constexpr Duration ask_pause = 50ms;
+constexpr Duration answer_patience = 200ms;
+constexpr Duration current_for = 1s;
+constexpr Duration commit_patience = 5s;
+constexpr Duration heard_for = 2s;
+constexpr Duration gathering_patience = 2s;
+constexpr size_t max_asked = 64;
+constexpr size_t trim_bytes = size_t{1} << 20;
+
+// A majority of another number of controllers need not overlap with a majority of these.
+SavedCopy fit_to(size_t controllers, SavedCopy saved) {
+  saved.sure = saved.sure && saved.charter.controllers == controllers;
+  return saved;
+}
+
+}  // namespace
+
+Replica::Replica(Options options, SavedCopy saved, Contents& contents)
+    : options_(std::move(options)),
+      contents_(contents),
+      copy_(fit_to(options_.controllers.size(), std::move(saved)), options_.key, contents),
+      random_(options_.seed),
+      run_(random_()),
+      peers_{{.address = options_.address}},
+      seated_(copy_.latest().sure && std::ranges::count(copy_.latest().charter.members, options_.address) > 0) {
+  std::ranges::sort(options_.controllers, std::less{});
+  for (const Ipv4 address : options_.controllers) {
+    if (address != options_.address) peers_.push_back({.address = address});
+  }
+  if (seated_) launch_ = {copy_.latest().charter, true};
+}
+
+bool Replica::can_propose() const { return serving_ && seated_ && !proposal_ && !copy_.has_pending(); }
+
+void Replica::propose(Bytes edit) {
+  assert(can_propose());
+  proposed_id_ = random_();
+  proposal_ = {.at = {term(), held().sequence + 1, proposed_id_, held().has_data() ? held().line : token()},
+               .follows = held().id,
+               .body = std::move(edit)};
+}
+
+bool Replica::has_quorum(Instant now) const {
+  return seated_ && now < confirmed_until_ && now < sequenced_until_ && copy_.disk_works(now);
+}
+
+uint64_t Replica::unix_ms(Instant now) const {
+  std::vector<uint64_t> clocks;
+  for (const Peer& peer : peers_) {
+    if (peer.unix_ms) clocks.push_back(*peer.unix_ms + std::max(now - peer.heard_at, Duration{}) / 1ms);
+  }
+  std::ranges::sort(clocks);
+  return clocks.empty() ? 0 : clocks[(clocks.size() - 1) / 2];
+}
+
+Bytes Replica::salvage() const {
+  if (!held().has_data()) return {};
+  Copy copy = copy_.snapshot();
+  commit_pending(copy);
+  return contents_.join({&copy.parts, 1}, Doubt::none);
+}
+
+bool Replica::is_blank() const {
+  const auto has_data = [](const Peer& peer) { return peer.report && peer.report->promise.held.has_data(); };
+  return !held().has_data() && std::ranges::none_of(peers_, has_data);
+}
+
+std::string_view Replica::trouble(Instant now) const {
+  if (!copy_.disk_works(now)) return "cannot write to its disk";
+  if (are_enough(reports(now))) return seated_ ? "waits for etcd" : "waits to found a new cluster of etcd";
+  if (copy_.latest().sure) return "waits for a majority whose disks are sure, or for every controller to answer";
+  return "has no data or may have an old disk, and waits for a majority whose disks are sure, or for every controller "
+         "to answer";
+}
+
+Replica::Work Replica::poll(Instant now, uint64_t own_unix_ms) {
+  Peer& self = peers_.front();
+  self.unix_ms = own_unix_ms;
+  self.heard_at = now;
+  count_votes(now);
+  consider_founding(now);
+  if (lacks_origin()) propose_origin(now);
+  serving_ = has_quorum(now);
+
+  Work work{.write = copy_.poll_write(now), .call = next_call(now)};
+  if (is_member()) work.launch = std::exchange(launch_, std::nullopt);
+  ask_peers(work, now);
+  answer_peers(work, now);
+  return work;
+}
+
+// Records, as etcd orders them.
+
+std::optional<SequencerCall> Replica::next_call(Instant now) {
+  if (!is_member() || calling_ || now < call_from_ || (!proposal_ && !behind_ && now < refresh_at_))
+    return std::nullopt;
+  calling_ = term();
+  call_proposes_ = proposal_.has_value();
+  behind_ = false;
+  SequencerCall call{term(), held().sequence_in(term())};
+  if (!proposal_) return call;
+  call.record = encode_signed(*proposal_, options_.key);
+  // etcd keeps a megabyte or two. A controller that has missed more catches up by a recovery.
+  if (untrimmed_bytes_ > trim_bytes) {
+    call.forget_before = std::exchange(trimmed_at_, call.after);
+    untrimmed_bytes_ = 0;
+  }
+  return call;
+}
+
+void Replica::handle_reply(const SequencerReply& reply, Instant now) {
+  if (std::exchange(calling_, std::nullopt) != term()) return;
+  // An edit is not sent again, since its requests may have expired. An origin is.
+  if (call_proposes_ && held().term == term()) proposal_.reset();
+  if (!reply) {
+    refresh_at_ = call_from_ = now + retry_pause;
+    return;
+  }
+  sequenced_until_ = now + current_for;
+  refresh_at_ = now + refresh_interval;
+  for (const Bytes& bytes : *reply) take(bytes);
+}
+
+void Replica::take(ByteView bytes) {
+  std::optional<Record> record = decode_signed<Record>(bytes, options_.key);
+  // An origin that was made without this controller's copy must not replace it.
+  if (!seated_ || !record || record->at.sequence_in(term()) != held().sequence_in(term()) + 1 ||
+      (record->is_origin() ? std::ranges::count(record->joined, options_.address) == 0
+                           : record->follows != held().id)) {
+    seated_ = false;
+    return;
+  }
+  if (!record->is_origin()) copy_.commit(held().id == proposed_id_);  // Its writer knew that to be committed.
+  copy_.hold(std::move(*record));
+  proposal_.reset();
+  untrimmed_bytes_ += bytes.size();
+  for (Peer& peer : peers_) peer.gathered.reset();
+}
+
+// Commits and reads, by the word of a majority.
+
+void Replica::note_claim(Peer& peer, const Promise& promise, Instant at) {
+  if (!promise.sure || promise.charter.term != term()) return;
+  const uint64_t sequence = promise.held.sequence_in(term());
+  behind_ = behind_ || sequence > held().sequence_in(term());
+  // An earlier claim is kept until it is met, or a stream of changes could put off a read for ever.
+  if (!peer.claim || sequence <= peer.claim->sequence) peer.claim = {at, sequence};
+}
+
+void Replica::count_votes(Instant now) {
+  const size_t majority = majority_of(peers_.size());
+  peers_.front().report = report(now);
+  const auto holds = [&](const Peer& peer) {
+    return peer.report && peer.report->promise.sure && peer.report->promise.held == held();
+  };
+  if (held().term == term() && static_cast<size_t>(std::ranges::count_if(peers_, holds)) >= majority)
+    copy_.commit(held().id == proposed_id_);
+  if (copy_.committed().sequence_in(term()) == 0) return;
+
+  note_claim(peers_.front(), copy_.latest(), now);
+  std::vector<Instant> times;
+  for (Peer& peer : peers_) {
+    if (peer.claim && peer.claim->sequence <= copy_.committed().sequence) {
+      peer.vouched_at = peer.claim->at;
+      peer.claim.reset();
+    }
+    times.push_back(peer.vouched_at);
+  }
+  std::ranges::sort(times, std::greater{});
+  if (times[majority - 1] <= confirmed_at_) return;
+  confirmed_at_ = times[majority - 1];
+  // If a faulty etcd gave it a record that the others never get, they can confirm its reads, but it is stuck.
+  confirmed_until_ = std::min(now + current_for, peers_.front().vouched_at + commit_patience);
+}
+
+// Recovery.
+
+void Replica::consider_founding(Instant now) {
+  const Prospect prospect = has_quorum(now) ? Prospect::serving : seated_ ? Prospect::stalled : Prospect::hopeless;
+  Reports heard = reports(now);
+  heard.front().unix_ms = unix_ms(now);
+  std::optional<Charter> charter = founder_.choose(heard, term(), prospect, random_() | 1, now);
+  if (!charter) return;
+  launch_ = {*charter};
+  copy_.enter(std::move(*charter));
+  seated_ = true;
+  proposal_.reset();
+  gathering_since_.reset();
+  trimmed_at_ = untrimmed_bytes_ = 0;
+  confirmed_until_ = sequenced_until_ = {};
+  for (Peer& peer : peers_) {
+    peer.gathered.reset();
+    peer.claim.reset();
+    peer.vouched_at = {};
+  }
+}
+
+// A member that is left out has to found yet another cluster, so it is waited for while it shows progress.
+void Replica::propose_origin(Instant now) {
+  if (!gathering_since_) gathering_since_ = now;
+  const bool patient = now < *gathering_since_ + gathering_patience;
+  const auto is_awaited = [&](const Peer& peer) {
+    const bool entered = peer.report && peer.report->promise.charter.term == term();
+    return !peer.gathered &&
+           (entered || (patient && std::ranges::count(copy_.latest().charter.members, peer.address) > 0));
+  };
+  if (std::ranges::any_of(others(), is_awaited)) return;
+
+  Reports gathered = {report(now)};
+  for (const Peer& peer : others()) {
+    if (peer.gathered) gathered.push_back(*peer.gathered);
+  }
+  if (!are_enough(gathered)) return;
+  gathered.front().copy = copy_.snapshot();
+  proposal_ = make_origin(std::move(gathered), contents_, random_());
+}
+
+// Questions and answers.
+
+Report Replica::report(Instant now) const {
+  return {.address = options_.address,
+          .run = run_,
+          .promise = copy_.synced(),
+          .controllers = options_.controllers,
+          .bootstrap = options_.bootstrap,
+          .serving = has_quorum(now),
+          .unix_ms = peers_.front().unix_ms.value_or(0)};
+}
+
+Reports Replica::reports(Instant now) const {
+  Reports heard = {report(now)};
+  for (const Peer& peer : std::span(peers_).subspan(1)) {
+    if (peer.report && now < peer.heard_at + heard_for && peer.report->controllers == options_.controllers)
+      heard.push_back(*peer.report);
+  }
+  return heard;
+}
+
+void Replica::ask_peers(Work& work, Instant now) {
+  const Duration interval = serving_ && !copy_.has_pending() ? refresh_interval : ask_pause;
+  for (Peer& peer : others()) {
+    const Question question{copy_.synced().charter.term, held(), lacks_origin() && !peer.gathered};
+    const bool urgent = question != peer.question || peer.asked_at < confirm_from_;
+    const Duration pause = !urgent ? interval : peer.report ? Duration{} : ask_pause;
+    if (peer.asking || now < peer.asked_at + pause) continue;
+    peer.asking = true;
+    peer.asked_at = now;
+    peer.question = question;
+    work.questions.emplace_back(peer.address, question);
+  }
+}
+
+void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now) {
+  Peer& peer = *std::ranges::find(peers_, from, &Peer::address);
+  peer.asking = false;
+  peer.report.reset();
+  if (!report || report->address != from) return;
+
+  std::optional<Copy> copy = std::exchange(report->copy, std::nullopt);
+  if (lacks_origin() && report->promise.charter.term == term() && (copy || held().covers(report->promise.held))) {
+    peer.gathered = report;
+    peer.gathered->copy = std::move(copy);
+  }
+  note_claim(peer, report->promise, peer.asked_at);
+  peer.heard_at = now;
+  peer.unix_ms = report->unix_ms;
+  peer.report = std::move(report);
+}
+
+void Replica::handle_question(uint64_t ticket, const Question& question, Instant now) {
+  if (question.term > term()) confirm(now);  // The asker's own report will have the charter.
+  behind_ = behind_ || question.held.sequence_in(term()) > held().sequence_in(term());
+  asked_.push_back({ticket, question, asked_.size() < max_asked ? now + answer_patience : now});
+}
+
+// An answer waits briefly for this disk to catch up with the asker, so that a commit takes one question.
+void Replica::answer_peers(Work& work, Instant now) {
+  const Promise& synced = copy_.synced();
+  std::erase_if(asked_, [&](const Asked& asked) {
+    const auto& [their_term, their_held, wants_copy] = asked.question;
+    const bool lags = std::pair(synced.charter.term, synced.held.sequence_in(their_term)) <
+                      std::pair(their_term, their_held.sequence_in(their_term));
+    if (lags && now < asked.deadline) return false;
+    Report answer = report(now);
+    if (wants_copy && their_term == synced.charter.term && !their_held.covers(synced.held))
+      answer.copy = copy_.snapshot();
+    work.answers.emplace_back(asked.ticket, std::move(answer));
+    return true;
+  });
+}
+
+}  // namespace hover::replication

@@ -1,0 +1,123 @@
+// The store's surroundings in memory: etcd, a controller's disk, and a rig that joins several replicas without delay.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "control/store/replica.hpp"
+
+namespace hover::replication {
+
+// The twin of one cluster of etcd.
+struct MemorySequencer {
+  std::map<uint64_t, Bytes> records;
+
+  std::vector<Bytes> call(const SequencerCall& call) {
+    if (!call.record.empty() && records.upper_bound(call.after) == records.end()) {
+      records.erase(records.begin(), records.lower_bound(call.forget_before));
+      records[call.after + 1] = call.record;
+    }
+    std::vector<Bytes> later;
+    for (auto record = records.upper_bound(call.after); record != records.end(); ++record)
+      later.push_back(record->second);
+    return later;
+  }
+};
+
+// The twin of CopyFile. Clear `sure` for a reboot, or when putting back an old `file`.
+struct MemoryDisk {
+  Bytes file;
+  bool sure = false;
+
+  void write(const DiskWrite& write) {
+    if (write.replaces) file.clear();
+    file.insert(file.end(), write.bytes.begin(), write.bytes.end());
+    sure = write.promise.sure;
+  }
+
+  [[nodiscard]] SavedCopy load(const ControlKey& key) const {
+    SavedCopy saved = read_copy(file, key);
+    saved.sure = sure;
+    return saved;
+  }
+};
+
+// Does at once whatever work the replicas ask for. Set a host's `replica` to start it, and call stop() before that
+// dies.
+class MemoryReplicas {
+ public:
+  struct Host {
+    Replica* replica = nullptr;
+    MemoryDisk disk;
+    Charter etcd;  // Of the member that runs, if any.
+    bool cut_off = false;
+    bool disk_fails = false;
+    bool etcd_fails = false;
+    uint64_t clock_ms = 1'800'000'000'000;  // At Instant{}.
+    size_t bytes_written = 0;
+  };
+
+  std::map<Ipv4, Host> hosts;
+  std::map<Term, MemorySequencer> clusters;
+
+  void stop(Ipv4 address) {
+    hosts[address].replica = nullptr;
+    hosts[address].etcd = {};
+    std::erase_if(questions_, [&](const auto& one) { return one.second.from == address; });
+  }
+
+  void turn(Instant now) {
+    std::erase_if(questions_, [&](const auto& one) {
+      const auto [from, to] = one.second;
+      if (!joins(from, to)) hosts[from].replica->handle_report(to, std::nullopt, now);
+      return !joins(from, to);
+    });
+    for (auto& [address, host] : hosts) {
+      if (host.replica != nullptr) serve(address, host, now);
+    }
+  }
+
+ private:
+  struct Path {
+    Ipv4 from;
+    Ipv4 to;
+  };
+
+  [[nodiscard]] bool joins(Ipv4 from, Ipv4 to) const {
+    if (!hosts.contains(to) || hosts.at(to).replica == nullptr) return false;
+    return from == to || (!hosts.at(from).cut_off && !hosts.at(to).cut_off);
+  }
+
+  void serve(Ipv4 address, Host& host, Instant now) {
+    Replica::Work work = host.replica->poll(now, host.clock_ms + now.time_since_epoch() / 1ms);
+    if (work.write) {
+      if (!host.disk_fails) host.disk.write(*work.write);
+      host.bytes_written += work.write->bytes.size();
+      host.replica->handle_written(!host.disk_fails, now);
+    }
+    if (work.launch) host.etcd = work.launch->charter;
+    if (host.etcd_fails) host.replica->handle_exit(std::exchange(host.etcd, {}).term);
+    if (work.call) {
+      const auto votes = [&](Ipv4 member) {
+        return joins(address, member) && hosts[member].etcd.term == work.call->term;
+      };
+      const size_t voters = std::ranges::count_if(host.etcd.members, votes);
+      SequencerReply reply;
+      if (voters >= majority_of(host.etcd.members.size())) reply = clusters[work.call->term].call(*work.call);
+      host.replica->handle_reply(reply, now);
+    }
+    for (const auto& [to, question] : work.questions) {
+      questions_[++last_ticket_] = {address, to};
+      if (joins(address, to)) hosts[to].replica->handle_question(last_ticket_, question, now);
+    }
+    for (auto& [ticket, report] : work.answers) {
+      if (const auto asked = questions_.extract(ticket))
+        hosts[asked.mapped().from].replica->handle_report(address, std::move(report), now);
+    }
+  }
+
+  std::map<uint64_t, Path> questions_;
+  uint64_t last_ticket_ = 0;
+};
+
+}  // namespace hover::replication
