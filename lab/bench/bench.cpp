@@ -180,6 +180,7 @@ class Bench {
     const auto medians = race(row, "ns a packet", entrants);
     ns_per_packet_[row] = medians[0];
     ns_per_packet_.emplace("noop", medians[1]);
+    if (workload.work() == Work::syn_flood) report_["syn_flood_share_passed_up"] = ours.share_of(XDP_PASS);
     if (workload.work() != Work::ack_flood) return;
     report_["ack_flood_share_forwarded"] = ours.share_of(XDP_TX);
     report_["ack_flood_share_not_dropped"] = 1 - ours.share_of(XDP_DROP);

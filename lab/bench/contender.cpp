@@ -9,6 +9,14 @@
 #include "os/wait.hpp"
 
 namespace hover::lab {
+namespace {
+
+// XDP leaves a SYN whose 5-tuple looks claimed to the process, which offers it to the claimant. One fake in 60 looks
+// so, and a flood must not be able to send the process more of them than this.
+constexpr double most_syns_passed_up_per_second = 2'000;
+constexpr Duration longest_saving = 250ms;  // Of that allowance, while it is not used.
+
+}  // namespace
 
 Contender::Contender(Kind kind, int program_fd, Workload& workload)
     : kind_(kind), program_fd_(program_fd), workload_(workload) {
@@ -31,6 +39,8 @@ double Contender::time_packets(uint32_t packets) {
   Frames frames(workload_.work() == Work::syn_flood ? tcp::syn : tcp::ack, kind_ == Kind::stateless);
   const bool answer_is_known = kind_ == Kind::other ? !chosen_.empty() : kind_ != Kind::noop;
 
+  const Instant began = now();
+  uint32_t passed_up = 0;
   double total = 0;
   for (const Draw& draw : draws) {
     const Outcome outcome = run(frames.of(draw));
@@ -38,11 +48,19 @@ double Contender::time_packets(uint32_t packets) {
     ++timed_;
     ++by_action_.at(outcome.action);
     if (workload_.work() == Work::ack_flood) continue;
+    if (outcome.action == XDP_PASS && kind_ == Kind::windhover && workload_.work() == Work::syn_flood &&
+        workload_.looks_claimed(draw)) {
+      ++passed_up;
+      continue;
+    }
     if (outcome.action != XDP_TX || (answer_is_known && outcome.destination != draw.backend)) {
       throw Error("a packet for {} got XDP action {} and the address {}", draw.backend, outcome.action,
                   outcome.destination);
     }
   }
+  if (const Duration took = now() - began;
+      passed_up > most_syns_passed_up_per_second * ((took + longest_saving) / 1.0s))
+    throw Error("XDP passed {} fake SYNs to the process in {} ms", passed_up, took / 1ms);
   return total / packets;
 }
 

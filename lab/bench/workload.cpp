@@ -90,6 +90,7 @@ void Workload::mix_flows() {
 }
 
 void Workload::fill(const TableView& view) {
+  filled_ = view;
   Tables& tables = view.tables();
   configure_tables(tables, config_, key_, balancer);
   install_table(tables, table_);
@@ -153,6 +154,10 @@ Draw Workload::fake() {
     draw.backend = set_.set.backends[index_of(table_.slots[scale(hash_of(draw).high(), table_.slots.size())])].address;
   }
   return draw;
+}
+
+bool Workload::looks_claimed(const Draw& draw) const {
+  return may_be_claimed(filled_, Claim::exact(hash_of(draw).high()));
 }
 
 // From 100.64.0.0/10, as behind a carrier's NAT.

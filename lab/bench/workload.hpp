@@ -45,6 +45,9 @@ class Workload {
   [[nodiscard]] Pick pick(uint32_t part = 0, uint32_t parts = 1);
   [[nodiscard]] Draw fake();
 
+  // Whether the filter of the tables that were last filled says that some gate may hold this packet's 5-tuple.
+  [[nodiscard]] bool looks_claimed(const Draw& draw) const;
+
  private:
   [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   [[nodiscard]] double weight_of(size_t rank) const;  // In proportion to that flow's packets.
@@ -58,6 +61,7 @@ class Workload {
   FlowKey key_{1, 2};
   SignedSet set_;
   BuiltTable table_;
+  TableView filled_;
   std::vector<Draw> flows_;
   std::vector<uint32_t> keeping_alive_;  // The flows that send bare keepalives.
   std::mt19937_64 random_{1};
