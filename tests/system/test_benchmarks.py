@@ -40,7 +40,7 @@ def test_bench_gets_right_answers(tmp_path, group):
 
 @pytest.mark.parametrize("role", ANSWERS)
 def test_bench_scale_gets_right_answers(tmp_path, role):
-    fleet = ["--balancers=4", "--backends=20", "--connections=10000"]
+    fleet = ["--balancers=4", "--backends=100", "--connections=100000"]
     figures = report_of(tmp_path, "bench-scale", *fleet, f"--roles={role}")[role]
     assert all(figures[name] > 0 for name in ANSWERS[role]), figures
     assert all(count == 0 for name, count in figures.items() if name.endswith("_not_rescued")), figures
