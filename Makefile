@@ -8,18 +8,17 @@
 #   make sanitize   unit tests, the simulation and the fuzzers under ASan and UBSan
 #   make kernels    loads the BPF programs on Debian's own kernels, under emulation
 #   make format     rewrites the C++ as `make lint` wants it
+#
+# `make test ALSO='lint sanitize kernels'` puts those checks in the tests' own queue. PYTEST_ADDOPTS passes options.
 
 # One compiler a core, as far as there is 1.5 GiB for each.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { fit = int($$2 / 1500000) + 1; print fit < cores ? fit : cores }' /proc/meminfo)
-# A system test runs a whole fleet, so each gets four cores. The finds mostly wait, and need fewer.
-FLEETS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
-sources = $(shell find src lab tests tools journal -name '*.$(1)')
-CXX_FILES = $(call sources,[ch]pp)
+CHECKS := lint sanitize kernels
 
-.PHONY: all demo package test lint sanitize kernels format clean root recent-kernel configure configure-sanitize
+.PHONY: all demo package test $(CHECKS) format clean root recent-kernel configure prepare-test $(CHECKS:%=prepare-%)
 .NOTPARALLEL:
 
 all: configure
@@ -33,43 +32,31 @@ package: configure
 	cmake --build build -j $(JOBS) --target hover
 	cd build && cpack
 
-test: recent-kernel root configure
+test: prepare-test $(ALSO:%=prepare-%)
+	$(PYTHON) tests/runner $(ALSO:%=tests/checks/%.py) tests
+
+$(CHECKS): %: prepare-%
+	$(PYTHON) tests/runner tests/checks/$@.py
+
+prepare-test: recent-kernel root configure
 	@tools/install-packages test package
 	cmake --build build -j $(JOBS)
-	ctest --test-dir build -j $(JOBS) --verbose --no-tests=error
-	@for release in 0.3.0 0.4.0; do tools/build_release.sh $$release > build/release.log 2>&1 || ! cat build/release.log || exit; done
-	@# Open bugs' tests may fail in any case, so they are crowded. Those that judge waits have the machine to themselves.
-	failed=0; \
-	$(PYTHON) -m pytest -n $$((3 * $(FLEETS))) --dist loadgroup -m xfail -rN --durations=1 || failed=1; \
-	$(PYTHON) -m pytest -m 'alone and not xfail' || failed=1; \
-	$(PYTHON) -m pytest -n $$((3 * $(FLEETS) / 2)) --dist loadgroup -m 'not alone and not xfail' tests/finds || failed=1; \
-	$(PYTHON) -m pytest -n $(FLEETS) --dist loadgroup -m 'not alone and not xfail' --ignore tests/finds || failed=1; \
-	exit $$failed
+	@tools/build_release.sh 0.5.0 > build/release.log 2>&1 || ! cat build/release.log
 
-lint: configure-sanitize
-	$(PYTHON) tools/check_layers.py
-	$(PYTHON) tools/check_licences.py
-	@clang-format-19 --dry-run --Werror $(CXX_FILES)
-	$(PYTHON) -m flake8
-	$(PYTHON) -m mypy $(filter-out tests/%,$(call sources,py))
-	shellcheck .ci/run packaging/debian/* tools/install-packages $(call sources,sh)
-	$(PYTHON) tools/tidy.py build/sanitize --jobs $(JOBS)
+prepare-lint:
+	@tools/install-packages test lint
+	cmake -S . -B build/sanitize -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 -DHOVER_SANITIZE=ON
 
-sanitize: recent-kernel root configure-sanitize
+prepare-sanitize: recent-kernel root prepare-lint
 	cmake --build build/sanitize -j $(JOBS)
-	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --no-tests=error
 
-# Their verifiers refuse programs that later ones accept. Debian 12 has two kernels, and Debian 13 one.
-kernels: all
+prepare-kernels: all
+	@tools/install-packages test kernels
 	cmake --build build -j $(JOBS) --target unit-tests
-	@tools/install-packages kernels
-	set -e; for kernel in linux-image-amd64 $$(apt-cache pkgnames linux-image-6.12-amd64 | grep 'amd64$$'); do \
-	  tools/on_debian_kernel.sh "$(CURDIR)/tests/system/load_programs.sh $(CURDIR)/build/bin" $$kernel; \
-	done
 
 format:
 	@tools/install-packages lint
-	@clang-format-19 -i $(CXX_FILES)
+	@clang-format-19 -i $$(find src lab tests tools journal -name '*.[ch]pp')
 
 clean:
 	rm -rf build
@@ -85,7 +72,3 @@ recent-kernel:
 configure:
 	@tools/install-packages
 	cmake -S . -B build -G Ninja --log-level=WARNING
-
-configure-sanitize:
-	@tools/install-packages test lint
-	cmake -S . -B build/sanitize -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 -DHOVER_SANITIZE=ON

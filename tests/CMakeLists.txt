@@ -11,20 +11,26 @@ target_link_libraries(unit-tests PRIVATE hover_tests hover_cli hover_lab GTest::
 embed_file(unit-tests maglev_vectors reference/maglev_vectors.txt)
 set_source_files_properties(unit/release_formats_test.cpp PROPERTIES COMPILE_DEFINITIONS
                             HOVER_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/golden")
-if(HOVER_SANITIZE) # They take a dozen times as long, so they run in parts.
-  foreach(shard RANGE 7)
-    add_test(NAME unit-${shard} COMMAND unit-tests --gtest_brief=1)
-    set_tests_properties(unit-${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
-  endforeach()
-else()
-  add_test(NAME unit COMMAND unit-tests --gtest_brief=1)
-endif()
+foreach(shard RANGE 7)
+  add_test(NAME unit-${shard} COMMAND env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:unit-tests>
+                                      --gtest_brief=1)
+endforeach()
 
-# With no arguments, hover-sim runs its quick fixed set of seeds.
+# The simulation's fixed set of seeds, in parts that can run side by side.
 file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cpp)
 add_executable(hover-sim ${simulation_sources})
 target_link_libraries(hover-sim PRIVATE hover_tests hover_lab)
-add_test(NAME simulation COMMAND hover-sim)
+foreach(first RANGE 1 300 25)
+  add_test(NAME simulation-${first} COMMAND hover-sim --jobs 1 --seed ${first} --seeds 25)
+endforeach()
+foreach(first RANGE 1 100 25)
+  add_test(NAME simulation-partition-${first} COMMAND hover-sim --jobs 1 --seed ${first} --seeds 25 --partition)
+endforeach()
+foreach(seed 1 2)
+  add_test(NAME simulation-hour-${seed} COMMAND hover-sim --seed ${seed} --hours 1)
+endforeach()
+add_test(NAME simulation-replays COMMAND hover-sim --check-replay)
+add_test(NAME simulation-sabotages COMMAND hover-sim --check-sabotages)
 
 # fuzz/NAME.cpp is the libFuzzer program fuzz-NAME. As a test it makes a fixed number of runs from a fixed seed.
 if(HOVER_SANITIZE)

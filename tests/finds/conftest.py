@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from conftest import free_the_disk, lab, run_scenario  # noqa: F401
+from conftest import free_the_disk, lab, pytest_runtest_makereport, run_scenario  # noqa: F401
 
 
 def is_control(item):

@@ -104,24 +104,24 @@ bool checker_catches(const SabotageCase& broken) {
 }
 
 // A sabotage can take hundreds of seeds to show, so each is sought on a thread of its own.
-bool run_quick_set() {
+bool checker_catches_every_sabotage() {
   std::vector<std::future<bool>> searches;
   searches.reserve(sabotages.size());
   for (const SabotageCase& broken : sabotages)
     searches.push_back(std::async(std::launch::async, checker_catches, broken));
-  return run_campaign({.seeds = 300}) && run_campaign({.seeds = 2, .settings = {.length = 1h}}) &&
-         run_campaign({.seeds = 100, .settings = {.partition = true}}) && seeds_replay_exactly() &&
-         std::ranges::all_of(searches, &std::future<bool>::get);
+  return std::ranges::all_of(searches, &std::future<bool>::get);
 }
 
 int run_command_line(int argc, char** argv) {
   Campaign campaign;
   unsigned hours = 0;
+  bool check_replay = false;
+  bool check_sabotages = false;
   std::string sabotage;
   std::map<std::string, Sabotage> names;
   for (const SabotageCase& broken : sabotages) names[broken.name] = broken.sabotage;
 
-  CLI::App app("Runs the fleet's state machines in a simulated world. With no arguments it runs a quick fixed set.");
+  CLI::App app("Runs the fleet's state machines in a simulated world. With no arguments it runs 300 seeds.");
   const CLI::Range seed_range(uint64_t{1}, uint64_t{1} << 48);
   app.add_option("--seed", campaign.first_seed, "The first seed")->check(seed_range);
   app.add_option("--seeds", campaign.seeds, "How many to run (default 1)")->check(seed_range);
@@ -131,10 +131,15 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--sabotage", sabotage, "Break the product on purpose")->check(CLI::IsMember(names));
   app.add_flag("--partition", campaign.settings.partition, "Hold one set of random cuts, and time the phones' waits");
   app.add_flag("--trace", campaign.settings.trace, "Print every fault, change and packet");
+  app.add_flag("--check-replay", check_replay, "Only check that a seed always plays the same way");
+  app.add_flag("--check-sabotages", check_sabotages, "Only check that every sabotage is caught");
   CLI11_PARSE(app, argc, argv);
+  if (check_replay) return seeds_replay_exactly() ? 0 : 1;
+  if (check_sabotages) return checker_catches_every_sabotage() ? 0 : 1;
+  if (argc == 1) campaign.seeds = 300;
   campaign.settings.length = hours * 1h;
   if (!sabotage.empty()) campaign.settings.sabotage = names.at(sabotage);
-  return (argc == 1 ? run_quick_set() : run_campaign(campaign)) ? 0 : 1;
+  return run_campaign(campaign) ? 0 : 1;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known import pytest_runtest_makereport  # noqa: F401
 
 ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("HOVER_BIN", ROOT / "build/bin"))
@@ -32,15 +33,6 @@ def eventually(condition, patience_s=20):
         assert time.monotonic() < deadline, f"still false after {patience_s} s"
         time.sleep(0.05)
     return value
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    """`--dist loadgroup` deals tests out one at a time. Those that share a module's fleet stay together."""
-    for item in items:
-        if "wire" in item.fixturenames:
-            engine = item.callspec.params.get("wire", "") if hasattr(item, "callspec") else ""
-            item.add_marker(pytest.mark.xdist_group(f"{item.path.stem}-{engine}"))
 
 
 class Lab:

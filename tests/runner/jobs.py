@@ -1,0 +1,58 @@
+"""Groups the tests into jobs, and says what each needs, from what it took when costs.txt was last written."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+COSTS = Path(__file__).with_name("costs.txt")
+LANE_CORES = 8
+# A test's work comes in bursts, so it is given more cores than it uses on average.
+HEADROOM = 1.4
+LEAST_CORES = 0.8
+UNKNOWN_COST = (30, 40)
+
+
+@dataclass
+class Job:
+    """Tests that run in one process, one after another."""
+
+    name: str
+    items: list
+    seconds: float
+    cores: float
+
+
+def job_name(item):
+    """The tests that share a module's fleet are one job. Every other test is a job by itself."""
+    if "wire" not in item.fixturenames:
+        return item.nodeid
+    engine = item.callspec.params.get("wire", "") if hasattr(item, "callspec") else ""
+    return f"{item.nodeid.split('::')[0]}::wire[{engine}]"
+
+
+def read_costs():
+    """Each job's seconds, and its seconds of CPU."""
+    rows = (line.split(maxsplit=2) for line in COSTS.read_text().splitlines())
+    return {name: (float(seconds), float(cpu_seconds)) for seconds, cpu_seconds, name in rows}
+
+
+def write_costs(measured, root):
+    """Keeps the costs of the jobs that did not run, unless their file has gone."""
+    costs = sorted((read_costs() | measured).items())
+    COSTS.write_text("".join(f"{max(seconds, 0.1):.1f} {cpu_seconds:.1f} {name}\n"
+                             for name, (seconds, cpu_seconds) in costs if (root / name.split("::")[0]).exists()))
+
+
+def plan_jobs(items):
+    """Those that need whole lanes come first, so that no lane stands half empty waiting for one. Then the longest."""
+    groups = defaultdict(list)
+    for item in items:
+        groups[job_name(item)].append(item)
+    costs = read_costs()
+    jobs = []
+    for name, members in groups.items():
+        seconds, cpu_seconds = costs.get(name, UNKNOWN_COST)
+        shared = min(max(HEADROOM * cpu_seconds / seconds, LEAST_CORES), LANE_CORES)
+        own = [mark.kwargs.get("cores", LANE_CORES) for item in members for mark in item.iter_markers("alone")]
+        jobs.append(Job(name, members, seconds, max(own, default=shared)))
+    return sorted(jobs, key=lambda job: (job.cores // LANE_CORES, job.seconds), reverse=True)
