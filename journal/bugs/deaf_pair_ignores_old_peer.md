@@ -7,4 +7,4 @@
 - **Considered:** Staying only if every listed peer says that it is deaf. One of 48 is often down, and then all would leave again.
 - **Cost:** If that peer is blocked too, or has died, all leave.
 - **What is left:** A balancer that starts while it is deaf has never heard that peer, and stays.
-- **Test:** `tests/finds/balancer/test_deaf_pair_ignores_old_peer.py`.
+- **Retired:** From 0.6.0 on, programs of 0.3.0 and 0.4.0 cannot run in the fleet, so this cannot happen. Its test was `tests/finds/balancer/test_deaf_pair_ignores_old_peer.py` at 63c55b6.

@@ -8,4 +8,4 @@
 - **Why not refuse to join:** A learner could see that its head is not the old member's. But the old controller would go on acknowledging changes from one disk, and once upgraded it would wait for voters who can only replay the same log.
 - **Cost:** The members' revisions can differ by a few, so a compaction that the old member names fails on the others, until the next.
 - **What is left:** If the first to join is on the old release too, the bug is all that release's, and the store splits as before.
-- **Test:** `tests/finds/control/test_old_last_disk_splits_store.py`.
+- **Retired:** From 0.6.0 on, programs of 0.3.0 and 0.4.0 cannot run in the fleet, so this cannot happen. Its test was `tests/finds/control/test_old_last_disk_splits_store.py` at 63c55b6.

@@ -6,4 +6,4 @@
 - **Cause:** The first visit's settings stay in the set, and `note_file_settings` takes over only the ports and families that the file has gained.
 - **Fix:** None. The manual says to compare `hover settings` with the file before any balancer is upgraded. To take over whatever the file has changed would be unsafe: a controller cannot tell that it went back to 0.3.0, where the file is in force, and not to 0.4.0, where it is not.
 - **Why the balancers cannot settle it:** The two releases leave the same files. A balancer on 0.3.0 is known only by a report that it does not send, so a few lost datagrams would move the service's address on a guess.
-- **Test:** `tests/finds/operator/test_second_upgrade_moves_the_service.py`.
+- **Retired:** From 0.6.0 on, programs of 0.3.0 and 0.4.0 cannot run in the fleet, so this cannot happen. Its test was `tests/finds/operator/test_second_upgrade_moves_the_service.py` at 63c55b6.

@@ -6,4 +6,4 @@
 - **Cause:** The way back writes the removed ports into `fleet.toml`, so that their connections last. 0.3.0 then opens them, and at the next upgrade `note_file_settings` takes them for ports that the file has gained. A port stays among the removed ones until a forced change needs its place, so this opens ports that were shut long ago.
 - **Fix:** The upgrade leaves out a gained port that the set lists as removed.
 - **Cost:** Such a port that was really wanted under 0.3.0 must be added again.
-- **Test:** `tests/finds/operator/test_way_back_reopens_a_port.py`.
+- **Retired:** From 0.6.0 on, programs of 0.3.0 and 0.4.0 cannot run in the fleet, so this cannot happen. Its test was `tests/finds/operator/test_way_back_reopens_a_port.py` at 63c55b6.

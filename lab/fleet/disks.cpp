@@ -34,8 +34,4 @@ void change_disk(const Folder& folder, Node node, DiskState disk) {
   if (disk == DiskState::old) copy_folder(folder.old_disks() / name_of(node), folder.disk(node));
 }
 
-void forget_boot(const Folder& folder, Node backend) {
-  for (const char* file : {"connections", "loans"}) fs::remove(folder.disk({NodeKind::gate, backend.index}) / file);
-}
-
 }  // namespace hover::lab

@@ -11,7 +11,4 @@ void save_old_disk(const Folder& folder, Node node);
 // Leaves, empties or rolls back the state folder of a node that is down. A backend's is its gate's.
 void change_disk(const Folder& folder, Node node, DiskState disk);
 
-// Deletes what a gate of 0.3.0 keeps for one boot only. It cannot tell a lab's reboots, since namespaces share a boot.
-void forget_boot(const Folder& folder, Node backend);
-
 }  // namespace hover::lab

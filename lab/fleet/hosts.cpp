@@ -46,7 +46,6 @@ void Hosts::start(const Nodes& nodes, DiskState disk) {
     down.push_back(node);
     if (network_.has(host_of(node))) continue;
     booting.push_back({node, address(node)});
-    if (is_backend(node)) forget_boot(programs_.folder, node);
   }
   network_.add(booting);
   note(down, FactKind::started);

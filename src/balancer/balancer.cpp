@@ -213,7 +213,6 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   Verdict offer;
   const auto consider = [&](BackendId gate) {
     if (index_of(gate) < arrival.next_claimant || (placed.next_hop && gate == placed.label.backend)) return;
-    if (!poller_.bounces_offers(gate)) return;
     const Verdict next = offer_syn(view_.tables(), gate);
     if (next.next_hop && (!offer.next_hop || gate < offer.label.backend)) offer = next;
   };

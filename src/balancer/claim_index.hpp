@@ -33,9 +33,8 @@ class ClaimIndex {
     const Claim wanted = Claim::exact(hash_high);
     const ClaimBucket& bucket = buckets_[wanted.bucket()];
     bucket.prefetch();
-    bucket.for_each([&, plain = ClaimBucket::mark_of(wanted), foreign = ClaimBucket::mark_of(wanted.foreign())](
-                        ClaimBucket::Holder holder, ClaimBucket::Mark mark) {
-      if (mark == plain || mark == foreign || mark == 0) visit(backend_id(holder / generations), mark != 0);
+    bucket.for_each([&, exact = ClaimBucket::mark_of(wanted)](ClaimBucket::Holder holder, ClaimBucket::Mark mark) {
+      if (mark == exact || mark == 0) visit(backend_id(holder / generations), mark != 0);
     });
   }
 

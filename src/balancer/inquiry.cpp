@@ -10,7 +10,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   has_timestamp_ = packet.timestamp_at != 0;
   gathered_.reset();
   named_.clear();
-  for_each_cookie_owner(hash_, packet, true, [&](BackendId gate) { named_.push_back(gate); });
+  for_each_cookie_owner(hash_, packet, [&](BackendId gate) { named_.push_back(gate); });
 
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
@@ -80,9 +80,9 @@ void Inquiry::note(BackendId gate, const LookupAnswer& answer) {
 }
 
 // About one packet in a million passes for the ACK of some candidate's cookie, so that proves less than a claim or a
-// stamp does, and the silence of their gate proves nothing. A real ACK echoes its own gate's stamp, unless that gate is
-// 0.3.0's, which claims its handshakes. And a segment that fits both numbers of an entry is in mid-stream, even if that
-// gate has left or has forgotten it.
+// stamp does, and the silence of their gate proves nothing. A real ACK echoes its own gate's stamp, unless its kernel
+// answered the SYN, and then the gate claims it. And a segment that fits both numbers of an entry is in mid-stream,
+// even if that gate has left or has forgotten it.
 std::optional<BackendId> Inquiry::weak_owner() const {
   const auto may_yet_own = [](const Candidate& one) {
     return (one.has_evidence() || one.outlined) && !one.answered && !one.half_open && !one.remnant;

@@ -24,7 +24,7 @@ constexpr Duration longest_hold = 3s;
 constexpr Duration reopen_after = 150ms;
 
 // Questions a second beyond those that begin a lookup: to a gate that has been asked already, to the rest of a bucket's
-// claimants for an orphan's proof, and to those for any other packet, which may end a 0.3.0 gate's handshake.
+// claimants for an orphan's proof, and to those for any other packet, which may end a handshake with no cookie.
 constexpr double repeats_per_second = 2'000;
 constexpr double proofs_per_second = 20'000;
 constexpr double long_shots_per_second = 1'000;

@@ -12,7 +12,7 @@ constexpr Duration watcher_lifetime = 10min;
 constexpr Duration unlisted_lifetime = 10min;
 constexpr Duration roll_lifetime = 2500ms;
 
-// A peer that sends no hints for this long has gone back to an earlier release.
+// What a peer's hints say of its own fault is believed for this long.
 constexpr Duration longest_without_hints = 5s;
 
 // As many again as a balancer looks up with nothing to speak for them.
@@ -34,7 +34,6 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
   const Fitness* fitness = known.fitness.at(now);
   known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
-  known.may_serve_unheard = greeting.ready && fitness == nullptr && now >= known.hinted_at + longest_without_hints;
   if (now < known.counted_at + shortest_count) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(known.counted_at, now)).count();
   const uint64_t before = std::exchange(known.dropped, greeting.load.dropped);
@@ -78,10 +77,8 @@ void Peers::hear(Ipv4 peer, Deaf /*word*/, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.heard_until = known.deaf_until = now + greeting_lifetime;
-  known.may_serve_unheard = false;
 }
 
-// Earlier releases send no hints, and withdraw for any fault.
 Peers::Faults Peers::count_faults(Instant now) const {
   Faults faults;
   for (const auto& [address, peer] : peers_) {
@@ -125,9 +122,7 @@ bool Peers::is_deaf(Ipv4 peer, Instant now) const {
 
 bool Peers::are_heard_and_no_help(Instant now) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) { return now < entry.second.heard_until; }) &&
-         std::ranges::none_of(peers_, [&](const auto& entry) {
-           return entry.second.may_serve_unheard || gets_traffic(entry.second, now);
-         });
+         std::ranges::none_of(peers_, [&](const auto& entry) { return gets_traffic(entry.second, now); });
 }
 
 bool Peers::can_relay(Ipv4 peer, Instant now) const {
@@ -157,11 +152,6 @@ size_t Peers::count_better(const Losses& losses, Instant now) const {
     if (now < told.good_until) most = std::max(most, told.number);
   }
   return most;
-}
-
-uint16_t Peers::port_for_polls(Ipv4 peer, Instant now) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && now < found->second.hinted_at + longest_without_hints ? data_port : control_port;
 }
 
 bool Peers::reaches(Ipv4 peer, BackendId backend, Instant now) const {

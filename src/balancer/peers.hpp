@@ -54,9 +54,6 @@ class Peers {
   // How many in service do better, by their own word or a controller's.
   [[nodiscard]] size_t count_better(const Losses& losses, Instant now) const;
 
-  // Where `peer` takes a poll that it is to relay. Since 0.5.0 that is where it takes phones' packets.
-  [[nodiscard]] uint16_t port_for_polls(Ipv4 peer, Instant now) const;
-
   [[nodiscard]] bool reaches(Ipv4 peer, BackendId backend, Instant now) const;
 
   // One of the live peers that reach `backend`, or none. Successive values of `turn` go through them all.
@@ -75,7 +72,6 @@ class Peers {
     Instant relays_until;
     HeardFitness fitness;
     Instant hinted_at = Instant::min();
-    bool may_serve_unheard = false;  // It was ready on an earlier release, which does not answer `Deaf`.
     bool has_fault = false;
     uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
     Instant counted_at;

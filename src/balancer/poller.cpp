@@ -56,11 +56,9 @@ bool Poller::Watched::probe_is_next() const {
   return hears_data_port && misses % ways_in_a_round == ways_in_a_round - 1;
 }
 
-// A gate that answers on its control port with no checkup is 0.3.0's.
-void Poller::Watched::note_checkup_or_none(uint32_t poll, bool was_probe) {
+void Poller::Watched::note_checkup_or_none(uint32_t poll) {
   answers_since_checkup = checked == poll ? 0 : answers_since_checkup + 1;
   if (answers_since_checkup == answers_until_ailments_lapse) ailments.clear();
-  if (was_probe && checked != poll) hears_data_port = false;
 }
 
 // Retries and detours multiply the polls, which would keep a congested network or host congested. So a gate whose
@@ -219,7 +217,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   } else if (ways.direct) {
     channel_.send(gate.address, request);
   }
-  if (ways.relay) channel_.send(gate.address, request, ways.relay, peers_.port_for_polls(ways.relay, now));
+  if (ways.relay) channel_.send(gate.address, request, ways.relay, data_port);
   if (gate.misses != 0 && gate.misses % ways_in_a_round == 0) knock(gate);
 
   const bool has_missed_turns = gate.misses >= missed_turns_until_silent && now - gate.asked_at >= longest_silence;
@@ -272,8 +270,6 @@ void Poller::take(Ipv4 from, const Checkup& checkup) {
   gate.answers_since_checkup = 0;  // Its own answer may be lost.
   gate.ailments = checkup.ailments;
   tables_.set_sealing(*id, checkup.sealing);
-  gate.bounces_offers = !checkup.release.starts_with("0.4.");
-  if (!gate.bounces_offers) tables_.has_met_former_gate.set(1);
   if (std::exchange(gate.hears_data_port, true)) return;
   gate.first_data_poll = gate.serial + 1;
   claims_.ask_soon(*id);
@@ -286,7 +282,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   const std::optional<Sent> sent = gate.find_sent(answer.serial);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
   const bool is_news = after(answer.serial, gate.answered) && !after(answer.serial, gate.serial);
-  if (is_news) gate.note_checkup_or_none(answer.serial, sent && sent->is_probe);
+  if (is_news) gate.note_checkup_or_none(answer.serial);
   const bool by_phones_way = !(sent && sent->is_probe && gate.hears_data_port);
   if (by_phones_way) note_way(gate, message.via);
   const GateStatus& status = answer.status;

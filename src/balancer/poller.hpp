@@ -81,11 +81,6 @@ class Poller {
   [[nodiscard]] bool has_departed(BackendId id) const { return departed_.contains(id); }
   void tell(BackendId backend, const Orphan& orphan);
 
-  // Before 0.5.0 a gate took any SYN, even one that was only offered.
-  [[nodiscard]] bool bounces_offers(BackendId id) const {
-    return index_of(id) < gates_.size() && gates_[index_of(id)].bounces_offers;
-  }
-
   // Whether the id has become its present member's since `time`.
   [[nodiscard]] bool has_joined_since(BackendId id, Instant time) const {
     return index_of(id) < gates_.size() && gates_[index_of(id)].joined_at >= time;
@@ -127,7 +122,6 @@ class Poller {
     uint32_t answers_since_checkup = 0;
     bool said_hello = false;  // And the poll in flight follows that.
     bool hears_data_port = false;
-    bool bounces_offers = false;
     std::optional<uint32_t> first_data_poll;  // Its serial, until it or a later one is answered.
     bool probe_answered = false;              // Since those misses began.
     uint8_t knocks_in_hand = 0;               // Its programs are taken to run until so many more have been sent.
@@ -139,7 +133,7 @@ class Poller {
     [[nodiscard]] bool silent() const { return contact() == Condition::Contact::silent; }
     [[nodiscard]] bool probe_is_next() const;
     void note_round_trip(Duration took);
-    void note_checkup_or_none(uint32_t poll, bool was_probe);
+    void note_checkup_or_none(uint32_t poll);
   };
 
   struct Departed {

@@ -25,19 +25,19 @@ struct ChangeFlags {
 
 // A balancer that is cut off goes on forwarding by its last set, and a gate that is cut off with it accepts.
 void check_in_force(const json::object& outcome) {
-  const json::value* behind = outcome.if_contains("balancers_behind");  // Earlier controllers do not say.
-  if (behind == nullptr || behind->as_array().empty()) return;
+  const json::value& behind = outcome.at("balancers_behind");
+  if (behind.as_array().empty()) return;
   const auto names = [](const json::value& list) { return some_of(json::value_to<std::vector<std::string>>(list)); };
   const Error doubt(
       "the change stands, but {} may still take new connections: neither its gate nor the balancer {} has confirmed "
       "it. Run this again once one of them answers",
-      names(outcome.at("unconfirmed")), names(*behind));
+      names(outcome.at("unconfirmed")), names(behind));
   throw PartlyDone(doubt, outcome);
 }
 
 // Brings an outcome up to date, once the controllers may have given up the gates that are still `unconfirmed`.
 void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, json::object& outcome) {
-  if (!outcome.contains("balancers_behind") || outcome.at("balancers_behind").as_array().empty()) return;
+  if (outcome.at("balancers_behind").as_array().empty()) return;
   const auto strike = [&](const char* list, const auto& is_done) {
     json::array& names = outcome.at(list).as_array();
     names.erase(std::remove_if(names.begin(), names.end(), is_done), names.end());

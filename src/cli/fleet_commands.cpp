@@ -56,16 +56,15 @@ void check_replaces_no_later_backup(const std::string& file, const boost::json::
                      field(document, "counter").to_number<uint64_t>(error));
   };
   const boost::json::value latest = backup;
-  const bool is_stranger = field(former, "fleet").is_string() && field(latest, "fleet").is_string() &&
-                           field(former, "fleet") != field(latest, "fleet");
+  const bool is_stranger = field(former, "fleet").is_string() && field(former, "fleet") != field(latest, "fleet");
   if (is_stranger) return;
   if (version(former) > version(latest)) {
     throw Error(
         "{} is a backup of version {}.{}, and the controllers have only {}.{}; restore it, or save to another file",
         file, version(former).first, version(former).second, version(latest).first, version(latest).second);
   }
-  // A recovery opens a later epoch. Controllers before 0.5.0 name no fleet, and may drop a log that they restore.
-  if (field(latest, "fleet").is_string() && has_lost_changes(record_in(latest), record_in(former)))
+  // A recovery opens a later epoch.
+  if (has_lost_changes(record_in(latest), record_in(former)))
     throw Error("{} logs changes that the controllers have lost; restore it, or save to another file", file);
 }
 

@@ -268,10 +268,10 @@ std::string restore_view(const json::object& outcome) {
   if (const json::value* count = outcome.if_contains("count"); count != nullptr && *count != 0) {
     text += fmt::format("Backends that it changed: {}. `hover log` shows them.\n", cell(*count));
   }
-  const json::value* silent = outcome.if_contains("silent_balancers");  // Earlier controllers do not say.
-  if (silent == nullptr || silent->as_array().empty()) return text;
+  const json::value& silent = outcome.at("silent_balancers");
+  if (silent.as_array().empty()) return text;
   return text + fmt::format("NOT HEARD: balancer {}. A newer set there is merged when it answers.\n",
-                            some_of(json::value_to<std::vector<std::string>>(*silent)));
+                            some_of(json::value_to<std::vector<std::string>>(silent)));
 }
 
 }  // namespace hover

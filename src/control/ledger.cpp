@@ -51,7 +51,6 @@ size_t sound_records(std::span<const Bytes> records, const Head& head) {
 }
 
 bool is_whole(ByteView record) { return start_of(record).whole; }
-Head head_before(ByteView record) { return start_of(record).follows; }
 
 Record read_record(ByteView bytes) {
   uint32_t format = 0;

@@ -58,10 +58,9 @@ struct Record {
 [[nodiscard]] Record read_record(ByteView bytes);
 
 // How many of a chain's records, from the first, have the digest that the next one, or at last `head`, gives for them.
-// This and the next two read only the fields that every format begins with.
+// This and the next read only the fields that every format begins with.
 [[nodiscard]] size_t sound_records(std::span<const Bytes> records, const Head& head);
 [[nodiscard]] bool is_whole(ByteView record);
-[[nodiscard]] Head head_before(ByteView record);
 
 // The first record of a new store, from a whole one of the old store's.
 [[nodiscard]] Bytes recovered(ByteView whole, StoreLoss loss);

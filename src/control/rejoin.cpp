@@ -1,7 +1,6 @@
 #include "control/rejoin.hpp"
 
 #include <algorithm>
-#include <span>
 #include <tuple>
 
 namespace hover {
@@ -25,23 +24,6 @@ const Founding& latest_cluster(const Reports& reports) {
       ->charter.cluster;
 }
 
-// What releases before 0.5.0 expect of their peers after a reboot, since they take part in no founding: start only
-// while each quorum that this member could complete includes the longest log.
-bool keeps_longest_log(const Reports& reports) {
-  const Ipv4 self = reports.front().member.address;
-  std::vector<MemberReport> all(reports.size());
-  std::ranges::transform(reports, all.begin(), &DiskReport::member);
-  std::ranges::sort(all, [](const MemberReport& left, const MemberReport& right) {
-    return std::tie(right.log, right.address) < std::tie(left.log, left.address);
-  });
-  std::stable_partition(all.begin() + 1, all.end(), [](const MemberReport& member) { return !member.failing; });
-  const auto quorum = std::span(all).first(majority_of(all.size()));
-  const auto could_vote = [](const MemberReport& other) { return other.voting || other.disk == Disk::proven; };
-  if (all.front().address == self) return true;
-  return std::ranges::find(quorum, self, &MemberReport::address) != quorum.end() &&
-         std::ranges::none_of(std::span(all).subspan(quorum.size()), could_vote);
-}
-
 }  // namespace
 
 Start choose_start(const DiskReport& self, const Founding& cluster, Seat seat, Duration waited) {
@@ -54,12 +36,6 @@ Start choose_start(const DiskReport& self, const Founding& cluster, Seat seat, D
 Start choose_start(const Reports& reports, Duration waited) {
   const DiskReport& self = reports.front();
   const Start as_it_is = is_proven(self) ? Start::resume : Start::wait;
-  if (must_found_alone(reports))
-    return is_proven(self) && waited < quorum_patience ? Start::resume : Start::found_alone;
-  if (std::ranges::any_of(reports, is_of_older_release)) {
-    const bool expected = self.member.disk == Disk::unproven && all_heard(reports) && keeps_longest_log(reports);
-    return expected ? Start::resume : as_it_is;
-  }
   if (!may_found(reports)) return as_it_is;
 
   const std::optional<Charter> open = open_charter(reports);
@@ -82,14 +58,6 @@ bool may_found(const Reports& reports) {
   const auto asks = [](const DiskReport& one) { return one.member.bootstrap; };
   return all_heard(reports) || (vouches(self) && is_majority(reports, vouches)) ||
          (asks(self) && is_majority(reports, asks) && std::ranges::none_of(reports, has_data));
-}
-
-bool must_found_alone(const Reports& reports) {
-  const auto is_blank = [](const DiskReport& one) {
-    return one.member.disk == Disk::empty && !has_data(one) && !one.member.voting;
-  };
-  return all_heard(reports) && has_data(reports.front()) && std::ranges::any_of(reports, is_of_older_release) &&
-         std::ranges::all_of(std::span(reports).subspan(1), is_blank);
 }
 
 // Lines know nothing of each other. The one that is on most disks is the one that was last in use.

@@ -53,7 +53,7 @@ struct Charter {
   bool lossy = false;    // Too few disks were whole for that chain to be sure to have every change.
 };
 
-// All that a controller before 0.5.0 tells the others of its member, or is told.
+// What a controller tells the others of its member of etcd.
 struct MemberReport {
   Ipv4 address;
   Disk disk = Disk::empty;
@@ -70,10 +70,8 @@ struct DiskReport {
   bool intact = false;            // That chain shows no damage.
   bool in_quorum = false;         // Its member has just answered a linearizable read.
   Charter charter;                // Its member's. Only the cluster is known unless `member.founding`.
-  std::vector<Ipv4> controllers;  // Its fleet.toml's, sorted. Empty if it gave only a MemberReport.
+  std::vector<Ipv4> controllers;  // Its fleet.toml's, sorted.
 };
-
-[[nodiscard]] inline bool is_of_older_release(const DiskReport& report) { return report.controllers.empty(); }
 
 // The reports of the controllers that answer, beginning with this one's.
 using Reports = std::vector<DiskReport>;
@@ -87,11 +85,10 @@ enum class Seat : uint8_t {
 
 enum class Start : uint8_t {
   wait,
-  resume,       // On the disk as it is.
-  found,        // A new cluster, by draw_charter().
-  found_alone,  // The same with no other member. The others then rejoin it, as every release knows how to.
-  follow,       // As one of the first members of a cluster that another has founded.
-  rejoin,       // As a learner with a new identity and no data.
+  resume,  // On the disk as it is.
+  found,   // A new cluster, by draw_charter().
+  follow,  // As one of the first members of a cluster that another has founded.
+  rejoin,  // As a learner with a new identity and no data.
 };
 
 // How long members that should be able to make a quorum are left to try.
@@ -102,16 +99,12 @@ inline constexpr Duration quorum_patience = 6s;
 // Beside a quorum of the others, in `cluster`. This member has had `waited` to take up an unused seat.
 [[nodiscard]] Start choose_start(const DiskReport& self, const Founding& cluster, Seat seat, Duration waited);
 
-// With no quorum in sight. may_found() or must_found_alone() has been true for `waited`.
-// `found`, `found_alone` and `follow` hold only if this controller's etcd was stopped before any of the reports was
-// made.
+// With no quorum in sight. may_found() has been true for `waited`.
+// `found` and `follow` hold only if this controller's etcd was stopped before any of the reports was made.
 [[nodiscard]] Start choose_start(const Reports& reports, Duration waited);
 
 // Whether the reports cover all that can be saved.
 [[nodiscard]] bool may_found(const Reports& reports);
-
-// Whether every other controller has answered that it has no data, and one of them can take part in no founding.
-[[nodiscard]] bool must_found_alone(const Reports& reports);
 
 [[nodiscard]] const DiskReport& best_disk(const Reports& reports);
 [[nodiscard]] Charter draw_charter(const Reports& reports, uint64_t token);

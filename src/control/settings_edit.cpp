@@ -21,7 +21,6 @@ void edit_ports(ServiceSettings& settings, const SettingsEdit& edit, bool force)
     if (std::erase(settings.ports, port) > 0) removed.push_back(port);
   }
   for (const uint16_t port : edit.add_ports) {
-    if (edit.keeps_removed_ports && std::ranges::count(removed, port) > 0) continue;
     std::erase(removed, port);
     if (std::ranges::count(settings.ports, port) == 0) settings.ports.push_back(port);
   }

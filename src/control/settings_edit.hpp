@@ -15,7 +15,6 @@ struct SettingsEdit {
   std::optional<uint16_t> mtu;
   std::vector<uint16_t> add_ports;
   std::vector<uint16_t> remove_ports;
-  bool keeps_removed_ports = false;  // It adds none of those again.
 };
 
 // Throws Error if the result would serve nobody or, without `force`, would break connections.

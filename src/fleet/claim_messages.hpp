@@ -12,7 +12,7 @@ namespace hover {
 // How much of a gate's claims the asker has. After the first, the gate makes these and the asker sends the last back.
 struct ClaimCursor {
   static constexpr uint64_t complete = uint64_t{1} << 32;
-  // Flags in `copy_from`. A 0.3.0 gate ignores them in a first cursor, and makes none that has them.
+  // Flags in `copy_from`.
   static constexpr uint64_t packed = uint64_t{1} << 63;   // The asker reads ClaimPage::packed.
   static constexpr uint64_t outline = uint64_t{1} << 62;  // It wants an outline, and the snapshot after that.
 

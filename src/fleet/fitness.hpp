@@ -1,5 +1,5 @@
 // How balancers compare themselves, so that one leaves its phones only to others that get traffic and can deliver it.
-// Each tells its peers and the controllers. Earlier releases send none of this.
+// Each tells its peers and the controllers.
 #pragma once
 
 #include <algorithm>

@@ -190,7 +190,7 @@ struct LookupAnswer {
   Ownership ownership = Ownership::none;
   bool unsure = false;  // With no ownership: it may be a later segment of a handshake that is under way here.
 
-  // Only what a connection has left fits: its grave or TIME_WAIT. A 0.4.0 balancer ranks that with a handshake.
+  // Only what a connection has left fits: its grave or TIME_WAIT.
   static LookupAnswer remnant(uint64_t serial) { return {serial, Ownership::half_open, true}; }
   [[nodiscard]] bool is_remnant() const { return ownership == Ownership::half_open && unsure; }
 

@@ -2,7 +2,7 @@
 
 namespace hover {
 
-// Of this program, such as "0.4.0".
+// Of this program, such as "0.6.0".
 [[nodiscard]] const char* release();
 
 }  // namespace hover

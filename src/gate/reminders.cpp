@@ -134,10 +134,9 @@ Handshake Reminders::pending(const Due& due) {
   const uint64_t clock_ms = host_.clock_ms();
   const FlowHash hash = hash_flow(gate_.tables->key, due.flow);
   const bool repeats = due.next_wait != Duration{};
-  Handshake cached = repeats ? find_handshake(gate_, hash, due.syn, clock_ms)
-                             : gate_.syns(hash).find(Handshake::named(hash, due.syn.isn), clock_ms);
+  Handshake cached = find_handshake(gate_, hash, due.syn, clock_ms);
   if (!cached && was_pushed_out(due.known, hash, clock_ms)) cached = due.known;
-  if (!cached && !gate_.syns(hash).find(former::named(hash, due.syn.isn), clock_ms)) return {};
+  if (!cached) return {};
 
   const Address& service = gate_.tables->service.address_for(due.flow);
   const SocketView socket = host_.socket(service, due.flow);

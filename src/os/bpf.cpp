@@ -117,18 +117,6 @@ bool run_program(int program_fd, std::span<uint8_t> frame, unsigned device) {
   return result != -ENODEV && checked(result, "run a BPF program") == 0;
 }
 
-size_t run_iterator(int program_fd) {
-  const Fd link(checked(bpf_link_create(program_fd, 0, BPF_TRACE_ITER, nullptr), "attach a BPF iterator"));
-  const Fd output(checked(bpf_iter_create(link.get()), "start a BPF iterator"));
-  std::array<uint8_t, 4096> bytes{};
-  size_t total = 0;
-  // The kernel pauses after a million objects.
-  for (ssize_t size = 0; (size = ::read(output.get(), bytes.data(), bytes.size())) != 0;) {
-    if (size > 0 || (errno != EAGAIN && errno != EINTR)) total += checked(size, "run a BPF iterator");
-  }
-  return total;
-}
-
 RingReader::RingReader(int map_fd, Visitor visit)
     : visit_(std::move(visit)), ring_(ring_buffer__new(map_fd, visit_record, &visit_, nullptr), ring_buffer__free) {
   if (!ring_) fail("map a BPF ring");

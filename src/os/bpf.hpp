@@ -53,9 +53,6 @@ class BpfObject {
 // Returns false if there is no such device.
 bool run_program(int program_fd, std::span<uint8_t> frame, unsigned device = 0);
 
-// Runs an iterator's program over all of its objects. Returns how many bytes it wrote.
-size_t run_iterator(int program_fd);
-
 // The reading end of a BPF ring buffer.
 class RingReader {
  public:

@@ -86,8 +86,8 @@ std::vector<EtcdMemberInfo> members_in(const json::value& response) {
 
 std::string etcd_url(Ipv4 address, uint16_t port) { return fmt::format("https://{}:{}", address, port); }
 
-EtcdClient::EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout, uint16_t port)
-    : http_(to_string(address), port, tls), timeout_(timeout) {}
+EtcdClient::EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout)
+    : http_(to_string(address), etcd_client_port, tls), timeout_(timeout) {}
 
 json::object EtcdClient::post(const std::string& method, const json::object& body, std::optional<Duration> timeout) {
   const HttpResponse response = http_.send({.method = "POST", .path = "/v3/" + method, .body = json::serialize(body)},
@@ -137,23 +137,6 @@ void EtcdClient::found(const Founding& cluster, const Bytes& record) {
   post("kv/txn", transaction, write_timeout);
 }
 
-Head EtcdClient::hand_down(const Head& head, std::span<const Bytes> records) {
-  const uint64_t first = head_before(records.front()).sequence + 1;
-  const Head last{first + records.size() - 1, digest(records.back())};
-  json::array writes;
-  writes.push_back(put(head_key(), encode(last)));
-  for (size_t at = 0; at < records.size(); ++at) writes.push_back(put(record_key(first + at), records[at]));
-  if (is_whole(records.front())) {
-    writes.push_back(operation("request_delete_range", records_between(0, first)));
-    writes.push_back(operation("request_delete_range", records_between(last.sequence + 1, UINT64_MAX)));
-  }
-  json::object transaction;
-  transaction["compare"].emplace_array().push_back(head_is(head));
-  transaction["success"] = std::move(writes);
-  post("kv/txn", transaction, write_timeout);
-  return last;
-}
-
 std::optional<EtcdGlance> EtcdClient::glance() {
   try {
     const json::value answer =
@@ -167,8 +150,6 @@ std::optional<EtcdGlance> EtcdClient::glance() {
     return std::nullopt;
   }
 }
-
-Head EtcdClient::head() { return head_in(post("kv/range", {{"key", head_key()}, {"serializable", true}})); }
 
 std::vector<EtcdMemberInfo> EtcdClient::members() { return members_in(post("cluster/member/list", {})); }
 

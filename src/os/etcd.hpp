@@ -46,7 +46,7 @@ class EtcdClient {
   static constexpr Duration usual_timeout = 500ms;
 
   // `timeout` is for the reads that name none.
-  EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout = usual_timeout, uint16_t port = etcd_client_port);
+  EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout = usual_timeout);
 
   // May throw DamagedChain.
   [[nodiscard]] StoreReply call(const StoreCall& call, Duration timeout);
@@ -56,11 +56,7 @@ class EtcdClient {
   // A linearizable read, or nothing without a quorum. Only this tells a member cut off one way from a healthy one.
   [[nodiscard]] std::optional<EtcdGlance> glance();
 
-  // Gives `records`, which are a stretch of one chain, to each member whose head is `head`, and returns its new head.
-  Head hand_down(const Head& head, std::span<const Bytes> records);
-
-  // As far as this member knows. A learner answers only head() and status().
-  [[nodiscard]] Head head();
+  // As far as this member knows. A learner answers only status().
   [[nodiscard]] std::vector<EtcdMemberInfo> members();
   [[nodiscard]] EtcdStatus status();
 

@@ -132,14 +132,6 @@ void EtcdFolder::seal(uint64_t identity, uint64_t index) const {
 
 void EtcdFolder::break_seal() const { fs::remove(root_ / "seal"); }
 
-// A kill between a seal and its mark leaves them a step apart, which is a fraction of a second.
-bool EtcdFolder::left_by_older_release(const fs::path& state_dir) {
-  const std::optional<Seal> seal = decode<Seal>(read_small(state_dir / "etcd/seal"));
-  const std::optional<Mark> mark = decode<Mark>(read_small(state_dir / "etcd/mark"));
-  const auto time = [](const Seal& one) { return one.changed_s * 1s + one.changed_ns * 1ns; };
-  return seal && (!mark || time(*seal) - time(mark->seal) > 1s);
-}
-
 void EtcdFolder::clear(const Salvage& keep) const {
   if (keep.position.sequence > 0) replace_file(saved_, encode_checked(keep));
   break_seal();
@@ -169,16 +161,10 @@ void EtcdFolder::set_learner(bool learner) const {
 
 std::optional<Charter> EtcdFolder::charter() const { return decode_checked<Charter>(read_small(root_ / "charter")); }
 
-void EtcdFolder::set_charter(const Charter& charter, bool alone) const {
-  if (alone) replace_file(root_ / "alone", {});
-  replace_file(root_ / "charter", encode_checked(charter));
-}
-
-bool EtcdFolder::founds_alone() const { return fs::exists(root_ / "alone") && charter(); }
+void EtcdFolder::set_charter(const Charter& charter) const { replace_file(root_ / "charter", encode_checked(charter)); }
 
 void EtcdFolder::settle() const {
   fs::remove(root_ / "charter");
-  fs::remove(root_ / "alone");
   fs::remove(saved_);
 }
 

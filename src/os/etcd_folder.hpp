@@ -34,8 +34,6 @@ class EtcdFolder {
   // token, and its log has reached `index`.
   void seal(uint64_t identity, uint64_t index) const;
   void break_seal() const;
-  // Whether a release before 0.5.0, which leaves no mark, was the last to run here.
-  [[nodiscard]] static bool left_by_older_release(const std::filesystem::path& state_dir);
 
   // Saves `keep` and starts an empty folder. One that had a voter's data is kept as etcd.old, in place of the last.
   void clear(const Salvage& keep) const;
@@ -46,9 +44,7 @@ class EtcdFolder {
   void set_learner(bool learner) const;
 
   [[nodiscard]] std::optional<Charter> charter() const;
-  void set_charter(const Charter& charter, bool alone = false) const;
-  // Whether the charter is for a cluster that begins with this member only.
-  [[nodiscard]] bool founds_alone() const;
+  void set_charter(const Charter& charter) const;
 
   // The member has caught up with a cluster that works, so its charter and what clear() saved are of no more use.
   void settle() const;

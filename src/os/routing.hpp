@@ -17,7 +17,7 @@ namespace hover {
 enum class Capture : uint8_t {
   by_port,  // What has a source port. A firewall's reverse-path check has none. Linux lets no rule name port 65535.
   own,      // What the host itself sends.
-  all,      // As release 0.4.0's did.
+  all,      // Everything. A gate sets no such rule, and replaces one that it finds.
 };
 
 struct SourceRule {

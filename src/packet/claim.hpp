@@ -10,7 +10,6 @@ namespace hover {
 //   | bucket: 18 bits | fingerprint: 13 bits, never zero | unused: 1 bit |
 //
 // With a zero fingerprint it claims the whole bucket, which is how a gate is found for a handshake.
-// A 0.3.0 gate may set the last bit. It holds and releases the two forms separately, and they match the same hashes.
 struct Claim {
   static constexpr uint32_t bucket_bits = 18;
   static constexpr uint32_t buckets = 1U << bucket_bits;
@@ -33,10 +32,6 @@ struct Claim {
   [[nodiscard]] HOVER_INLINE uint32_t patch() const { return bits >> (32 - patch_bits); }
   [[nodiscard]] HOVER_INLINE Claim whole_bucket() const { return {bits & ~rest_mask}; }
   [[nodiscard]] HOVER_INLINE bool is_whole_bucket() const { return (bits & rest_mask) == 0; }
-
-  // As a 0.3.0 gate claims a connection whose timestamps are not stamps.
-  [[nodiscard]] HOVER_INLINE Claim foreign() const { return {bits | 1}; }
-  [[nodiscard]] HOVER_INLINE Claim plain() const { return {bits & ~1U}; }
 
   friend bool operator==(Claim, Claim) = default;
 };

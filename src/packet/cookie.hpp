@@ -49,23 +49,8 @@ struct Cookie {
     return undo(undo(isn >> rest_bits ^ index_of(backend), key >> 32 | 1, key >> 48), key | 1, key >> 16);
   }
 
-  // Release 0.4.0 masked the backend and the seal alike on every backend, so neighbours' cookies were near each other.
-  [[nodiscard]] HOVER_INLINE uint32_t write_former(FlowHash hash, uint32_t phone_isn) const {
-    const uint32_t proof = (index_of(backend) << 10 | seal % seals) ^ former_mask(hash, phone_isn, offer);
-    return proof << 8 | static_cast<uint8_t>(offer ^ hash.low() >> 24);
-  }
-  HOVER_INLINE static Cookie read_former(uint32_t isn, FlowHash hash, uint32_t phone_isn) {
-    const auto offer = static_cast<uint8_t>(isn ^ hash.low() >> 24);
-    const uint32_t proof = isn >> 8 ^ former_mask(hash, phone_isn, offer);
-    return {backend_id(proof >> 10), proof % seals, offer};
-  }
-
  private:
   static constexpr uint32_t rest_bits = 18;
-
-  HOVER_INLINE static uint32_t former_mask(FlowHash hash, uint32_t phone_isn, uint8_t offer) {
-    return remix(hash.bits ^ remix(uint64_t{phone_isn} << 8 | offer)) >> 40;
-  }
 
   // Each step is one to one. So a later segment names the backend that the first does only at multiples of the prime,
   // where the seal tells them apart, and no socket is made that would skip bytes.
@@ -101,16 +86,14 @@ HOVER_INLINE bool may_answer_cookie(const Packet& packet) {
 }
 
 // Calls `visit(backend)` for each backend whose cookie this segment would be answering, if it were the first after a
-// handshake. Chance names some too, so this says only whom to ask. With `former` it reads 0.4.0's cookies as well.
+// handshake. Chance names some too, so this says only whom to ask.
 template <typename Visit>
-HOVER_INLINE void for_each_cookie_owner(FlowHash hash, const Packet& packet, bool former, Visit visit) {
+HOVER_INLINE void for_each_cookie_owner(FlowHash hash, const Packet& packet, Visit visit) {
   if (!may_answer_cookie(packet)) return;
-  const uint32_t readings = may_be_keepalive(packet) ? 4 : 2;
+  const uint32_t readings = may_be_keepalive(packet) ? 2 : 1;
 #pragma GCC unroll 1
-  for (uint32_t reading = 0; reading < readings; reading += former ? 1 : 2) {
-    const uint32_t phone_isn = packet.seq - 1 + reading / 2;
-    visit(reading % 2 == 0 ? Cookie::read(packet.ack - 1, hash, phone_isn).backend
-                           : Cookie::read_former(packet.ack - 1, hash, phone_isn).backend);
+  for (uint32_t reading = 0; reading < readings; ++reading) {
+    visit(Cookie::read(packet.ack - 1, hash, packet.seq - 1 + reading).backend);
   }
 }
 

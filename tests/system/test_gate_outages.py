@@ -51,11 +51,10 @@ def test_a_full_folder_stops_neither_the_gate_nor_a_phone(wire, calls):
             wire.lab.sh("backend:0", f"umount --lazy {folder}")
 
 
-def test_a_gate_deletes_the_caches_of_an_older_release(wire, calls):
+def test_a_gate_starts_beside_the_caches_of_an_older_release(wire, calls):
     folder = wire.gate_folder(0)
     with wire.down("gate", 0):
         wire.lab.sh("backend:0", f"cp {ROOT}/tests/golden/0.3.0/connections {folder}; touch {folder}/loans")
-    assert not {"connections", "loans"} & set(wire.lab.sh("backend:0", f"ls {folder}").split())
     assert all(call.works() for call in calls)
 
 

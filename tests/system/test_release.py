@@ -12,7 +12,7 @@ from control_plane import ControlPlane, backend
 
 fleet = control_plane.founded
 GOLDEN = ROOT / "tests/golden"
-RELEASES = pytest.mark.parametrize("release", ["0.1.0", "0.3.0", "0.4.0"])
+RELEASES = pytest.mark.parametrize("release", ["0.1.0", "0.3.0", "0.4.0", "0.5.0"])
 OUR_KEYS = {"key": base64.b64encode(b"windhover/").decode(), "range_end": base64.b64encode(b"windhover0").decode()}
 CHANGES = [
     {"op": "add", "backends": [backend(number) for number in range(5)], "weight": 2},

@@ -6,7 +6,7 @@
 namespace hover::testing {
 namespace {
 
-// The parameter is whether the reader is this release's. One of 0.3.0's gets plain snapshots.
+// The parameter is whether the reader asks for packed snapshots and an outline.
 struct Claims : ::testing::TestWithParam<bool> {
   Claims() {
     configure_tables(view.tables(), config, {}, {});
@@ -118,20 +118,6 @@ TEST_P(Claims, ABucketThatOneGateFillsStaysExact) {
     if (change > 3'000 && change % 50 == 0) poll();
   }
   expect_a_true_copy();
-}
-
-TEST_P(Claims, AnOlderGatesTwoFormsOfAClaimComeAndGoApart) {
-  const Claim claim = Claim::exact(0x12345678);
-  const auto claimants = [&] {
-    int count = 0;
-    index.for_each_claimant(claim.bits, [&](BackendId /*gate*/, bool exact) { count += exact ? 1 : 0; });
-    return count;
-  };
-  index.apply(backend_id(7), {.kind = PageKind::snapshot_start, .held = {claim, claim.foreign(), {claim.bits + 2}}});
-  index.apply(backend_id(7), {.released = {claim}});
-  EXPECT_EQ(claimants(), 1);
-  index.apply(backend_id(7), {.released = {claim.foreign()}});
-  EXPECT_EQ(claimants(), 0);
 }
 
 TEST_P(Claims, FromTheEndOfAnOutlineOnEveryConnectionsGateIsKnown) {

@@ -156,13 +156,6 @@ TEST_F(HealthTest, ALookupGetsRoundABlockedControlPort) {
   EXPECT_EQ(gates[5].packets.size(), 1);
 }
 
-TEST_F(HealthTest, AGateThatGoesBackToTheOlderReleaseNeverLooksUnhealthy) {
-  gates[5].is_old = true;
-  run_for(5s);
-  EXPECT_THAT(news(), ElementsAre());
-  EXPECT_EQ(load().detoured_backends, 0);
-}
-
 TEST_F(HealthTest, ABalancerThatHearsNobodyWithdrawsAndReturnsWithThePath) {
   const auto whole = std::exchange(network, [](Ipv4 from, Ipv4 to) {
     return from == balancer_at(0) || to == balancer_at(0) ? std::nullopt : std::optional(Duration{});

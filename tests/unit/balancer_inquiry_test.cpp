@@ -105,22 +105,12 @@ TEST_F(InquiryTest, AFirstSegmentThatComesLateIsAskedAboutAtOnceAndDeliveredFirs
   EXPECT_EQ(gates[gate].packets, std::vector({build_segment(ack), build_segment(later)}));
 }
 
-TEST_F(InquiryTest, AnOlderGatesHandshakeIsFoundByItsBucketClaimAlone) {
+TEST_F(InquiryTest, AKernelsHandshakeIsFoundByItsBucketClaimAlone) {
   claim_bucket(first);
   gates[first].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = Ownership::half_open}; };
   run_for(500ms);
   send(packet);
   run_for(200ms);
-  EXPECT_EQ(gates[first].packets.size(), 1);
-}
-
-TEST_F(InquiryTest, AnOlderGateMayChangeItsClaimsLastBit) {
-  own(first, packet);
-  run_for(500ms);
-  gates[first].claims.hold({claim_of(packet).bits | 1});
-  gates[first].claims.release(claim_of(packet));
-  run_for(500ms);
-  EXPECT_EQ(send(packet).errand, Errand::reserved_lookup);
   EXPECT_EQ(gates[first].packets.size(), 1);
 }
 
@@ -158,7 +148,7 @@ TEST_F(InquiryTest, ACookieNeverBeatsAnotherGatesStampThoughThatGateSaysNo) {
   EXPECT_EQ(gates[first].orphans.size(), 1);
 }
 
-TEST_F(InquiryTest, AnOlderGatesClaimedHandshakeBeatsAChanceStamp) {
+TEST_F(InquiryTest, AKernelsClaimedHandshakeBeatsAChanceStamp) {
   gates[second].claims.hold(claim_of(packet));
   run_for(500ms);
   Segment ack = answer_cookie(second);

@@ -135,15 +135,6 @@ TEST_F(OutlineTest, ACookieThatFitsByChanceDoesNotTakeAConnectionWhoseClaimHasYe
   EXPECT_TRUE(gates[choice].packets.empty());
 }
 
-TEST_F(OutlineTest, AnOlderGateGivesAllItsClaimsFirst) {
-  gates[owner].is_old = true;
-  own(owner, packet);
-  restart();
-  EXPECT_EQ(send(packet).errand, Errand::reserved_lookup);
-  run_for(50ms);
-  EXPECT_EQ(gates[owner].packets.size(), 1);
-}
-
 TEST_F(OutlineTest, ADeadGateDoesNotKeepTheFilterOutOfUse) {
   gates[neighbour].up = false;
   restart();

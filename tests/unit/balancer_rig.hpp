@@ -29,7 +29,6 @@ class BalancerRig {
     bool up = true;
     bool bounces = false;
     bool answers_knocks = false;  // Even if it is not up.
-    bool is_old = false;          // It sends no checkups or outlines, and takes no messages on its data port.
     uint16_t blocked_port = 0;
     Duration data_port_delay{};
     std::vector<Ailment> ailments;
@@ -37,13 +36,6 @@ class BalancerRig {
     std::vector<Lookup> asked;
     std::vector<Orphan> orphans;
     std::vector<Bytes> packets;
-
-    [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) const {
-      ClaimPage page =
-          claims.page_after(is_old ? ClaimCursor{cursor.log, cursor.position, cursor.least_unsent()} : cursor);
-      page.follows = cursor;
-      return page;
-    }
   };
   struct Node {
     std::optional<Mapping> memory;
@@ -214,7 +206,7 @@ class BalancerRig {
         post(controller, control_.take_outgoing());
       } else if (const size_t id = datagram.to.value - gate_at(0).value; id < gates.size() && gates[id].up) {
         ScriptedGate& gate = gates[id];
-        if (datagram.port == gate.blocked_port || (gate.is_old && datagram.port == data_port)) continue;
+        if (datagram.port == gate.blocked_port) continue;
         if (const auto received = gate.channel.receive(from, datagram.bytes)) play(gate, *received, datagram.port);
         post(datagram.to, gate.channel.take_outgoing());
       }
@@ -233,11 +225,12 @@ class BalancerRig {
   static void play(ScriptedGate& gate, const Received& received, uint16_t port) {
     std::visit(Match{[&](const Poll& poll) {
                        ++gate.polls;
-                       if (!gate.is_old && (port == control_port || !gate.ailments.empty())) {
+                       if (port == control_port || !gate.ailments.empty()) {
                          gate.channel.reply(received, Checkup{poll.serial, "", gate.ailments});
                        }
                        const GateStatus status{.accepting = true, .listening = true, .applied = poll.concerns};
-                       gate.channel.reply(received, PollAnswer{poll.serial, {}, status, gate.page_after(poll.cursor)});
+                       gate.channel.reply(received,
+                                          PollAnswer{poll.serial, {}, status, gate.claims.page_after(poll.cursor)});
                      },
                      [&](const Lookup& lookup) {
                        gate.asked.push_back(lookup);

@@ -134,34 +134,6 @@ TEST(Rejoin, NothingIsFoundedBesideAQuorumOrAmongDifferentListsOfControllers) {
   EXPECT_EQ(choice(trio, 0), Start::wait);
 }
 
-TEST(Rejoin, BesideAnOlderReleaseAMemberThatCannotStartGivesUpSecondPlace) {
-  Trio trio = numbered({disk(Disk::unproven, 3), disk(Disk::unproven, 2), disk(Disk::unproven, 1)});
-  trio[1].member.failing = true;
-  Reports reports = seen_by(trio, 2);
-  reports.back() = {reports.back().member};
-  EXPECT_EQ(choose_start(reports, long_after), Start::resume);
-}
-
-TEST(Rejoin, BesideAnOlderReleaseADoubtfulDiskVotesOnlyInAQuorumThatHasTheLongestLog) {
-  for (const Trio& trio : all_trios()) {
-    const auto log = [&](size_t member) { return trio.at(member).member.log; };
-    for (unsigned present = 0; present < 8; ++present) {
-      const auto votes = [&](size_t member) {
-        Reports reports = seen_by(trio, member, present);
-        if (reports.size() > 1) reports.back() = {reports.back().member};
-        return (present >> member & 1) != 0 && choose_start(reports, long_after) == Start::resume;
-      };
-      for (size_t left = 0; left < 3; ++left) {
-        const size_t right = (left + 1) % 3;
-        const bool both_proven =
-            trio.at(left).member.disk == Disk::proven && trio.at(right).member.disk == Disk::proven;
-        if (!votes(left) || !votes(right) || both_proven) continue;
-        EXPECT_EQ(std::max(log(left), log(right)), std::max({log(0), log(1), log(2)}));
-      }
-    }
-  }
-}
-
 TEST(Rejoin, FoundingWithoutOneControllerTakesBootstrapOnBothOthers) {
   Trio trio = numbered({});
   trio[0].member.bootstrap = true;

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "bpf/frame.hpp"
-#include "daemon/gate/patience.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "lab/fleet/child.hpp"
 #include "os/socket.hpp"
@@ -64,45 +63,13 @@ TEST_F(GateKernel, APatientServersSocketOutlivesItsTimeouts) {
   for_each_family([&](Phone& phone) {
     phone.connect();
     ASSERT_TRUE(bench.socket(phone.flow).stamped);
-    EXPECT_EQ(bench.socket(phone.flow).clock.tick_us, 1000);
+    EXPECT_FALSE(bench.socket(phone.flow).clock.in_microseconds);
     set_option(bench.server_fd(phone.flow), IPPROTO_TCP, TCP_USER_TIMEOUT, 3'600'000);
     bench.write(phone.flow, "unheard");
     const std::vector<Packet> copies = hear_copies(phone, 2);
     EXPECT_EQ(Stamp::read(copies.back().timestamp, phone.hash()).count, 2);
     EXPECT_EQ(bench.socket(phone.flow).state, SocketState::open);
   });
-}
-
-TEST_F(GateKernel, APatientServersSocketFromTheLastReleaseIsGivenNoMoreThanTheKernelCanCount) {
-  const PatienceLimit limit;
-  for (const bool by_sysctl : {false, true}) {
-    set_sysctl("net/ipv4/tcp_retries2", by_sysctl ? 30 : 15);
-    for_each_family([&](Phone& phone) {
-      phone.flow.phone_port += by_sysctl ? 1 : 0;
-      phone.connect();
-      const int fd = bench.server_fd(phone.flow);
-      const auto patience = [&] {
-        int ms = 0;
-        socklen_t size = sizeof ms;
-        return checked(getsockopt(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, &size), "read a socket's patience"), ms;
-      };
-      const int asked = by_sysctl ? 0 : 3'600'000;
-      set_option(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, asked);
-      EXPECT_FALSE(limit.apply());
-      EXPECT_EQ(patience(), asked);
-
-      // The low bit asks for microseconds.
-      set_option(fd, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON);
-      set_option(fd, IPPROTO_TCP, TCP_TIMESTAMP, static_cast<int>((bench.clock_ms() - 1) * 1000 + 1));
-      set_option(fd, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
-      EXPECT_TRUE(limit.apply());
-      EXPECT_EQ(patience(), 2'147'000);
-      bench.write(phone.flow, "unheard");
-      hear_copies(phone, 2);
-      EXPECT_EQ(bench.socket(phone.flow).state, SocketState::open);
-      bench.abort(phone.flow);
-    });
-  }
 }
 
 TEST_F(GateKernel, APhoneThatWasSentTheSocketsClockIsSentLaterStamps) {

@@ -29,15 +29,6 @@ TEST(Cookie, IsLaidOutAsReleased) {
     const Cookie read = Cookie::read(cookie, {hash}, phone_isn);
     EXPECT_EQ(std::tuple(index_of(read.backend), read.seal, read.offer), std::tuple(backend, seal, offer));
   }
-  for (const auto [hash, backend, seal, offer, phone_isn, cookie] : std::vector<Row>{
-           {0x5108e469bf4b2b51, 0, 0, 0x00, 0, 0x6c7ccfbf},
-           {0x5108e469bf4b2b51, 5000, 777, 0xb9, 123456789, 0x91d02b06},
-           {0x63cfdfb1633fbeb9, 16383, 1023, 0xff, 4294967295, 0xb07e579c},
-       }) {
-    EXPECT_EQ((Cookie{backend_id(backend), seal, offer}.write_former({hash}, phone_isn)), cookie) << "0.4.0's";
-    const Cookie read = Cookie::read_former(cookie, {hash}, phone_isn);
-    EXPECT_EQ(std::tuple(index_of(read.backend), read.seal, read.offer), std::tuple(backend, seal, offer));
-  }
 }
 
 // A gate that takes cookies that its cache does not know.
@@ -70,8 +61,6 @@ struct Cookies : ::testing::Test {
 TEST_F(Cookies, TheSealIsMadeAsReleased) {
   const FlowHash hash{0x5108e469bf4b2b51};
   EXPECT_EQ(cookie_for(bench.view(), hash, {.isn = 123'456'789, .offer = 0xb9}, 1'000'000'000), 3'967'333'894);
-  const uint32_t seal = former::seal_for(bench.tables(), hash, 123'456'789, 0xb9, 1'000'000'000);
-  EXPECT_EQ((Cookie{Bench::id, seal, 0xb9}.write_former(hash, 123'456'789)), 3'737'582'598) << "0.4.0's";
 }
 
 // A socket of the one would take the other's segments for its own, from a phone that starts from the same number.
@@ -129,7 +118,7 @@ RC_GTEST_FIXTURE_PROP(Cookies, NoOtherBackendAcceptsOneAndABalancerKnowsWhomToAs
 
   for (const uint32_t seq : {isn + 1, isn}) {
     bool asked = false;
-    for_each_cookie_owner(hash, {.seq = seq, .ack = cookie + 1, .flags = tcp::ack}, false,
+    for_each_cookie_owner(hash, {.seq = seq, .ack = cookie + 1, .flags = tcp::ack},
                           [&](BackendId id) { asked = asked || id == owner; });
     RC_ASSERT(asked);
   }

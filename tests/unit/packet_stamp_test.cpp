@@ -115,11 +115,10 @@ RC_GTEST_PROP(StampMark, IsOnASocketThatOpensPromptlyAndItsClockIsAheadOfItsStam
   RC_ASSERT(after(clock, Stamp{tables->id, below(64)}.write(hash)));
 }
 
-TEST(StampMark, IsOnASocketThatTheLastReleaseStampedAndNotOnOneWithNoOffset) {
-  EXPECT_TRUE(StampMark::is_on({.tick_us = 1, .offset = -3U}));
-  EXPECT_TRUE(StampMark::is_on({.tick_us = 1, .offset = 0}));
-  EXPECT_FALSE(StampMark::is_on({.tick_us = 1, .offset = StampMark::offset}));
-  EXPECT_FALSE(StampMark::is_on({.tick_us = 1000, .offset = 0}));
+TEST(StampMark, IsNotOnAClockInMicrosecondsOrOneWithNoOffset) {
+  EXPECT_FALSE(StampMark::is_on({.in_microseconds = true, .offset = 0}));
+  EXPECT_FALSE(StampMark::is_on({.in_microseconds = true, .offset = StampMark::offset}));
+  EXPECT_FALSE(StampMark::is_on({.offset = 0}));
 }
 
 RC_GTEST_PROP(Echo, MovesTheCountPastWhateverAStuckPhoneHolds, (bool leaked, bool repeats)) {
@@ -191,22 +190,20 @@ TEST(Echo, TellsTheKernelWhichCopyArrived) {
   };
   const FlowHash hash{remix(1)};
   // Both the count and the clock wrap on the way in the second of each pair.
-  for (const auto& [tick_us, earlier_timeouts, began] :
-       {std::tuple(1000U, 0U, 5000U), {1000U, 255U, -200U}, {1U, 0U, 5'000'000U}, {1U, 255U, -200'000U}}) {
+  for (const auto& [earlier_timeouts, began] : {std::tuple(0U, 5000U), {255U, -200U}}) {
     for (const Row& row : rows) {
-      const uint32_t per_ms = 1000 / tick_us;
-      const auto at = [per_ms, from = began](uint32_t ms) { return from + per_ms * ms; };
+      const auto at = [from = began](uint32_t ms) { return from + ms; };
       const SocketView socket{.all_timeouts = earlier_timeouts + row.timeouts,
                               .recovery = {.timeouts = row.timeouts,
                                            .first_copy_at = row.first_copy_at == 0 ? 0 : at(row.first_copy_at),
                                            .first_timeout_at = at(row.first_timeout_at),
                                            .flight_began_at = at(0),
-                                           .round_trip = 100 * per_ms,
-                                           .least_round_trip = 95 * per_ms},
-                              .clock = {tick_us, -7U}};
+                                           .round_trip = 100,
+                                           .least_round_trip = 95},
+                              .clock = {.offset = -7U}};
       const uint32_t stamp = Stamp{backend_id(9), earlier_timeouts + row.echoed}.write(hash);
       const uint32_t echo = echo_for_kernel(socket, {.ack = row.acked, .timestamp_echo = stamp + row.rewritten_by},
-                                            hash, uint64_t{at(row.now)} * tick_us);
+                                            hash, uint64_t{at(row.now)} * 1000);
       const uint32_t sent_at = echo + 7;
       EXPECT_EQ(echo == 0 ? nothing : after(at(row.first_copy_at), sent_at) ? original : copy, row.reading) << row.name;
       EXPECT_TRUE(echo == 0 || between(at(0), sent_at, at(row.now - 95))) << row.name << ": an impossible round trip";

@@ -16,7 +16,7 @@ const std::filesystem::path golden_folder = HOVER_GOLDEN;
 struct Release : ::testing::TestWithParam<const char*> {
   static Bytes golden(const std::string& name) { return read_file(golden_folder / GetParam() / name, 1 << 20).value(); }
 };
-INSTANTIATE_TEST_SUITE_P(Each, Release, ::testing::Values("0.1.0", "0.3.0", "0.4.0"));
+INSTANTIATE_TEST_SUITE_P(Each, Release, ::testing::Values("0.1.0", "0.3.0", "0.4.0", "0.5.0"));
 
 // No two neighbouring fields of a sample are equal, so that a change of their order shows.
 constexpr Version version{2, 300, {1, 2, 3}};
@@ -57,7 +57,7 @@ std::vector<Message> sample_messages() {
                        .next = {21, 22, 23},
                        .kind = PageKind::snapshot_rest,
                        .more = true,
-                       .held = {claim, claim.foreign()},
+                       .held = {claim, {claim.bits | 1}},
                        .released = {claim.whole_bucket()}};
   const SharedSet set = sign_set(sample_set(), signing);
   return {

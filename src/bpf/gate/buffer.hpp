@@ -119,7 +119,7 @@ HOVER_INLINE bool read_source(__sk_buff* buffer, bpf_fib_lookup& route) {
 
 // Asks the host's routes, as for a packet that `own_device` took, which is the only way that a program can ask. `route`
 // comes with its source, and may have a `tot_len` to check. Returns one of BPF_FIB_LKUP_RET_*, or less than zero.
-HOVER_INLINE long ask_routes(__sk_buff* buffer, uint32_t own_device, const Address& to, FlowHash hash,
+HOVER_INLINE long find_route(__sk_buff* buffer, uint32_t own_device, const Address& to, FlowHash hash,
                              bpf_fib_lookup& route) {
   constexpr uint8_t inet = 2;
   constexpr uint8_t inet6 = 10;
@@ -130,18 +130,6 @@ HOVER_INLINE long ask_routes(__sk_buff* buffer, uint32_t own_device, const Addre
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst), to.is_ipv4() ? to.tail >> 32 : to.head);
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst + 2), to.is_ipv4() ? 0 : to.tail);
   return call<long>(BPF_FUNC_fib_lookup, buffer, &route, sizeof route, skip_neighbour);
-}
-
-// The same. Until release 0.4.0's rule is replaced, the service's address leads back to the gate; it then asks with
-// none.
-HOVER_INLINE long find_route(__sk_buff* buffer, uint32_t own_device, const Address& to, FlowHash hash,
-                             bpf_fib_lookup& route) {
-  const uint16_t size = route.tot_len;
-  const long found = ask_routes(buffer, own_device, to, hash, route);
-  if (found != BPF_FIB_LKUP_RET_SUCCESS || route.ifindex != own_device) return found;
-  __builtin_memset(&route, 0, sizeof route);
-  route.tot_len = size;
-  return ask_routes(buffer, own_device, to, hash, route);
 }
 
 HOVER_INLINE int send_by(__sk_buff* buffer, const bpf_fib_lookup& route) {

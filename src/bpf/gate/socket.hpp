@@ -113,17 +113,17 @@ HOVER_INLINE uint64_t read_bits(const void* whole, uint32_t offset, uint32_t lef
 }
 
 HOVER_INLINE SocketClock read_clock(const tcp_sock* tcp) {
-  return {HOVER_BITS(tcp, tcp_usec_ts) != 0 ? 1U : 1000U, HOVER_FIELD(tcp->tsoffset)};
+  return {HOVER_BITS(tcp, tcp_usec_ts) != 0, HOVER_FIELD(tcp->tsoffset)};
 }
 
-HOVER_INLINE void read_recovery(const tcp_sock* tcp, uint32_t tick_us, Recovery& recovery) {
+HOVER_INLINE void read_recovery(const tcp_sock* tcp, Recovery& recovery) {
   recovery.timeouts = HOVER_FIELD(tcp->inet_conn.icsk_retransmits);
   recovery.first_copy_at = HOVER_FIELD(tcp->retrans_stamp);
   if (recovery.first_copy_at == 0) return;
-  recovery.first_timeout_at = HOVER_FIELD(tcp->rto_stamp) * (1000 / tick_us);
-  recovery.flight_began_at = HOVER_FIELD(tcp->first_tx_mstamp) / tick_us;
-  recovery.round_trip = HOVER_FIELD(tcp->srtt_us) / 8 / tick_us;
-  recovery.least_round_trip = HOVER_FIELD(tcp->rtt_min.s[0].v) / tick_us;
+  recovery.first_timeout_at = HOVER_FIELD(tcp->rto_stamp);
+  recovery.flight_began_at = HOVER_FIELD(tcp->first_tx_mstamp) / 1000;
+  recovery.round_trip = HOVER_FIELD(tcp->srtt_us) / 8 / 1000;
+  recovery.least_round_trip = HOVER_FIELD(tcp->rtt_min.s[0].v) / 1000;
 }
 
 // With a TCP_USER_TIMEOUT the first retransmission may be the last, and so may any probe of a shut window.
@@ -154,7 +154,7 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.segments_in = HOVER_FIELD(tcp->segs_in);
   view.all_timeouts = HOVER_FIELD(tcp->total_rto);
   asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
-  detail::read_recovery(tcp, view.clock.tick_us, view.recovery);
+  detail::read_recovery(tcp, view.recovery);
   view.may_end = socket->state != BPF_TCP_ESTABLISHED || detail::may_time_out(tcp, view.recovery.timeouts);
   view.finished = socket->state == BPF_TCP_FIN_WAIT1;
 }

@@ -5,7 +5,6 @@
 
 #include "daemon/controller/api.hpp"
 #include "daemon/controller/controller_keys.hpp"
-#include "daemon/controller/file_settings.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
@@ -59,8 +58,6 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   std::vector<Token> tokens = read_tokens(keys.tokens());
   const Fd claim = claim_folder(options.state_dir);
   const TlsFiles tls = keep_tls(keys, options.state_dir, options.address);
-  const std::optional<Change> gained = note_file_settings(settings_in(options.fleet), options.state_dir,
-                                                          EtcdFolder::left_by_older_release(options.state_dir));
   // Only the socket's buffers need the capability. No thread has started yet, so neither the API nor etcd gets it.
   UdpSocket socket(options.address, control_port);
   drop_capability(CAP_NET_ADMIN);
@@ -69,7 +66,6 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
       {options.address, options.fleet.controllers, options.state_dir, tls, peer_token(node_keys), bootstrap});
   ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()}, std::move(socket),
                       member, options.state_dir);
-  if (gained) loop.insist(*gained, [&] { forget_file_gains(options.state_dir); });
   Api api({options.address, options.fleet, tls, std::move(tokens), peer_token(node_keys), fleet_name(node_keys)}, loop,
           member);
   spdlog::info("serving the API on https://{}:{}", options.address, api_port);

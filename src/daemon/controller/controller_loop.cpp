@@ -72,16 +72,6 @@ void ControllerLoop::ask(Question question, Reader reader) {
   });
 }
 
-void ControllerLoop::insist(const Change& change, const std::function<void()>& when_ruled) {
-  ask([change](Controller& controller, Ticket ticket, Instant time) { controller.submit(ticket, change, time); },
-      [this, change, when_ruled](const Controller&, Controller::Answer answer, Instant) {
-        const Effect& effect = std::get<Outcome>(answer.result).effect;
-        if (effect.ruling == Ruling::unavailable) return insist(change, when_ruled);
-        when_ruled();
-        if (effect.ruling != Ruling::done) spdlog::error("a change by {} was refused: {}", change.who, effect.reason);
-      });
-}
-
 Signals::Request ControllerLoop::run(const Signals& signals) {
   for (;;) {
     const unsigned ready = wait_readable({signals.fd(), doorbell_.fd(), socket_.fd()}, Controller::tick_interval);

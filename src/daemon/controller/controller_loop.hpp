@@ -30,9 +30,6 @@ class ControllerLoop {
   // `question` makes a request under the ticket that it is given, and `reader` gets the answer.
   void ask(Question question, Reader reader);
 
-  // Submits a change of the controller's own, again and again until a quorum has ruled on it.
-  void insist(const Change& change, const std::function<void()>& when_ruled);
-
   // The service in force. Any thread may ask.
   [[nodiscard]] Service service() const;
 

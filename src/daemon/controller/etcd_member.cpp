@@ -24,9 +24,6 @@ constexpr Duration chain_patience = 15s;
 constexpr Duration audit_interval = 5s;
 constexpr unsigned audits_per_reading = 12;  // Of the whole chain.
 constexpr int max_failures = 3;
-// Releases before 0.5.0 write to any member that answers, so one that is founded beside them takes its first record
-// here.
-constexpr uint16_t unlisted_client_port = 2378;
 
 std::filesystem::path runtime_dir() {
   const char* given = secure_getenv("RUNTIME_DIRECTORY");
@@ -51,14 +48,13 @@ std::string skip_address_check() {
   return fmt::format("--{}peer-skip-client-san-verification", old ? "experimental-" : "");
 }
 
-std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const std::filesystem::path& data,
-                                    uint16_t client_port) {
+std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const std::filesystem::path& data) {
   const std::string client_url = etcd_url(options.address, etcd_client_port);
   const std::string peer_url = etcd_url(options.address, etcd_peer_port);
   std::vector<std::string> flags = {
-      "--name=" + peer_url, "--data-dir=" + data.string(),
-      "--listen-client-urls=" + etcd_url(options.address, client_port), "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+      "--name=" + peer_url, "--data-dir=" + data.string(), "--listen-client-urls=" + client_url,
+      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
+      "--initial-advertise-peer-urls=" + peer_url,
       // A new leader in about 0.6 s, and no election when a member returns from a cut.
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
       // Room for a whole record; and few Raft entries kept in memory.
@@ -105,18 +101,10 @@ StoreReply EtcdMember::call(const StoreCall& call) {
   return {StoreReply::Status::unknown};
 }
 
-// A release before 0.5.0 names no part, and answers with its MemberReport whichever is named.
 Bytes EtcdMember::answer(const HttpRequest& request) const {
   const EtcdFolder::Survey survey = folder_.survey();
   const auto part = request.query.find("part");
-  if (part == request.query.end()) {
-    MemberReport brief = report(survey).member;
-    // Such a release founds a cluster without data if all disks look empty, as this one does while it is replaced.
-    if (brief.disk == Disk::empty && survey.best.position.sequence > 0 && !folder_.learner())
-      brief.disk = Disk::unproven;
-    return encode(brief);
-  }
-  return part->second == "chain" ? encode(survey.best) : encode(report(survey));
+  return part != request.query.end() && part->second == "chain" ? encode(survey.best) : encode(report(survey));
 }
 
 DiskReport EtcdMember::report(const EtcdFolder::Survey& survey) const {
@@ -124,7 +112,7 @@ DiskReport EtcdMember::report(const EtcdFolder::Survey& survey) const {
                      .disk = survey.disk,
                      .log = survey.disk == Disk::empty ? LogEnd{} : survey.log,
                      .voting = voting_,
-                     .founding = survey.charter && !folder_.founds_alone(),
+                     .founding = survey.charter.has_value(),
                      .failing = failures_ >= max_failures,
                      .bootstrap = options_.bootstrap},
           .position = survey.best.position,
@@ -199,12 +187,7 @@ bool EtcdMember::begin_serving(const EtcdGlance& glance) {
     const StoreLoss loss = charter->lossy ? StoreLoss::likely : StoreLoss::possible;
     local_.found(charter->cluster, charter->origin.sequence > 0 ? recovered(origin.record.bytes, loss) : Bytes{});
   }
-  if (folder_.founds_alone()) {
-    folder_.settle();
-    stop_etcd();  // It starts again where the others can reach it.
-    return false;
-  }
-  // Only a cluster that was recovered by or beside an older release, or one that is being enlarged, can have so few.
+  // Only a cluster that is being enlarged can have so few.
   if (voters_among(local_.members()) < majority_of(everyone_.size())) {
     say("waits for more members to vote, so that nothing is acknowledged from too few disks");
     return false;
@@ -254,10 +237,7 @@ void EtcdMember::finish_joining() {
   stuck_since_.reset();
   if (!quorum->mine || quorum->mine->id != local_.status().member) return stop_etcd();
   if (!quorum->mine->started) return;
-  if (quorum->mine->learner) {
-    if (voters_among(quorum->members) == 1 && !learner_check_.is_in_step(local_, *quorum->etcd)) return;
-    quorum->etcd->promote(quorum->mine->id);  // Refused until it has caught up.
-  }
+  if (quorum->mine->learner) quorum->etcd->promote(quorum->mine->id);  // Refused until it has caught up.
   folder_.set_learner(false);
   folder_.seal(quorum->mine->id, 0);
   voting_ = true;
@@ -268,7 +248,7 @@ std::optional<EtcdMember::Quorum> EtcdMember::find_quorum(const Reports& reports
   for (Peer& peer : peers_) {
     // A member that has no quorum would only let the read time out.
     const auto worth_asking = [&](const DiskReport& one) {
-      return one.member.address == peer.address && (is_of_older_release(one) ? one.member.voting : one.in_quorum);
+      return one.member.address == peer.address && one.in_quorum;
     };
     if (std::ranges::none_of(reports, worth_asking)) continue;
     const std::optional<EtcdGlance> glance = peer.etcd.glance();
@@ -296,9 +276,7 @@ Bytes EtcdMember::ask(Peer& peer, const std::string& part) {
 Reports EtcdMember::gather_reports(const EtcdFolder::Survey& survey) {
   Reports reports = {report(survey)};
   for (Peer& peer : peers_) {
-    const Bytes bytes = ask(peer, "disk");
-    if (auto whole = decode<DiskReport>(bytes)) reports.push_back(std::move(*whole));
-    if (const auto brief = decode<MemberReport>(bytes)) reports.push_back({*brief});
+    if (auto theirs = decode<DiskReport>(ask(peer, "disk"))) reports.push_back(std::move(*theirs));
   }
   return reports;
 }
@@ -314,7 +292,7 @@ Duration EtcdMember::waited() {
 Start EtcdMember::choose(const EtcdFolder::Survey& survey, const Reports& reports,
                          const std::optional<Quorum>& quorum) {
   if (!quorum) {
-    if (!may_found(reports) && !must_found_alone(reports)) stuck_since_.reset();
+    if (!may_found(reports)) stuck_since_.reset();
     return choose_start(reports, waited());
   }
   Seat seat = Seat::none;
@@ -339,9 +317,6 @@ void EtcdMember::consider_starting() {
 
   switch (start) {
     case Start::wait:
-      if (reports.size() == everyone_.size() && std::ranges::any_of(reports, is_of_older_release)) {
-        say("can found no new cluster beside a release before 0.5.0; if no quorum comes, finish the upgrade");
-      }
       return say(fmt::format("{}, and waits for a quorum of the others or for every controller to answer",
                              survey.disk == Disk::empty ? "has no data" : "may have an old or damaged disk"));
     case Start::resume:
@@ -349,8 +324,6 @@ void EtcdMember::consider_starting() {
     case Start::rejoin:
       if (quorum) rejoin(*quorum, reports, survey.best);
       return;
-    case Start::found_alone:
-      return found(draw_charter(reports, random_seed()), survey.best, true);
     case Start::found:
     case Start::follow:
       if (quorum) return found({quorum->cluster}, survey.best);
@@ -377,11 +350,11 @@ Salvage EtcdMember::fetch_origin(const Charter& charter, const Reports& reports)
   return std::move(*origin);
 }
 
-void EtcdMember::found(const Charter& charter, const Salvage& keep, bool alone) {
+void EtcdMember::found(const Charter& charter, const Salvage& keep) {
   say(fmt::format("starts as one of the first members of the cluster {}{}", cluster_token(charter.cluster),
                   charter.lossy ? ", whose data may lack changes, since too many disks were lost" : ""));
   folder_.clear(keep);
-  folder_.set_charter(charter, alone);
+  folder_.set_charter(charter);
   folder_.seal(charter.cluster.token, 0);
   stuck_since_.reset();
   failures_ = 0;
@@ -392,7 +365,7 @@ void EtcdMember::found(const Charter& charter, const Salvage& keep, bool alone) 
 // Any step may fail or have an unknown outcome. The next try begins again from the cluster's list.
 void EtcdMember::rejoin(const Quorum& quorum, const Reports& reports, const Salvage& keep) {
   const auto disowns = [&](const DiskReport& one) {
-    return !is_of_older_release(one) && std::ranges::count(one.controllers, options_.address) == 0;
+    return std::ranges::count(one.controllers, options_.address) == 0;
   };
   if (!quorum.mine && std::ranges::any_of(reports, disowns)) {
     return say("waits until the other controllers list its address in their fleet.toml");
@@ -424,21 +397,18 @@ void EtcdMember::rejoin(const Quorum& quorum, const Reports& reports, const Salv
 
 // etcd heeds the list, the state and the token only while it has no log.
 void EtcdMember::launch(const std::vector<std::string>& peer_urls) {
-  const bool alone = folder_.founds_alone();
-  const uint16_t client_port = alone ? unlisted_client_port : etcd_client_port;
-  local_ = {options_.address, options_.tls, local_patience, client_port};
-  std::vector<std::string> arguments = etcd_flags(options_, folder_.data(), client_port);
+  local_ = {options_.address, options_.tls, local_patience};
+  std::vector<std::string> arguments = etcd_flags(options_, folder_.data());
   std::vector<std::string> cluster;
   cluster.reserve(peer_urls.size());
   for (const std::string& url : peer_urls) {
-    if (!alone || url == peer_url_) cluster.push_back(fmt::format("{0}={0}", url));  // The URL is the name too.
+    cluster.push_back(fmt::format("{0}={0}", url));  // The URL is the name too.
   }
   const std::optional<Charter> charter = folder_.charter();
   arguments.insert(arguments.begin(), {program_, fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
                                        fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")});
   if (charter) arguments.push_back("--initial-cluster-token=" + cluster_token(charter->cluster));
   voting_ = !folder_.learner();
-  learner_check_ = {};
   etcd_.emplace(std::move(arguments), std::vector<std::string>{"GOMAXPROCS=2"});  // More threads only spin.
   well_at_ = now();
   audit_at_ = now() + audit_interval;

@@ -5,7 +5,6 @@
 #include <set>
 #include <thread>
 
-#include "daemon/controller/learner_check.hpp"
 #include "os/etcd.hpp"
 #include "os/etcd_folder.hpp"
 #include "os/process.hpp"
@@ -80,7 +79,7 @@ class EtcdMember {
   void consider_starting();
   void resume(const EtcdFolder::Survey& survey);
   [[nodiscard]] Salvage fetch_origin(const Charter& charter, const Reports& reports);
-  void found(const Charter& charter, const Salvage& keep, bool alone = false);
+  void found(const Charter& charter, const Salvage& keep);
   void rejoin(const Quorum& quorum, const Reports& reports, const Salvage& keep);
   void launch(const std::vector<std::string>& peer_urls);
   void stop_etcd();
@@ -98,7 +97,6 @@ class EtcdMember {
   Instant well_at_;                     // When it was started, or last had a quorum.
   std::optional<Instant> stuck_since_;  // Since then it has had no quorum, and could have done something about it.
   int foundings_ = 0;                   // Since it last had a quorum.
-  LearnerCheck learner_check_;
   Instant audit_at_;
   unsigned audits_ = 0;
   uint64_t leader_id_ = 0;

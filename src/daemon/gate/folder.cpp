@@ -135,15 +135,12 @@ GateFolder::GateFolder(const std::filesystem::path& path, const std::vector<std:
     : clerk_(std::make_shared<Clerk>(path)) {
   std::promise<std::map<std::string, Bytes>> reading;
   auto stored = reading.get_future();
-  std::thread([clerk = clerk_, path, names, reading = std::move(reading)]() mutable {
+  std::thread([clerk = clerk_, names, reading = std::move(reading)]() mutable {
     try {
       reading.set_value(clerk->read(names));
     } catch (const Error&) {
       return reading.set_exception(std::current_exception());
     }
-    // Those of 0.3.0, which would mislead it if it were started again.
-    std::error_code ignored;
-    for (const char* name : {"connections", "loans"}) std::filesystem::remove(path / name, ignored);
     clerk->keep_writing();
   }).detach();
   if (stored.wait_for(patience_at_start) == std::future_status::ready) {

@@ -11,7 +11,6 @@
 #include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/mender.hpp"
 #include "daemon/gate/merger.hpp"
-#include "daemon/gate/patience.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/gate/ready_check.hpp"
 #include "daemon/node_loop.hpp"
@@ -67,9 +66,8 @@ class GateDaemon {
     const auto [wired, fault] = wiring_.mend(wiring_.plan(gate_.carried()));
     if (!wired.any() && !succeeds_a_gate_) throw Error("{}", fault);
     wiring_alarm_.set(fault);
-    set_wired(wired);
+    gate_.set_wired(wired);
     mender_.emplace([this](const Wiring::Plan& plan) { return mend(plan); }, wired);
-    const std::jthread patience = succeeds_a_gate_ ? keep_limiting_patience() : std::jthread();
     spdlog::info("gate {} is up", options_.address);
 
     for (bool stops = false; !stops;) {
@@ -130,11 +128,6 @@ class GateDaemon {
     return wired;
   }
 
-  void set_wired(Families wired) {
-    if (wired.any()) programs_.finish_takeover();
-    gate_.set_wired(wired);
-  }
-
   // While they cannot be read, the last that could hold.
   void check_host_options() {
     options_alarm_.attempt([&] { programs_.view().tables->host = read_host_options(); });
@@ -142,7 +135,7 @@ class GateDaemon {
 
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
-    set_wired(mender_->ask(wiring_.plan(gate_.carried())));
+    gate_.set_wired(mender_->ask(wiring_.plan(gate_.carried())));
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     tick_at_ = gate_.tick(time);
     health_alarm_.set(to_string(gate_.ailments()));

@@ -1,7 +1,6 @@
 #include "daemon/gate/gate_programs.hpp"
 
 #include <bit>
-#include <chrono>
 
 #include "embedded/gate_bpf.hpp"
 
@@ -9,23 +8,14 @@ namespace hover {
 namespace {
 
 constexpr const char* tables_map = "hover_tables_2";
-constexpr const char* former_tables_map = "hover_tables_1";
 constexpr const char* notices_map = "hover_notices_1";
 constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1", "hover_sizes_1"};
-
-uint64_t clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1); }
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {
     if (auto map = map_of_program(program, name)) return map;
   }
   return std::nullopt;
-}
-
-std::optional<Mapping> map_former_tables(std::span<const uint32_t> earlier) {
-  const auto former = find_map(earlier, former_tables_map);
-  if (!former || find_map(earlier, tables_map)) return std::nullopt;
-  return std::optional<Mapping>(std::in_place, former->fd.get(), former->value_size);
 }
 
 BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
@@ -56,21 +46,13 @@ BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
 }  // namespace
 
 GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earlier)
-    : former_(map_former_tables(earlier)),
-      layout_(former_ ? FormerTables(former_->bytes()).layout() : GateLayout::for_connections(connections)),
+    : layout_(GateLayout::for_connections(connections)),
       object_(load_programs(layout_, earlier)),
       tables_(object_.map_fd(tables_map), layout_.size()),
       local_(object_.map_fd("local_map"), sizeof(GateLocal)),
       look_(object_.program_fd("hover_gate_look")),
       ring_(object_.map_fd(notices_map),
-            [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {
-  if (former_) FormerTables(former_->bytes()).hand_over(view(), clock_ms());
-}
-
-void GatePrograms::finish_takeover() {
-  if (former_) FormerTables(former_->bytes()).catch_up(view(), clock_ms());
-  former_.reset();
-}
+            [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {}
 
 void GatePrograms::look_through(std::vector<unsigned> devices) {
   const std::scoped_lock lock(devices_mutex_);

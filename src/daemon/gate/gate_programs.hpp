@@ -4,7 +4,6 @@
 #include <span>
 
 #include "bpf/gate/layout.hpp"
-#include "gate/former_tables.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
 
@@ -22,9 +21,6 @@ class GatePrograms {
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
   GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
 
-  // Call it once these programs have replaced the earlier ones.
-  void finish_takeover();
-
   [[nodiscard]] GateView view() const { return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_}; }
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] const BpfObject& object() const { return object_; }
@@ -36,7 +32,6 @@ class GatePrograms {
   [[nodiscard]] GateCounts counts() const;
 
  private:
-  std::optional<Mapping> former_;  // The tables of a 0.4.0 gate, which are copied and not shared.
   GateLayout layout_;
   BpfObject object_;
   Mapping tables_;

@@ -24,10 +24,8 @@ std::string kernel_release() {
 
 }  // namespace
 
-bool is_kernel_before(const char* version) { return strverscmp(kernel_release().c_str(), version) < 0; }
-
 std::optional<std::string> kernel_fault() {
-  if (is_kernel_before("6.9")) {
+  if (strverscmp(kernel_release().c_str(), "6.9") < 0) {
     return fmt::format(
         "a gate needs Linux 6.9 or later, and this is {}; on Debian 12, install linux-image-6.12-amd64 and reboot",
         kernel_release());

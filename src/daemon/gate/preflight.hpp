@@ -9,8 +9,6 @@
 
 namespace hover {
 
-[[nodiscard]] bool is_kernel_before(const char* version);
-
 // What a gate sets up is known by these.
 inline constexpr const char* gate_device = "hover0";
 inline constexpr uint32_t gate_routing_table = 6080;

@@ -144,10 +144,9 @@ HOVER_INLINE bool has_or_had_slot(const Tables& tables, FlowHash hash, BackendId
 // its bucket.
 template <typename View>
 HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
-  const bool former = view.tables().has_met_former_gate.get() != 0;
   bool member = false;
   bool is_likely = false;
-  for_each_cookie_owner(arrival.hash, arrival.packet, former, [&](BackendId gate) __attribute__((always_inline)) {
+  for_each_cookie_owner(arrival.hash, arrival.packet, [&](BackendId gate) __attribute__((always_inline)) {
     if (!view.tables().route(gate).next_hop) return;
     member = true;
     is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
@@ -156,7 +155,7 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   if (!member || is_likely) return is_likely;
   const BackendId placed = place_syn(view.tables(), arrival).label.backend;
   bool is_placed = false;
-  for_each_cookie_owner(arrival.hash, arrival.packet, former,
+  for_each_cookie_owner(arrival.hash, arrival.packet,
                         [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
   return is_placed;
 }

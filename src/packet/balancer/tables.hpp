@@ -208,7 +208,7 @@ struct FilterEntry {
   uint64_t mask = 0;  // Three bits of that word.
 
   // Some gate holds a connection with this hash.
-  HOVER_INLINE static FilterEntry exact(Claim claim) { return of(claim.plain().bits); }
+  HOVER_INLINE static FilterEntry exact(Claim claim) { return of(claim.bits); }
 
   // This gate claims the whole of the claim's bucket.
   HOVER_INLINE static FilterEntry whole_bucket(Claim claim, BackendId gate) {
@@ -253,7 +253,6 @@ struct Tables {
   Shared<BackendId> maglev[2][max_slots];
   Shared<uint64_t> lives[max_backends];  // With the next, the Sealing that each gate last told of.
   Shared<uint16_t> periods[max_backends];
-  Shared<uint32_t> has_met_former_gate;  // One of 0.4.0. Reading its cookies too lets twice as many fakes by.
   TurnedAway turned_away;
   SynSieve syn_sieve;
   ForeignFlows foreign_flows;

@@ -21,11 +21,8 @@ struct StampMark {
     return least + (now_ms + offset - least) % span;
   }
 
-  // Release 0.4.0 marked a socket by a clock in microseconds that starts at the host's.
   HOVER_INLINE static bool is_on(const SocketClock& clock) {
-    constexpr uint32_t longest_opening_us = 1U << 24;
-    return clock.tick_us == 1 ? -clock.offset < longest_opening_us
-                              : (offset + 1 - clock.offset) % span <= longest_opening_ms + 1;
+    return !clock.in_microseconds && (offset + 1 - clock.offset) % span <= longest_opening_ms + 1;
   }
 };
 
@@ -50,7 +47,7 @@ HOVER_INLINE uint32_t shift_past_echo(const SocketView& socket, const Packet& pa
 
   const uint32_t echo = packet.timestamp_echo;
   const bool is_stamp = Stamp::is_one(echo, hash) && Stamp::read(echo, hash).backend == backend;
-  const uint32_t clock = now_us / socket.clock.tick_us + socket.clock.offset;
+  const uint32_t clock = now_us / 1000 + socket.clock.offset;
   if (!is_stamp && clock - echo >= recent_ticks) return socket.count_shift;
   const uint32_t quarters_ahead = (echo - Stamp{backend, stamp_count(socket)}.write(hash) - 1) >> 30;
   return (socket.count_shift + (quarters_ahead < 2 ? (quarters_ahead + 1) * quarter : 0)) % Stamp::counts;
@@ -65,7 +62,7 @@ HOVER_INLINE uint32_t echo_for_kernel(const SocketView& socket, const Packet& pa
   const uint32_t first_copy = recovery.first_copy_at;
   if (first_copy == 0 || !after(packet.ack, socket.send_unacked) || !Stamp::is_one(packet.timestamp_echo, hash))
     return 0;
-  const uint32_t now = now_us / socket.clock.tick_us;
+  const uint32_t now = now_us / 1000;
   const uint32_t round_trip_ago = now - recovery.round_trip - 1;
 
   if (recovery.timeouts == 0) {

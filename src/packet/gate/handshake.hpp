@@ -4,7 +4,8 @@
 
 #include "packet/cookie.hpp"
 #include "packet/gate/bare_segment.hpp"
-#include "packet/gate/former_handshake.hpp"
+#include "packet/gate/tables.hpp"
+#include "packet/stamp.hpp"
 
 namespace hover {
 
@@ -43,15 +44,7 @@ HOVER_INLINE bool is_own_stamp(const GateTables& tables, FlowHash hash, uint32_t
 }
 
 HOVER_INLINE bool is_handshake_stamp(const GateTables& tables, FlowHash hash, uint32_t echo) {
-  return echo == handshake_stamp(tables, hash) ||
-         (tables.former_until_ms != 0 && echo == Stamp{tables.id, former::handshake_count(tables)}.write(hash));
-}
-
-// No SYN-ACK that may still be answered had a later timestamp.
-HOVER_INLINE uint32_t latest_handshake_stamp(const GateTables& tables, FlowHash hash, uint64_t now_ms) {
-  const uint32_t own = handshake_stamp(tables, hash);
-  const uint32_t earlier = Stamp{tables.id, former::handshake_count(tables)}.write(hash);
-  return now_ms < tables.former_until_ms && after(earlier, own) ? earlier : own;
+  return echo == handshake_stamp(tables, hash);
 }
 
 // Whether the echo shows that its connection got further than a handshake with this boot, or began with another.
@@ -106,7 +99,6 @@ HOVER_INLINE uint32_t cookie_for(const GateView& gate, FlowHash hash, const Syn&
 
 // The handshake that a SYN began, if the cache has it.
 HOVER_INLINE Handshake find_handshake(const GateView& gate, FlowHash hash, const Syn& syn, uint64_t now_ms) {
-  former::adopt(gate, hash, syn, now_ms);
   return gate.syns(hash).find(Handshake::named(hash, syn.isn), now_ms);
 }
 
@@ -127,7 +119,6 @@ HOVER_INLINE Handshake find_rival(const GateView& gate, FlowHash hash, uint32_t 
 
 HOVER_INLINE void forget_handshake(const GateView& gate, FlowHash hash, uint32_t phone_isn) {
   gate.syns(hash).forget(Handshake::named(hash, phone_isn));
-  if (gate.tables->former_until_ms != 0) gate.syns(hash).forget(former::named(hash, phone_isn));
 }
 
 // The segment size leaves room for the tunnel. A socket of either rule can follow the timestamp.
@@ -192,24 +183,6 @@ HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t
   return {.valid = true, .offer = cookie.offer, .phone_isn = phone_isn};
 }
 
-HOVER_INLINE Finish finish_by_former_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t phone_isn,
-                                          uint64_t now_ms) {
-  const GateTables& tables = *gate.tables;
-  const Cookie cookie = Cookie::read_former(number, hash, phone_isn);
-  if (now_ms >= tables.former_until_ms || cookie.backend != tables.id) return {};
-  bool is_sealed = false;
-#pragma GCC unroll 1
-  for (uint64_t periods = 1; periods <= 2; ++periods) {
-    is_sealed |= cookie.seal == former::seal_for(tables, hash, phone_isn, cookie.offer,
-                                                 tables.former_until_ms - periods * cookie_lifetime_ms);
-  }
-  if (!is_sealed) return {};
-  return {.valid = true,
-          .offer = cookie.offer,
-          .phone_isn = phone_isn,
-          .cached = gate.syns(hash).find(former::named(hash, phone_isn), now_ms)};
-}
-
 }  // namespace detail
 
 // Without the cache a cookie is read by the phone's first number, which its first segment gives, and so does a
@@ -221,11 +194,9 @@ HOVER_INLINE Finish find_finish(const GateView& gate, FlowHash hash, const Numbe
   Finish finish = detail::finish_by_cache(gate, hash, numbers, now_ms);
   bool is_void = false;
 #pragma GCC unroll 1
-  for (uint32_t reading = 0; reading < 4; ++reading) {
-    if (finish.valid || (reading == 2 && !keepalive)) break;
-    const uint32_t phone_isn = numbers.seq - 1 + reading / 2;
-    finish = reading % 2 == 0 ? detail::finish_by_seal(gate, hash, number, phone_isn, now_ms)
-                              : detail::finish_by_former_seal(gate, hash, number, phone_isn, now_ms);
+  for (uint32_t reading = 0; reading < 2; ++reading) {
+    if (finish.valid || (reading == 1 && !keepalive)) break;
+    finish = detail::finish_by_seal(gate, hash, number, numbers.seq - 1 + reading, now_ms);
     is_void = is_void || finish.is_void;
   }
   if (!finish.valid) return {.is_void = is_void};
@@ -269,10 +240,7 @@ HOVER_INLINE bool may_be_under_way(const GateView& gate, FlowHash hash, const Nu
   if (numbers.proof != Proof::seq_and_ack || gate.is_spent(hash, numbers.ack - 1, now_ms)) return false;
   if (find_cookie(gate, hash, numbers.ack - 1, now_ms)) return true;
   if (is_past_handshake(tables, hash, echo)) return false;
-  const bool is_unsure = gate.is_unsure(hash, now_ms);
-  if (now_ms < tables.former_until_ms && (is_unsure || gate.syns(hash).has_flow(former::tag_of(hash), now_ms)))
-    return true;
-  return is_unsure && detail::may_follow_cookie(gate, hash, numbers, now_ms);
+  return gate.is_unsure(hash, now_ms) && detail::may_follow_cookie(gate, hash, numbers, now_ms);
 }
 
 }  // namespace hover

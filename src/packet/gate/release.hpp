@@ -8,9 +8,9 @@
 namespace hover {
 
 // A handshake is over once its socket is seen, and not before: the kernel may drop the ACK that would make one. A
-// socket that has had a byte acknowledged has sent one, and so has been seen, unless that was by a 0.4.0 gate.
+// socket that has had a byte acknowledged has sent one, and so has been seen.
 HOVER_INLINE void end_handshake(const GateView& gate, const SocketView& socket, FlowHash hash, uint64_t now_ms) {
-  if (socket.state != SocketState::open || (socket.bytes_acked != 0 && now_ms >= gate.tables->former_until_ms)) return;
+  if (socket.state != SocketState::open || socket.bytes_acked != 0) return;
   gate.spend(hash, socket.own_isn(), now_ms);
   forget_handshake(gate, hash, socket.phone_isn());
 }

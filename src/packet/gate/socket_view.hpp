@@ -36,12 +36,11 @@ struct Position {
 
 // A socket's own clock, from which its timestamps would come.
 struct SocketClock {
-  uint32_t tick_us = 1000;  // A socket that release 0.4.0 stamped counts microseconds.
-  uint32_t offset = 0;      // From the host's clock, in ticks.
+  bool in_microseconds = false;  // A route can ask for that. Every socket that a gate opens counts milliseconds.
+  uint32_t offset = 0;           // From the host's clock.
 };
 
-// What a socket knows of the losses that it is repairing. Times are the low bits of the host's clock, in the socket's
-// ticks.
+// What a socket knows of the losses that it is repairing. Times are the low bits of the host's clock, in milliseconds.
 struct Recovery {
   uint32_t timeouts = 0;          // In a row, with no progress.
   uint32_t first_copy_at = 0;     // The first retransmission. Zero if there is none.

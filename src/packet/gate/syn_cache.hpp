@@ -131,13 +131,6 @@ class alignas(64) SynRow {
     }
   }
 
-  template <typename Test>
-  void forget_if(Test test) {
-    for (Cell& cell : cells_) {
-      if (const Handshake held = cell.read_for({cell.word.get()}); held && test(held)) forget(held);
-    }
-  }
-
   // Clears what has expired, before its time comes round again. Returns how many a drain must wait for: those that are
   // left, and one for any that other flows pushed out. One that its own 5-tuple has overtaken so often is not counted.
   uint32_t sweep(uint64_t now_ms) {

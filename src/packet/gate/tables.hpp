@@ -76,11 +76,11 @@ struct alignas(64) GateTables {
   static constexpr uint32_t contest_rows = 256;
 
   FlowKey key;
-  uint64_t life;             // Names this boot of the backend.
-  Sealing sealing;           // As it was when this boot's clock read zero.
-  Sealing last_boot;         // The latest that it can have used, if the disk knew. Only the process uses it.
-  uint64_t former_until_ms;  // Till then, a cookie of the 0.4.0 gate that this one replaced may come back.
-  uint64_t epoch;            // These two name the last change of the set that the rest follows.
+  uint64_t life;      // Names this boot of the backend.
+  Sealing sealing;    // As it was when this boot's clock read zero.
+  Sealing last_boot;  // The latest that it can have used, if the disk knew. Only the process uses it.
+  uint64_t reserved;  // Keeps the layout of 0.5.0, whose tables a gate takes over. It may hold any value.
+  uint64_t epoch;     // These two name the last change of the set that the rest follows.
   uint64_t counter;
   Service service;
   Ipv4 self;
