@@ -1,6 +1,6 @@
 #include "cli/api_command.hpp"
 #include "cli/views.hpp"
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "os/base64.hpp"
 #include "os/text_file.hpp"
 

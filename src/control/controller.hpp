@@ -2,13 +2,13 @@
 
 #include <variant>
 
-#include "control/committer.hpp"
 #include "control/confirmations.hpp"
 #include "control/explainer.hpp"
 #include "control/gate_watch.hpp"
 #include "control/node_watch.hpp"
 #include "control/notary.hpp"
 #include "control/phone_search.hpp"
+#include "control/upgrade/committer.hpp"
 #include "fleet/in_force.hpp"
 #include "fleet/set_exchange.hpp"
 

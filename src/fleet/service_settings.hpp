@@ -33,7 +33,7 @@ struct ServiceSettings {
 [[nodiscard]] std::optional<ServiceSettings> settings_in(const FleetConfig& config);
 [[nodiscard]] std::optional<ServiceSettings> settings_in(const BackendSet& set);
 
-// The controllers keep notes of their own too (control/dates.hpp).
+// The controllers keep notes of their own too (control/upgrade/dates.hpp).
 [[nodiscard]] bool is_note(const Backend& entry);
 // The notes that spell `settings`, in order and without ids.
 [[nodiscard]] std::vector<Backend> notes_for(const ServiceSettings& settings);

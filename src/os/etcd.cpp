@@ -4,7 +4,7 @@
 
 #include <boost/json.hpp>
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
 #include "os/wait.hpp"

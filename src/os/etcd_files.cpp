@@ -3,7 +3,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "os/files.hpp"
 
 namespace hover {

@@ -1,7 +1,7 @@
 // Whatever a controller reads from a disk or a backup, it either refuses it or can build on it.
 #include <sstream>
 
-#include "control/batch.hpp"
+#include "control/upgrade/batch.hpp"
 #include "os/etcd_files.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "control/batch.hpp"
+#include "control/upgrade/batch.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {

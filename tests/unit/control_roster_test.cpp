@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "control/roster.hpp"
+#include "control/upgrade/roster.hpp"
 
 namespace hover {
 namespace {

@@ -4,7 +4,7 @@
 #include <sstream>
 #include <thread>
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "os/etcd_folder.hpp"
 #include "unit/scratch_fleet.hpp"
 

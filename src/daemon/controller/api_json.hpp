@@ -5,7 +5,7 @@
 #include <span>
 
 #include "control/explainer.hpp"
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "control/view.hpp"
 
 namespace hover {

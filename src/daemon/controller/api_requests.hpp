@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "fleet/fleet_config.hpp"
 
 namespace hover {

@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <regex>
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/wait.hpp"

@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "control/footing.hpp"
 #include "control/store.hpp"
+#include "control/upgrade/footing.hpp"
 
 namespace hover {
 

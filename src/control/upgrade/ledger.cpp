@@ -1,4 +1,4 @@
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 
 #include <absl/container/flat_hash_set.h>
 

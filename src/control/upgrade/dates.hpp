@@ -1,14 +1,14 @@
 // When each backend and each setting was last asked for. The signed set carries this, so that it survives wherever the
-// set does, and any two sets can be merged (control/merge.hpp).
+// set does, and any two sets can be merged (control/upgrade/merge.hpp).
 //
-// A date is a counter. A backend's is its entry's `changed_at`, but for parts that are older (control/parts.hpp).
-// Anything else has a note of its own, which is made when it is first asked for: the address says what it dates, and a
-// weight of 1,000 keeps it out of the settings' text.
+// A date is a counter. A backend's is its entry's `changed_at`, but for parts that are older
+// (control/upgrade/parts.hpp). Anything else has a note of its own, which is made when it is first asked for: the
+// address says what it dates, and a weight of 1,000 keeps it out of the settings' text.
 #pragma once
 
 #include <map>
 
-#include "control/parts.hpp"
+#include "control/upgrade/parts.hpp"
 
 namespace hover {
 

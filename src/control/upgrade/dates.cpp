@@ -1,4 +1,4 @@
-#include "control/dates.hpp"
+#include "control/upgrade/dates.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "control/merge.hpp"
+#include "control/upgrade/merge.hpp"
 
 #include <absl/container/flat_hash_map.h>
 

@@ -1,4 +1,4 @@
-#include "control/footing.hpp"
+#include "control/upgrade/footing.hpp"
 
 #include <algorithm>
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "fleet/time.hpp"
 
 namespace hover {
@@ -20,7 +20,7 @@ struct FleetWitness {
 // a call shares the next one. Nothing is answered as done until a call that began after its arrival has matched.
 //
 // It writes nothing on top of a store that is behind the fleet. It first commits the fleet's set, and the next
-// change is in a new epoch (control/footing.hpp).
+// change is in a new epoch (control/upgrade/footing.hpp).
 class Committer {
  public:
   static constexpr Duration change_patience = 3s;

@@ -1,4 +1,4 @@
-#include "control/parts.hpp"
+#include "control/upgrade/parts.hpp"
 
 #include <algorithm>
 

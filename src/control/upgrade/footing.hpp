@@ -5,7 +5,7 @@
 // and a newer set that turns up even later is merged with the changes since (journal/refounding.md).
 #pragma once
 
-#include "control/merge.hpp"
+#include "control/upgrade/merge.hpp"
 
 namespace hover {
 

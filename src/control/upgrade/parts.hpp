@@ -8,7 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "control/roster.hpp"
+#include "control/upgrade/roster.hpp"
 
 namespace hover {
 

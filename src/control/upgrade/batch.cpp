@@ -1,4 +1,4 @@
-#include "control/batch.hpp"
+#include "control/upgrade/batch.hpp"
 
 #include <absl/container/flat_hash_set.h>
 

@@ -2,7 +2,7 @@
 // (journal/merging-histories.md). These are pure functions.
 #pragma once
 
-#include "control/dates.hpp"
+#include "control/upgrade/dates.hpp"
 
 namespace hover {
 

@@ -1,6 +1,6 @@
-#include "control/committer.hpp"
+#include "control/upgrade/committer.hpp"
 
-#include "control/batch.hpp"
+#include "control/upgrade/batch.hpp"
 
 namespace hover {
 namespace {

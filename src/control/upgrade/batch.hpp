@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/ledger.hpp"
+#include "control/upgrade/ledger.hpp"
 
 namespace hover {
 

@@ -1,11 +1,11 @@
-#include "control/roster.hpp"
+#include "control/upgrade/roster.hpp"
 
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 
 #include "control/last_server.hpp"
-#include "control/parts.hpp"
+#include "control/upgrade/parts.hpp"
 #include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
