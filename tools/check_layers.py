@@ -24,13 +24,15 @@ LAYERS = [
     ["lab"],
 ]
 ROW_OF = {folder: row for row, folders in enumerate(LAYERS) for folder in folders}
+PART_OF = {"fleet/records": "fleet"}
 GENERATED = "embedded"
 PROJECT_INCLUDE = re.compile(r'\s*#\s*include\s*"([^"]+)"')
 
 
 def layer_of(file: Path) -> str:
     """A subfolder named `upgrade` holds what speaks to the last release, and counts as part of its parent."""
-    return str(file.parent).removeprefix("src/").removesuffix("/upgrade")
+    folder = str(file.parent).removeprefix("src/").removesuffix("/upgrade")
+    return PART_OF.get(folder, folder)
 
 
 def violations(root: Path) -> Iterator[str]:

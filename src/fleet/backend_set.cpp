@@ -15,6 +15,11 @@ struct StoredSet {
 
 Version version_of(const BackendSet& set) { return {set.epoch, set.counter, digest(encode(set))}; }
 
+SharedSet make_set(BackendSet set, const Version& version, const Signature& signature) {
+  std::optional<ServiceSettings> service = settings_in(set);
+  return std::make_shared<SignedSet>(SignedSet{std::move(set), version, signature, std::move(service)});
+}
+
 }  // namespace
 
 const char* to_string(BackendState state) {
@@ -40,13 +45,13 @@ const Backend* BackendSet::find(Ipv4 address) const {
 
 SharedSet sign_set(BackendSet set, const SigningKey& key) {
   const Version version = version_of(set);
-  return std::make_shared<SignedSet>(SignedSet{std::move(set), version, sign(key, encode(version))});
+  return make_set(std::move(set), version, sign(key, encode(version)));
 }
 
 SharedSet verify_set(BackendSet set, const Signature& signature, std::span<const VerifyingKey> keys) {
   const Version version = version_of(set);
   if (!signed_by_any(keys, encode(version), signature)) return nullptr;
-  return std::make_shared<SignedSet>(SignedSet{std::move(set), version, signature});
+  return make_set(std::move(set), version, signature);
 }
 
 Bytes store_set(const SignedSet& set) { return encode(StoredSet{.set = set.set, .signature = set.signature}); }

@@ -2,10 +2,12 @@
 
 #include <compare>
 #include <memory>
+#include <set>
 #include <tuple>
 #include <vector>
 
 #include "fleet/crypto.hpp"
+#include "fleet/service_settings.hpp"
 
 namespace hover {
 
@@ -70,11 +72,16 @@ struct BackendSet {
   friend bool operator==(const BackendSet&, const BackendSet&) = default;
 };
 
-// A set with the controller's signature of its version. It is immutable, and may be shared between threads.
+struct SignedCopy;
+
+// One service, as a version that the controllers signed has it. It is immutable, and may be shared between threads.
 struct SignedSet {
   BackendSet set;
   Version version;
-  Signature signature{};
+  Signature signature{};  // Only in format 1.
+  std::optional<ServiceSettings> service;
+  std::set<BackendId> held;                // Members whose drains turned up late, and reset nothing.
+  std::shared_ptr<const SignedCopy> copy;  // What it was read from. Null in format 1.
 };
 using SharedSet = std::shared_ptr<const SignedSet>;
 

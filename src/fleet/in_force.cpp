@@ -9,7 +9,7 @@ Service opening_of(const ServiceSettings& settings) {
 }
 
 InForce in_force(const SignedSet* set, const FleetConfig& config) {
-  const std::optional<ServiceSettings> settings = set != nullptr ? settings_in(set->set) : std::nullopt;
+  const std::optional<ServiceSettings> settings = set != nullptr ? set->service : std::nullopt;
   if (!settings) return {config.service, config.service, config.drain_deadline, config.mtu};
 
   const Service opening = opening_of(*settings);

@@ -7,6 +7,7 @@
 #include "fleet/checkup.hpp"
 #include "fleet/claim_messages.hpp"
 #include "fleet/fitness.hpp"
+#include "fleet/role.hpp"
 #include "fleet/time.hpp"
 #include "fleet/word.hpp"
 #include "packet/knock.hpp"
@@ -18,9 +19,6 @@ namespace hover {
 struct Hello {};
 
 // ---- Who is there ----
-
-enum class Role : uint8_t { balancer, gate, controller, router };
-constexpr Role last_of(Role /*tag*/) { return Role::router; }
 
 // Totals since a balancer started.
 struct BalancerLoad {

@@ -1,5 +1,7 @@
 #include "fleet/service_settings.hpp"
 
+#include "fleet/backend_set.hpp"
+
 namespace hover {
 namespace {
 

@@ -7,10 +7,12 @@
 
 #include <optional>
 
-#include "fleet/backend_set.hpp"
 #include "fleet/fleet_config.hpp"
 
 namespace hover {
+
+struct Backend;
+struct BackendSet;
 
 inline constexpr uint32_t max_drain_deadline_s = 7 * 24 * 3600;
 inline constexpr uint32_t least_mtu = 1400;

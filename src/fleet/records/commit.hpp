@@ -1,0 +1,22 @@
+// What a controller does to records before it commits them.
+#pragma once
+
+#include "fleet/records/records.hpp"
+
+namespace hover {
+
+// Joins a copy that has turned up late, from a node or a backup, and makes the result safe to act on:
+//
+// - A drain or removal that `ours` did not know of is held, since the request that called it off may have been lost.
+// - Of two members with one id, the one that got it earlier gets another. Its gate keeps the old one while it has
+//   connections (gate/standing.hpp).
+// - A service that would be left with no address or no port keeps those that it has in `ours`.
+//
+// Only those findings are dated, and the fleet's `touched`. Ask is_beyond_horizon() first.
+[[nodiscard]] Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding);
+
+// Sets `changed_at` in each row that differs from `before`. A member that means what it did keeps its own, so a request
+// that alters nothing makes no gate fetch anything.
+[[nodiscard]] Records with_counter(const Records& before, const Records& after, uint64_t counter);
+
+}  // namespace hover

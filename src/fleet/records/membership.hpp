@@ -1,0 +1,31 @@
+// What the records of a service add up to. Any joined records have a meaning, whatever histories they came from.
+#pragma once
+
+#include "fleet/backend_set.hpp"
+#include "fleet/records/schema.hpp"
+#include "fleet/service_settings.hpp"
+
+namespace hover {
+
+struct Membership {
+  Backend backend{.state = BackendState::removed};
+  // Its drain or removal turned up late. It gets no new connections, but none is reset until someone asks again.
+  bool is_held = false;
+  bool has_crashed = false;
+  std::string pool;
+  MemberEndpoint endpoint;
+  uint32_t max_connections = 0;
+  uint32_t spread_s = 0;
+
+  friend bool operator==(const Membership&, const Membership&) = default;
+};
+
+// `row` is a member's, in `records`.
+[[nodiscard]] Membership membership_of(const Records& records, const Row& row);
+// Nothing if the service has no record of the address.
+[[nodiscard]] std::optional<Membership> membership_of(const Records& records, std::string_view service, Ipv4 address);
+
+// Its addresses and TCP ports. Nothing if the service does not exist.
+[[nodiscard]] std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service);
+
+}  // namespace hover

@@ -1,0 +1,74 @@
+#include "fleet/records/tombstones.hpp"
+
+#include "fleet/records/membership.hpp"
+
+namespace hover {
+namespace {
+
+bool is_tombstone(const Records& records, const Row& row) {
+  switch (kind_in(row.key)) {
+    case RecordKind::member:
+      return !membership_of(records, row).backend.is_member();
+    case RecordKind::listener:
+      return record_in<ListenerRecord>(row).state.value == Listening::forgotten;
+    case RecordKind::service:
+    case RecordKind::pool:
+      return !service_key(service_in(row.key)).in(records).exists.value_or(true);
+    case RecordKind::node:
+      return !record_in<NodeRecord>(row).is_enrolled.value_or(true);
+    case RecordKind::boot:
+      return record_in<BootRecord>(row).has_ended.value;
+    case RecordKind::block:
+      return record_in<BlockRecord>(row).until.value == 0;
+    default:
+      return false;
+  }
+}
+
+uint64_t clock_of(const Row& row) { return latest_date(row).value_or(Date{}).clock; }
+uint64_t horizon_of(const Records& records) { return fleet_key().in(records).horizon.value; }
+
+}  // namespace
+
+Records without_old_tombstones(const Records& records, const Date& now, size_t kept) {
+  std::vector<std::pair<uint64_t, std::string>> tombstones;
+  for (const Row& row : records.rows()) {
+    if (is_tombstone(records, row)) tombstones.emplace_back(clock_of(row), row.key);
+  }
+  if (tombstones.size() <= kept) return records;
+  std::ranges::sort(tombstones);
+  tombstones.resize(tombstones.size() - kept);
+
+  RecordsDelta delta;
+  uint64_t horizon = horizon_of(records);
+  for (auto& [clock, key] : tombstones) {
+    if (clock + tombstone_life_us > now.clock) break;
+    horizon = std::max(horizon, clock + 1);
+    delta.erased.push_back(std::move(key));
+  }
+  if (delta.erased.empty()) return records;
+  // The horizon is its own date, so that a join keeps the later of two.
+  const Row moved = fleet_key().row({.touched = {true, now}, .horizon = {horizon, {horizon}}});
+  return records.patched(delta).value_or(records).with({moved});
+}
+
+bool covers(const Records& ours, const Records& theirs) {
+  const uint64_t horizon = horizon_of(ours);
+  const auto is_known = [&](const Row* our, const Row& their) {
+    if (our != nullptr) return join(*our, their).cells == our->cells;
+    return clock_of(their) < horizon && is_tombstone(theirs, their);
+  };
+  bool is_covered = true;
+  for_each_difference(ours, theirs, [&](const Row* our, const Row* their) {
+    is_covered = is_covered && (their == nullptr || is_known(our, *their));
+  });
+  return is_covered;
+}
+
+bool is_beyond_horizon(const Records& ours, const Records& theirs) { return theirs.latest().clock < horizon_of(ours); }
+
+bool supersedes(const SignedCopy& newer, const SignedCopy& older) {
+  return newer.version == older.version || (newer.version > older.version && covers(newer.records, older.records));
+}
+
+}  // namespace hover

@@ -1,0 +1,25 @@
+// What has been removed leaves a record, so that an older copy cannot bring it back. Such tombstones are erased in the
+// end, and the horizon says up to when.
+#pragma once
+
+#include "fleet/records/copy.hpp"
+
+namespace hover {
+
+// A tombstone goes only if it is this old and this many are newer, so a wrong clock alone erases none.
+inline constexpr uint64_t tombstone_life_us = uint64_t{30} * 24 * 3600 * 1'000'000;
+inline constexpr size_t tombstones_kept = 16'384;
+
+// Erases old tombstones and moves the horizon past them, as a change dated `now`. It reads every record.
+[[nodiscard]] Records without_old_tombstones(const Records& records, const Date& now, size_t kept = tombstones_kept);
+
+// Whether joining `theirs` would tell `ours` nothing, apart from tombstones that it has erased.
+[[nodiscard]] bool covers(const Records& ours, const Records& theirs);
+
+// Such records must not be joined, since they may hold what has been removed and forgotten.
+[[nodiscard]] bool is_beyond_horizon(const Records& ours, const Records& theirs);
+
+// Whether `older` can be dropped for `newer`. A node keeps and offers a copy until it has one that supersedes it.
+[[nodiscard]] bool supersedes(const SignedCopy& newer, const SignedCopy& older);
+
+}  // namespace hover

@@ -1,0 +1,112 @@
+#include "fleet/records/view.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+namespace hover {
+namespace {
+
+void put(SignedSet& view, const Membership& member) {
+  std::vector<Backend>& backends = view.set.backends;
+  const BackendId id = member.backend.id;
+  while (backends.size() <= index_of(id)) {
+    backends.push_back({.id = backend_id(backends.size()), .state = BackendState::removed});
+  }
+  backends[index_of(id)] = member.backend;
+  view.held.erase(id);
+  if (member.is_held) view.held.insert(id);
+}
+
+// A former member's record keeps its id after another has been given it. The entry is the member's, or else the latest
+// holder's.
+void read_members(SignedSet& view, const Records& records, std::string_view service) {
+  view.set.backends.clear();
+  view.held.clear();
+  absl::flat_hash_map<BackendId, std::pair<bool, Date>> best;
+  for (const Row& row : records.rows(keys_of(service_document(service), RecordKind::member))) {
+    const Membership member = membership_of(records, row);
+    const std::pair rank(member.backend.is_member(), record_in<MemberRecord>(row).id.date);
+    if (rank < best[member.backend.id]) continue;
+    best[member.backend.id] = rank;
+    put(view, member);
+  }
+}
+
+// Returns false if more may have changed than the entries of the rows that differ.
+bool update_members(SignedSet& view, const Records& before, const Records& after, std::string_view service) {
+  const KeyPrefix document = KeyPrefix::starting(service_document(service));
+  const auto update = [&](const Row* old, const Row* now) {
+    const RecordKind kind = kind_in((now != nullptr ? now : old)->key);
+    if (kind != RecordKind::member) return kind != RecordKind::pool;
+    if (now == nullptr) return false;
+    const Membership member = membership_of(after, *now);
+    const size_t index = index_of(member.backend.id);
+    const bool is_new_id = old == nullptr && index >= view.set.backends.size();
+    const bool keeps_id = old != nullptr && index < view.set.backends.size() &&
+                          view.set.backends[index].address == member.backend.address &&
+                          record_in<MemberRecord>(*old).id == record_in<MemberRecord>(*now).id;
+    put(view, member);
+    return is_new_id || keeps_id;
+  };
+  bool is_enough = true;
+  for_each_difference(Records(page_at(before.root(), document)), Records(page_at(after.root(), document)),
+                      [&](const Row* old, const Row* now) { is_enough = is_enough && update(old, now); });
+  return is_enough;
+}
+
+void read_settings(SignedSet& view, const Records& records, std::string_view service, const Version& version) {
+  view.version = version;
+  view.set.epoch = version.epoch;
+  view.set.counter = version.counter;
+  view.service = settings_of(records, service);
+  FleetSettings& settings = view.set.settings = {service_key(service).in(records).stamps.value_or(true)};
+  const std::string listeners = keys_of(service_document(service), RecordKind::listener);
+  for (const std::string& prefix : {fleet_key().text, service_key(service).text, listeners}) {
+    for (const Row& row : records.rows(prefix)) settings.changed_at = std::max(settings.changed_at, row.changed_at);
+  }
+}
+
+}  // namespace
+
+BackendSet backends_of(const Records& records, std::string_view service, const Version& version) {
+  SignedSet view;
+  read_members(view, records, service);
+  read_settings(view, records, service, version);
+  return std::move(view.set);
+}
+
+SharedSet view_of(const SharedCopy& copy, std::string_view service, const SharedSet& before) {
+  SignedSet view = before && before->copy ? *before : SignedSet{};
+  if (!view.copy || !update_members(view, view.copy->records, copy->records, service)) {
+    read_members(view, copy->records, service);
+  }
+  read_settings(view, copy->records, service, copy->version);
+  view.copy = copy;
+  return std::make_shared<SignedSet>(std::move(view));
+}
+
+std::vector<std::string> changed_services(const Records& before, const Records& after) {
+  std::set<std::string, std::less<>> names;
+  for_each_difference(before, after, [&](const Row* old, const Row* now) {
+    const std::string& key = (now != nullptr ? now : old)->key;
+    if (!service_in(key).empty()) names.emplace(service_in(key));
+    if (kind_in(key) == RecordKind::fleet) std::ranges::move(services_in(after), std::inserter(names, names.end()));
+  });
+  return {names.begin(), names.end()};
+}
+
+std::vector<BackendId> spare_ids(const BackendSet& set, size_t count) {
+  std::vector<BackendId> ids;
+  for (size_t id = set.backends.size(); id < max_backends && ids.size() < count; ++id) ids.push_back(backend_id(id));
+  if (ids.size() == count) return ids;
+
+  std::vector<std::tuple<BackendState, uint64_t, BackendId>> former;
+  for (const Backend& backend : set.backends) {
+    if (!backend.is_member()) former.emplace_back(backend.state, backend.changed_at, backend.id);
+  }
+  std::ranges::sort(former);
+  former.resize(std::min(former.size(), count - ids.size()));
+  for (const auto& [state, since, id] : former) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace hover
