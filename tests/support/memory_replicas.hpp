@@ -64,13 +64,15 @@ class MemoryReplicas {
     hosts[address].replica = nullptr;
     hosts[address].etcd = {};
     std::erase_if(questions_, [&](const auto& one) { return one.second.from == address; });
+    for (auto& [ticket, path] : questions_) path.broken = path.broken || path.to == address;
   }
 
   void turn(Instant now) {
     std::erase_if(questions_, [&](const auto& one) {
-      const auto [from, to] = one.second;
-      if (!joins(from, to)) hosts[from].replica->handle_report(to, std::nullopt, now);
-      return !joins(from, to);
+      const auto [from, to, broken] = one.second;
+      if (!broken && joins(from, to)) return false;
+      hosts[from].replica->handle_report(to, std::nullopt, now);
+      return true;
     });
     for (auto& [address, host] : hosts) {
       if (host.replica != nullptr) serve(address, host, now);
@@ -81,6 +83,7 @@ class MemoryReplicas {
   struct Path {
     Ipv4 from;
     Ipv4 to;
+    bool broken = false;
   };
 
   [[nodiscard]] bool joins(Ipv4 from, Ipv4 to) const {

@@ -53,10 +53,16 @@ Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
   return origin;
 }
 
-std::optional<Charter> Founder::choose(const Reports& reports, const Term& term, Prospect prospect, uint64_t token,
-                                       Instant now) {
+std::optional<Charter> Founder::choose(const Reports& reports, const Charter& entered, Prospect prospect,
+                                       uint64_t token, Instant now) {
   const Report& self = reports.front();
   const Charter& latest = std::ranges::max_element(reports, {}, term_of)->promise.charter;
+  const Term& term = entered.term;
+  // Such a controller can never take part in this term, so there will be another founding anyway.
+  const auto is_outside = [&](const Report& one) {
+    const bool invited = term_of(one) <= term && std::ranges::count(entered.runs, one.run) > 0;
+    return !invited && (term_of(one) != term || !is_sure(one));
+  };
   std::optional<Charter> chosen;
   if (latest.term > term && std::ranges::count(latest.runs, self.run) > 0) {
     chosen = latest;
@@ -64,7 +70,7 @@ std::optional<Charter> Founder::choose(const Reports& reports, const Term& term,
     stuck_since_.reset();
     failed_terms_ = 0;
     if (now - founded_at_ > founding_lasted) foundings_ = 0;
-  } else if (is_due(reports, prospect == Prospect::hopeless || latest.term > term, now)) {
+  } else if (is_due(reports, prospect == Prospect::hopeless || std::ranges::any_of(reports, is_outside), now)) {
     // The clock orders only terms that never heard of each other.
     chosen = {.term = {std::max(std::max(latest.term, term).generation + 1, self.unix_ms), token},
               .controllers = static_cast<uint32_t>(self.controllers.size())};

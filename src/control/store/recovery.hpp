@@ -28,8 +28,8 @@ enum class Prospect : uint8_t {
 // Decides when to found a cluster. Any time would be safe, but each founding pauses changes.
 class Founder {
  public:
-  // The charter to enter now, if any: another's, or a new one with `token`. This controller has entered `term`.
-  [[nodiscard]] std::optional<Charter> choose(const Reports& reports, const Term& term, Prospect prospect,
+  // The charter to enter now, if any: another's, or a new one with `token`.
+  [[nodiscard]] std::optional<Charter> choose(const Reports& reports, const Charter& entered, Prospect prospect,
                                               uint64_t token, Instant now);
 
  private:

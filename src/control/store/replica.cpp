@@ -188,7 +188,7 @@ void Replica::consider_founding(Instant now) {
   const Prospect prospect = has_quorum(now) ? Prospect::serving : seated_ ? Prospect::stalled : Prospect::hopeless;
   Reports heard = reports(now);
   heard.front().unix_ms = unix_ms(now);
-  std::optional<Charter> charter = founder_.choose(heard, term(), prospect, random_() | 1, now);
+  std::optional<Charter> charter = founder_.choose(heard, copy_.latest().charter, prospect, random_() | 1, now);
   if (!charter) return;
   launch_ = {*charter};
   copy_.enter(std::move(*charter));
