@@ -110,7 +110,7 @@ class MemoryReplicas {
       host.replica->handle_reply(reply, now);
     }
     for (const auto& [to, question] : work.questions) {
-      questions_[++last_ticket_] = {address, to};
+      questions_[++last_ticket_] = {address, to, !joins(address, to)};
       if (joins(address, to)) hosts[to].replica->handle_question(last_ticket_, question, now);
     }
     for (auto& [ticket, report] : work.answers) {

@@ -42,8 +42,9 @@ struct Charter {
 struct Position {
   Term term;
   uint64_t sequence = 0;
-  uint64_t id = 0;    // Random, so that a faulty etcd cannot pass off two records as one.
-  uint64_t line = 0;  // The token of the term in which this store got its first data, or 0 while it has none.
+  uint64_t id = 0;  // Random, so that a faulty etcd cannot pass off two records as one.
+  // Terms share a line for as long as no recovery can have missed a change. It is 0 while the store has no data.
+  uint64_t line = 0;
 
   friend auto operator<=>(const Position&, const Position&) = default;
   static void fields(auto& self, auto& field) {

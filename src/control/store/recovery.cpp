@@ -43,12 +43,12 @@ Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
   for (Copy& copy : copies) {
     const Position held = copy.held();
     if (!parts.empty() && latest.covers(held)) continue;
-    // A record that a sound recovery has left out was never acknowledged, and must not take effect now.
-    const bool was_left_out = doubt == Doubt::none && held.line == latest.line && held.term < latest.term;
+    // A record that a later term of its line has left out was never acknowledged, and must not take effect now.
+    const bool was_left_out = held.line == latest.line && held.term < latest.term;
     if (!was_left_out) commit_pending(copy);
     if (copy.committed.has_data()) parts.push_back(std::move(copy.parts));
   }
-  origin.at.line = latest.line;
+  origin.at.line = doubt == Doubt::none ? latest.line : origin.at.term.token;
   origin.body = contents.join(parts, doubt);
   return origin;
 }
