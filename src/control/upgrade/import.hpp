@@ -1,7 +1,7 @@
 // Turns a set of format 1 into records.
 #pragma once
 
-#include "control/dates.hpp"
+#include "control/upgrade/dates.hpp"
 #include "fleet/records/records.hpp"
 
 namespace hover {
