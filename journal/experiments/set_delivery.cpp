@@ -70,7 +70,7 @@ class Arrivals {
       if (!got) continue;
       if (const auto* greeting = std::get_if<Greeting>(&got->message)) {
         router ? seen.note(got->from, greeting->table_counter) : exchange.heard(*got, greeting->version, now());
-      } else if (const auto* part = std::get_if<SetPart>(&got->message); part && exchange.take(*got, *part, now())) {
+      } else if (exchange.handle(*got, now())) {
         seen.note(self, exchange.version().counter);
       }
     }

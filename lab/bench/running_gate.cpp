@@ -62,7 +62,7 @@ void RunningGate::await_accepting() {
 void RunningGate::handle_message(Ipv4 source, ByteView datagram, Instant /*now*/) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
-  if (const auto* request = std::get_if<SetRequest>(&received->message)) exchange_.serve(*received, *request);
+  exchange_.handle(*received, now());
   if (const auto* answer = std::get_if<PollAnswer>(&received->message)) accepting_ = answer->status.accepting;
 }
 

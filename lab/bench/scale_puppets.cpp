@@ -118,7 +118,7 @@ class Puppet {
                        if (part_ == Role::controller)
                          channel_.reply(received, QuorumPath{.sent_at = probe.sent_at, .newest = exchange_.version()});
                      },
-                     [&](const SetRequest& request) { exchange_.serve(received, request); },
+                     [&](const SetRequest&) { exchange_.handle(received, now()); },
                      [&](const SetPart& part) {
                        if (std::exchange(pushed_, std::max(pushed_, part.version)) < part.version)
                          ++stage_.strings->sets_delivered;

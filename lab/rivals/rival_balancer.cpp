@@ -81,8 +81,8 @@ class RivalBalancer {
   }
 
   void hear(const Received& received) {
+    exchange_.handle(received, now());
     std::visit(Match{[&](const Greeting& greeting) { exchange_.heard(received, greeting.version, now()); },
-                     [&](const SetPart& part) { exchange_.take(received, part, now()); },
                      [&](const PollAnswer& answer) {
                        if (answer.status.listening) missed_polls_.erase(received.from);
                      },

@@ -49,7 +49,7 @@ bool is_intact(const Packet& packet, ByteView bytes) {
 }  // namespace
 
 Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const TableView& view,
-                   SharedSet stored, Instant now)
+                   const Holdings& stored, Instant now)
     : config_(config),
       view_(view),
       channel_(identity.address, keys.control, identity.seed),
@@ -70,7 +70,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       started_at_(now) {
   channel_.set_relay_rule([this](const Envelope& envelope) { return relay_port(envelope); });
   configure_tables(view.tables(), config, keys.flow, identity.address);
-  if (exchange_.adopt(std::move(stored))) follow_set(now);
+  if (exchange_.adopt(stored)) follow_set(now);
 }
 
 void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
@@ -81,6 +81,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
   const Ipv4 from = received->from;
   if (port == control_port && std::ranges::count(config_.routers, from) == 0) note_company(now);
   uplink_.handle(*received, now);
+  if (exchange_.handle(*received, now)) follow_set(now);
   std::visit(Match{
                  [&](const Hello&) {
                    poller_.take_hello(*received, now);
@@ -98,10 +99,6 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
                  [&](const BetterBalancers& better) { peers_.hear(from, better, now); },
                  [&](const Deaf& word) { peers_.hear(from, word, now); },
                  [&](const HasBfd&) { router_watch_.note_peer_with_bfd(now); },
-                 [&](const SetRequest& request) { exchange_.serve(*received, request); },
-                 [&](const SetPart& part) {
-                   if (exchange_.take(*received, part, now)) follow_set(now);
-                 },
                  [&](const Checkup& checkup) { poller_.take(from, checkup); },
                  [&](const PollAnswer& answer) {
                    hear_version(*received, answer.version, false, now);
@@ -162,6 +159,12 @@ void Balancer::follow_set(Instant now) {
   if (ready() && !is_same) service_changed_at_ = now;
   health_.follow(new_set_);
   view_.tables().stamps.set(new_set_->set.settings.stamps ? 1 : 0);
+}
+
+// Any live peer will do as the other way to the controllers.
+void Balancer::offer_kept_copies(Instant now) {
+  const Ipv4 peer = peers_.meeting_point(remix(now.time_since_epoch() / 1ms), now);
+  exchange_.offer(uplink_.controllers(), peer != view_.tables().self ? peer : Ipv4{}, now);
 }
 
 void Balancer::handle_table(const BuiltTable& table) {
@@ -253,7 +256,8 @@ void Balancer::tick(Instant now) {
   view_.tables().recent_syns.set_second(now.time_since_epoch() / 1s);
   view_.tables().moves.set_second(now.time_since_epoch() / 1s);
   relays_.earn(paid);
-  exchange_.tick(now);
+  if (exchange_.tick(now)) follow_set(now);
+  offer_kept_copies(now);
   uplink_.tick(now, lookups_.take_wants_vouch());
   claim_sync_.make_way_for(lookups_.take_rescues());
   poller_.tick(paid, now);
@@ -487,6 +491,12 @@ Explanation Balancer::explain(const Explain& request) const {
   }
   claims_.for_each_claimant(hash.high(), [&](BackendId gate, bool /*exact*/) { name(explanation.claimants, gate); });
   return explanation;
+}
+
+std::vector<std::string> Balancer::take_news() {
+  std::vector<std::string> news = health_.take_news();
+  std::ranges::move(exchange_.take_news(), std::back_inserter(news));
+  return news;
 }
 
 void Balancer::set_keys(const NodeKeys& keys) {

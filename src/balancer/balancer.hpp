@@ -29,7 +29,7 @@ struct BalancerStats {
 // the errands that the decision refers to it. It makes no system call, and is not thread-safe.
 //
 // Give it each control datagram and each referral, and call tick() every tick_interval. After any of them, send
-// take_datagrams() and take_packets(). When take_new_set() gives a set, store it, and
+// take_datagrams() and take_packets(). Write what take_to_store() gives to disk. When take_new_set() gives a set,
 // pass its build_table() to handle_table() whenever that is ready.
 //
 // Queue each Lane apart and serve them in turns. Empty Lane::poll_answers before each tick, which judges the gates.
@@ -44,9 +44,9 @@ class Balancer {
     Duration least_round{};  // As for Rota.
   };
 
-  // `stored` is the set that was last on disk, or null. TableLayout makes the view.
+  // `stored` is what was last on disk. TableLayout makes the view.
   Balancer(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const TableView& view,
-           SharedSet stored, Instant now);
+           const Holdings& stored, Instant now);
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port = control_port);
   void handle_referral(const Referral& referral, Instant now);
@@ -74,8 +74,9 @@ class Balancer {
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
+  [[nodiscard]] std::optional<Holdings> take_to_store() { return exchange_.take_to_store(); }
 
-  [[nodiscard]] std::vector<std::string> take_news() { return health_.take_news(); }  // For the log.
+  [[nodiscard]] std::vector<std::string> take_news();  // For the log.
 
   // Whether its tables may have traffic, and whether it asks for that.
   [[nodiscard]] bool is_fit() const { return can_relay() && !yields_ && !outdone_; }
@@ -95,6 +96,7 @@ class Balancer {
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
   void follow_set(Instant now);
+  void offer_kept_copies(Instant now);
   [[nodiscard]] bool must_await_filter(Instant now) const;
   [[nodiscard]] bool has_caught_up(Instant now) const;
   void notice_pause(Instant now);

@@ -162,7 +162,10 @@ class Doctor {
       const Member member(patient_.address, config_, *keys_, unused, read_stored(folder / "standing"), 0, 0, {});
       std::tie(config_.service, config_.mtu) = std::pair(member.opening(), member.mtu());
     } else if (keys_) {
-      const InForce held = in_force(load_set(read_stored(folder / "backend-set"), keys_->set).get(), config_);
+      Channel unused(patient_.address, keys_->control, 0);
+      SetExchange exchange(unused, keys_->set);
+      exchange.adopt(load_holdings(read_stored(folder / "backend-set"), keys_->set));
+      const InForce held = in_force(exchange.set().get(), config_);
       std::tie(config_.service, config_.mtu) = std::pair(held.opening, held.mtu);
     }
     std::vector<Address> addresses{config_.service.ipv4, config_.service.ipv6};

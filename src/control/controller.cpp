@@ -129,12 +129,11 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const std::optional<Received> received = channel_.receive(source, datagram);
   if (!received) return;
   const Ipv4 from = received->from;
+  if (exchange_.handle(*received, now)) publish(now);
+  const auto* polled = std::get_if<PollAnswer>(&received->message);
+  if (polled != nullptr && set() && set()->copy) exchange_.heard(*received, polled->version, now);
   std::visit(Match{[&](const Hello&) { gates_.hurry(from); },
                    [&](const Greeting& theirs) { handle_greeting(*received, theirs, now); },
-                   [&](const SetRequest& request) { exchange_.serve(*received, request); },
-                   [&](const SetPart& part) {
-                     if (exchange_.take(*received, part, now)) publish(now);
-                   },
                    [&](const PollAnswer& answer) { handle_answer(from, answer, now); },
                    [&](const ServedDoors& served) { gates_.handle(served, now); },
                    [&](const Checkup& checkup) { gates_.handle(from, checkup); },
@@ -187,7 +186,8 @@ void Controller::handle_report(Ipv4 from, const NodeReport& report) {
 }
 
 void Controller::tick(Instant now) {
-  exchange_.tick(now);
+  if (exchange_.tick(now)) publish(now);
+  for (std::string& line : exchange_.take_news()) news_.add(std::move(line));
   if (now >= greet_at_) {
     greet_controllers(now);
     balancers_.tick(now);

@@ -44,6 +44,12 @@ struct Version {
   uint64_t counter = 0;  // Rises with every change.
   Digest content{};
 
+  static void fields(auto& self, auto& field) {
+    field(1, self.epoch);
+    field(2, self.counter);
+    field(3, self.content);
+  }
+
   friend bool operator==(const Version&, const Version&) = default;
   friend std::weak_ordering operator<=>(const Version& left, const Version& right) {
     return std::tie(left.epoch, left.counter) <=> std::tie(right.epoch, right.counter);

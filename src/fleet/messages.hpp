@@ -7,6 +7,7 @@
 #include "fleet/checkup.hpp"
 #include "fleet/claim_messages.hpp"
 #include "fleet/fitness.hpp"
+#include "fleet/records/copy_messages.hpp"
 #include "fleet/role.hpp"
 #include "fleet/time.hpp"
 #include "fleet/word.hpp"
@@ -296,10 +297,11 @@ struct QuorumPath {
 };
 
 // A message's type on the wire is its place in this list.
-using Message = std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer,
-                             Explain, Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup,
-                             NodeReport, FindPhone, PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses,
-                             BetterBalancers, Recall, Recalled, ServedDoors, Deaf, HasBfd, Knock>;
+using Message =
+    std::variant<Hello, Greeting, Reach, SetRequest, SetPart, Poll, PollAnswer, Lookup, LookupAnswer, Explain,
+                 Explanation, Orphan, AskDrain, DrainStands, SeekQuorum, QuorumPath, Checkup, NodeReport, FindPhone,
+                 PhoneFound, Hints, AskRoll, Roll, Locate, Located, Fitness, Losses, BetterBalancers, Recall, Recalled,
+                 ServedDoors, Deaf, HasBfd, Knock, CopyRequest, CopyPart>;
 
 // The poll for `backend`, less what only the asker knows.
 [[nodiscard]] inline Poll poll_for(const SignedSet& set, const Backend& backend) {

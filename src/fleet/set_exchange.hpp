@@ -1,74 +1,73 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
-#include "fleet/channel.hpp"
-#include "fleet/time.hpp"
+#include "fleet/holdings.hpp"
+#include "fleet/records/copy_fetcher.hpp"
+#include "fleet/records/copy_server.hpp"
+#include "fleet/upgrade/former_exchange.hpp"
 
 namespace hover {
 
-// Holds a node's backend set, serves it to others, and fetches a newer one from whoever has it.
-// The set never goes backwards, and changes whole or not at all.
+// Holds a node's backend set in either format, serves it to others, and fetches a newer one from whoever has it.
+// The set never goes backwards, and changes whole or not at all. A copy with changes that the newest lacks is kept, and
+// offered to the controllers until a later one has them.
 //
-// Tell it of every version that another node mentions, give it each SetRequest and SetPart, and call tick() every few
-// tens of milliseconds.
+// Tell it of every version that another node mentions, give handle() every message, and call tick() and offer() every
+// few tens of milliseconds. Write what take_to_store() gives to disk, and adopt it at the next start.
 class SetExchange {
  public:
-  SetExchange(Channel& channel, std::vector<VerifyingKey> keys) : channel_(channel), keys_(std::move(keys)) {}
+  // A gate gives its address, and fetches only the services that list it.
+  SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 gate = {});
+  SetExchange(const SetExchange&) = delete;
 
   void set_keys(std::vector<VerifyingKey> keys) { keys_ = std::move(keys); }
-
   [[nodiscard]] std::span<const VerifyingKey> keys() const { return keys_; }
 
-  // Null until there is one.
+  // The default service. Null until there is a set.
   [[nodiscard]] const SharedSet& set() const { return set_; }
   [[nodiscard]] Version version() const { return set_ ? set_->version : Version{}; }
 
-  // Takes a set that is already verified, if it is newer. Returns whether it was.
-  bool adopt(SharedSet set);
+  // The newest copy, and then each that it does not supersede.
+  [[nodiscard]] std::vector<SharedCopy> copies() const { return shelf_.copies(); }
+  // A set of format 1, unless the newest copy has imported it.
+  [[nodiscard]] const SharedSet& former() const { return former_.set(); }
+  // Whether it holds anything that set() does not supersede.
+  [[nodiscard]] bool has_offers() const { return !shelf_.kept().empty() || (former() && former() != set_); }
+  // The member's entry as it will be once the store has taken those. Nothing if they add nothing to its record.
+  [[nodiscard]] std::optional<Backend> offered_entry(Ipv4 member) const;
 
-  // Fetches from the sender of `message` if `theirs` is newer.
+  // These take what is already verified. Each returns whether set() has changed.
+  bool adopt(const Holdings& holdings);
+  bool adopt(SharedCopy copy);
+
+  // Fetches from the sender of `message` if `theirs` is newer, or is another history's version of the same number.
   void heard(const Received& message, const Version& theirs, Instant now);
-
   // Sends, unasked, the start of what a node that holds `theirs` lacks.
   void push(Ipv4 to, const Version& theirs);
+  // If the controllers do not take an offer, it goes to a `balancer` too, which keeps it and offers it in turn.
+  void offer(std::span<const Ipv4> controllers, Ipv4 balancer, Instant now);
 
-  void serve(const Received& message, const SetRequest& request);
+  // Both return whether set() has changed.
+  bool handle(const Received& message, Instant now);
+  bool tick(Instant now);
 
-  // Returns whether the set has changed.
-  bool take(const Received& message, const SetPart& part, Instant now);
-
-  void tick(Instant now);
+  [[nodiscard]] Holdings holdings() const;
+  // The holdings, if they have changed since the last call.
+  [[nodiscard]] std::optional<Holdings> take_to_store();
+  // A line for the log about each copy that was refused.
+  [[nodiscard]] std::vector<std::string> take_news() { return shelf_.take_news(); }
 
  private:
-  struct Source {
-    Ipv4 node;
-    Ipv4 via;
-    Version version;
-  };
+  bool follow();
 
-  // A fetch in progress.
-  struct Fetch {
-    Source source;
-    Instant retry_at;
-    int silent_tries = 0;
-    std::map<uint16_t, SetPart> parts;  // All of one version and one `since`.
-    size_t awaited = 0;                 // Parts asked for and not yet here.
-  };
-
-  void send_parts(Ipv4 to, Ipv4 via, const SignedSet& set, const Version& since, std::vector<uint16_t> wanted);
-  void ask(Instant now);
-  [[nodiscard]] bool applies(const SetPart& part) const;
-  [[nodiscard]] bool finish(const std::map<uint16_t, SetPart>& parts);
-
-  Channel& channel_;
   std::vector<VerifyingKey> keys_;
+  Shelf shelf_;
+  CopyServer server_;
+  CopyFetcher fetcher_;
+  FormerExchange former_;
   SharedSet set_;
-  std::deque<SharedSet> being_fetched_;  // Recent sets that others are part of the way through fetching.
-  std::optional<Fetch> fetch_;
-  std::optional<Source> next_source_;  // The last other node heard to be ahead.
-  bool want_whole_ = false;            // A delta did not lead to the signed content.
+  Holdings stored_;
+  Instant offer_at_;
+  int offers_made_ = 0;
 };
 
 }  // namespace hover

@@ -16,7 +16,7 @@ constexpr uint32_t helpers = 20;
 // No entry has this drain, so a quorum says that it stands only of a backend that has left.
 constexpr uint64_t departure = UINT64_MAX;
 
-// The whole signed set follows. So a damaged file, or another fleet's, counts as none, and a host that has restarted
+// The signed copies follow. So a damaged file, or another fleet's, counts as none, and a host that has restarted
 // can bring a balancer with an older set up to date.
 struct StoredHeader {
   static constexpr uint32_t current_format = 0x57484501;  // "WHE", then 1.
@@ -40,7 +40,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
     : self_(self),
       config_(config),
       life_(life),
-      exchange_(channel, keys.set),
+      exchange_(channel, keys.set, self),
       in_force_(in_force(nullptr, config)),
       polled_at_(now),
       watched_at_(now),
@@ -49,7 +49,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
   Reader reader(stored);
   reader.read(header);
   if (header.format != StoredHeader::current_format || header.check != checked(header).check) return;
-  if (!exchange_.adopt(load_set(reader.rest(), keys.set))) return;
+  if (!exchange_.adopt(load_holdings(reader.rest(), keys.set))) return;
   follow_set(now);
   taken_drain_ = standing_.entry.drain;
   if (header.life != life) return;
@@ -59,17 +59,17 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
 
 bool Member::handle(const Received& message, Instant now) {
   if (const auto* poll = std::get_if<Poll>(&message.message)) hear(message, *poll, now);
-  if (const auto* request = std::get_if<SetRequest>(&message.message)) exchange_.serve(message, *request);
   if (const auto* word = std::get_if<DrainStands>(&message.message)) seeker_.take(*word, exchange_.keys(), now);
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
-  const auto* part = std::get_if<SetPart>(&message.message);
-  if (part == nullptr || !exchange_.take(message, *part, now)) return false;
-  follow_set(now);
-  return true;
+  const bool is_newer = exchange_.handle(message, now);
+  if (is_newer) follow_set(now);
+  return is_newer;
 }
 
 void Member::tick(Instant now, bool has_connections) {
   exchange_.tick(now);
+  follow_set(now);
+  exchange_.offer(config_.controllers, last_balancer_, now);
   if (!has_connections || due_drain(now) == 0) return;
   if (has_cause(now) || must_close(now)) return seeker_.seek(due_drain(now), drain_deadline(), now);
   if (now < wonder_at_) return;
@@ -89,14 +89,23 @@ std::optional<Bytes> Member::take_to_store() {
   taken_drain_ = standing_.entry.drain;
   const auto began = std::chrono::ceil<std::chrono::milliseconds>(drain_began_.time_since_epoch());
   Bytes bytes = encode(checked({.life = life_, .drain_began_ms = static_cast<uint64_t>(began.count())}));
-  std::ranges::copy(store_set(*exchange_.set()), std::back_inserter(bytes));
+  std::ranges::copy(store_holdings(exchange_.holdings()), std::back_inserter(bytes));
   return bytes;
 }
 
+// A copy that the store has yet to take back may drain this backend, or call its drain off. Meanwhile the gate does
+// what is safe either way: it takes no new connections, and ends none.
 void Member::follow_set(Instant now) {
+  if (!exchange_.take_to_store() || !exchange_.set()) return;
   const SignedSet& set = *exchange_.set();
   const Backend* found = set.set.find(self_);
-  const Backend entry = found != nullptr ? *found : Enrolment{}.entry;
+  Backend entry = found != nullptr ? *found : Enrolment{}.entry;
+  const Backend offered = exchange_.offered_entry(self_).value_or(entry);
+  is_disputed_ = offered.state != entry.state || offered.drain != entry.drain;
+  if (is_disputed_ && entry.state == BackendState::active) {
+    entry.state = BackendState::draining;
+    entry.drain = offered.drain;
+  }
   if (entry.drain != standing_.entry.drain) drain_began_ = now;
   standing_ = {set.version, entry, set.set.settings.stamps, poll_for(set, entry).concerns};
   in_force_ = in_force(&set, config_);
@@ -105,6 +114,9 @@ void Member::follow_set(Instant now) {
 
 bool Member::is_behind(const Poll& poll) const {
   const Version& mine = standing_.version;
+  // A version of another founding's may lack what this gate holds, and only a fetch can show that.
+  const bool holds_copy = exchange_.set() && exchange_.set()->copy;
+  if (exchange_.has_offers() || (holds_copy && !have_same_founding(poll.version, mine))) return true;
   return poll.version > mine && (poll.version.epoch != mine.epoch || poll.concerns > mine.counter);
 }
 
@@ -115,6 +127,7 @@ void Member::hear(const Received& message, const Poll& poll, Instant now) {
   seeker_.hear_from(message.via ? message.via : message.from, now);
   polled_at_ = now;
   if (std::ranges::find(config_.controllers, message.from) != config_.controllers.end()) watched_at_ = now;
+  if (poll.wants_claims) last_balancer_ = message.via ? message.via : message.from;
   hear_of(poll.drain, now);
 }
 
@@ -145,6 +158,7 @@ bool Member::has_cause(Instant now) const {
 }
 
 uint64_t Member::due_drain(Instant now) const {
+  if (is_disputed_) return 0;
   if (is_overdue(now)) return standing_.entry.drain;
   return has_cause(now) || now - watched_at_ > unwatched_after ? departure : 0;
 }

@@ -35,6 +35,7 @@ class Member {
   void set_keys(const NodeKeys& keys) { exchange_.set_keys(keys.set); }
 
   [[nodiscard]] std::optional<Bytes> take_to_store();
+  [[nodiscard]] std::vector<std::string> take_news() { return exchange_.take_news(); }
   void set_storing(bool storing) { storing_ = storing; }
   // Whether the entry's drain would outlast a reboot.
   [[nodiscard]] bool has_stored_drain() const { return standing_.entry.drain == stored_drain(); }
@@ -95,7 +96,9 @@ class Member {
   Instant watched_at_;  // By a controller.
   Instant wonder_at_;
   News newer_;
-  News overdue_;  // Every balancer should have it by now.
+  News overdue_;              // Every balancer should have it by now.
+  Ipv4 last_balancer_;        // To poll it.
+  bool is_disputed_ = false;  // A copy that it offers has another state or drain for it.
   bool unstored_ = false;
   bool storing_ = false;
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.

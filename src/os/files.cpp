@@ -68,6 +68,13 @@ void append_to_file(const std::filesystem::path& path, ByteView bytes) {
   write_whole(open_path(path, O_WRONLY | O_APPEND), bytes, fmt::format("write {}", path.string()));
 }
 
+void append_to_file_durably(const std::filesystem::path& path, ByteView bytes) {
+  const std::string what = fmt::format("write {}", path.string());
+  const Fd file = open_path(path, O_WRONLY | O_APPEND);
+  write_whole(file, bytes, what);
+  checked(fdatasync(file.get()), what);
+}
+
 Fd claim_folder(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);

@@ -20,6 +20,8 @@ void replace_file_lazily(const std::filesystem::path& path, ByteView bytes);
 
 // Adds to the end of a file that exists, without waiting for the disk.
 void append_to_file(const std::filesystem::path& path, ByteView bytes);
+// The same, and waits.
+void append_to_file_durably(const std::filesystem::path& path, ByteView bytes);
 
 // Makes the folder if need be and holds it for this process. Throws Error if another process holds it.
 [[nodiscard]] Fd claim_folder(const std::filesystem::path& path);

@@ -25,7 +25,7 @@ BuiltTable table_for(SignedSet set, Sabotage sabotage) {
 
 void BalancerNode::begin(Disk disk) {
   const Plan& plan = world.plan;
-  if (disk != Disk::kept) on_disk_ = disk == Disk::old ? on_old_disk_ : nullptr;
+  if (disk != Disk::kept) on_disk_ = disk == Disk::old ? on_old_disk_ : Holdings();
   const TableLayout layout(plan.fleet);
   memory_.resize(layout.size() / sizeof(Line) + 1);
   std::memset(memory_.data(), 0, layout.size());
@@ -114,12 +114,12 @@ void BalancerNode::flush() {
   }
   send(Port::control, std::move(datagrams));
   send(Port::data, balancer_->take_packets());
+  if (const std::optional<Holdings> held = balancer_->take_to_store()) keep(*held);
   if (!set) return;
   world.time.trace("{} has set {}", address(), set->version.counter);
   if (set->version <= std::exchange(newest_, set->version))
     throw Violation(4, "{} went back to an older set", address());
   build(set);
-  keep(set);
 }
 
 void BalancerNode::build(const SharedSet& set) {
@@ -127,10 +127,10 @@ void BalancerNode::build(const SharedSet& set) {
   after(time, [this, set] { balancer_->handle_table(table_for(*set, world.plan.sabotage)); });
 }
 
-void BalancerNode::keep(const SharedSet& set) {
-  after(50ms, [this, set] {
-    on_disk_ = set;
-    if (!on_old_disk_ || world.dice.chance(0.1)) on_old_disk_ = set;
+void BalancerNode::keep(const Holdings& held) {
+  after(50ms, [this, held] {
+    on_disk_ = held;
+    if (on_old_disk_ == Holdings() || world.dice.chance(0.1)) on_old_disk_ = held;
   });
 }
 

@@ -34,15 +34,15 @@ class BalancerNode : public Process {
   void tick();
   void flush();
   void build(const SharedSet& set);
-  void keep(const SharedSet& set);
+  void keep(const Holdings& held);
 
   std::vector<Line> memory_;  // Not a mapping: its page faults would stall every other thread.
   TableView view_;
   std::optional<Balancer> balancer_;
   std::optional<LoadChecker> load_;
   Version newest_;
-  SharedSet on_disk_;
-  SharedSet on_old_disk_;
+  Holdings on_disk_;
+  Holdings on_old_disk_;
 };
 
 }  // namespace hover::sim

@@ -219,7 +219,7 @@ class BalancerRig {
     if (const auto* probe = std::get_if<SeekQuorum>(&received.message)) {
       control_.reply(received, QuorumPath{probe->sent_at, 0, {}, *vouches_for, confirmed_ms_ago});
     }
-    if (const auto* request = std::get_if<SetRequest>(&received.message)) exchange_.serve(received, *request);
+    exchange_.handle(received, {});
   }
 
   static void play(ScriptedGate& gate, const Received& received, uint16_t port) {

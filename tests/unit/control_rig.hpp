@@ -128,8 +128,7 @@ class ControlRig {
 
   void play_balancer(const Received& received) {
     std::visit(Match{[&](const Greeting& greeting) { exchange_.heard(received, greeting.version, now); },
-                     [&](const SetRequest& request) { exchange_.serve(received, request); },
-                     [&](const SetPart& part) { exchange_.take(received, part, now); }, [](const auto&) {}},
+                     [&](const auto&) { exchange_.handle(received, now); }},
                received.message);
   }
 

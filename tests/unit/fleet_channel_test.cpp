@@ -122,12 +122,12 @@ struct SetExchangeTest : ChannelTest {
       copy.tick(now += 50ms);
       for (const Datagram& datagram : b.take_outgoing()) {
         const Received request = a.receive(bob, datagram.bytes).value();
-        source.serve(request, std::get<SetRequest>(request.message));
+        source.handle(request, now);
       }
       for (const Datagram& datagram : a.take_outgoing()) {
         if (++parts % lose == 0) continue;
         const Received part = b.receive(alice, datagram.bytes).value();
-        copy.take(part, std::get<SetPart>(part.message), now);
+        copy.handle(part, now);
       }
     }
     return parts;

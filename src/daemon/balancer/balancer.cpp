@@ -13,7 +13,7 @@
 namespace hover {
 namespace {
 
-constexpr size_t max_stored_set_size = 1 << 20;
+constexpr size_t max_stored_set_size = 1 << 30;
 
 // What each queue gets in one turn of the loop. All have more than their sources can fill in that time, but for the
 // referrals, which are therefore what a busy thread sheds.
@@ -25,23 +25,28 @@ constexpr int batches_in_a_full_lane = 256;
 constexpr Duration shortest_turn = 250us;
 
 // The set can be fetched again, so a file that cannot be used costs only the wait for that.
-SharedSet read_stored_set(const std::filesystem::path& path, const NodeKeys& keys) {
+Holdings read_stored_set(const std::filesystem::path& path, const NodeKeys& keys) {
   try {
     const auto bytes = read_file(path, max_stored_set_size);
-    SharedSet set = bytes ? load_set(*bytes, keys.set) : nullptr;
-    if (bytes && !set) throw Error("{} is damaged, or is not signed by this fleet", path.string());
-    return set;
+    Holdings held = bytes ? load_holdings(*bytes, keys.set) : Holdings();
+    if (bytes && held == Holdings()) throw Error("{} is damaged, or is not signed by this fleet", path.string());
+    return held;
   } catch (const Error& error) {
     spdlog::warn("starting without a backend set: {}", error.what());
-    return nullptr;
+    return {};
   }
 }
 
-void write_stored_set(const std::filesystem::path& path, const SignedSet& set) {
+// If the file cannot be added to, it is made anew.
+void write_stored_set(const std::filesystem::path& path, HoldingsFile& file, const Holdings& held) {
+  const auto [replaces, bytes] = file.next(held);
   try {
-    replace_file(path, store_set(set));
+    replaces ? replace_file(path, bytes) : append_to_file_durably(path, bytes);
   } catch (const Error& error) {
-    spdlog::error("backend set {} is in use but not on disk: {}", set.version.counter, error.what());
+    file = {};
+    if (!replaces) return write_stored_set(path, file, held);
+    const Version& version = held.copies.empty() ? held.former->version : held.copies.front()->version;
+    spdlog::error("backend set {} is in use but not on disk: {}", version.counter, error.what());
   }
 }
 
@@ -58,8 +63,8 @@ class TableBuilder {
  private:
   std::mutex mutex_;
   std::optional<BuiltTable> built_;
-  LatestWorker worker_{[this](const SignedSet& set) {
-    BuiltTable table = build_table(set);
+  LatestWorker<SharedSet> worker_{[this](const SharedSet& set) {
+    BuiltTable table = build_table(*set);
     const std::scoped_lock lock(mutex_);
     built_ = std::move(table);
   }};
@@ -188,6 +193,7 @@ class BalancerDaemon {
     balancer_.set_sessions(forwarding_.sessions());
     balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
+    if (std::optional<Holdings> held = balancer_.take_to_store()) keeper_.offer(std::move(*held));
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
@@ -206,10 +212,7 @@ class BalancerDaemon {
 
   void send() {
     crew_.send(balancer_.take_datagrams(), balancer_.take_packets());
-    if (const SharedSet set = balancer_.take_new_set()) {
-      builder_.offer(set);
-      keeper_.offer(set);
-    }
+    if (SharedSet set = balancer_.take_new_set()) builder_.offer(std::move(set));
   }
 
   const NodeOptions& options_;
@@ -224,7 +227,8 @@ class BalancerDaemon {
   MetricsServer metrics_;
   SendCrew crew_;
   TableBuilder builder_;
-  LatestWorker keeper_{[this](const SignedSet& set) { write_stored_set(set_path_, set); }};
+  HoldingsFile set_file_;  // Only the keeper's thread uses it.
+  LatestWorker<Holdings> keeper_{[this](const Holdings& held) { write_stored_set(set_path_, set_file_, held); }};
   std::optional<Departure> departure_;
   Instant last_began_;
   Instant minded_at_;

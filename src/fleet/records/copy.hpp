@@ -31,8 +31,11 @@ struct CopyHead {
 
 // The documents that a node holds or wants. An empty list means all.
 struct Scope {
-  std::vector<std::string> documents;
+  std::vector<std::string> documents;  // In order.
 
+  void add(const std::string& document);
+  [[nodiscard]] bool includes(const Scope& other) const;
+  [[nodiscard]] bool fits_a_datagram() const;
   [[nodiscard]] bool overlaps(const KeyPrefix& prefix) const;
 
   friend bool operator==(const Scope&, const Scope&) = default;

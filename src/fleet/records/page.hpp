@@ -28,6 +28,7 @@ struct KeyPrefix {
   // Whether some key could have both.
   [[nodiscard]] bool overlaps(const KeyPrefix& other) const;
 
+  friend bool operator==(const KeyPrefix&, const KeyPrefix&) = default;
   static void fields(auto& self, auto& field) {
     field(1, self.bytes, Row::max_key);
     field(2, self.digits);

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "fleet/records/copy.hpp"
+
+namespace hover {
+
+// The signed copies that a node holds: the newest, which it acts on, and each other that the newest does not supersede.
+// Those have changes that the store has lost, so the node keeps them until the store has taken them back.
+class Shelf {
+ public:
+  // A node that acts on every service cannot take a part of a copy as its newest.
+  explicit Shelf(bool needs_whole) : needs_whole_(needs_whole) {}
+
+  void add(SharedCopy copy);
+
+  [[nodiscard]] const SharedCopy& newest() const { return newest_; }  // Null until there is one.
+  [[nodiscard]] Version version() const { return newest_ ? newest_->version : Version{}; }
+  [[nodiscard]] Records records() const { return newest_ ? newest_->records : Records(); }
+  [[nodiscard]] const std::vector<SharedCopy>& kept() const { return kept_; }
+  [[nodiscard]] std::vector<SharedCopy> copies() const;  // The newest first.
+
+  // Whether it holds this part of this version, or has lately found no use for it.
+  [[nodiscard]] bool has_seen(const Version& version, const Scope& scope) const;
+  // Whether it keeps so many that further offers must wait with the nodes that make them.
+  [[nodiscard]] bool is_full() const;
+
+  // A line for the log about each copy that was refused.
+  [[nodiscard]] std::vector<std::string> take_news() { return std::exchange(news_, {}); }
+
+ private:
+  void keep_if_needed(SharedCopy copy);
+  [[nodiscard]] bool refuse_if_too_old(const SignedCopy& copy);
+
+  bool needs_whole_;
+  SharedCopy newest_;
+  std::vector<SharedCopy> kept_;
+  std::deque<std::pair<Version, Scope>> dropped_;
+  std::vector<std::string> news_;
+};
+
+}  // namespace hover

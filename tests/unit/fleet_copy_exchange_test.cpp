@@ -1,0 +1,213 @@
+#include <gtest/gtest.h>
+
+#include "control/upgrade/import.hpp"
+#include "fleet/records/tombstones.hpp"
+#include "fleet/set_exchange.hpp"
+#include "unit/requests.hpp"
+
+namespace hover {
+namespace {
+
+const SigningKey key{{9}};
+const NodeKeys keys{{}, {ControlKey{{1}}}, {verifying_key(key)}};
+constexpr Ipv4 controller_address{0x0a000001};
+constexpr Ipv4 gate_address{1};
+
+struct Station {
+  Station(Ipv4 self, Ipv4 gate)
+      : address(self), channel(self, keys.control, self.value), exchange(channel, keys.set, gate) {}
+
+  Ipv4 address;
+  Channel channel;
+  SetExchange exchange;
+  size_t bytes_received = 0;
+};
+
+struct CopyExchange : testing::Test {
+  // The gate hears only the balancer.
+  static bool are_linked(Ipv4 one, Ipv4 other) {
+    return one != other && (one.value ^ other.value) != (gate_address.value ^ controller_address.value);
+  }
+
+  void deliver() {
+    for (bool busy = true; std::exchange(busy, false);) {
+      for (Station* from : stations) {
+        for (const Datagram& datagram : from->channel.take_outgoing()) {
+          ASSERT_LE(datagram.bytes.size(), max_message_size);
+          if (!are_linked(from->address, datagram.to) || remix(++sent) % 100 < loss_percent) continue;
+          Station& to = **std::ranges::find(stations, datagram.to, &Station::address);
+          to.bytes_received += datagram.bytes.size();
+          if (const auto received = to.channel.receive(from->address, datagram.bytes))
+            to.exchange.handle(*received, now);
+          busy = true;
+        }
+      }
+    }
+  }
+
+  void run(Duration time) {
+    for (const Instant end = now + time; now < end; now += 50ms) {
+      for (Station* one : stations) {
+        for (const Station* other : stations) {
+          if (are_linked(one->address, other->address))
+            one->exchange.heard({other->address}, other->exchange.version(), now);
+        }
+        one->exchange.tick(now);
+        if (one != &controller) one->exchange.offer(std::array{controller_address}, balancer.address, now);
+      }
+      deliver();
+    }
+  }
+
+  void publish() { controller.exchange.adopt(store.copy()); }
+
+  // What a controller does with offers.
+  void take_offers() {
+    for (const SharedCopy& copy : controller.exchange.copies()) {
+      if (!supersedes(*store.copy(), *copy)) store.absorb(copy->records);
+    }
+    if (const SharedSet former = controller.exchange.former()) store.absorb(import_set(former->set));
+    publish();
+  }
+
+  Requests store;
+  Station controller{controller_address, {}};
+  Station balancer{{0x0a000002}, {}};
+  Station gate{gate_address, gate_address};
+  std::array<Station*, 3> stations{&controller, &balancer, &gate};
+  Instant now{1h};
+  uint64_t sent = 0;
+  uint64_t loss_percent = 0;
+};
+
+TEST_F(CopyExchange, ALargeCopyArrivesThroughLossWhileItKeepsChanging) {
+  store.add(gate_address, 2'000);
+  loss_percent = 20;
+  for (uint32_t change = 1; change <= 200 && !balancer.exchange.set(); ++change) {
+    store.drain({change * 9});
+    publish();
+    run(50ms);
+  }
+  ASSERT_TRUE(balancer.exchange.set());
+  run(5s);
+  EXPECT_EQ(balancer.exchange.set()->set, controller.exchange.set()->set);
+  EXPECT_EQ(gate.exchange.version(), controller.exchange.version());
+}
+
+TEST_F(CopyExchange, AChangeToAFullServiceCostsAFewPagesToSendAndToStore) {
+  store.add(gate_address, 16'000);
+  publish();
+  run(1s);
+  HoldingsFile file;
+  Bytes disk = file.next(balancer.exchange.holdings()).bytes;
+
+  store.drain({7'777});
+  publish();
+  balancer.bytes_received = gate.bytes_received = 0;
+  controller.exchange.push(balancer.address, balancer.exchange.version());
+  deliver();
+  EXPECT_EQ(balancer.exchange.version(), controller.exchange.version());
+  run(50ms);
+  EXPECT_EQ(gate.exchange.version(), controller.exchange.version());
+  EXPECT_LT(std::max(balancer.bytes_received, gate.bytes_received), 2'500U);
+
+  const auto [replaces, frame] = file.next(balancer.exchange.holdings());
+  EXPECT_FALSE(replaces);
+  EXPECT_LT(frame.size(), 2'500U);
+  disk.insert(disk.end(), frame.begin(), frame.end());
+  EXPECT_EQ(load_holdings(disk, keys.set).copies.at(0)->version.counter, 2U);
+  disk.pop_back();
+  EXPECT_EQ(load_holdings(disk, keys.set).copies.at(0)->version.counter, 1U) << "after a power cut in the last write";
+}
+
+TEST_F(CopyExchange, AGateFetchesOnlyItsOwnServices) {
+  for (uint32_t service = 1; service <= 100; ++service) store.add({service * 100}, 20, "s" + std::to_string(service));
+  store.add(gate_address, 1, "s7");
+  publish();
+  run(1s);
+  store.add(gate_address, 1, "s70");
+  publish();
+  run(1s);
+  const SharedCopy held = load_holdings(store_holdings(gate.exchange.holdings()), keys.set).copies.at(0);
+  EXPECT_EQ(held->version, controller.exchange.version());
+  EXPECT_EQ(held->records.rows().size(), 42U);
+  EXPECT_EQ(backends_of(held->records, "s70"), backends_of(store.records, "s70"));
+  EXPECT_LT(gate.bytes_received, balancer.bytes_received / 20);
+}
+
+TEST_F(CopyExchange, ALostChangeIsKeptAndOfferedThroughABalancerUntilTheStoreHasIt) {
+  store.add(gate_address, 30);
+  store.add({100}, 30, "other");
+  Requests lost = store;
+  lost.drain(gate_address);
+  const SharedCopy whole = lost.copy();
+  const Scope scope{{fleet_document(), service_document(default_name)}};
+  const SharedCopy narrowed =
+      std::make_shared<SignedCopy>(SignedCopy{whole->head, whole->version, whole->records, scope});
+  gate.exchange.adopt(load_holdings(store_holdings(view_of(narrowed, default_name)), keys.set));
+  ASSERT_FALSE(gate.exchange.copies().at(0)->records.is_whole());
+
+  store = store.recovered();
+  publish();
+  run(3s);
+  EXPECT_EQ(gate.exchange.version(), controller.exchange.version());
+  EXPECT_EQ(load_holdings(store_holdings(gate.exchange.holdings()), keys.set).copies.size(), 2U);
+  take_offers();
+  EXPECT_TRUE(store.member(gate_address).is_held);
+  run(1s);
+  for (const Station* one : stations) EXPECT_FALSE(one->exchange.has_offers());
+}
+
+TEST_F(CopyExchange, AnotherHistorysVersionOfTheSameNumberIsFetched) {
+  store.add(gate_address, 2);
+  Requests lost = store;
+  lost.drain(gate_address);
+  store.drain({2});
+  balancer.exchange.adopt(lost.copy());
+  publish();
+  run(1s);
+  take_offers();
+  run(1s);
+  for (const Backend& backend : gate.exchange.set()->set.backends) EXPECT_EQ(backend.state, BackendState::draining);
+}
+
+TEST_F(CopyExchange, ALostSetOfFormatOneIsOfferedUntilItIsImported) {
+  BackendSet set{1, 5, {}, {{.address = gate_address, .changed_at = 5}}};
+  balancer.exchange.adopt(sign_set(set, key));
+  store = Requests{.records = import_set(set), .counter = 5}.recovered();
+  set = {1, 6, {}, {{{}, gate_address, 1, BackendState::draining, drain_id({1, 6}, 600), 6}}};
+  publish();
+  run(1s);
+  gate.exchange.adopt(sign_set(set, key));
+  EXPECT_FALSE(balancer.exchange.former());
+  EXPECT_EQ(gate.exchange.offered_entry(gate_address), set.backends[0]);
+  run(3s);
+  take_offers();
+  run(1s);
+  EXPECT_EQ(gate.exchange.set()->set.backends.at(0).drain, set.backends[0].drain);
+  for (const Station* one : stations) EXPECT_FALSE(one->exchange.former());
+}
+
+TEST_F(CopyExchange, ACopyFromBeyondTheHorizonIsRefusedAloud) {
+  store.add(gate_address, 2);
+  gate.exchange.adopt(store.copy());
+  store.force_out({2});
+  store = store.recovered(2 * tombstone_life_us / 1000);
+  store.commit(without_old_tombstones(store.records, store.date(), 0));
+  balancer.exchange.adopt(store.copy());
+  publish();
+  run(3s);
+  EXPECT_EQ(gate.exchange.take_news().size(), 1U);
+  for (const Station* one : stations) EXPECT_EQ(one->exchange.copies().size(), 1U);
+}
+
+TEST_F(CopyExchange, AnUnsignedCopyIsNotTaken) {
+  store.add(gate_address);
+  controller.exchange.adopt(store.copy(SigningKey{{10}}));
+  run(1s);
+  EXPECT_FALSE(balancer.exchange.set());
+  EXPECT_EQ(load_holdings(store_holdings(controller.exchange.holdings()), keys.set), Holdings());
+}
+
+}  // namespace
+}  // namespace hover
