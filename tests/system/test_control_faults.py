@@ -4,7 +4,6 @@ import base64
 import hashlib
 import signal
 import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -12,8 +11,9 @@ from functools import partial
 
 import pytest
 import control_plane
-from conftest import eventually, release_package
+from conftest import eventually
 from control_plane import HOVER, ControlPlane, backend, wait_for_more, writing
+from releases import last_program
 
 plane = control_plane.founded
 
@@ -201,9 +201,7 @@ def fill_log(plane, node, entries):
 
 @pytest.fixture
 def old(tmp_path):
-    """0.4.0's program."""
-    subprocess.run(["dpkg", "--extract", release_package("0.4.0"), tmp_path / "old"], check=True)
-    return tmp_path / "old/usr/bin/hover"
+    return last_program(tmp_path)
 
 
 @pytest.fixture

@@ -51,7 +51,7 @@ def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, opti
 
 @pytest.fixture
 def talkers(site):
-    """The options are those that 0.3.0's manual put in node.env."""
+    """Both roles get options in node.env, as hosts that were set up for an older release still have."""
     found_fleet(site, BALANCER_OPTIONS="--threads 2 --interface eth0", GATE_OPTIONS="--threads 2 --interface eth0")
     eventually(lambda: site.next_hops() == [3, 3])
     phones = Phones(site)

@@ -1,19 +1,14 @@
-"""What each release's controllers stored is still read whole. Run as a program, this writes the golden files."""
-
-import base64
-import json
-import tempfile
+"""What each release's controllers stored is still read whole."""
 
 import pytest
 
 import control_plane
-from conftest import ROOT
 from control_plane import ControlPlane, backend
+from releases import GOLDEN, golden, upgrade_from_store
 
 fleet = control_plane.founded
-GOLDEN = ROOT / "tests/golden"
 RELEASES = pytest.mark.parametrize("release", ["0.1.0", "0.3.0", "0.4.0", "0.5.0"])
-OUR_KEYS = {"key": base64.b64encode(b"windhover/").decode(), "range_end": base64.b64encode(b"windhover0").decode()}
+FLEETS = pytest.mark.parametrize("folder", ["0.4.0/fleet", "0.5.0/fleet"])
 CHANGES = [
     {"op": "add", "backends": [backend(number) for number in range(5)], "weight": 2},
     {"op": "weight", "backends": [backend(0)], "weight": 7},
@@ -37,17 +32,40 @@ def contents(fleet):
     return {"backends": backends, "stamps": fleet.read("/v1/status")["stamps"], "log": fleet.read("/v1/log")["log"]}
 
 
-def golden(release, name):
-    return json.loads((GOLDEN / release / f"{name}.json").read_text())
+def assert_has_its_settings_and_its_drain(plane):
+    expected = {"ports": [5222, 8883], "removed_ports": [443], "mtu": 1450, "drain_deadline_s": 700}
+    settings = plane.read("/v1/settings")["settings"]
+    assert {name: settings[name] for name in expected} == expected
+    assert 3500 < plane.read("/v1/backends")["backends"][0]["drain_left_s"] <= 3600
 
 
 @RELEASES
-def test_its_records_in_etcd_open_whole_and_its_requests_are_remembered(fleet, release):
-    assert fleet.etcd(0, "kv/txn", {"success": [{"request_put": pair} for pair in golden(release, "etcd")]})
-    fleet.kill(0, 1, 2)
-    fleet.start(0, 1, 2)
-    assert contents(fleet) == golden(release, "contents")
-    assert all(answer["replayed"] for answer in make_changes(fleet))
+def test_its_records_in_etcd_open_whole_and_its_requests_are_remembered(tmp_path, release):
+    with ControlPlane(tmp_path) as plane:
+        upgrade_from_store(plane, release)
+        assert contents(plane) == golden(release, "contents")
+        assert all(answer["replayed"] for answer in make_changes(plane))
+
+
+@FLEETS
+def test_a_working_fleets_store_opens_whole(tmp_path, folder):
+    with ControlPlane(tmp_path) as plane:
+        upgrade_from_store(plane, folder)
+        assert contents(plane) == golden(folder, "contents")
+        assert_has_its_settings_and_its_drain(plane)
+
+
+@FLEETS
+def test_a_working_fleets_backup_is_restored_whole(tmp_path, folder):
+    with ControlPlane(tmp_path) as plane:
+        config = plane.folder / "fleet.toml"
+        config.write_text(config.read_text().replace('"192.0.2.1"', f'"{golden(folder, "backup")["service"]}"'))
+        plane.bootstrap()
+        plane.hover("restore", GOLDEN / folder / "backup.json")
+        restored, saved = contents(plane), golden(folder, "contents")
+        assert (restored["backends"], restored["stamps"]) == (saved["backends"], saved["stamps"])
+        assert all(entry in restored["log"] for entry in saved["log"])
+        assert_has_its_settings_and_its_drain(plane)
 
 
 @RELEASES
@@ -57,17 +75,3 @@ def test_its_backup_is_restored_whole(fleet, release):
     founding, restoring = restored["log"].pop(1), restored["log"].pop()
     assert founding["op"] == restoring["op"] == "restore"
     assert restored == golden(release, "contents")
-
-
-def write_golden_files():
-    with tempfile.TemporaryDirectory() as folder, ControlPlane(folder) as fleet:
-        fleet.bootstrap()
-        make_changes(fleet)
-        pairs = [{"key": each["key"], "value": each["value"]} for each in fleet.etcd(0, "kv/range", OUR_KEYS)["kvs"]]
-        for name, value in ("etcd", pairs), ("contents", contents(fleet)):
-            (GOLDEN / "next" / f"{name}.json").write_text(json.dumps(value, indent=1) + "\n")
-        fleet.hover("backup", GOLDEN / "next/backup.json")
-
-
-if __name__ == "__main__":
-    write_golden_files()

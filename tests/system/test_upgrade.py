@@ -1,47 +1,37 @@
-"""Upgrades a live fleet from an earlier release's package to this build's, node by node, and then takes it back."""
+"""Upgrades a live fleet from the last release's package to this build's, node by node, and takes it back."""
 
 import contextlib
-import shutil
-import subprocess
 import time
 
 import pytest
 
 import hosts
-from conftest import eventually, release_package
-from hosts import BACKENDS, BALANCERS, CONTROLLERS, PHONES, Phones
+from conftest import eventually
+from hosts import BACKENDS, OPERATOR, PHONES, Phones
+from releases import LAST, NODES, Upgrade
 
 site = hosts.site
-NODES = {"controller": CONTROLLERS, "balancer": BALANCERS, "gate": BACKENDS}
-REMOVE_GATES = hosts.manual()["Take a gate away"][-1]
-THREADS_0_3 = ("0.3.0", ("Install", "Configure", "Start the controllers", "Start the servers", "Start the gates",
-                         "Start the balancers", "Configure the router", "Check"))
-OLD_FLEETS = {"0.3.0-threads": THREADS_0_3, "0.3.0-kernel": ("0.3.0", (*THREADS_0_3[1], "Pass packets in the kernel")),
-              "0.4.0": ("0.4.0", hosts.NEW_FLEET)}
 GATES_LAST, GATES_FIRST = ("controller", "balancer", "gate"), ("gate", "balancer", "controller")
+BOTH_ENGINES = pytest.mark.parametrize("fleet", ["", "--interface none"], ids=["xdp", "threads"], indirect=True)
 DEADLINE_S = 60
+
+# It drops a connection whose handshake it has not seen, so only spliced ones can work behind it.
+FIREWALL = """
+nft 'table inet wall { chain in { type filter hook input priority 0; tcp dport 1883 ct state invalid drop; }; }'
+sysctl net.netfilter.nf_conntrack_tcp_loose=0
+"""
 
 
 @pytest.fixture
-def packages(site, old_fleet, tmp_path, monkeypatch):
-    """The old package and the new. The fleet runs the old one, set up as its own manual says."""
-    offered = next(site.folder.glob("windhover_*.deb"))
-    release, steps = OLD_FLEETS[old_fleet]
-    old, new = release_package(release), shutil.copy(offered, site.folder / "new")
-    shutil.copy(old, offered)
-    subprocess.run(["dpkg", "--extract", old, tmp_path / "old"], check=True)
-    (tmp_path / "docs").symlink_to("old/usr/share/doc/windhover")
-    monkeypatch.setattr(hosts, "ROOT", tmp_path)
-    site.type(f'hover() {{ command hover "$@" $([ "$1" != init ] || echo --drain-deadline-s {DEADLINE_S}); }}')
-    site.follow(*steps)
-    eventually(lambda: site.next_hops() == [3, 3])
-    return old, new
+def fleet(site, request):
+    """It runs the last release. All backends but the last have a firewall."""
+    for host in BACKENDS[:-1]:
+        site.sh(host, FIREWALL)
+    return Upgrade(site, getattr(request, "param", ""), f"--drain-deadline-s {DEADLINE_S}")
 
 
-def install(site, host, role, package):
-    site.sh(host, f"dpkg --install {package}; systemctl restart windhover-{role}")
-    site.sh(host, "timeout 30 sh -c 'until hover doctor > /run/doctor; do sleep 0.2; done' || ! cat /run/doctor")
-    eventually(lambda: site.next_hops() == [3, 3])
+def steps(roles):
+    return [(host, role) for role in roles for host in NODES[role]]
 
 
 def add_phones(site, phones, count):
@@ -67,25 +57,56 @@ def handshakes_in_flight(site):
     phones.ask("check")
 
 
-@pytest.mark.parametrize("old_fleet", ["0.4.0"])
-def test_handshakes_in_flight_and_a_drain_outlive_each_step(site, packages):
+def sockets_on(site, host):
+    return set(site.sh(host, "ss -Htn state established '( sport = 1883 )' | awk '{ print $4 }'").split())
+
+
+def test_no_connection_notices_an_upgrade_the_way_back_and_another_upgrade(site, fleet):
+    """A drain runs all the while, and each step meets handshakes in flight and connections that both releases made."""
     held = Phones(site)
     add_phones(site, held, 20)
     site.hover(f"backend drain {BACKENDS[0]} --deadline-s 3600")
-    for role, nodes in NODES.items():
-        for host in nodes:
-            with handshakes_in_flight(site):
-                install(site, host, role, packages[1])
-            held.ask("check")
-    draining = site.hover("backend list")["backends"][0]
-    assert draining["state"] == "draining" and draining["connections"] > 0 and draining["drain_left_s"] < 3590
+    began, drained = time.monotonic(), sockets_on(site, BACKENDS[0])
+    assert drained
+
+    @contextlib.contextmanager
+    def unnoticed():
+        with handshakes_in_flight(site):
+            yield
+        add_phones(site, held, 1)
+        held.ask("check")
+        assert sockets_on(site, BACKENDS[0]) == drained
+        left_s = 3600 - (time.monotonic() - began)
+        draining = site.hover("backend list")["backends"][0]
+        assert draining["state"] == "draining"
+        assert draining["drain_left_s"] == pytest.approx(left_s, abs=5)
+
+    for release, roles in (fleet.new, GATES_LAST), (fleet.old, GATES_FIRST), (fleet.new, GATES_LAST):
+        for host, role in steps(roles):
+            print(f"{role} {host} goes to the {release.name} release")
+            with unnoticed():
+                fleet.roll(host, role, release)
+        site.sh(OPERATOR, f"dpkg --install {release}/windhover_*.deb")
+    eventually(lambda: site.hover("backend list")["backends"][0]["connections"] == len(drained))
 
 
-@pytest.mark.parametrize("old_fleet, roles", [*((fleet, GATES_LAST) for fleet in OLD_FLEETS),
-                                              ("0.3.0-threads", GATES_FIRST), ("0.3.0-kernel", GATES_FIRST)],
-                         ids=lambda value: value if isinstance(value, str) else f"{value[0]}s-first")
-def test_no_connection_fails_while_versions_are_mixed(site, packages, roles):
-    old, new = packages
+def test_the_manual_upgrades_a_fleet_and_takes_it_back(site, fleet):
+    phones = Phones(site)
+    phones.ask("churn 30")
+    add_phones(site, phones, 20)
+    for release, block in ((fleet.new, hosts.manual()[f"Upgrade from {LAST}"][1]),
+                           (fleet.old, hosts.manual()[f"Go back to {LAST}"][0])):
+        site.type(f"cd {release}\n{block}")
+        for host, _ in steps(GATES_LAST):
+            fleet.assert_runs(host, release)
+        add_phones(site, phones, 5)
+        phones.ask("check")
+    phones.ask("churn 0")
+
+
+@BOTH_ENGINES
+@pytest.mark.parametrize("roles", [GATES_LAST, GATES_FIRST], ids=lambda roles: f"{roles[0]}s-first")
+def test_no_connection_fails_while_versions_are_mixed(site, fleet, roles):
     phones = Phones(site)
     phones.ask("churn 30")
     add_phones(site, phones, 50)
@@ -96,35 +117,20 @@ def test_no_connection_fails_while_versions_are_mixed(site, packages, roles):
 
     for role in roles:
         for index, host in enumerate(NODES[role]):
-            install(site, host, role, new)
+            fleet.roll(host, role, fleet.new)
             carry_on(f"{role} {host} is new")
             for change in "drain", "undrain":
                 assert site.hover(f"backend {change} {BACKENDS[index - 1]}")["unconfirmed"] == []
 
-    for role in reversed(roles):
-        if role == "gate":  # A gate goes back only after a drain, which would wait ten minutes for those who stay.
-            phones.ask("churn 0")
-            phones.process.communicate(timeout=30)
-            phones = Phones(site)
-            phones.ask("churn 30")
-        for host in NODES[role]:
-            if role == "gate":
-                site.type(f"hover backend drain {host} --wait")
-                site.type(f"(BACKENDS={host}\n{REMOVE_GATES})")
-                install(site, host, role, old)
-                site.hover(f"backend undrain {host}")
-            else:
-                if role == "balancer":  # Without --interface, 0.3.0 would leave the newer XDP program forwarding.
-                    site.sh(host, "systemctl stop windhover-balancer; ip link set eth0 xdp off")
-                install(site, host, role, old)
-                carry_on(f"{role} {host} is old")
-    carry_on("all are old")
+    for host, role in steps(reversed(roles)):
+        fleet.roll(host, role, fleet.old)
+        carry_on(f"{role} {host} is old")
     phones.ask("churn 0")
 
 
-@pytest.mark.parametrize("old_fleet", OLD_FLEETS)
+@BOTH_ENGINES
 @pytest.mark.parametrize("upgraded", [2, 5, 7], ids=["among-controllers", "among-balancers", "after-its-own-gate"])
-def test_a_drain_that_the_old_release_began_ends_on_time_midway(site, packages, upgraded):
+def test_a_drain_that_the_old_release_began_ends_on_time_midway(site, fleet, upgraded):
     draining, others = BACKENDS[0], " ".join(BACKENDS[1:])
     site.hover(f"backend drain {others}")
     doomed = Phones(site)
@@ -138,9 +144,8 @@ def test_a_drain_that_the_old_release_began_ends_on_time_midway(site, packages, 
     phones.ask("churn 30")
     add_phones(site, phones, 50)
 
-    steps = [(host, role) for role, nodes in NODES.items() for host in nodes]
-    for host, role in steps[:upgraded]:
-        install(site, host, role, packages[1])
+    for host, role in steps(GATES_LAST)[:upgraded]:
+        fleet.roll(host, role, fleet.new)
         phones.ask("check")
     assert time.monotonic() < deadline - 1, "the deadline came before the step that this test is about"
     time.sleep(deadline - 1 - time.monotonic())
@@ -149,20 +154,19 @@ def test_a_drain_that_the_old_release_began_ends_on_time_midway(site, packages, 
     assert all("ConnectionResetError" in failure for failure in doomed.tell("report")["failures"])
     site.type(f"hover backend drain {draining} --wait; hover backend undrain {draining}")
 
-    for host, role in steps[upgraded:]:
-        install(site, host, role, packages[1])
+    for host, role in steps(GATES_LAST)[upgraded:]:
+        fleet.roll(host, role, fleet.new)
         add_phones(site, phones, 2)
         phones.ask("check")
     phones.ask("churn 0")
 
 
-@pytest.mark.parametrize("old_fleet", ["0.3.0-kernel", "0.4.0"])
-def test_a_new_gate_that_cannot_start_leaves_the_old_ones_filters_serving(site, packages):
+def test_a_new_gate_that_cannot_start_leaves_the_old_ones_filters_serving(site, fleet):
     phones = Phones(site)
     phones.ask("talk 30")
     phones.ask("check")
     for host in BACKENDS:
-        site.sh(host, f"""dpkg --install {packages[1]}; sysctl net.ipv4.tcp_syncookies=0
+        site.sh(host, f"""dpkg --install {fleet.new}/windhover_*.deb; sysctl net.ipv4.tcp_syncookies=0
             sed -i /tcp_syncookies/d /usr/share/windhover/gate-sysctl.conf""")  # Or the unit would mend it.
         site.sh(host, "systemctl restart windhover-gate", check=False)
         eventually(lambda: "net.ipv4.tcp_syncookies=1" in site.sh(host, "cat /run/windhover-gate.log"))

@@ -4,8 +4,8 @@
 #   make package && tools/on_debian_kernel.sh "$PWD/tests/system/under_systemd.sh $PWD/build/windhover_*.deb"
 # One controller, one balancer and one gate each get a network namespace. The machine's own is router and phone.
 #
-# Given release 0.3.0's package as a second argument, it founds the fleet with that and upgrades it. On a kernel that is
-# too old for the new gate, it then checks that the other two run and that the gate does no harm.
+# Given the last release's package (tools/build_release.sh 0.5.0) as a second argument, it founds the fleet with that,
+# upgrades it, takes it back and upgrades it again.
 set -eEu
 trap 'echo "failed: $BASH_COMMAND"; journalctl --no-pager -n 60' ERR
 IPV4=192.0.2.10
@@ -110,7 +110,6 @@ lacks_sys_admin() {
   held=$(awk '/^CapPrm/ { print $2 }' "/proc/$(systemctl show --value -p MainPID "$1")"/task/*/status | sort -u)
   (((0x$held >> 21 & 1) == 0))
 }
-filters() { for side in ingress egress; do tc -n gate filter show dev eth0 $side; tc -n gate filter show dev hover0 $side; done; }
 
 restart_each() {
   for unit in "$@"; do
@@ -120,31 +119,10 @@ restart_each() {
   done
 }
 
-refuse_the_kernel() {
-  local package=$1 old_gate before
-  cp /usr/bin/hover /tmp/old-hover
-  dpkg --install "$package" 2>&1 | grep 'needs Linux 6.9'
-  cmp /usr/bin/hover /tmp/old-hover
-  echo "the package left a running gate's program alone"
-
-  systemctl stop windhover-gate
-  dpkg --install "$package"
-  ip netns exec gate /tmp/old-hover gate --address 10.1.0.1 --interface eth0 &
-  old_gate=$!
-  restart_each controller balancer
-  eventually hover backend weight 10.1.0.1 2
-  eventually sh -c 'ip netns exec balancer curl -s 10.0.1.1:6083/metrics | grep "^hover_balancer_xdp 1"'
-  for _ in 1 2 3 4 5; do ping_server; sleep 1; done  # The old gate's filters take a connection once it has settled.
-  echo "the new controller and balancer run"
-
-  kill $old_gate
-  wait $old_gate
-  before=$(filters)
-  systemctl start windhover-gate
-  eventually has_logged windhover-gate 'needs Linux 6.9.*linux-image-6.12'
-  [ "$(filters)" = "$before" ]
-  ping_server
-  echo "the new gate refused, and the old one's filters still serve"
+move_to() {
+  dpkg --install "$1"
+  restart_each "${@:2}"
+  echo "the connections outlived the move to $(hover --version)"
 }
 
 exercise() {
@@ -178,19 +156,14 @@ exercise() {
 
 trial() {
   local package=$1 old_package=${2:-}
-  [ -z "$old_package" ] || printf '%s_OPTIONS=--threads 1 --interface eth0\n' BALANCER GATE > /etc/windhover/node.env
   start_fleet
   dial
-  if [ -z "$old_package" ]; then
-    exercise
-  elif dpkg --compare-versions "$(uname -r)" lt 6.9; then
-    refuse_the_kernel "$package"
-  else
-    dpkg --install "$package"
-    restart_each controller balancer gate
-    echo "the connections outlived the upgrade"
-    exercise
+  if [ -n "$old_package" ]; then
+    move_to "$package" controller balancer gate
+    move_to "$old_package" gate balancer controller
+    move_to "$package" controller balancer gate
   fi
+  exercise
   echo all passed
 }
 

@@ -2,17 +2,11 @@
 used to tell the two apart by its log, so each trigger takes the log away, or asks in a way that the log did not show.
 """
 
-import subprocess
-
 import pytest
-from conftest import eventually, release_package
+from conftest import eventually
 from control_plane import HOVER
 from operator_kit import CASES, Plane, within
-
-
-def program_of_0_4_0(folder):
-    subprocess.run(["dpkg", "--extract", release_package("0.4.0"), folder / "old"], check=True)
-    return folder / "old/usr/bin/hover"
+from releases import GOLDEN, last_program, upgrade_from_store
 
 
 def settings(plane):
@@ -87,30 +81,38 @@ def test_a_restore_brings_back_nothing_that_a_request_found_gone(tmp_path, trigg
         assert found == (plane.backends(3), [5222], 1500), f"BROKEN: the backends, ports and MTU are {found}"
 
 
-@CASES
-def test_a_restore_after_a_recovery_under_0_4_0_keeps_the_settings_of_both(tmp_path, trigger):
-    with Plane(tmp_path / "plane") as plane:
-        plane.program = program_of_0_4_0(tmp_path) if trigger else HOVER
-        leave_the_balancer_behind(plane)
-        ask(plane, op="settings", add_ports=[8883], mtu=1450)
-        ask(plane, op="settings", drain_deadline_s=700)
-        ask(plane, op="stamps", enabled=False)
-        plane.hover("backup", tmp_path / "backup")
-        fall_back_to_the_balancer(plane, 2)
-        ask(plane, op="settings", drain_deadline_s=900)
-        if trigger:
-            plane.restart_on(HOVER)
+def lose_settings_and_change_one(plane, backup):
+    leave_the_balancer_behind(plane)
+    ask(plane, op="settings", add_ports=[8883], mtu=1450)
+    ask(plane, op="settings", drain_deadline_s=700)
+    ask(plane, op="stamps", enabled=False)
+    plane.hover("backup", backup)
+    fall_back_to_the_balancer(plane, 2)
+    ask(plane, op="settings", drain_deadline_s=900)
 
-        plane.hover("restore", tmp_path / "backup")
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", None])
+def test_a_restore_after_a_recovery_under_any_release_keeps_the_settings_of_both(tmp_path, release):
+    """The golden files are what `lose_settings_and_change_one` left under that release."""
+    with Plane(tmp_path / "plane") as plane:
+        backup = GOLDEN / release / "recovered/backup.json" if release else tmp_path / "backup"
+        if release:
+            upgrade_from_store(plane, f"{release}/recovered")
+            plane.start_balancers()
+            plane.wait_for_voters()
+        else:
+            lose_settings_and_change_one(plane, backup)
+
+        plane.hover("restore", backup)
         now = settings(plane)
         found = now["ports"], now["mtu"], now["drain_deadline_s"], plane.read("/v1/status")["stamps"]
         assert found == ([5222, 8883], 1450, 900, False), f"BROKEN: the ports, MTU, deadline and stamps are {found}"
 
 
 @pytest.mark.parametrize("balancer", ["restarted", "silent"])
-def test_a_recovery_takes_the_newer_set_of_a_0_4_0_balancer(tmp_path, balancer):
+def test_a_recovery_takes_the_newer_set_of_a_balancer_on_the_last_release(tmp_path, balancer):
     """Not a find: a check. The last disk lags, and the balancer starts with the controllers or after them."""
-    old = program_of_0_4_0(tmp_path)
+    old = last_program(tmp_path)
 
     def start_balancer():
         plane.program = old
@@ -118,7 +120,9 @@ def test_a_recovery_takes_the_newer_set_of_a_0_4_0_balancer(tmp_path, balancer):
         plane.program = HOVER
 
     with Plane(tmp_path / "plane") as plane:
+        plane.program = old
         plane.bootstrap()
+        plane.restart_on(HOVER)
         start_balancer()
         plane.change("add", plane.backends(3))
         plane.stop(0)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import hosts
 import pytest
-from conftest import BIN, ROOT, eventually, release_package
+from conftest import BIN, eventually
 from control_plane import HOVER, ControlPlane
 
 PORT = 5222
@@ -75,57 +75,6 @@ for line in sys.stdin:
         held += [phone for phone, answer in zip(phones, answers) if answer.startswith("backend")]
     print(json.dumps(collections.Counter(answers)), flush=True)
 """
-
-
-def old_package():
-    return release_package("0.3.0")
-
-
-def old_program(folder):
-    """0.3.0's `hover`."""
-    subprocess.run(["dpkg", "--extract", old_package(), folder / "old"], check=True)
-    return folder / "old/usr/bin/hover"
-
-
-def found_old_fleet(site, monkeypatch):
-    """Sets the hosts up on 0.3.0, by its own manual. Returns the package of this build."""
-    offered = next(site.folder.glob("windhover_*.deb"))
-    new = shutil.copy(offered, site.folder / "new")
-    shutil.copy(old_package(), offered)
-    old_program(site.folder)
-    (site.folder / "docs").symlink_to("old/usr/share/doc/windhover")
-    with monkeypatch.context() as patch:
-        patch.setattr(hosts, "ROOT", site.folder)
-        site.follow("Install", "Configure", "Start the controllers", "Start the servers", "Start the gates",
-                    "Start the balancers", "Configure the router", "Check")
-    return new
-
-
-def take_gate_away(site, host):
-    """Step 4 of deploy.md's "Take a gate away", in a shell that goes on after an error. Returns what it printed."""
-    return site.sh(hosts.OPERATOR, f"set +e; BACKENDS={host}\n{hosts.manual()['Take a gate away'][-1]}", check=False)
-
-
-def go_back(site, host, role):
-    """deploy.md's "Go back to 0.3.0" for one node. The commands are taken from that node's row of the table.
-
-    The section's shell block is run before the first node.
-    """
-    if not (site.folder / "going-back").exists():
-        (site.folder / "going-back").touch()
-        site.follow("Go back to 0.3.0")
-    section = (ROOT / "docs/deploy.md").read_text().split("## Go back to 0.3.0")[1]
-    row = re.search(rf"^\| {role} \|(.*?)\|(.*?)\|", section, re.M | re.I)
-    if role == "gate":
-        site.sh(hosts.OPERATOR, f"hover backend drain {host} --wait --force")
-        print(take_gate_away(site, host))
-    for command in re.findall("`(.*?)`", row[1]):
-        site.sh(host, command)
-    site.sh(host, f"dpkg --install {old_package()}")
-    for command in re.findall("`(.*?)`", row[2]):
-        site.sh(host, command)
-    if role == "gate":
-        site.hover(f"backend undrain {host}")
 
 
 class MqttPhones:
@@ -248,9 +197,8 @@ class Plane(ControlPlane):
                 start_new_session=True)
 
     def start_balancers(self):
-        flags = ["--threads", "1", *(["--interface", "none"] if self.program == HOVER else [])]
         for index, address in enumerate(self.balancers):
-            self.launch(f"balancer{index}", "balancer", address, *flags)
+            self.launch(f"balancer{index}", "balancer", address, "--threads", "1", "--interface", "none")
 
     def stop(self, *nodes):
         for node in nodes:

@@ -1,0 +1,84 @@
+"""The last release's programs, and what each release stored."""
+
+import base64
+import json
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+import hosts
+from conftest import ROOT, eventually, release_package
+from hosts import BACKENDS, BALANCERS, CONTROLLERS
+
+LAST = "0.5.0"
+GOLDEN = ROOT / "tests/golden"
+NODES = {"controller": CONTROLLERS, "balancer": BALANCERS, "gate": BACKENDS}
+OUR_KEYS = {"key": base64.b64encode(b"windhover/").decode(), "range_end": base64.b64encode(b"windhover0").decode()}
+
+
+def last_program(folder):
+    """Unpacks the last release's package in `folder`, and returns its `hover`."""
+    subprocess.run(["dpkg", "--extract", release_package(LAST), folder / "old"], check=True)
+    return folder / "old/usr/bin/hover"
+
+
+def golden(folder, name):
+    return json.loads((GOLDEN / folder / f"{name}.json").read_text())
+
+
+def keys_in_etcd(plane):
+    return [{"key": each["key"], "value": each["value"]} for each in plane.etcd(0, "kv/range", OUR_KEYS)["kvs"]]
+
+
+def transaction_for(folder):
+    """What puts the store in a golden folder into etcd."""
+    return {"success": [{"request_put": pair} for pair in golden(folder, "etcd")]}
+
+
+def upgrade_from_store(plane, folder):
+    """Starts a plane on disks that the last release has left. Its etcd holds the store in a golden folder."""
+    program, plane.program = plane.program, last_program(plane.folder)
+    plane.bootstrap()
+    for node in range(3):
+        plane.processes[node].send_signal(signal.SIGSTOP)  # Their members of etcd run on.
+    assert plane.etcd(0, "kv/txn", transaction_for(folder))
+    plane.kill(0, 1, 2)
+    plane.program = program
+    plane.start(0, 1, 2)
+
+
+class Upgrade:
+    """Sets a site up on the last release, by that release's manual. Then moves its nodes by today's manual."""
+
+    def __init__(self, site, balancer_options="", init_options=""):
+        self.site = site
+        self.old, self.new = site.folder / "old", site.folder / "new"  # Each holds one package.
+        last_program(site.folder)
+        shutil.copy(release_package(LAST), self.old)
+        self.new.mkdir()
+        shutil.move(next(site.folder.glob("windhover_*.deb")), self.new)
+
+        site.type(f"cd {self.old}")
+        site.type(f'hover() {{ command hover "$@" $([ "$1" != init ] || echo {init_options}); }}')
+        (site.folder / "docs").symlink_to("old/usr/share/doc/windhover")
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(hosts, "ROOT", site.folder)
+            site.follow(*hosts.NEW_FLEET[:2])
+            for host in BALANCERS:
+                site.sh(host, f"echo BALANCER_OPTIONS={balancer_options} >> /etc/windhover/node.env")
+            site.follow(*hosts.NEW_FLEET[2:])
+        eventually(lambda: site.next_hops() == [3, 3])
+        site.type(hosts.manual()[f"Upgrade from {LAST}"][0])  # It defines `roll`.
+
+    def roll(self, host, role, release):
+        """`release` is `self.old` or `self.new`."""
+        self.site.type(f"cd {release}; roll {role} {host}")
+        self.assert_runs(host, release)
+        eventually(lambda: self.site.next_hops() == [3, 3])
+
+    def assert_runs(self, host, release):
+        version = next(release.glob("windhover_*.deb")).name.split("_")[1]
+        process = "$(ss -Hltnp sport = :6083 | grep -Pom1 'pid=\\K[0-9]+')"
+        assert version in self.site.sh(host, f"/proc/{process}/exe --version")
