@@ -1,5 +1,7 @@
 #include "control/store/recovery.hpp"
 
+#include "control/store/copy_log.hpp"
+
 namespace hover::replication {
 namespace {
 
