@@ -42,6 +42,9 @@ class CoreQueue:
         if isinstance(news, dict):
             report = config.hook.pytest_report_from_serializable(config=config, data=news)
             config.hook.pytest_runtest_logreport(report=report)
+            if report.failed:  # The summary may be many minutes away.
+                reasons = [line for line in report.longreprtext.splitlines() if line.startswith("E ")]
+                print(f"\n{report.nodeid} failed", *reasons[:8], sep="\n", flush=True)
             if report.when == "teardown":
                 self.finished.add(report.nodeid)
             return
@@ -53,8 +56,3 @@ class CoreQueue:
             if item.nodeid not in self.finished:
                 lost = pytest.TestReport(item.nodeid, item.location, {}, "failed", "its process died or hung", "call")
                 config.hook.pytest_runtest_logreport(report=lost)
-
-    def pytest_runtest_logreport(self, report):
-        """Names a failure at once, since the summary may be many minutes away."""
-        if report.failed and worker.FORK.parent_process() is None:
-            print(f"\n{report.nodeid} failed", flush=True)

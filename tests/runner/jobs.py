@@ -9,6 +9,8 @@ LANE_CORES = 8
 # A test's work comes in bursts, so it is given more cores than it uses on average.
 HEADROOM = 1.4
 LEAST_CORES = 0.8
+# The lab's checker fails a scenario whose phones wait or whose load is not reached, so those get more.
+SCENARIO_CORES = 4
 UNKNOWN_COST = (30, 40)
 
 
@@ -43,6 +45,12 @@ def write_costs(measured, root):
                              for name, (seconds, cpu_seconds) in costs if (root / name.split("::")[0]).exists()))
 
 
+def cores_for(items, busy_cores):
+    own = [mark.kwargs.get("cores", LANE_CORES) for item in items for mark in item.iter_markers("alone")]
+    least = SCENARIO_CORES if "run_scenario" in items[0].fixturenames else LEAST_CORES
+    return max(own, default=min(max(HEADROOM * busy_cores, least), LANE_CORES))
+
+
 def plan_jobs(items):
     """Those that need whole lanes come first, so that no lane stands half empty waiting for one. Then the longest."""
     groups = defaultdict(list)
@@ -52,7 +60,5 @@ def plan_jobs(items):
     jobs = []
     for name, members in groups.items():
         seconds, cpu_seconds = costs.get(name, UNKNOWN_COST)
-        shared = min(max(HEADROOM * cpu_seconds / seconds, LEAST_CORES), LANE_CORES)
-        own = [mark.kwargs.get("cores", LANE_CORES) for item in members for mark in item.iter_markers("alone")]
-        jobs.append(Job(name, members, seconds, max(own, default=shared)))
+        jobs.append(Job(name, members, seconds, cores_for(members, cpu_seconds / seconds)))
     return sorted(jobs, key=lambda job: (job.cores // LANE_CORES, job.seconds), reverse=True)

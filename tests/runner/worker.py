@@ -35,8 +35,11 @@ def run_tests(job, folder, pipe):
     faulthandler.dump_traceback_later(PATIENCE_S, exit=True, file=os.dup(2))
     capture.start_global_capturing()
     config._tmp_path_factory._basetemp = folder
-    for item, following in zip(job.items, [*job.items[1:], None]):
-        config.hook.pytest_runtest_protocol(item=item, nextitem=following)
+    try:
+        for item, following in zip(job.items, [*job.items[1:], None]):
+            config.hook.pytest_runtest_protocol(item=item, nextitem=following)
+    except KeyboardInterrupt:
+        item.session._setupstate.teardown_exact(None)  # This takes the test's labs down.
 
 
 def supervise(job, cores, folder, pipe):

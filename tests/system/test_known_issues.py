@@ -8,7 +8,7 @@ from conftest import ROOT
 def test_each_kind_of_open_bug_has_a_line_in_the_readme():
     section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
     sources = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
-    assert set(re.findall(r"^- \*\*(.*?)\.\*\*", section, re.M)) == set(re.findall(r'known_issue\("(.*?)"\)', sources))
+    assert set(re.findall(r"^- \*\*(.*?)\.\*\*", section, re.M)) == set(re.findall(r'known_issue\("(.*?)"', sources))
 
 
 def test_each_fixed_find_has_its_story_in_the_journal():

@@ -52,7 +52,8 @@ def test_every_promise_holds(run_scenario, name, stamps, engine):
     run_small(run_scenario, scenario(name), "--stamps", stamps, "--engine", engine)
 
 
-@known_issue("Floods")
+@pytest.mark.alone
+@known_issue("Floods", at='"ok"|"fresh_over_1_s"')
 def test_an_overload_breaks_nothing_and_ends_with_its_cause(run_scenario):
     """With XDP and stamps alone: otherwise every packet needs the starved process, which cannot carry them all."""
     waits = run_small(run_scenario, scenario("overload"))["waits_by_second"]
@@ -60,6 +61,7 @@ def test_an_overload_breaks_nothing_and_ends_with_its_cause(run_scenario):
     assert sum(waits["fresh_over_1_s"][calm]) < sum(waits["fresh"][calm]) / 100, waits
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("stamps, engine", VARIANTS if EVERY_VARIANT else [("on", "udp"), ("on", "xdp")])
 def test_a_fleet_that_cannot_carry_its_packets_only_makes_phones_wait(run_scenario, stamps, engine):
     report = run_scaled(run_scenario, scenario("overload"), "--stamps", stamps, "--engine", engine)
@@ -68,7 +70,8 @@ def test_a_fleet_that_cannot_carry_its_packets_only_makes_phones_wait(run_scenar
     assert report["strays"] == report["new_on_draining"] == report["lost_changes"] == 0, report["output"]
 
 
-@known_issue("Floods")
+@pytest.mark.alone
+@known_issue("Floods", at='"ok"')
 def test_a_starved_fleet_without_xdp_keeps_no_phone_waiting_long(run_scenario):
     run_small(run_scenario, scenario("overload"), "--engine", "udp")
 

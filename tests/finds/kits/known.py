@@ -2,6 +2,7 @@
 
 import ast
 import inspect
+import re
 
 import pytest
 
@@ -9,7 +10,7 @@ import pytest
 def known_issue(kind, at=None):
     """`kind` is the bold heading of its line under "Known issues" in the README. A lucky pass is no failure.
 
-    Only one assertion is allowed to fail: the one whose source contains `at`, or else the test's last.
+    Only the bug's own assertion may fail: one whose source matches the pattern `at`, or else the test's last.
     """
     return pytest.mark.xfail(reason=kind, strict=False, raises=AssertionError, at=at)
 
@@ -17,7 +18,7 @@ def known_issue(kind, at=None):
 def is_intended(error, test, at):
     place = error.traceback[-1]
     if at is not None:
-        return at in str(place.statement)
+        return re.search(at, str(place.statement))
     lines, first = inspect.getsourcelines(test)
     assertions = [node for node in ast.walk(ast.parse("".join(lines))) if isinstance(node, ast.Assert)]
     last = max(assertions, key=lambda node: node.lineno, default=None)

@@ -2,12 +2,14 @@
 a flood its XDP program forwards as before, but the process renews its pulse late, so BFD goes unanswered and the
 routers drop a balancer that works. The control has the same share of a core, and no flood."""
 
+import pytest
 from stress_kit import TRIGGER, starved_in_a_flood
 from known import known_issue
 
 pytestmark = known_issue("Floods")
 
 
+@pytest.mark.alone
 @TRIGGER
 def test_a_busy_balancer_stays_in_ecmp(run_scenario, trigger):
     report = run_scenario(starved_in_a_flood(flood=trigger))
