@@ -296,6 +296,14 @@ def forget_a_handshake(record):
     record.calls = {"forged": replace(call, acceptances=[], connected=at, offers=[(at, call.acceptances[0].server)])}
 
 
+def ask_nothing_with_a_bare_ack(record):
+    """Its number is the next that the phone expects, so it draws no answer."""
+    forget_a_handshake(record)
+    [[offer]] = record.sightings.values()
+    ack = offer.segment._replace(flags=ACK, sequence=1)
+    record.sightings = {ack.phone: [offer, Sighting(offer.at + 1, "host", offer.node, True, ack, "")]}
+
+
 FORGERIES = {
     handshakes.one_server_accepts: accept_twice,
     handshakes.terms_agree: misread_the_scale,
@@ -339,4 +347,5 @@ FORGERIES = {
 # Each lies just outside the limits of an excuse.
 NEAR_MISSES = [(placement.silent_gates_are_left_out, steer_long_after_starving),
                (handshakes.terms_agree, offer_an_old_mtu), (resets.resets_arrive, ignore_a_reset),
-               (resets.gone_connections_are_reset, hang_once_the_former_gate_is_back)]
+               (resets.gone_connections_are_reset, hang_once_the_former_gate_is_back),
+               (handshakes.unanswered_handshakes_are_repeated, ask_nothing_with_a_bare_ack)]

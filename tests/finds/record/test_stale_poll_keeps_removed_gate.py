@@ -17,7 +17,8 @@ def test_a_removed_gate_that_reaches_a_quorum_closes_and_takes_no_more(small_fle
         wire.lab.do("partition", "balancer:0", "from=control:0-2,balancer:1-2", "for_s=60")
     wire.lab.do("kill", "gate:0")
     removal = wire.lab.exec("operator", "hover", "backend", "remove", "10.128.0.1", "--force", check=False)
-    assert removal.returncode == 0 or "the change stands" in removal.stderr
+    blames_the_cut = "the change stands" in removal.stderr and f" {wire.lab.address('balancer:0')} " in removal.stderr
+    assert removal.returncode == 0 or (trigger and blames_the_cut), removal.stderr
     time.sleep(1)
     wire.lab.do("start", "gate:0")
     kept = len(wait_for_all(phones, 20))

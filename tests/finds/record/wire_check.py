@@ -172,14 +172,19 @@ class Record(base.Record):
     def check_sockets(self):
         """No port has more sockets than calls, and no socket is aborted but by its phone or a deadline."""
         dials = collections.Counter((call["address"], call["port"]) for call in self.calls.values())
+        resets = {held["socket"]: call["ended"] for call in self.calls.values() for held in call["sockets"]
+                  if call["end"] and call["end"][0]["how"] == "ECONNRESET"}
         for held in self.sockets.values():
             dials[held["address"], held["port"]] -= 1
             if dials[held["address"], held["port"]] == -1 and held["address"].startswith(PHONES):
                 self.breaks("C1/F1 more sockets than calls", held["t"], str(held))
             node = held["socket"].split("/")[0]
-            if held.get("how") == "ECONNABORTED" and not self.faults(held["gone"] - 1, held["gone"], node) and not any(
-                    drain["deadline"] <= held["gone"] <= drain["undone"] + 0.5 for drain in self.drains[node]):
-                self.breaks("D2/D4 socket closed outside a deadline", held["gone"], str(held))
+            if held.get("how") != "ECONNABORTED" or self.faults(held["gone"] - 1, held["gone"], node):
+                continue
+            # A server that is busy with a late answer notices the end up to a second after the phone does.
+            closed = max(held["gone"] - 1.5, min(held["gone"], resets.get(held["socket"], base.NEVER)))
+            if not any(drain["deadline"] <= closed <= drain["undone"] + 0.5 for drain in self.drains[node]):
+                self.breaks("D2/D4 socket closed outside a deadline", closed, str(held))
 
     def check_calm(self):
         """Once the faults are over, every call succeeds, and every balancer has the last set."""

@@ -43,6 +43,11 @@ def heard_handshakes_finish(record, seen):
                 break
 
 
+def asks_for_the_ack(segment, numbers):
+    """A draining gate sends a bare ACK with its SYN-ACK's numbers. A connected phone answers that as a keepalive."""
+    return segment.flags & SYN or (segment.flags == ACK and (segment.sequence, segment.ack) in numbers)
+
+
 def unanswered_handshakes_are_repeated(record, seen):
     """Otherwise a server that speaks first never learns of a phone whose ACK was lost. Only a flood may cost that."""
     floods = [fault for fault in record.faults if fault.keys.get("kind") == "syn"]
@@ -54,9 +59,10 @@ def unanswered_handshakes_are_repeated(record, seen):
                 or gate_faults(record, home, at, due)):
             continue
         seen["handshakes that needed a repeat"] += 1
-        offers = [each.at for each in packets_of(record, call)
-                  if each.place == "host" and each.to_phone and each.segment.flags & SYN and each.at > at + 0.001]
-        if record.running_time(at, min([until, *offers])) >= REPEAT_S:
+        sent = [each for each in packets_of(record, call) if each.place == "host" and each.to_phone]
+        numbers = {(each.segment.sequence, each.segment.ack) for each in sent if each.segment.flags & SYN}
+        repeats = [each.at for each in sent if each.at > at + 0.001 and asks_for_the_ack(each.segment, numbers)]
+        if record.running_time(at, min([until, *repeats])) >= REPEAT_S:
             yield Breach(call, f"its SYN-ACK of {at:.3f} was not repeated", at, due)
 
 
