@@ -3,6 +3,7 @@
 #include "cli/backend_wait.hpp"
 #include "cli/text_table.hpp"
 #include "cli/views.hpp"
+#include "fleet/backend_set.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
 
