@@ -42,6 +42,25 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} holds connections past its drain deadline."}
 
+  - name: windhover-recoveries-are-looked-at
+    rules:
+      - alert: WindhoverPoolEmptied
+        expr: max(hover_controller_emptied_pools) > 0
+        labels: {severity: page}
+        annotations: {summary: "Drains that turned up after a recovery have left no backend active."}
+      - alert: WindhoverDrainHeld
+        expr: max(hover_controller_held_backends) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} drains or removals turned up after a recovery, and wait to be repeated."}
+      - alert: WindhoverIdContested
+        expr: max(hover_controller_contested_ids) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} backends have connections under an id that two histories gave out."}
+      - alert: WindhoverCopyRefused
+        expr: max(hover_controller_refused_copies) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A node offered a backend set that is too old to be joined in."}
+
   - name: windhover-failures-are-steered-round
     rules:
       - alert: WindhoverNodeDown

@@ -24,9 +24,14 @@ constexpr Duration read_head_start = 100ms;
 constexpr Duration write_head_start = 2s;
 // How long the others have to give a current answer, after one that has no quorum.
 constexpr Duration quorum_head_start = 700ms;
-// Long enough for an election and a controller's own wait for a quorum.
-constexpr Duration patience = 5s;
 constexpr Duration retry_pause = 200ms;
+constexpr int most_retries_when_overtaken = 20;
+
+// The answer to a change whose `as_of` is out of date.
+class Overtaken : public Error {
+ public:
+  using Error::Error;
+};
 
 // What came of asking one controller once.
 struct Attempt {
@@ -48,7 +53,7 @@ Attempt attempt(const ApiAccess& access, std::size_t controller, const HttpReque
   const ApiEndpoint& endpoint = access.controllers[controller];
   try {
     HttpClient client(endpoint.host, endpoint.port, TlsFiles{.authority = access.authority});
-    const HttpResponse response = client.send(request, patience);
+    const HttpResponse response = client.send(request, ApiClient::usual_patience);
     Attempt result{controller, response.status, json::parse(response.body).as_object()};
     if (response.status != 200) result.error = result.body.at("error").as_string();
     return result;
@@ -154,7 +159,7 @@ ApiAccess find_api(const std::filesystem::path& config_path) {
   return access;
 }
 
-json::object ApiClient::call(const Compose& compose, Duration head_start, Duration stale_patience) {
+json::object ApiClient::call(const Compose& compose, Duration head_start, Duration stale_patience, Duration patience) {
   Instant deadline = now() + patience;
   const auto race = std::make_shared<Race>(access_, compose, deadline);
   const std::size_t count = access_.controllers.size();
@@ -167,6 +172,7 @@ json::object ApiClient::call(const Compose& compose, Duration head_start, Durati
     if (!result) continue;
     if (result->settled()) {
       preferred_ = result->controller;
+      if (result->status == 412) throw Overtaken("{}", result->error);
       if (result->status != 200) throw Error("{}", result->error);
       return std::move(result->body);
     }
@@ -190,25 +196,32 @@ json::object ApiClient::get(std::string path, std::map<std::string, std::string>
 }
 
 json::object ApiClient::get_newest(std::string path) {
-  return call(always({.path = std::move(path)}), read_head_start, patience);
+  return call(always({.path = std::move(path)}), read_head_start, usual_patience);
 }
 
-// A read finds one quickly, so that the write after it usually goes to just one.
-void ApiClient::find_working_controller() { (void)get("/v1/status", {{"backends", "false"}}); }
-
-json::object ApiClient::post(std::string path, std::string body) {
-  return call(always({.method = "POST", .path = std::move(path), .body = std::move(body)}), write_head_start);
+json::object ApiClient::post(std::string path, std::string body, Duration patience) {
+  return call(always({.method = "POST", .path = std::move(path), .body = std::move(body)}), write_head_start, {},
+              patience);
 }
 
+// The read finds a working controller quickly, so the write usually goes to just one. Its date keeps a request that
+// outlives this command from undoing a later one.
 json::object ApiClient::change(json::object request, Instant first_sent) {
-  find_working_controller();
   request.emplace("request_id", fmt::format("{:016x}{:016x}", random_seed(), random_seed()));
-  const auto compose = [request = std::move(request), first_sent] {
-    json::object body = request;
-    body["waited_ms"] = (now() - first_sent) / 1ms;
-    return HttpRequest{.method = "POST", .path = "/v1/changes", .body = json::serialize(body)};
-  };
-  return call(compose, write_head_start);
+  for (int retries = 0;; ++retries) {
+    json::object status = get("/v1/status", {{"backends", "false"}});
+    if (!status["date"].is_null()) request["as_of"] = status["date"];
+    const auto compose = [request, first_sent] {
+      json::object body = request;
+      body["waited_ms"] = (now() - first_sent) / 1ms;
+      return HttpRequest{.method = "POST", .path = "/v1/changes", .body = json::serialize(body)};
+    };
+    try {
+      return call(compose, write_head_start);
+    } catch (const Overtaken&) {
+      if (retries == most_retries_when_overtaken) throw;
+    }
+  }
 }
 
 }  // namespace hover

@@ -36,13 +36,16 @@ class ApiClient {
   // Makes the request afresh for each attempt, on any thread.
   using Compose = std::function<HttpRequest()>;
 
+  // Long enough for an election and a controller's own wait for a quorum.
+  static constexpr Duration usual_patience = 5s;
+
   explicit ApiClient(ApiAccess access) : access_(std::move(access)) {}
 
   [[nodiscard]] boost::json::object get(std::string path, std::map<std::string, std::string> query = {});
   // Without a quorum, it waits for every controller and takes the newest answer.
   [[nodiscard]] boost::json::object get_newest(std::string path);
   // May reach several controllers, so the request must be safe to repeat.
-  [[nodiscard]] boost::json::object post(std::string path, std::string body);
+  [[nodiscard]] boost::json::object post(std::string path, std::string body, Duration patience = usual_patience);
   // Posts a change of the backend set under a request id, which makes it safe to repeat: a new one unless it has one.
   [[nodiscard]] boost::json::object change(boost::json::object request, Instant first_sent = now());
 
@@ -50,8 +53,8 @@ class ApiClient {
   void prefer_next_controller() { preferred_ = (preferred_ + 1) % access_.controllers.size(); }
 
  private:
-  void find_working_controller();
-  boost::json::object call(const Compose& compose, Duration head_start, Duration stale_patience = {});
+  boost::json::object call(const Compose& compose, Duration head_start, Duration stale_patience = {},
+                           Duration patience = usual_patience);
 
   ApiAccess access_;
   std::size_t preferred_ = 0;

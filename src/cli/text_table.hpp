@@ -1,9 +1,9 @@
 #pragma once
 
-#include <fmt/ranges.h>
-
 #include <string>
 #include <vector>
+
+#include "fleet/some_of.hpp"
 
 namespace hover {
 
@@ -11,15 +11,6 @@ using TextRow = std::vector<std::string>;
 
 // Lines the rows up in columns.
 [[nodiscard]] std::string text_table(const std::vector<TextRow>& rows);
-
-// The first few of `count` things, as in "a, b and 7 more".
-template <typename Name>
-[[nodiscard]] std::string some_of(const std::vector<Name>& names, size_t count = 0) {
-  const size_t shown = std::min<size_t>(names.size(), 6);
-  const size_t more = std::max(count, names.size()) - shown;
-  return fmt::format("{}{}", fmt::join(names.begin(), names.begin() + shown, ", "),
-                     more > 0 ? fmt::format(" and {} more", more) : "");
-}
 
 // Replaces control characters other than line ends, so that text from elsewhere cannot steer the terminal.
 [[nodiscard]] std::string printable(std::string text);

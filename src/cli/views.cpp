@@ -114,6 +114,32 @@ std::string balancer_faults(const json::array& balancers) {
   return text;
 }
 
+// What a join of two histories has left for an operator to look at.
+std::string joined_text(const json::value& joined) {
+  if (joined.is_null()) return "";
+  const auto names = [&](const char* list) {
+    return some_of(json::value_to<std::vector<std::string>>(joined.at(list)));
+  };
+  std::string text;
+  if (!names("held").empty()) {
+    text += fmt::format("HELD: the drain or removal of {} turned up late, and resets nothing. Repeat it, or undrain.\n",
+                        names("held"));
+  }
+  if (joined.at("emptied") == true) text += "NO BACKEND IS ACTIVE since those turned up. Undrain one.\n";
+  if (!names("contested_ids").empty()) {
+    text +=
+        fmt::format("CONTESTED ID: {} has connections under a former id, which lookups place. Drain it to end that.\n",
+                    names("contested_ids"));
+  }
+  for (const json::value& line : joined.at("refused_copies").as_array())
+    text += fmt::format("TOO OLD: {}.\n", cell(line));
+  return text;
+}
+
+std::string format_text(const json::value& format) {
+  return format == 2 ? "Format 2.\n" : "Format 1. Run `hover upgrade finish` once every node is upgraded.\n";
+}
+
 // What a balancer does with a packet of this connection that carries no stamp, and on what evidence.
 std::string rescue_text(const json::value& balancer, const json::array& holders) {
   if (!balancer.at("answered").as_bool()) return "unknown: it did not answer";
@@ -162,7 +188,8 @@ std::string status_view(const json::object& status) {
                       cell(totals.at("active")), cell(totals.at("draining")), cell(totals.at("leaving")),
                       cell(totals.at("unhealthy")), cell(totals.at("connections")));
   text += unhealthy_backends(status.at("backends").as_array()) + ports_text(field(status, "ports"));
-  text += releases_text(status.at("backends").as_array()) + "\n";
+  text += joined_text(field(status, "joined"));
+  text += releases_text(status.at("backends").as_array()) + format_text(field(status, "format")) + "\n";
   text += table_of(status.at("controllers").as_array(), {{"CONTROLLER", "address"},
                                                          {"UP", "up"},
                                                          {"READY", "ready"},

@@ -8,12 +8,14 @@
 
 #include "control/settings_edit.hpp"
 #include "fleet/backend_set.hpp"
+#include "fleet/drain.hpp"
 #include "fleet/error.hpp"
+#include "fleet/records/schema.hpp"
 #include "fleet/time.hpp"
 
 namespace hover {
 
-// The values are stored in the log, which older controllers read too, so no later one may be.
+// The values are stored in the log.
 enum class Op : uint8_t {
   add,
   drain,
@@ -22,15 +24,32 @@ enum class Op : uint8_t {
   remove,
   apply,
   stamps,
-  restore,   // Opens a new epoch with the newest set on offer.
-  finish,    // A controller's own: a leaving backend is empty, or has been silent past its deadline.
-  crashed,   // A controller's own: a host lost connections, so phones may carry its id for a long time.
-  rekey,     // A controller's own: makes a new version, so that every node gets a signature by the new key.
-  settings,  // The log has it as `stamps`, with a `reason`.
+  restore,  // Joins in a backup or a node's copy, and opens a new epoch.
+  finish,   // A controller's own: a leaving backend is empty, or has been silent past its deadline.
+  crashed,  // A controller's own: a host lost connections, so phones may carry its id for a long time.
+  rekey,    // A controller's own: makes a new version, so that every node gets a signature by the new key.
+  settings,
+  upgrade,  // Moves the store to the current format.
 };
-constexpr Op last_of(Op /*tag*/) { return Op::rekey; }
+constexpr Op last_of(Op /*tag*/) { return Op::upgrade; }
 
-[[nodiscard]] const char* to_string(Op op);
+// Every controller reports these, and a repeat does no harm.
+[[nodiscard]] constexpr bool is_finding(Op op) { return op == Op::finish || op == Op::crashed; }
+
+[[nodiscard]] inline const char* to_string(Op op) {
+  constexpr std::array names = {"add",     "drain",  "undrain", "weight", "remove",   "apply",  "stamps",
+                                "restore", "finish", "crashed", "rekey",  "settings", "upgrade"};
+  return names.at(static_cast<size_t>(op));
+}
+
+// A drain's serial is the low half of the counter of the version that began it, under some random bits. Nodes time a
+// drain by its serial, and those bits keep it from passing for a drain that a lost history began at the same counter.
+[[nodiscard]] inline uint64_t drain_serial(uint64_t counter, uint64_t random) {
+  return drain_counter((random | 1) << 32 | static_cast<uint32_t>(counter));
+}
+[[nodiscard]] inline bool began_at(uint64_t drain, uint64_t counter) {
+  return static_cast<uint32_t>(drain ^ counter) == 0;
+}
 
 // One backend that a change names.
 struct Target {
@@ -41,7 +60,6 @@ struct Target {
 };
 
 struct HealthSurvey;
-struct Record;
 
 // One atomic change. It names an address once at most.
 struct Change {
@@ -52,14 +70,17 @@ struct Change {
   std::optional<uint32_t> deadline_s;  // For `drain` and `remove`, in place of the fleet's.
   bool force = false;
   bool dry_run = false;
-  std::shared_ptr<const Record> backup;        // For `restore`.
+  Bytes backup;                                // For `restore`: a whole store, which is known to be readable.
   std::shared_ptr<const HealthSurvey> survey;  // The controller adds it to a change that can take backends out.
+  uint32_t file_deadline_s =
+      ServiceSettings().drain_deadline_s;  // It adds its own, for a service that has no settings yet.
   // It adds these two to one that can bring addresses in.
   std::vector<Ipv4> nodes;             // The controllers, balancers and routers.
   uint64_t resting_from = UINT64_MAX;  // Phones may still carry an id that was abandoned at this counter or later.
 
   bool backup_is_ours = false;  // It names this fleet. One from before 0.5.0 names none.
-  // The controller adds it to a restore: the members that it has seen take phones, with the ids that they had.
+  // For a restore in format 1, the controller adds the members that it has seen take phones, with the ids that they
+  // had.
   std::map<Ipv4, BackendId> ids_in_use;
 
   std::string request_id;  // The same for each retry of one request. May be empty.
@@ -67,6 +88,10 @@ struct Change {
   Duration waited{};  // Since it was first sent. A drain's deadline counts from then.
   // Its sender gives up then, and may go on to ask for the opposite. So it is not taken to the store any later.
   Instant expires = Instant::max();
+  uint64_t as_of = UINT64_MAX;  // The latest date that its sender had seen.
+
+  std::string service{default_name};
+  std::string pool{default_name};  // For `add` and `apply`.
 };
 
 // A backend's state and weight, before or after a change.
@@ -75,12 +100,22 @@ struct Posting {
   uint16_t weight = 0;
 
   friend bool operator==(const Posting&, const Posting&) = default;
+  static void fields(auto& self, auto& field) {
+    field(1, self.state);
+    field(2, self.weight);
+  }
 };
 
 struct Difference {
   Ipv4 address;
   Posting before;
   Posting after;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.address);
+    field(2, self.before);
+    field(3, self.after);
+  }
 };
 
 enum class Ruling : uint8_t {
@@ -88,6 +123,9 @@ enum class Ruling : uint8_t {
   unknown_backend,
   conflict,     // The change does not fit the present set.
   unavailable,  // No quorum answered in time, so the change may or may not have been committed.
+  // These two are not logged, so the request can be made again under its id.
+  overtaken,  // It would alter what was asked for after its `as_of`.
+  undecided,  // It depends on a backend whose gate has yet to answer. The controller waits, and tries again.
 };
 constexpr Ruling last_of(Ruling /*tag*/) { return Ruling::unavailable; }
 
@@ -104,6 +142,16 @@ struct Effect {
   bool stamps_before = false;
   bool stamps_after = false;
   Source source = Source::store;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.ruling);
+    field(2, self.reason);
+    field(3, self.count);
+    field(4, self.changed);
+    field(5, self.stamps_before);
+    field(6, self.stamps_after);
+    field(7, self.source);
+  }
 };
 
 struct Outcome {

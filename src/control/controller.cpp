@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/upgrade/finish.hpp"
 #include "fleet/release.hpp"
 #include "fleet/text.hpp"
 
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration greet_interval = 250ms;
 constexpr Duration report_interval = 500ms;
 constexpr Duration settling_time = 1500ms;  // Every running balancer has greeted by then.
+constexpr Duration survey_patience = 1s;    // For the first answer of a gate that a change depends on.
+constexpr Duration survey_interval = 30ms;
+constexpr Duration refusal_shown_for = 1h;
 constexpr Ticket notary_ticket = UINT64_MAX;
 constexpr Ticket rekey_ticket = UINT64_MAX - 1;
 
@@ -36,7 +40,7 @@ bool same_table(const Greeting& left, const Greeting& right) {
 
 }  // namespace
 
-Controller::Controller(const Options& options, Instant now)
+Controller::Controller(const Options& options, Instant now, std::optional<Store> store)
     : address_(options.address),
       config_(options.fleet),
       settings_(in_force(nullptr, config_)),
@@ -46,13 +50,20 @@ Controller::Controller(const Options& options, Instant now)
       settled_at_(now + settling_time),
       channel_(options.address, options.keys.control, options.seed),
       exchange_(channel_, options.keys.set),
-      committer_(options.bootstrap, settings_in(config_), options.seed),
       gates_(channel_, news_),
       balancers_(options.fleet.balancers),
       controllers_(options.fleet.controllers),
       explainer_(channel_),
       phone_search_(channel_),
-      notary_(channel_) {}
+      notary_(channel_) {
+  if (!store) {
+    keeper_ = std::make_unique<Committer>(options.bootstrap, settings_in(config_), options.seed);
+    return;
+  }
+  auto keeper = std::make_unique<RecordKeeper>(store->options, std::move(store->saved), settings_in(config_));
+  replica_ = &keeper->replica();
+  keeper_ = std::move(keeper);
+}
 
 void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Instant now) {
   channel_.set_keys(keys.control);
@@ -76,11 +87,11 @@ void Controller::ask_for_signature(Instant now) {
 
 void Controller::submit(Ticket ticket, Change change, Instant now) {
   if (needs_survey(change) && !gates_.has_surveyed(now)) return unsurveyed_.push_back({ticket, std::move(change), now});
-  pass_on({ticket, std::move(change), now});
+  pass_on({ticket, std::move(change), now}, now);
 }
 
 // Adds what the rules need to know, beyond the set.
-void Controller::pass_on(Arrival arrival) {
+void Controller::pass_on(Arrival arrival, Instant now) {
   Change& change = arrival.change;
   if (needs_survey(change) && gates_.hears_none() &&
       balancers_.any_hears_gates(exchange_.version(), gates_.members(), arrival.at)) {
@@ -90,7 +101,18 @@ void Controller::pass_on(Arrival arrival) {
     answers_.emplace_back(arrival.ticket, Outcome{blind});
     return;
   }
-  if (needs_survey(change)) change.survey = std::make_shared<HealthSurvey>(gates_.survey());
+  if (change.op == Op::upgrade && format() == 1) {
+    if (const auto obstacle = obstacle_to_finishing(view(now), change.force)) {
+      answers_.emplace_back(arrival.ticket, Outcome{{Ruling::conflict, *obstacle}});
+      return;
+    }
+  }
+  if (needs_survey(change)) {
+    HealthSurvey survey = gates_.survey();
+    survey.is_final = now - arrival.at >= survey_patience;
+    change.survey = std::make_shared<HealthSurvey>(std::move(survey));
+  }
+  change.file_deadline_s = config_.drain_deadline / 1s;
   if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::settings) {
     change.resting_from = gates_.resting_from(arrival.at);
@@ -99,10 +121,10 @@ void Controller::pass_on(Arrival arrival) {
       change.nodes.insert(change.nodes.end(), listed->begin(), listed->end());
     }
   }
-  committer_.submit(arrival.ticket, std::move(change), arrival.at);
+  keeper_->submit(arrival.ticket, std::move(change), arrival.at);
 }
 
-void Controller::read(Ticket ticket, Instant now) { committer_.submit(ticket, std::nullopt, now); }
+void Controller::read(Ticket ticket, Instant now) { keeper_->submit(ticket, std::nullopt, now); }
 
 void Controller::explain(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
   explainer_.start(ticket, flows, addresses_of(balancers_.up(now)), now);
@@ -187,7 +209,11 @@ void Controller::handle_report(Ipv4 from, const NodeReport& report) {
 
 void Controller::tick(Instant now) {
   if (exchange_.tick(now)) publish(now);
-  for (std::string& line : exchange_.take_news()) news_.add(std::move(line));
+  for (std::string& line : exchange_.take_news()) {
+    if (refusals_.size() < News::max_lines) refusals_[line] = now;
+    news_.add(std::move(line));
+  }
+  std::erase_if(refusals_, [&](const auto& one) { return now - one.second > refusal_shown_for; });
   if (now >= greet_at_) {
     greet_controllers(now);
     balancers_.tick(now);
@@ -199,34 +225,31 @@ void Controller::tick(Instant now) {
     gates_.set_reach_is_told(balancers_.all_tell_reach(now));
   }
   std::erase_if(unsurveyed_, [&](Arrival& arrival) {
-    if (!gates_.has_surveyed(now) && now < arrival.at + Committer::change_patience) return false;
-    pass_on(std::move(arrival));
+    if (now < arrival.not_before) return false;
+    if (!gates_.has_surveyed(now) && now < arrival.at + Keeper::change_patience) return false;
+    pass_on(std::move(arrival), now);
     return true;
   });
   if (has_quorum(now)) {
     for (Change& change : gates_.take_changes()) submit(no_answer, std::move(change), now);
   }
   ask_for_signature(now);
-  collect_finished(now);
+  begin_notary_read(now);
+  import_former_set();
+  keeper_->tick(witness(now), now);
+  follow_store(now);
   for (auto& [ticket, outcome] : confirmations_.take_due(now)) answers_.push_back({ticket, std::move(outcome)});
   gates_.tick(now);
   notary_.tick(signing_);
-  begin_notary_read(now);
   answer_inquiries(now);
 }
 
-std::optional<StoreCall> Controller::poll_store(Instant now, uint64_t unix_seconds) {
-  return committer_.poll_call(witness(now), now, unix_seconds);
-}
-
-void Controller::handle_store(const StoreReply& reply, Instant now) {
-  const bool committed = committer_.handle_reply(reply, now);
-  const BackendSet& stored = ledger().roster().set;
-  if (exchange_.version() < Version{stored.epoch, stored.counter}) {
-    exchange_.adopt(sign_set(stored, signing_));
-    publish(now);
+void Controller::follow_store(Instant now) {
+  if (std::exchange(stored_version_, keeper_->version()) != keeper_->version()) {
+    stored_ = stored_version_.epoch != 0 ? keeper_->sign(signing_, stored_) : nullptr;
+    if (exchange_.adopt(stored_)) publish(now);
   }
-  if (committed) announce(now);
+  if (keeper_->take_committed()) announce(now);
   collect_finished(now);
 }
 
@@ -267,16 +290,26 @@ void Controller::introduce(Instant now) {
 void Controller::begin_notary_read(Instant now) {
   if (!settled(now) || !notary_.begin_read(now)) return;
   notary_needs_ = witness(now).newest;
-  committer_.read_within(notary_ticket, word_life, now);
+  keeper_->read_within(notary_ticket, word_life, now);
 }
 
 void Controller::end_notary_read(const Outcome& outcome) {
-  const bool confirmed = outcome.effect.ruling == Ruling::done && !committer_.behind(notary_needs_);
-  notary_.end_read(confirmed ? &ledger().roster().set : nullptr, settings_.drain_deadline);
+  const bool confirmed =
+      outcome.effect.ruling == Ruling::done && !keeper_->behind(notary_needs_) && !keeper_->has_offers();
+  notary_.end_read(confirmed && stored_ ? &stored_->set : nullptr, settings_.drain_deadline, [&](const Backend& entry) {
+    return stored_->held.contains(entry.id) || has_spent_drain(*stored_, entry.address);
+  });
 }
 
 void Controller::collect_finished(Instant now) {
-  for (auto& [ticket, change, outcome] : committer_.take_finished(now)) {
+  const BackendSet none;
+  for (auto& [ticket, change, outcome, arrived] : keeper_->take_finished(now)) {
+    if (change && outcome.effect.ruling == Ruling::undecided) {
+      gates_.hurry_unknown();
+      unsurveyed_.push_back({ticket, std::move(*change), arrived, now + survey_interval});
+      continue;
+    }
+    if (change) change->waited += now - arrived;
     if (ticket == notary_ticket) end_notary_read(outcome);
     if (ticket == rekey_ticket) {
       if (rekeying_ && outcome.effect.ruling == Ruling::done) signed_with_ = *rekeying_;
@@ -284,7 +317,7 @@ void Controller::collect_finished(Instant now) {
       rekeying_.reset();
     }
     if (ticket == no_answer || ticket == notary_ticket || ticket == rekey_ticket) continue;
-    confirmations_.add(ticket, change, std::move(outcome), ledger().roster().set, exchange_.version(), now);
+    confirmations_.add(ticket, change, std::move(outcome), stored_ ? stored_->set : none, exchange_.version(), now);
   }
 }
 
@@ -296,7 +329,7 @@ QuorumPath Controller::path_for(const SeekQuorum& probe, Instant now) const {
   const BackendSet& stored = ledger().roster().set;
   return {.sent_at = probe.sent_at,
           .newest = std::max(exchange_.version(), Version{stored.epoch, stored.counter}),
-          .confirmed_ms_ago = static_cast<uint32_t>((now - committer_.confirmed_at()) / 1ms + 2)};  // Rounded up.
+          .confirmed_ms_ago = static_cast<uint32_t>((now - keeper_->confirmed_at()) / 1ms + 2)};  // Rounded up.
 }
 
 FleetWitness Controller::witness(Instant now) const {
@@ -304,6 +337,8 @@ FleetWitness Controller::witness(Instant now) const {
   FleetWitness fleet{.set = set(), .newest = mine, .settled = settled(now)};
   fleet.silent = balancers_.down(now).size();
   fleet.forked = gates_.is_forked();
+  fleet.copies = exchange_.copies();
+  if (imported_) fleet.copies.push_back(imported_);
   for (const NodeWatch* nodes : {&balancers_, &controllers_}) {
     for (const auto& [address, theirs] : nodes->up(now)) {
       fleet.newest = std::max(fleet.newest, theirs);
@@ -322,6 +357,7 @@ FleetView Controller::view(Instant now) const {
     };
     view.doors.push_back({door, static_cast<size_t>(std::ranges::count_if(view.backends, serves))});
   }
+  for (const auto& [line, at] : refusals_) view.refused_copies.push_back(line);
   const Greeting* first = nullptr;
   for (const NodeView& balancer : view.balancers) {
     if (!balancer.up || !balancer.greeting) continue;

@@ -8,6 +8,7 @@
 #include "control/node_watch.hpp"
 #include "control/notary.hpp"
 #include "control/phone_search.hpp"
+#include "control/record_keeper.hpp"
 #include "control/upgrade/committer.hpp"
 #include "fleet/in_force.hpp"
 #include "fleet/set_exchange.hpp"
@@ -17,7 +18,7 @@ namespace hover {
 // One controller, without sockets, clocks or disks. It keeps nothing that it cannot do without.
 //
 // Give it requests, datagrams and the store's replies as they come. After each round of those, and at least every
-// `tick_interval`, call tick() and act on poll_store(), take_datagrams() and take_answers(). Every request is answered
+// `tick_interval`, call tick() and act on take_datagrams() and take_answers(). Every request is answered
 // once, within about six seconds. Not thread-safe.
 class Controller {
  public:
@@ -37,7 +38,13 @@ class Controller {
     std::variant<Outcome, std::vector<FlowReport>> result;
   };
 
-  Controller(const Options& options, Instant now);
+  struct Store {
+    Replica::Options options;
+    SavedCopy saved;
+  };
+
+  // Without a store, it keeps the set in format 1.
+  Controller(const Options& options, Instant now, std::optional<Store> store = std::nullopt);
 
   void set_keys(const NodeKeys& keys, const SigningKey& signing, Instant now);
   // Names the keys that it had when it last made the fleet a new signature. While its keys are others, it keeps asking
@@ -50,7 +57,7 @@ class Controller {
 
   // Answered with an Outcome once it is committed and the gates concerned have confirmed or had their time.
   void submit(Ticket ticket, Change change, Instant now);
-  // Answered with an Outcome once view() and ledger() hold every change that any controller has acknowledged.
+  // Answered with an Outcome once view() and store() hold every change that any controller has acknowledged.
   void read(Ticket ticket, Instant now);
   // Answered with a report for each flow.
   void explain(Ticket ticket, const std::vector<Flow>& flows, Instant now);
@@ -60,9 +67,16 @@ class Controller {
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
 
-  // One call at a time: each must get its reply, if only `unknown`. The date is only written in the log.
+  // Its caller drives it, and calls tick() after each of its events. Null in format 1.
+  [[nodiscard]] Replica* replica() { return replica_; }
+
+  // These three are only for format 1. One call at a time: each must get its reply, if only `unknown`.
   [[nodiscard]] std::optional<StoreCall> poll_store(Instant now, uint64_t unix_seconds);
   void handle_store(const StoreReply& reply, Instant now);
+  [[nodiscard]] const Ledger& ledger() const;
+  [[nodiscard]] bool is_closed() const { return format() == 1 && ledger().closed(); }
+  // Whether the nodes hold a set of format 1, and none has been seen with format 2.
+  [[nodiscard]] bool fleet_is_in_format_1() const;
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
@@ -72,8 +86,9 @@ class Controller {
 
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
   [[nodiscard]] const InForce& settings() const { return settings_; }
-  [[nodiscard]] const Ledger& ledger() const { return committer_.ledger(); }
-  [[nodiscard]] bool has_quorum(Instant now) const { return committer_.current(now); }
+  [[nodiscard]] const Keeper& store() const { return *keeper_; }
+  [[nodiscard]] unsigned format() const { return replica_ != nullptr ? 2 : 1; }
+  [[nodiscard]] bool has_quorum(Instant now) const { return keeper_->current(now); }
   [[nodiscard]] std::vector<Ipv4> silent_balancers(Instant now) const { return balancers_.down(now); }
   [[nodiscard]] const DropCounts& drops() const { return channel_.drops(); }
   [[nodiscard]] FleetView view(Instant now) const;
@@ -83,15 +98,17 @@ class Controller {
     Ticket ticket = 0;
     Change change;
     Instant at;
+    Instant not_before;
   };
 
-  void pass_on(Arrival arrival);
+  void pass_on(Arrival arrival, Instant now);
   void handle_greeting(const Received& message, const Greeting& theirs, Instant now);
   void handle_answer(Ipv4 from, const PollAnswer& answer, Instant now);
   void tell_controllers(const Message& message);
   void handle_report(Ipv4 from, const NodeReport& report);
   void answer_inquiries(Instant now);
   void ask_for_signature(Instant now);
+  void follow_store(Instant now);
   void publish(Instant now);
   void announce(Instant now);
   void greet_controllers(Instant now);
@@ -102,6 +119,7 @@ class Controller {
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
   [[nodiscard]] bool settled(Instant now) const { return now >= settled_at_ || balancers_.all_heard(); }
+  void import_former_set();
   [[nodiscard]] FleetWitness witness(Instant now) const;
 
   Ipv4 address_;
@@ -118,8 +136,13 @@ class Controller {
 
   Channel channel_;
   SetExchange exchange_;
-  Committer committer_;
+  std::unique_ptr<Keeper> keeper_;
+  Replica* replica_ = nullptr;  // The keeper's.
+  SharedSet stored_;            // What the store has, which after a loss is less than the exchange has.
+  Version stored_version_;      // As the keeper names it.
+  SharedCopy imported_;         // A node's set of format 1 that the store has yet to join in.
   News news_;
+  std::map<std::string, Instant> refusals_;  // Of copies that were too old, with the time of each.
   GateWatch gates_;
   NodeWatch balancers_;
   NodeWatch controllers_;

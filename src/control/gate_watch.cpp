@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/edit.hpp"
 #include "fleet/drain.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
@@ -142,7 +143,8 @@ void GateWatch::apply_recollection() {
 std::vector<Recollection::Gate> GateWatch::recollect(Instant now) const {
   std::vector<Recollection::Gate> known;
   for (const Gate& gate : gates_) {
-    if (is_note(gate.backend) || (!gate.backend.is_member() && now - gate.entry_seen > DoorWatch::expected_for))
+    if (!gate.backend.address || is_note(gate.backend) ||
+        (!gate.backend.is_member() && now - gate.entry_seen > DoorWatch::expected_for))
       continue;
     known.push_back({gate.backend.address, DrainAge::since(gate.backend.drain, now - gate.drain_age(now), now),
                      gate.doors.served()});
@@ -267,6 +269,12 @@ void GateWatch::hurry(Ipv4 address) {
   if (find(address) != nullptr && is_hurried_.insert(address).second) hurried_.push_back(address);
 }
 
+void GateWatch::hurry_unknown() {
+  for (const Gate& gate : gates_) {
+    if (gate.backend.is_member() && !gate.status && !gate.silent()) hurry(gate.backend.address);
+  }
+}
+
 void GateWatch::poll_hurried(Instant now) {
   hurry_at_ = std::max(hurry_at_, now - longest_catch_up);
   for (; hurry_at_ <= now && !hurried_.empty(); hurry_at_ += hurried_turn) {
@@ -278,7 +286,7 @@ void GateWatch::poll_hurried(Instant now) {
 
 void GateWatch::backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t> deadline_s, Instant requested) {
   Gate* gate = find(address);
-  if (gate == nullptr || drain_counter(gate->backend.drain) != counter) return;
+  if (gate == nullptr || !began_at(gate->backend.drain, counter)) return;
   if (deadline_of(gate->backend.drain, fleet_deadline_) == (deadline_s ? *deadline_s * 1s : fleet_deadline_))
     gate->drain_seen = std::min(gate->drain_seen, requested);
 }
@@ -291,12 +299,18 @@ void GateWatch::poll(Gate& gate, Instant now) {
 }
 
 void GateWatch::judge(const Gate& gate, Instant now) {
+  const Ipv4 address = gate.backend.address;
+  const bool has_gone_empty = gate.backend.state == BackendState::draining && gate.drained() && gate.silent();
+  if (has_gone_empty && set_->copy && !has_spent_drain(*set_, address)) {
+    finished_[address] = {.address = address, .state = BackendState::draining, .drain = gate.backend.drain};
+  }
   if (gate.backend.state != BackendState::leaving) return;
   const Duration deadline = deadline_of(gate.backend.drain, fleet_deadline_);
-  const bool given_up = gate.silent() && gate.drain_age(now) > deadline + closing_time;
+  const bool given_up =
+      gate.silent() && !set_->held.contains(gate.backend.id) && gate.drain_age(now) > deadline + closing_time;
   if (!gate.drained() && !given_up) return;
   const BackendState end = gate.drained() && !gate.crashed ? BackendState::removed : BackendState::abandoned;
-  finished_[gate.backend.address] = {.address = gate.backend.address, .state = end, .drain = gate.backend.drain};
+  finished_[address] = {.address = address, .state = end, .drain = gate.backend.drain};
 }
 
 std::vector<Change> GateWatch::take_changes() {
@@ -316,6 +330,7 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     if (!gate.backend.is_member()) continue;
     auto [health, ailments] = examine(gate);
     BackendView& view = views.emplace_back(gate.backend, health, gate.status, std::nullopt, gate.drained());
+    view.is_held = set_->held.contains(gate.backend.id);
     view.release = gate.doors.release();
     view.ailments = std::move(ailments);
     view.serving = health == GateHealth::up && is_serving(gate);

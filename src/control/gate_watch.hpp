@@ -49,6 +49,8 @@ class GateWatch {
   [[nodiscard]] std::optional<Instant> answered_at(Ipv4 address) const;
   // Polls it ahead of its turn, if it is a gate. All such polls share one budget, and a gate waits for it only once.
   void hurry(Ipv4 address);
+  // The same for every member that has yet to answer.
+  void hurry_unknown();
 
   // Counts the gate's drain from `requested`, and polls will tell it so. That is, if it began at `counter` and has
   // that deadline, or else the fleet's. Any other is another request's.

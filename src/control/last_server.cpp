@@ -1,9 +1,7 @@
 #include "control/last_server.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "control/door_watch.hpp"
-#include "fleet/error.hpp"
+#include "control/guards.hpp"
 #include "fleet/in_force.hpp"
 #include "fleet/text.hpp"
 
@@ -14,9 +12,9 @@ namespace {
 // off.
 enum class Serves : uint8_t { no, perhaps, yes };
 
-Serves serves(const HealthSurvey& survey, Ipv4 address, Door door, Serves if_unknown) {
+Serves serves(const HealthSurvey& survey, Ipv4 address, Door door) {
   const auto found = survey.backends.find(address);
-  if (found == survey.backends.end() || found->second.health == GateHealth::unknown) return if_unknown;
+  if (found == survey.backends.end() || found->second.health == GateHealth::unknown) return Serves::perhaps;
   const auto& [health, ailments] = found->second;
   // A balancer that this controller does not hear may reach one that seems cut off.
   if (health == GateHealth::silent || std::ranges::count(ailments, Ailment{door, Ill::cut_off}) > 0)
@@ -24,36 +22,35 @@ Serves serves(const HealthSurvey& survey, Ipv4 address, Door door, Serves if_unk
   return health == GateHealth::not_listening || ails(ailments, door) ? Serves::no : Serves::yes;
 }
 
-absl::flat_hash_set<Ipv4> members_of(const BackendSet& set) {
-  absl::flat_hash_set<Ipv4> members;
-  for (const Backend& backend : set.backends) {
-    if (backend.is_member()) members.insert(backend.address);
-  }
-  return members;
+// One that comes with this very change is not polled, so nothing can be learnt of it by waiting.
+bool may_yet_answer(const HealthSurvey& survey, const BackendSet& before, const Backend& backend) {
+  const auto found = survey.backends.find(backend.address);
+  const bool is_unknown = found == survey.backends.end() || found->second.health == GateHealth::unknown;
+  const size_t index = index_of(backend.id);
+  return is_unknown && !survey.is_final && index < before.backends.size() && before.backends[index].is_member();
 }
 
 }  // namespace
 
-void check_last_server(const BackendSet& before, const BackendSet& after, const HealthSurvey& survey) {
-  const std::optional<ServiceSettings> settings = settings_in(before);
-  const absl::flat_hash_set<Ipv4> members = members_of(before);
+void check_last_server(const BackendSet& before, const BackendSet& after,
+                       const std::optional<ServiceSettings>& settings, const HealthSurvey& survey) {
   for (const Door door : settings ? doors_of(opening_of(*settings)) : survey.doors) {
     Serves staying = Serves::no;
+    Ruling ruling = Ruling::conflict;
     for (const Backend& backend : after.backends) {
       if (backend.state != BackendState::active) continue;
-      // One that comes with this very change has had no chance to show what it serves.
-      const Serves if_unknown = members.contains(backend.address) ? Serves::yes : Serves::perhaps;
-      staying = std::max(staying, serves(survey, backend.address, door, if_unknown));
+      if (may_yet_answer(survey, before, backend)) ruling = Ruling::undecided;
+      staying = std::max(staying, serves(survey, backend.address, door));
       if (staying == Serves::yes) break;
     }
     for (const Backend& backend : before.backends) {
       if (staying == Serves::yes) break;
-      if (backend.state != BackendState::active || serves(survey, backend.address, door, Serves::perhaps) <= staying)
-        continue;
-      throw Error(
-          "backends: this leaves no backend that serves {}, as {} does; add or undrain another first, or drain "
-          "with force",
-          to_string(door), backend.address);
+      if (backend.state != BackendState::active || serves(survey, backend.address, door) <= staying) continue;
+      throw Refusal(
+          ruling,
+          Error("backends: this leaves no backend that serves {}, as {} does; add or undrain another first, or drain "
+                "with force",
+                to_string(door), backend.address));
     }
   }
 }

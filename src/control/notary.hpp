@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "fleet/channel.hpp"
 
 namespace hover {
@@ -18,7 +20,9 @@ class Notary {
 
   [[nodiscard]] bool begin_read(Instant now);
   // `confirmed` holds every change that was acknowledged before the read began. It is null if the read failed.
-  void end_read(const BackendSet* confirmed, Duration fleet_deadline);
+  // A backend that `is_spared` gets no word, whatever its entry says.
+  void end_read(const BackendSet* confirmed, Duration fleet_deadline,
+                const std::function<bool(const Backend&)>& is_spared = nullptr);
 
   void tick(const SigningKey& key);
 

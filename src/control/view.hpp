@@ -20,6 +20,8 @@ struct BackendView {
   std::string release;                 // Empty until the gate has said.
   std::vector<Ailment> ailments;
   bool serving = false;  // It is active and up, and its gate has said since it became so that it takes connections.
+  bool is_held = false;  // Its drain or removal turned up late, and resets nothing until someone asks again.
+  bool has_contested_id = false;  // Its gate keeps a former id, which its connections carry.
 
   [[nodiscard]] bool is_unhealthy() const { return health != GateHealth::up && health != GateHealth::unknown; }
 };
@@ -51,6 +53,13 @@ struct FleetView {
   std::vector<NodeView> controllers;
   bool tables_agree = false;
   std::vector<DoorView> doors;
+  std::vector<std::string> refused_copies;  // A sentence about each that was lately offered, and is too old.
+
+  // Whether drains that turned up late have left no backend active.
+  [[nodiscard]] bool is_emptied_by_join() const {
+    const auto is_active = [](const BackendView& one) { return one.backend.state == BackendState::active; };
+    return std::ranges::any_of(backends, &BackendView::is_held) && std::ranges::none_of(backends, is_active);
+  }
 };
 
 }  // namespace hover

@@ -63,6 +63,10 @@ tests:
       - {series: 'hover_controller_unhealthy_backends{instance="c1",health="silent"}', values: 11x30}
       - {series: 'hover_controller_serving_backends{instance="c1",port="443",family="ipv6"}', values: 0x30}
       - {series: 'hover_controller_balancer_lag_seconds{instance="c1",balancer="b1"}', values: 3.5x30}
+      - {series: 'hover_controller_emptied_pools{instance="c1"}', values: 1x30}
+      - {series: 'hover_controller_held_backends{instance="c1"}', values: 1x30}
+      - {series: 'hover_controller_contested_ids{instance="c1"}', values: 1x30}
+      - {series: 'hover_controller_refused_copies{instance="c1"}', values: 1x30}
       - {series: 'hover_gate_drops_total{instance="g1",reason="not_opened"}', values: 0+1x30}
       - {series: 'hover_gate_listening{instance="g1"}', values: 1x30}
       - {series: 'hover_gate_weight{instance="g1"}', values: 1x30}
@@ -92,6 +96,10 @@ tests:
           - {labels: '{alertname="WindhoverNodeDown",instance="g9"}', value: 1}
           - {labels: '{alertname="WindhoverBackendsUnhealthy"}', value: 1}
           - {labels: '{alertname="WindhoverPortUnserved"}', value: 1}
+          - {labels: '{alertname="WindhoverPoolEmptied"}', value: 1}
+          - {labels: '{alertname="WindhoverDrainHeld"}', value: 1}
+          - {labels: '{alertname="WindhoverIdContested"}', value: 1}
+          - {labels: '{alertname="WindhoverCopyRefused"}', value: 1}
           - {labels: '{alertname="WindhoverNoBackend",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerCannotForward",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerDetours",instance="b1"}', value: 1}

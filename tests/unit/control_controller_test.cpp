@@ -23,19 +23,25 @@ StoreReply no_answer(size_t /*controller*/, const StoreCall& /*call*/) { return 
 // One backend, whose gate holds five connections.
 class Controllers : public testing::Test, public ControlRig {
  protected:
-  Controllers() {
+  explicit Controllers(unsigned store_format = 1) : ControlRig(store_format) {
     gate(first).status.connections = 5;
     commit(change(Op::add, first));
     run(1s);
   }
 };
 
-TEST_F(Controllers, BalancerIsSentAChangeBeforeItIsAcknowledged) {
+class AnyControllers : public Controllers, public testing::WithParamInterface<unsigned> {
+ protected:
+  AnyControllers() : Controllers(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Format, AnyControllers, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(AnyControllers, BalancerIsSentAChangeBeforeItIsAcknowledged) {
   const Outcome outcome = commit(change(Op::add, second));
   EXPECT_EQ(balancer().version(), outcome.version);
 }
 
-TEST_F(Controllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
+TEST_P(AnyControllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
   cut = {balancer_address};
   const Outcome outcome = commit(change(Op::add, second));
   EXPECT_FALSE(controller().view(now).tables_agree);
@@ -46,7 +52,7 @@ TEST_F(Controllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
   EXPECT_TRUE(controller(1).view(now).tables_agree);
 }
 
-TEST_F(Controllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
+TEST_P(AnyControllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
   gate(first).stubborn = true;
   size_t polls = 0;
   intercept = [&](Ipv4 from, const Datagram& datagram) {
@@ -57,7 +63,7 @@ TEST_F(Controllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
   EXPECT_LE(polls, 110);
 }
 
-TEST_F(Controllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
+TEST_P(AnyControllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
   run(5s);
   const auto time_of = [&](const Change& one, size_t index = 0) {
     const Instant began = now;
@@ -92,7 +98,7 @@ TEST_F(Controllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
   EXPECT_EQ(commit(change(Op::add, second)).effect.ruling, Ruling::done);
 }
 
-TEST_F(Controllers, BalancerThatDoesNotGreetIsGreeted) {
+TEST_P(AnyControllers, BalancerThatDoesNotGreetIsGreeted) {
   size_t greetings = 0;
   intercept = [&](Ipv4 from, const Datagram& datagram) {
     greetings += datagram.to == balancer_address ? 1 : 0;
@@ -123,7 +129,7 @@ TEST_F(Controllers, ChangesThatArriveTogetherShareACommitAndFailApart) {
   EXPECT_EQ(entry(second).weight, 7);
 }
 
-TEST_F(Controllers, DelayedRetryDoesNotUndoALaterChange) {
+TEST_P(AnyControllers, DelayedRetryDoesNotUndoALaterChange) {
   commit(change(Op::drain, first, "altered"));
   commit(change(Op::drain, first, "altered nothing"));
   commit(change(Op::drain, second, "refused"));
@@ -138,7 +144,7 @@ TEST_F(Controllers, DelayedRetryDoesNotUndoALaterChange) {
   EXPECT_EQ(entry(second).state, active);
 }
 
-TEST_F(Controllers, RequestIdCannotBeUsedForAnotherChange) {
+TEST_P(AnyControllers, RequestIdCannotBeUsedForAnotherChange) {
   commit(change(Op::drain, first, "id"));
   EXPECT_EQ(commit(change(Op::undrain, first, "id")).effect.ruling, Ruling::conflict);
 }
@@ -171,11 +177,11 @@ TEST_F(Controllers, EachChangeIsMadeOnceWhateverTheStoreLoses) {
     for (const Ticket ticket : tickets) ASSERT_EQ(wait(ticket).effect.count, 1);
   }
   run(1s);
-  EXPECT_EQ(controller().ledger().last_changes(1000).size(), 202);
+  EXPECT_EQ(controller().store().log().last_changes(1000).size(), 202);
   EXPECT_EQ(balancer().set()->set.backends.size(), 202) << "with the founding's note";
 }
 
-TEST_F(Controllers, ReadSeesWhatAnotherControllerAcknowledged) {
+TEST_P(AnyControllers, ReadSeesWhatAnotherControllerAcknowledged) {
   cut = {Ipv4{3}};
   commit(change(Op::add, second));
   EXPECT_EQ(entry(second, 2).state, active);
@@ -195,7 +201,7 @@ TEST_F(Controllers, StoreStaysSmallAndANewControllerCanReadIt) {
   EXPECT_EQ(controller(1).ledger().log().size(), Ledger::max_log);
 }
 
-TEST_F(Controllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
+TEST_P(AnyControllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
   gate(first).stubborn = true;
   const Ticket ticket = submit(change(Op::drain, first, "id"));
   run(500ms);
@@ -208,14 +214,14 @@ TEST_F(Controllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
   EXPECT_FALSE(gate(first).status.accepting);
 }
 
-TEST_F(Controllers, DrainOfASilentGateIsAcknowledgedAndSaysSo) {
+TEST_P(AnyControllers, DrainOfASilentGateIsAcknowledgedAndSaysSo) {
   cut = {first};
   const Outcome outcome = commit(change(Op::drain, first));
   EXPECT_EQ(outcome.effect.ruling, Ruling::done);
   EXPECT_THAT(outcome.unconfirmed, ElementsAre(first));
 }
 
-TEST_F(Controllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers) {
+TEST_P(AnyControllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers) {
   cut = {first};
   const Instant asked = now;
   const Outcome outcome = commit(change(Op::drain, first));
@@ -223,7 +229,7 @@ TEST_F(Controllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers) {
   EXPECT_EQ(balancer().version(), outcome.version);
 }
 
-TEST_F(Controllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendToIt) {
+TEST_P(AnyControllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendToIt) {
   cut = {first, balancer_address};
   const Ticket ticket = submit(change(Op::drain, first));
   run(600ms);
@@ -232,14 +238,14 @@ TEST_F(Controllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendToIt
   EXPECT_THAT(wait(ticket).unconfirmed, IsEmpty());
 }
 
-TEST_F(Controllers, RetriedDrainCountsFromItsFirstRequest) {
+TEST_P(AnyControllers, RetriedDrainCountsFromItsFirstRequest) {
   Change drain = change(Op::drain, first, "id");
   drain.waited = 40s;
   commit(drain);
   EXPECT_NEAR(gate(first).status.drain.milliseconds, 40'000, 100);
 }
 
-TEST_F(Controllers, LateRetryDoesNotAgeALaterDrain) {
+TEST_P(AnyControllers, LateRetryDoesNotAgeALaterDrain) {
   Change drain = change(Op::drain, first, "id");
   commit(drain);
   commit(change(Op::undrain, first));
@@ -250,7 +256,7 @@ TEST_F(Controllers, LateRetryDoesNotAgeALaterDrain) {
   EXPECT_LT(gate(first).status.drain.milliseconds, 2'000);
 }
 
-TEST_F(Controllers, RemovalEndsWhenTheGateIsEmptyEvenIfEveryControllerRestarts) {
+TEST_P(AnyControllers, RemovalEndsWhenTheGateIsEmptyEvenIfEveryControllerRestarts) {
   commit(change(Op::remove, first));
   restart_all();
   gate(first).status.connections = 0;
@@ -262,7 +268,7 @@ TEST_F(Controllers, RemovalEndsWhenTheGateIsEmptyEvenIfEveryControllerRestarts) 
   EXPECT_EQ(entry(first).state, removed);
 }
 
-TEST_F(Controllers, HostThatWasSwitchedOffEmptyIsRemovedCleanly) {
+TEST_P(AnyControllers, HostThatWasSwitchedOffEmptyIsRemovedCleanly) {
   commit(change(Op::drain, first));
   gate(first).status.connections = 0;
   run(1s);
@@ -273,7 +279,7 @@ TEST_F(Controllers, HostThatWasSwitchedOffEmptyIsRemovedCleanly) {
   EXPECT_EQ(entry(first).state, removed);
 }
 
-TEST_F(Controllers, SilentGateIsAbandonedAfterTheDeadlineAndNotBefore) {
+TEST_P(AnyControllers, SilentGateIsAbandonedAfterTheDeadlineAndNotBefore) {
   cut = {first};
   commit(change(Op::remove, first));
   run(drain_deadline);
@@ -282,14 +288,14 @@ TEST_F(Controllers, SilentGateIsAbandonedAfterTheDeadlineAndNotBefore) {
   EXPECT_EQ(entry(first).state, abandoned);
 }
 
-TEST_F(Controllers, PauseOfTheControllersMakesNoGateLookDead) {
+TEST_P(AnyControllers, PauseOfTheControllersMakesNoGateLookDead) {
   commit(change(Op::remove, first));
   now += 1h;
   run(2s);
   EXPECT_EQ(entry(first).state, leaving);
 }
 
-TEST_F(Controllers, HostThatRebootedWithConnectionsIsAbandonedHoweverLateItIsRemoved) {
+TEST_P(AnyControllers, HostThatRebootedWithConnectionsIsAbandonedHoweverLateItIsRemoved) {
   gate(first).status = {.accepting = true, .listening = true, .life = 2};
   run(1s);
   restart_all();
@@ -299,7 +305,7 @@ TEST_F(Controllers, HostThatRebootedWithConnectionsIsAbandonedHoweverLateItIsRem
 }
 
 TEST_F(Controllers, RestoringAnOldBackupKeepsTheFleetsNewerSet) {
-  const auto backup = std::make_shared<Record>(controller().ledger().whole());
+  const auto backup = encode(controller().ledger().whole());
   const Version before = commit(change(Op::add, second)).version;
   store = {};
   restart_all();
@@ -313,7 +319,7 @@ TEST_F(Controllers, RestoringAnOldBackupKeepsTheFleetsNewerSet) {
 }
 
 TEST_F(Controllers, BackupIsUsedWhenNothingElseIsLeft) {
-  const auto backup = std::make_shared<Record>(controller().ledger().whole());
+  const auto backup = encode(controller().ledger().whole());
   store = {};
   cut = {balancer_address};
   restart_all();
@@ -324,7 +330,7 @@ TEST_F(Controllers, BackupIsUsedWhenNothingElseIsLeft) {
 
 TEST_F(Controllers, BackupBringsItsLogToAControlPlaneThatWasFoundedAfresh) {
   commit(change(Op::drain, first, "id"));
-  const auto backup = std::make_shared<Record>(controller().ledger().whole());
+  const auto backup = encode(controller().ledger().whole());
   store = {};
   cut = {balancer_address};
   restart_all(true);
@@ -345,7 +351,7 @@ TEST_F(Controllers, StoreThatWentBackIsRepairedFromTheFleetBeforeAnyWrite) {
 }
 
 TEST_F(Controllers, RestoreOverrulesNoSilentBalancer) {
-  const auto backup = std::make_shared<Record>(controller().ledger().whole());
+  const auto backup = encode(controller().ledger().whole());
   commit(change(Op::add, second));
   run(1s);
   store = {};
@@ -378,7 +384,7 @@ TEST(Backups, ChangeThatAFullLogHasAgedOutIsNotLost) {
     Record record;
     for (uint64_t counter = from; counter < from + count; ++counter)
       record.log.push_back({.request = digest(encode(counter)), .epoch = 1, .counter = counter});
-    return record;
+    return record.log;
   };
   EXPECT_FALSE(has_lost_changes(logging(1, 9), logging(1, 5)));
   EXPECT_TRUE(has_lost_changes(logging(6, 9), logging(1, 5)));
@@ -434,11 +440,11 @@ TEST_F(Controllers, LaggingDiskPutsNothingOldOverTheFleetsSet) {
 }
 
 TEST_F(Controllers, BackupBringsWhatALaterEpochNeverHadAndUndoesNothingSince) {
-  const auto older = std::make_shared<Record>(controller().ledger().whole());
+  const auto older = encode(controller().ledger().whole());
   cut = {balancer_address};
   commit(change(Op::add, second));
   for (const uint16_t weight : {2, 3, 4, 5}) commit({.op = Op::weight, .targets = {{first, weight}}});
-  const auto newest = std::make_shared<Record>(controller().ledger().whole());
+  const auto newest = encode(controller().ledger().whole());
   store = {};
   restart_all();
   cut.clear();
@@ -455,9 +461,7 @@ class Forked : public Controllers {
  protected:
   Forked() { cut = {balancer_address}; }
 
-  Change restore_of_now() {
-    return {.op = Op::restore, .backup = std::make_shared<Record>(controller().ledger().whole())};
-  }
+  Change restore_of_now() { return {.op = Op::restore, .backup = encode(controller().ledger().whole())}; }
 
   void come_back() {
     store = {};
@@ -510,7 +514,7 @@ TEST_F(Controllers, EpochThatSkippedCountersStillTakesWhatOnlyABackupHas) {
   const Bytes lagging = encode(controller().ledger().whole());
   cut = {balancer_address};
   commit({.op = Op::weight, .targets = {{first, 2}}});
-  const auto backup = std::make_shared<Record>(controller().ledger().whole());
+  const auto backup = encode(controller().ledger().whole());
   store = {};
   store.call({.record = recovered(lagging, StoreLoss::likely), .whole = true});
   restart_all();
@@ -520,8 +524,8 @@ TEST_F(Controllers, EpochThatSkippedCountersStillTakesWhatOnlyABackupHas) {
   EXPECT_EQ(entry(second).state, active);
 }
 
-TEST_F(Controllers, BackupThatNamesNoFleetMustHaveSomethingInCommonWithThisOne) {
-  const auto backup = std::make_shared<Record>(Record{.whole = true, .epoch = 9, .entries = {{{.address = {999}}}}});
+TEST_P(AnyControllers, BackupThatNamesNoFleetMustHaveSomethingInCommonWithThisOne) {
+  const auto backup = encode(Record{.whole = true, .epoch = 9, .entries = {{{.address = {999}}}}});
   EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.ruling, Ruling::conflict);
   EXPECT_EQ(entry(first).state, active);
 }

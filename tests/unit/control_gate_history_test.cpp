@@ -50,7 +50,7 @@ class GateHistory : public testing::Test, public ControlRig {
   // The id that a restore gives the backend, after a founding that gave it another. The balancer is silent throughout.
   BackendId id_after_blind_restore(bool drains) {
     for (const uint16_t weight : {2, 3, 4, 5, 6, 7}) change(Op::weight, other, weight);
-    const auto backup = std::make_shared<Record>(controller().ledger().whole());
+    const auto backup = encode(controller().ledger().whole());
     store = {};
     restart_all(true);
     member_.emplace(backend, fleet, keys, channel_, ByteView{}, 2, 2, now);

@@ -17,7 +17,7 @@ constexpr Door mqtt{1883};
 // Two backends that serve HTTPS, one of which serves MQTT too.
 class Doors : public testing::Test, public ControlRig {
  protected:
-  Doors() {
+  Doors() : ControlRig(2) {
     gate(web).checkup = {.release = "9.9", .ailments = {{mqtt, Ill::no_listener}}};
     gate(both).checkup = {.release = "9.9"};
     commit({.op = Op::settings, .settings = {.ipv4 = parse_address("192.0.2.10"), .add_ports = {443, 1883}}});
@@ -91,13 +91,19 @@ TEST_F(Doors, TwoDrainsAtOnceCannotEachCountOnTheOther) {
               testing::UnorderedElementsAre(Ruling::done, Ruling::conflict));
 }
 
-TEST_F(Doors, UnknownBackendCountsAsServingButAFrozenOrSilentOneDoesNot) {
+TEST_F(Doors, BackendThatWasJustAddedCountsOnlyOnceItsGateSaysThatItServes) {
   ail(both, {{https, Ill::not_accepting}, {mqtt, Ill::not_accepting}});
   EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict);
   cut = {both};
   run(2s);
   EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict);
   change(Op::add, {103});
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict) << "it has no gate";
+  gate({104}).status.listening = false;
+  change(Op::add, {104});
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict) << "it has no server";
+  gate({105});
+  change(Op::add, {105});
   EXPECT_EQ(change(Op::drain, web).ruling, Ruling::done);
 }
 

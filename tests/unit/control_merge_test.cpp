@@ -253,7 +253,7 @@ class World {
     replay(copy.record, roster);
     const SharedSet fleet = from_balancer ? sign_set(roster.set, SigningKey{{7}}) : nullptr;
     const Change change{.op = Op::restore,
-                        .backup = from_balancer ? nullptr : std::make_shared<Record>(copy.record),
+                        .backup = from_balancer ? Bytes{} : encode(copy.record),
                         .backup_is_ours = true,
                         .request_id = request_id()};
     const BackendSet before = set();

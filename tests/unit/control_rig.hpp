@@ -7,11 +7,12 @@
 #include <set>
 
 #include "control/controller.hpp"
+#include "support/memory_replicas.hpp"
 #include "support/memory_store.hpp"
 
 namespace hover {
 
-// Three real controllers on one MemoryStore, with a puppet balancer and puppet gates, in simulated time.
+// Three real controllers on a store in memory, with a puppet balancer and puppet gates, in simulated time.
 class ControlRig {
  public:
   static constexpr Ipv4 balancer_address{20};
@@ -27,15 +28,17 @@ class ControlRig {
 
   using StoreLink = std::function<StoreReply(size_t controller, const StoreCall&)>;
 
-  ControlRig() {
+  explicit ControlRig(unsigned store_format = 1) : format(store_format) {
     restart_all(true);
     run(2s);
   }
 
   FleetConfig fleet{.drain_deadline = drain_deadline, .controllers = {{1}, {2}, {3}}, .balancers = {balancer_address}};
   NodeReport report;  // The balancer's.
-  MemoryStore store;
-  StoreLink link;  // Stands between the controllers and the store, if set.
+  unsigned format;
+  replication::MemoryReplicas replicas;
+  MemoryStore store;  // In format 1.
+  StoreLink link;     // Stands between the controllers and the store, if set.
   // Sees each datagram first, and returns true to keep it. So a test can add nodes of its own.
   std::function<bool(Ipv4 from, const Datagram&)> intercept;
   std::function<void()> each_step;
@@ -51,8 +54,15 @@ class ControlRig {
   }
 
   void restart(size_t index, bool bootstrap = false) {
+    const Ipv4 address = fleet.controllers[index];
+    const ControlKey key{{5}};
+    std::optional<Controller::Store> own;
+    replicas.stop(address);
+    if (format == 2)
+      own = {{address, fleet.controllers, bootstrap, ++seed_, key}, replicas.hosts[address].disk.load(key)};
     controllers_.at(index) = std::make_unique<Controller>(
-        Controller::Options{fleet.controllers[index], fleet, keys, signing, bootstrap, ++seed_}, now);
+        Controller::Options{address, fleet, keys, signing, bootstrap, ++seed_}, now, std::move(own));
+    replicas.hosts[address].replica = controller(index).replica();
   }
 
   void restart_all(bool bootstrap = false) {
@@ -84,9 +94,10 @@ class ControlRig {
 
   void step() {
     now += Controller::tick_interval;
+    for (int turn = 0; turn < 6; ++turn) replicas.turn(now);  // Enough for one commit.
     for (size_t index = 0; index < controllers_.size(); ++index) {
       Controller& one = controller(index);
-      if (const auto call = one.poll_store(now, 0))
+      if (const auto call = format == 1 ? one.poll_store(now, 0) : std::nullopt)
         one.handle_store(link ? link(index, *call) : store.call(*call), now);
       one.tick(now);
       const Ipv4 address{static_cast<uint32_t>(index + 1)};

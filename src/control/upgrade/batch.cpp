@@ -7,31 +7,6 @@
 namespace hover {
 namespace {
 
-Digest content_of(const Change& change) {
-  Bytes bytes;
-  Writer writer(bytes);
-  writer.write(change.op);
-  writer.write(std::array{change.stamps, change.force});
-  for (const Target& target : change.targets) {
-    writer.write(target.address);
-    writer.write(target.weight.value_or(0));
-    writer.write(target.state.value_or(BackendState::removed));
-  }
-  if (change.deadline_s) writer.write(*change.deadline_s);
-  if (change.backup) writer.write(digest(encode(*change.backup)));
-  if (change.op == Op::settings) {
-    const SettingsEdit& edit = change.settings;
-    writer.write(std::array{edit.ipv4.has_value(), edit.ipv6.has_value()});
-    writer.write(ServiceSettings{edit.ipv4.value_or(Address{}), edit.ipv6.value_or(Address{}),
-                                 edit.drain_deadline_s.value_or(0), edit.mtu.value_or(0), edit.add_ports,
-                                 edit.remove_ports});
-  }
-  return digest(bytes);
-}
-
-// All the controllers report these, and a repeat does no harm.
-bool is_routine(const Change& change) { return change.op == Op::finish || change.op == Op::crashed; }
-
 template <typename Versioned>
 std::pair<uint64_t, uint64_t> age_of(const Versioned& value) {
   return {value.epoch, value.counter};
@@ -58,7 +33,7 @@ uint64_t switched_at(const BackendSet& set, bool is_noted, const auto& log) {
   return date > 1 ? date : set.settings.stamps ? 0 : 1;
 }
 
-History history_of(Roster roster, const auto& log) {
+History dated(Roster roster, const auto& log) {
   Dates dates = dates_in(roster.set);
   const uint64_t switched = switched_at(roster.set, dates.contains(subject::stamps), log);
   if (switched > date_of(dates, subject::stamps)) dates[subject::stamps] = switched;
@@ -108,6 +83,8 @@ BackendSet having_ids(BackendSet set, const std::map<Ipv4, BackendId>& ids) {
 
 }  // namespace
 
+History history_of(Roster roster, std::span<const LogEntry> log) { return dated(std::move(roster), log); }
+
 Batch::Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool blind)
     : ledger_(ledger),
       fleet_(std::move(fleet)),
@@ -118,15 +95,9 @@ Batch::Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool 
       counter_(roster_.set.counter + 1) {}
 
 Outcome Batch::add(const Change& change) {
-  const Op logged = change.op == Op::settings ? Op::stamps : change.op;
-  LogEntry entry{digest(encode(change.request_id)),       content_of(change), unix_seconds_, change.who, logged,
-                 change.force && change.op != Op::restore};
-  if (const LogEntry* earlier = find(entry.request)) {
-    if (earlier->content == entry.content) {
-      return {.effect = earlier->effect, .version = {earlier->epoch, earlier->counter}, .replayed = true};
-    }
-    return {.effect = {Ruling::conflict, "request_id: it was used for another change; make a new one for each"}};
-  }
+  LogEntry entry = entry_for(change, unix_seconds_);
+  if (change.op == Op::settings) entry.op = Op::stamps;  // As 0.5.0 logs it, with a `reason`.
+  if (const LogEntry* earlier = find(entry.request)) return earlier->answer_to(entry);
   if (change.dry_run) {
     Roster scratch = roster_;
     return {.effect = apply_change(scratch, change, counter_)};
@@ -137,13 +108,11 @@ Outcome Batch::add(const Change& change) {
     open_epoch(change.request_id + "/epoch");
   }
   Effect effect = change.op == Op::restore ? restore(change) : edit(change);
-  if (!is_routine(change) || effect.count > 0) {
-    std::tie(entry.epoch, entry.counter) = age_of(roster_.set);
-    entry.effect = effect;
-    entry.effect.changed.resize(std::min<size_t>(effect.count, LogEntry::max_differences));
-    log_.push_back(std::move(entry));
+  Outcome outcome{.effect = std::move(effect), .version = {roster_.set.epoch, roster_.set.counter}};
+  if (outcome.effect.ruling != Ruling::undecided && (!is_finding(change.op) || outcome.effect.count > 0)) {
+    log_.emplace_back(std::move(entry)).conclude(outcome);
   }
-  return {.effect = std::move(effect), .version = {roster_.set.epoch, roster_.set.counter}};
+  return outcome;
 }
 
 void Batch::open_epoch(const std::string& request_id) {
@@ -193,7 +162,7 @@ bool Batch::is_stranger(const Record& backup) const {
 // Whether the backup is another founding's, and all that the store has was asked of it since its own. No doubt about
 // its disks alters that.
 bool Batch::is_from_before_founding(const Record& backup, const BackendSet& theirs) const {
-  const Digest own_epoch = content_of({.op = Op::restore, .force = true});
+  const Digest own_epoch = entry_for({.op = Op::restore, .force = true}, 0).content;
   const auto has_merged = [&](const LogEntry& entry) {
     return entry.op == Op::restore && entry.effect.ruling == Ruling::done &&
            (entry.content != own_epoch || is_adoption(entry));
@@ -254,12 +223,16 @@ void Batch::Restoring::put_last(uint64_t since, uint64_t first) {
 
 // Going back to a backup's own set would cut off every backend added since, so whatever is on offer is merged.
 Effect Batch::restore(const Change& change) {
-  const Record* backup = change.backup.get();
+  const std::optional<Record> decoded = decode<Record>(change.backup);
+  if (!decoded && !change.backup.empty()) {
+    return {Ruling::conflict, "format: this backup has format 2; run `hover upgrade finish` first"};
+  }
+  const Record* backup = decoded ? &*decoded : nullptr;
   if (backup != nullptr && !change.backup_is_ours && is_stranger(*backup)) {
     return {Ruling::conflict,
             "data: this backup does not name its fleet, and has no backend or change in common with this one"};
   }
-  Restoring work{history_of(roster_, ledger_.log()), footing_, counter_};
+  Restoring work{dated(roster_, ledger_.log()), footing_, counter_};
   if (fleet_ && age_of(fleet_->set) > age_of(roster_.set)) {
     work.take(history_of(roster_from(fleet_->set, roster_), std::span<LogEntry>()), Source::fleet, 0);
   }
@@ -301,7 +274,8 @@ void Batch::recover_log(const Record& backup) {
   absl::flat_hash_set<Digest> taken;
   for (const LogEntry& entry : recovered_log_) taken.insert(entry.request);
   std::ranges::copy_if(backup.log, std::back_inserter(recovered_log_), [&](const LogEntry& entry) {
-    return !footing_in(entry) && find(entry.request) == nullptr && !taken.contains(entry.request);
+    return !footing_in(entry) && entry.op != Op::upgrade && find(entry.request) == nullptr &&
+           !taken.contains(entry.request);
   });
   std::ranges::stable_sort(recovered_log_, {}, age_of<LogEntry>);
 }
@@ -321,6 +295,7 @@ StoreCall Batch::call() const {
   const bool whole = restored_ || ledger_.wants_whole();
   Record record = whole ? record_between({}, roster_) : record_between(ledger_.roster(), roster_);
   record.whole = whole;
+  if (std::ranges::count(log_, Op::upgrade, &LogEntry::op) > 0) record.format = Record::closed_format;
   record.follows = ledger_.head();
   if (whole)
     std::ranges::merge(recovered_log_, ledger_.log(), std::back_inserter(record.log), {}, age_of<LogEntry>,

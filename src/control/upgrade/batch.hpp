@@ -4,6 +4,9 @@
 
 namespace hover {
 
+// The set with its dates, some of which only its log can tell.
+[[nodiscard]] History history_of(Roster roster, std::span<const LogEntry> log);
+
 // The changes that go into one commit. Each sees those before it and is atomic by itself. Together they raise the set's
 // counter by one at most. Nothing that add() says holds until the store has matched call().
 class Batch {

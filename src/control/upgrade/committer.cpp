@@ -9,30 +9,19 @@ namespace {
 constexpr Duration refresh_interval = 250ms;
 constexpr Duration retry_pause = 20ms;
 constexpr Duration current_for = 1s;
-constexpr Duration longest_election = 2s;
-constexpr size_t max_batch = 128;
-constexpr size_t max_waiting = 4096;
-
-Outcome unavailable(std::string reason) { return {.effect = {Ruling::unavailable, std::move(reason)}}; }
 
 }  // namespace
 
-void Committer::submit(Ticket ticket, std::optional<Change> change, Instant now) {
-  if (waiting_.size() >= max_waiting) {
-    finished_.push_back({ticket, std::move(change), unavailable("too many requests are waiting; send it again")});
-    return;
-  }
-  // This controller's own retries need an id as much as a client's do.
-  if (change && change->request_id.empty()) change->request_id = new_request_id();
-  // A read that waits in vain holds up its client's others, and a backup may be among those.
-  const bool in_vain = failing_since_ && now - *failing_since_ > longest_election;
-  const Instant deadline =
-      change ? std::min(now + change_patience, change->expires) : now + (in_vain ? Duration{} : read_patience);
-  waiting_.push_back({ticket, std::move(change), now, deadline});
-}
-
 std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant now, uint64_t unix_seconds) {
   if (in_flight_ || now < not_before_) return std::nullopt;
+  // Only old disks can leave the chain open under a fleet that has moved to format 2.
+  if (ledger_.closed() || (fleet.set && fleet.set->copy)) {
+    Batch closing(ledger_, nullptr, unix_seconds);
+    if (founded() && !ledger_.closed())
+      closing.add({.op = Op::upgrade, .request_id = new_request_id(), .who = "controller"});
+    not_before_ = now + retry_pause;
+    return in_flight_ = closing.call();
+  }
   const auto ready = [&](const Request& request) {
     return now < request.deadline && (!request.change || may_commit(*request.change, fleet));
   };
@@ -65,11 +54,6 @@ std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant
   return in_flight_ = batch.call();
 }
 
-bool Committer::behind(const Version& version) const {
-  const BackendSet& set = ledger_.roster().set;
-  return Version{set.epoch, set.counter} < version;
-}
-
 bool Committer::needs_new_epoch(const FleetWitness& fleet) const {
   if (!fleet.settled) return false;
   if (!fleet.set) return !founded() && may_found_ && !behind(fleet.newest) && current_until_ != Instant{};
@@ -92,7 +76,7 @@ bool Committer::may_commit(const Change& change, const FleetWitness& fleet) cons
   return fleet.settled && !behind(fleet.newest) && (founded() || change.op == Op::restore);
 }
 
-bool Committer::handle_reply(const StoreReply& reply, Instant now) {
+void Committer::handle_reply(const StoreReply& reply, Instant now) {
   assert(in_flight_);
   const StoreCall call = *std::exchange(in_flight_, std::nullopt);
   const bool matched = reply.status == StoreReply::Status::matched;
@@ -111,14 +95,8 @@ bool Committer::handle_reply(const StoreReply& reply, Instant now) {
     refresh_at_ = not_before_ = now + retry_pause;
   }
 
-  std::erase_if(waiting_, [&](Request& request) {
-    std::optional<Outcome> outcome = std::exchange(request.outcome, std::nullopt);
-    if (!outcome || !(request.change ? matched : caught_up)) return false;
-    if (request.change) request.change->waited += now - request.arrived;
-    finished_.push_back({request.ticket, std::move(request.change), std::move(*outcome)});
-    return true;
-  });
-  return committed;
+  has_committed_ = has_committed_ || committed;
+  finish([&](const Request& request) { return request.change ? matched : caught_up; });
 }
 
 // Records that do not continue the ledger mean that the store is not the one it was read from, so start again.
@@ -129,26 +107,5 @@ bool Committer::follow(const std::vector<Bytes>& records) {
   current_until_ = {};
   return false;
 }
-
-std::vector<Committer::Finished> Committer::take_finished(Instant now) {
-  std::erase_if(waiting_, [&](Request& request) {
-    if (now < request.deadline) return false;
-    finished_.push_back({request.ticket, std::move(request.change), unavailable(why_unavailable(now))});
-    return true;
-  });
-  return std::exchange(finished_, {});
-}
-
-std::string Committer::why_unavailable(Instant now) const {
-  if (current(now) && lost_) {
-    return "the store is behind the balancers and their set has not been fetched; check the network and the set's keys";
-  }
-  if (current(now) && !founded() && !may_found_) {
-    return "the store is empty and no balancer has a set; restore a backup, or start a new fleet with --bootstrap";
-  }
-  return "no quorum of controllers answered in time; send the request again with the same request_id";
-}
-
-std::string Committer::new_request_id() { return fmt::format("{:016x}/{}", seed_, ++requests_made_); }
 
 }  // namespace hover

@@ -1,7 +1,5 @@
 #include "control/upgrade/ledger.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace hover {
 namespace {
 
@@ -55,7 +53,7 @@ bool is_whole(ByteView record) { return start_of(record).whole; }
 Record read_record(ByteView bytes) {
   uint32_t format = 0;
   Reader(bytes).read(format);
-  if (format != Record::current_format) {
+  if (format != Record::current_format && format != Record::closed_format) {
     throw Error("the stored data has format {:#x} and this version reads {:#x}; run the version that wrote it", format,
                 Record::current_format);
   }
@@ -117,19 +115,6 @@ void replay(const Record& record, Roster& roster) {
   for (const auto& [backend, crashed] : record.entries) put_entry(roster, backend, crashed);
 }
 
-bool has_lost_changes(const Record& later, const Record& earlier) {
-  absl::flat_hash_set<Digest> known;
-  for (const LogEntry& entry : later.log) known.insert(entry.request);
-  const auto has_aged_out = [&](const LogEntry& entry) {
-    return later.log.size() >= Ledger::max_log &&
-           std::tie(entry.epoch, entry.counter) <= std::tie(later.log.front().epoch, later.log.front().counter);
-  };
-  return std::ranges::any_of(earlier.log, [&](const LogEntry& entry) {
-    return !footing_in(entry) && entry.effect.ruling == Ruling::done && !known.contains(entry.request) &&
-           !has_aged_out(entry);
-  });
-}
-
 bool Ledger::append(ByteView bytes) {
   Record record = read_record(bytes);
   if (record.whole) {
@@ -144,32 +129,10 @@ bool Ledger::append(ByteView bytes) {
   replay(record, roster_);
   for (LogEntry& entry : record.log) {
     footing_ = footing_after(footing_, entry);
-    const LogEntry& kept = log_.emplace_back(std::move(entry));
-    requests_[kept.request] = &kept;
-    if (log_.size() <= max_log) continue;
-    requests_.erase(log_.front().request);
-    log_.pop_front();
+    log_.append(std::move(entry));
   }
+  closed_ = record.format == Record::closed_format;
   return true;
-}
-
-const LogEntry* Ledger::find(const Digest& request) const {
-  const auto found = requests_.find(request);
-  return found == requests_.end() ? nullptr : found->second;
-}
-
-std::vector<LogEntry> Ledger::last_changes(size_t limit) const {
-  std::vector<LogEntry> changes;
-  for (auto entry = log_.rbegin(); entry != log_.rend() && changes.size() < limit; ++entry) {
-    const Effect& effect = entry->effect;
-    const bool altered = effect.count > 0 || effect.stamps_before != effect.stamps_after ||
-                         (effect.ruling == Ruling::done && !effect.reason.empty());
-    const bool was_dated = effect.ruling == Ruling::done && !footing_in(*entry) && entry + 1 != log_.rend() &&
-                           entry[1].epoch == entry->epoch && entry[1].counter < entry->counter;
-    if (altered || was_dated || entry->op == Op::restore || entry->op == Op::rekey) changes.push_back(*entry);
-  }
-  std::ranges::reverse(changes);
-  return changes;
 }
 
 bool Ledger::wants_whole() const { return chain_records_ >= max_chain_records || chain_bytes_ >= max_chain_bytes; }
@@ -177,7 +140,8 @@ bool Ledger::wants_whole() const { return chain_records_ >= max_chain_records ||
 Record Ledger::whole() const {
   Record record = record_between({}, roster_);
   record.whole = true;
-  record.log.assign(log_.begin(), log_.end());
+  record.log.assign(log().begin(), log().end());
+  if (closed_) record.format = Record::closed_format;
   return record;
 }
 

@@ -1,29 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <deque>
-
+#include "control/request_log.hpp"
 #include "control/store.hpp"
 #include "control/upgrade/footing.hpp"
 
 namespace hover {
-
-// One request and what came of it. Those that were refused or altered nothing are kept too, or a delayed retry of one
-// could take effect later.
-struct LogEntry {
-  static constexpr size_t max_differences = 8;
-
-  Digest request{};  // Of the request's id.
-  Digest content{};  // Of what it asked.
-  uint64_t unix_seconds = 0;
-  std::string who;
-  Op op = Op::add;
-  bool force = false;
-  uint64_t epoch = 0;
-  uint64_t counter = 0;
-  Effect effect;
-};
 
 // A footing is stored as an entry that belongs to no request and alters nothing, which older releases keep and never
 // show.
@@ -38,6 +19,8 @@ struct LogEntry {
 // A backup is a whole record. Its fields are encoded in order (fleet/codec.hpp).
 struct Record {
   static constexpr uint32_t current_format = 0x57485201;  // "WHR", then 1.
+  // Of the last record before format 2. It is encoded alike, but 0.5.0 refuses it, and so cannot write after it.
+  static constexpr uint32_t closed_format = 0x57485281;
 
   struct Entry {
     Backend backend;
@@ -69,13 +52,10 @@ struct Record {
 [[nodiscard]] Record record_between(const Roster& before, const Roster& after);
 void replay(const Record& record, Roster& roster);
 
-// Of two whole records: whether `earlier` logs a change that `later` does not, and not for want of room.
-[[nodiscard]] bool has_lost_changes(const Record& later, const Record& earlier);
-
 // What the store's chain of records adds up to, as far as this controller has read it.
 class Ledger {
  public:
-  static constexpr size_t max_log = 10'000;
+  static constexpr size_t max_log = RequestLog::max_size;
 
   // Returns false, and changes nothing, unless the record is whole or follows the head. Throws as read_record() does.
   bool append(ByteView bytes);
@@ -83,11 +63,11 @@ class Ledger {
   [[nodiscard]] const Head& head() const { return head_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const Footing& footing() const { return footing_; }
-  [[nodiscard]] const std::deque<LogEntry>& log() const { return log_; }
-  [[nodiscard]] const LogEntry* find(const Digest& request) const;
-
-  // The last entries that altered something or made a version, oldest first.
-  [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit) const;
+  [[nodiscard]] const RequestLog& requests() const { return log_; }
+  [[nodiscard]] const std::deque<LogEntry>& log() const { return log_.entries(); }
+  [[nodiscard]] const LogEntry* find(const Digest& request) const { return log_.find(request); }
+  // Whether `hover upgrade finish` has ended the chain.
+  [[nodiscard]] bool closed() const { return closed_; }
 
   // Whether the chain is so long that the next record should be whole. That bounds the store's size and a start's time.
   [[nodiscard]] bool wants_whole() const;
@@ -97,8 +77,8 @@ class Ledger {
   Head head_;
   Roster roster_;
   Footing footing_;
-  std::deque<LogEntry> log_;
-  absl::flat_hash_map<Digest, const LogEntry*> requests_;
+  RequestLog log_;
+  bool closed_ = false;
   size_t chain_records_ = 0;
   size_t chain_bytes_ = 0;
 };

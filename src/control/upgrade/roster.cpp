@@ -4,22 +4,12 @@
 
 #include <algorithm>
 
-#include "control/last_server.hpp"
+#include "control/guards.hpp"
 #include "control/upgrade/parts.hpp"
-#include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
 namespace {
-
-class UnknownBackend : public Error {
- public:
-  using Error::Error;
-};
-
-Posting posting_of(const Backend& backend) {
-  return backend.is_member() ? Posting{backend.state, backend.weight} : Posting{};
-}
 
 bool keeps_its_id(const Backend& entry) { return is_note(entry) && !is_part_note(entry); }
 
@@ -40,13 +30,7 @@ class Edit {
     admit_newcomers();
     edit_settings();
     mark_changes();
-    if (change_.op == Op::add || change_.op == Op::weight || change_.op == Op::apply) {
-      check_weights(after_.set.backends);
-    }
-    if (change_.op == Op::add || change_.op == Op::apply || change_.op == Op::settings) check_service_address();
-    const bool sweeping = change_.op == Op::apply || (change_.op == Op::remove && change_.targets.size() > 1);
-    if (sweeping && !change_.force) check_capacity();
-    if (change_.survey && !change_.force) check_last_server(before_.set, after_.set, *change_.survey);
+    check_result(change_, before_.set, after_.set, settings_in(after_.set));
     return std::move(after_);
   }
 
@@ -63,7 +47,7 @@ class Edit {
       edit_member(entry(*id), target);
     } else if (change_.op == Op::drain || change_.op == Op::undrain || change_.op == Op::weight ||
                (change_.op == Op::remove && !id)) {
-      throw UnknownBackend("backends: {} is not in the set; check the address, or add it first", target.address);
+      refuse_as_unknown(target.address);
     }
   }
 
@@ -91,7 +75,7 @@ class Edit {
 
   void enrol(Backend& backend, const Target& target) {
     const bool listed = change_.op == Op::apply;
-    if (!backend.is_member() || backend.changed_at == 0) check_not_a_node("a backend", target.address);
+    if (!backend.is_member() || backend.changed_at == 0) check_not_a_node(change_, "a backend", target.address);
     backend.weight = target.weight.value_or(backend.is_member() && !listed ? backend.weight : 1);
     const bool deploying = listed && backend.drain != 0;
     move(backend, target.state.value_or(deploying ? BackendState::draining : BackendState::active));
@@ -125,24 +109,15 @@ class Edit {
   void admit_newcomers() {
     const std::vector<BackendId> ids = take_ids(newcomers_.size());
     for (size_t i = 0; i < ids.size(); ++i) {
-      check_rested(entry(ids[i]));
+      check_rested(change_, entry(ids[i]));
       after_.crashed[index_of(ids[i])] = false;
       entry(ids[i]) = {.id = ids[i], .address = newcomers_[i]->address};
       enrol(entry(ids[i]), *newcomers_[i]);
     }
   }
 
-  void check_rested(const Backend& former) const {
-    if (former.state != BackendState::abandoned || former.changed_at < change_.resting_from || change_.force) return;
-    throw Error(
-        "backends: the only free ids were lost with their connections, and phones of {} may still carry one; add a "
-        "former address again, remove an empty backend first, or wait three hours",
-        former.address);
-  }
-
   [[noreturn]] void refuse_as_full() const {
-    throw Error("backends: the set holds {} at most, those still leaving included; remove some first",
-                max_backends - std::ranges::count_if(after_.set.backends, keeps_its_id));
+    hover::refuse_as_full(max_backends - std::ranges::count_if(after_.set.backends, keeps_its_id));
   }
 
   std::vector<BackendId> take_ids(size_t count) {
@@ -164,7 +139,7 @@ class Edit {
     const ServiceSettings wanted = edited(settings_.value_or(ServiceSettings{}), change_.settings, change_.force);
     if (wanted == settings_) return;
     if (settings_ && wanted.drain_deadline_s != settings_->drain_deadline_s) check_drains_have_deadlines();
-    if (change_.settings.ipv4 && wanted.ipv4) check_not_a_node("the service", {load32(wanted.ipv4.data())});
+    if (change_.settings.ipv4 && wanted.ipv4) check_not_a_node(change_, "the service", {load32(wanted.ipv4.data())});
     if (!put_settings(after_, wanted)) refuse_as_full();
     settings.changed_at = counter_;
   }
@@ -180,21 +155,6 @@ class Edit {
     }
   }
 
-  void check_not_a_node(std::string_view what, Ipv4 address) const {
-    if (std::ranges::count(change_.nodes, address) == 0) return;
-    throw Error("{} is a controller, a balancer or a router; {} needs an address of its own", address, what);
-  }
-
-  void check_service_address() const {
-    const auto settings = settings_in(after_.set);
-    if (!settings || !settings->ipv4) return;
-    const Backend* backend = after_.set.find({load32(settings->ipv4.data())});
-    if (backend == nullptr || !backend->is_member() || (backend->changed_at != counter_ && change_.op != Op::settings))
-      return;
-    throw Error("{} cannot be both the service's address and a backend's; a backend needs an address of its own",
-                backend->address);
-  }
-
   void mark_changes() {
     const std::vector<Backend>& old = before_.set.backends;
     for (Backend& backend : after_.set.backends) {
@@ -202,22 +162,6 @@ class Edit {
       if (index >= old.size() || backend != old[index]) backend.changed_at = counter_;
     }
     if (after_.set != before_.set) after_.set.counter = counter_;
-  }
-
-  // Newcomers earn no credit: a list of wrong addresses would look like a full replacement.
-  void check_capacity() const {
-    uint64_t active = 0;
-    uint64_t lost = 0;
-    for (const Backend& backend : before_.set.backends) {
-      if (backend.state != BackendState::active) continue;
-      active += backend.weight;
-      if (after_.set.backends[index_of(backend.id)].state != BackendState::active) lost += backend.weight;
-    }
-    if (2 * lost <= active) return;
-    throw Error(
-        "backends: this takes {} of the active weight of {} out of service, and half is the most for one change; "
-        "drain them first, go in steps, or force it",
-        lost, active);
   }
 
   Backend& entry(BackendId id) { return after_.set.backends[index_of(id)]; }
@@ -233,37 +177,21 @@ class Edit {
 
 }  // namespace
 
-const char* to_string(Op op) {
-  constexpr std::array names = {"add",    "drain",   "undrain", "weight",  "remove", "apply",
-                                "stamps", "restore", "finish",  "crashed", "rekey",  "settings"};
-  return names.at(static_cast<size_t>(op));
-}
-
 Effect apply_change(Roster& roster, const Change& change, uint64_t counter) {
   try {
     Roster after = Edit(roster, change, counter).run();
     Effect effect = compare_sets(roster.set, after.set);
     roster = std::move(after);
     return effect;
-  } catch (const UnknownBackend& error) {
-    return {.ruling = Ruling::unknown_backend, .reason = error.what()};
+  } catch (const Refusal& refusal) {
+    return refusal.effect();
   } catch (const Error& error) {
     return {.ruling = Ruling::conflict, .reason = error.what()};
   }
 }
 
 Effect compare_sets(const BackendSet& before, const BackendSet& after) {
-  Effect effect{.stamps_before = before.settings.stamps, .stamps_after = after.settings.stamps};
-  for (size_t index = 0; index < after.backends.size(); ++index) {
-    const Backend& backend = after.backends[index];
-    const bool known = index < before.backends.size() && before.backends[index].address == backend.address;
-    const Posting old = known ? posting_of(before.backends[index]) : Posting{};
-    const bool new_deadline =
-        known && backend.is_member() && backend.drain != 0 && backend.drain != before.backends[index].drain;
-    if (old != posting_of(backend) || new_deadline)
-      effect.changed.push_back({backend.address, old, posting_of(backend)});
-  }
-  effect.count = effect.changed.size();
+  Effect effect = compare_members(before, after);
   const ServiceSettings none;
   effect.reason = describe_difference(settings_in(before).value_or(none), settings_in(after).value_or(none));
   return effect;

@@ -28,7 +28,7 @@ HttpResponse no_set() {
 }
 
 HttpResponse refusal(const Effect& effect) {
-  constexpr std::array statuses = {200U, 404U, 409U, 503U};
+  constexpr std::array statuses = {200U, 404U, 409U, 503U, 412U};
   return error_response(statuses.at(static_cast<size_t>(effect.ruling)), effect.reason);
 }
 
@@ -56,13 +56,10 @@ void Api::set_tokens(std::vector<Token> tokens) { tokens_ = std::make_shared<std
 
 const Api::Route* Api::find_route(std::string_view path) {
   static const std::vector<Route> routes = {
-      {"POST", "/v1/changes", {}, &Api::change},
-      {"POST", "/v1/restore", {}, &Api::restore},
-      {"GET", "/v1/backends", {"address"}, &Api::backends},
-      {"GET", "/v1/status", {"backends"}, &Api::status},
-      {"GET", "/v1/settings", {}, &Api::settings},
-      {"GET", "/v1/log", {"limit"}, &Api::log},
-      {"GET", "/v1/explain", {"client", "port"}, &Api::explain},
+      {"POST", "/v1/changes", {}, &Api::change},         {"POST", "/v1/restore", {}, &Api::restore},
+      {"POST", "/v1/upgrade", {}, &Api::upgrade},        {"GET", "/v1/backends", {"address"}, &Api::backends},
+      {"GET", "/v1/status", {"backends"}, &Api::status}, {"GET", "/v1/settings", {}, &Api::settings},
+      {"GET", "/v1/log", {"limit"}, &Api::log},          {"GET", "/v1/explain", {"client", "port"}, &Api::explain},
       {"GET", "/v1/backup", {}, &Api::backup},
   };
   const auto route = std::ranges::find(routes, path, &Route::path);
@@ -131,6 +128,10 @@ void Api::restore(HttpRequest& request, const Respond& respond) {
   commit(parse_restore(request.body, loop_.service(), options_.fleet_name), request, respond);
 }
 
+void Api::upgrade(HttpRequest& request, const Respond& respond) {
+  commit(parse_upgrade(request.body), request, respond);
+}
+
 void Api::backends(HttpRequest& request, const Respond& respond) {
   const auto wanted =
       request.query.contains("address") ? parse_addresses(request.query["address"]) : std::vector<Ipv4>{};
@@ -151,9 +152,10 @@ void Api::status(HttpRequest& request, const Respond& respond) {
   const std::string& listed = request.query.emplace("backends", "true").first->second;
   if (listed != "true" && listed != "false") throw Error("backends: must be true or false");
   read(respond, [this, list = listed == "true"](const Controller& controller, bool stale, Instant time) -> Render {
-    return [this, list, stale, view = controller.view(time)]() mutable {
+    return [this, list, stale, format = controller.format(), view = controller.view(time)]() mutable {
       if (!view.set) return no_set();
       json::object object = status_json(view, stale, options_.address, member_.leader());
+      object["format"] = format;
       if (list) object["backends"] = backends_json(std::move(view.backends));
       return answer(object);
     };
@@ -168,11 +170,12 @@ void Api::settings(HttpRequest& /*request*/, const Respond& respond) {
 }
 
 void Api::log(HttpRequest& request, const Respond& respond) {
-  const size_t limit = request.query.contains("limit") ? parse_number("limit", request.query["limit"], Ledger::max_log)
-                                                       : default_log_limit;
+  const size_t limit = request.query.contains("limit")
+                           ? parse_number("limit", request.query["limit"], RequestLog::max_size)
+                           : default_log_limit;
   read(respond, [limit](const Controller& controller, bool stale, Instant) -> Render {
-    if (controller.ledger().head() == Head{}) return no_set;
-    return [stale, entries = controller.ledger().last_changes(limit)] {
+    if (controller.store().version().epoch == 0) return no_set;
+    return [stale, entries = controller.store().log().last_changes(limit)] {
       json::object object = log_json(entries);
       object["stale"] = stale;
       return answer(object);
@@ -183,12 +186,12 @@ void Api::log(HttpRequest& request, const Respond& respond) {
 // The loss of the quorum is when a backup is most wanted. The disk may then hold more than the ledger does.
 void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
   read(respond, [this](const Controller& controller, bool stale, Instant) -> Render {
-    return [this, stale, whole = controller.ledger().whole()]() mutable {
-      if (const Bytes saved = stale ? member_.salvage().record.bytes : Bytes{}; !saved.empty()) {
-        Record on_disk = read_record(saved);
-        if (std::tie(on_disk.epoch, on_disk.counter) > std::tie(whole.epoch, whole.counter)) whole = std::move(on_disk);
+    return [this, stale, back_up = controller.store().back_up(!stale)] {
+      Bytes whole = back_up();
+      if (Bytes saved = stale ? member_.salvage().record.bytes : Bytes{}; !saved.empty()) {
+        if (Archive::from(saved).version() > Archive::from(whole).version()) whole = std::move(saved);
       }
-      if (whole.epoch == 0) return no_set();
+      if (whole.empty()) return no_set();
       return HttpResponse{.body = format_backup(whole, loop_.service(), options_.fleet_name, stale) + "\n"};
     };
   });

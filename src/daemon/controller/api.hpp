@@ -46,6 +46,7 @@ class Api {
 
   void change(HttpRequest& request, const Respond& respond);
   void restore(HttpRequest& request, const Respond& respond);
+  void upgrade(HttpRequest& request, const Respond& respond);
   void backends(HttpRequest& request, const Respond& respond);
   void status(HttpRequest& request, const Respond& respond);
   void settings(HttpRequest& request, const Respond& respond);

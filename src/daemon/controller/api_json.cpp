@@ -95,6 +95,7 @@ json::object backend_json(const BackendView& view) {
           {"opened", known_if(view.status.has_value(), status.opened)},
           {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},
           {"deadline_s", known_if(view.backend.drain != 0, view.deadline / 1s)},
+          {"held", view.is_held},
           {"drained", view.drained}};
 }
 
@@ -141,6 +142,20 @@ json::object totals_json(const std::vector<BackendView>& backends) {
           {"leaving", states[2]},
           {"unhealthy", unhealthy},
           {"connections", connections}};
+}
+
+// What a join of two histories has left for an operator to look at.
+json::object joined_json(const FleetView& view) {
+  json::array held;
+  json::array contested;
+  for (const BackendView& one : view.backends) {
+    if (one.is_held) held.push_back(address_json(one.backend.address));
+    if (one.has_contested_id) contested.push_back(address_json(one.backend.address));
+  }
+  return {{"held", std::move(held)},
+          {"contested_ids", std::move(contested)},
+          {"emptied", view.is_emptied_by_join()},
+          {"refused_copies", list_of(view.refused_copies, text_json)}};
 }
 
 json::object log_entry_json(const LogEntry& entry) {
@@ -207,7 +222,7 @@ json::object set_json(const FleetView& view, bool stale) {
   return {{"version", version_json(view.set->version)},
           {"stale", stale},
           {"stamps", view.set->set.settings.stamps},
-          {"settings", settings_json(settings_in(view.set->set))}};
+          {"settings", settings_json(view.set->service)}};
 }
 
 json::array backends_json(std::vector<BackendView> backends) {
@@ -232,6 +247,8 @@ json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv
     return described;
   });
   object["totals"] = totals_json(view.backends);
+  object["joined"] = joined_json(view);
+  object["date"] = view.set->copy ? json::value(view.set->copy->records.latest().clock) : json::value();
   return object;
 }
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "control/explainer.hpp"
-#include "control/upgrade/ledger.hpp"
+#include "control/request_log.hpp"
 #include "control/view.hpp"
 
 namespace hover {

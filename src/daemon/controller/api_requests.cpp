@@ -7,7 +7,10 @@
 #include <boost/json.hpp>
 #include <charconv>
 
+#include "control/archive.hpp"
+#include "control/upgrade/import_store.hpp"
 #include "daemon/config.hpp"
+#include "fleet/records/view.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
 
@@ -17,7 +20,6 @@ namespace {
 namespace json = boost::json;
 using Names = std::vector<std::string_view>;
 
-constexpr int backup_format = 1;
 constexpr size_t max_request_id = 64;
 constexpr size_t max_depth = 8;
 constexpr Ipv4 localhost{0x7f000001};
@@ -128,7 +130,7 @@ bool takes_weight(Op op) { return op == Op::add || op == Op::weight || op == Op:
 Names fields_of(Op op) {
   Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
   if (op == Op::settings) names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
-  names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms"});
+  names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::drain || op == Op::remove) names.emplace_back("deadline_s");
   return names;
@@ -200,6 +202,13 @@ Duration wait_in(const json::object& object) {
   return value->as_int64() * 1ms;
 }
 
+uint64_t date_in(const json::object& object) {
+  const json::value* value = object.if_contains("as_of");
+  if (value == nullptr) return UINT64_MAX;
+  if (!value->is_int64() || value->as_int64() < 0) throw Error("as_of: must be the `date` that /v1/status gave");
+  return value->as_int64();
+}
+
 std::string service_name(const Service& service) { return to_string(service.ipv4 ? service.ipv4 : service.ipv6); }
 
 // A backup may be from before the service gained an address. A controller that knows of no service takes any.
@@ -208,10 +217,8 @@ bool is_ours(const std::string& name, const Service& service) {
 }
 
 // The set's addresses may have changed since fleet.toml was written, which is all that a new controller knows.
-bool serves(const Record& backup, const std::string& name) {
-  Roster roster;
-  replay(backup, roster);
-  const std::optional<ServiceSettings> settings = settings_in(roster.set);
+bool serves(const Archive& backup, const std::string& name) {
+  const std::optional<ServiceSettings> settings = settings_of(backup.records, default_name);
   const std::optional<Address> address = parse_address(name);
   return settings && address && (*address == settings->ipv4 || *address == settings->ipv6);
 }
@@ -227,6 +234,7 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   change.dry_run = flag_in(object, "dry_run").value_or(false);
   change.request_id = request_id_in(object);
   change.waited = wait_in(object);
+  change.as_of = date_in(object);
   change.deadline_s = number_in(object, "deadline_s", 1, max_drain_deadline_s);
   if (change.op == Op::remove && change.force && change.deadline_s) {
     throw Error("force: it resets the connections at once, and so cannot keep deadline_s; drain first, then remove");
@@ -243,24 +251,34 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   return change;
 }
 
-std::string format_backup(const Record& whole, const Service& service, const std::string& fleet, bool stale) {
-  const Bytes data = encode(whole);
-  const auto is_member = [](const Record::Entry& entry) { return entry.backend.is_member(); };
-  // Releases before 0.5.0 refuse a backup with any other field, but do not look into `version`.
-  json::object backup{{"format", backup_format},
+Change parse_upgrade(std::string_view body) {
+  const json::object object = parse_object(body);
+  allow_only(object, {"force", "dry_run"});
+  return {.op = Op::upgrade,
+          .force = flag_in(object, "force").value_or(false),
+          .dry_run = flag_in(object, "dry_run").value_or(false)};
+}
+
+std::string format_backup(ByteView whole, const Service& service, const std::string& fleet, bool stale) {
+  const Archive saved = Archive::from(whole);
+  size_t members = 0;
+  for (const std::string& name : services_in(saved.records)) {
+    members += std::ranges::count_if(backends_of(saved.records, name).backends, &Backend::is_member);
+  }
+  json::object backup{{"format", is_format_1(whole) ? 1 : 2},
                       {"service", service_name(service)},
-                      {"version", {{"epoch", whole.epoch}, {"counter", whole.counter}, {"fleet", fleet}}},
-                      {"backends", std::ranges::count_if(whole.entries, is_member)},
-                      {"checksum", to_base64(digest(data))},
-                      {"data", to_base64(data)}};
+                      {"version", {{"epoch", saved.epoch}, {"counter", saved.counter}, {"fleet", fleet}}},
+                      {"backends", members},
+                      {"checksum", to_base64(digest(whole))},
+                      {"data", to_base64(whole)}};
   if (stale) backup["stale"] = true;
   return json::serialize(backup);
 }
 
 Change parse_restore(std::string_view body, const Service& service, const std::string& fleet) {
   const json::object object = parse_object(body);
-  if (!object.contains("format") || object.at("format") != backup_format) {
-    throw Error("format: must be {}; send a file that `hover backup` of this version wrote", backup_format);
+  if (!object.contains("format") || (object.at("format") != 1 && object.at("format") != 2)) {
+    throw Error("format: must be 1 or 2; send a file that `hover backup` of this or an earlier version wrote");
   }
   allow_only(object, {"format", "service", "version", "backends", "checksum", "data", "stale", "request_id"});
   const json::value* version = object.if_contains("version");
@@ -273,16 +291,13 @@ Change parse_restore(std::string_view body, const Service& service, const std::s
   if (!data || to_base64(digest(*data)) != text_in(object, "checksum")) {
     throw Error("data: does not match its checksum; take an intact backup");
   }
-  auto record = std::make_shared<Record>(read_record(*data));
-  if (!record->whole) throw Error("data: is not a whole backup; take an intact one");
+  const Archive saved = Archive::from(*data);
+  if (saved.is_empty()) throw Error("data: is not a whole backup; take an intact one");
   const std::string name = text_in(object, "service");
-  if (!is_ours(name, service) && (named == nullptr || !serves(*record, name))) {
+  if (!is_ours(name, service) && (named == nullptr || !serves(saved, name))) {
     throw Error("service: this is a backup of another fleet; take one of {}", service_name(service));
   }
-  return {.op = Op::restore,
-          .backup = std::move(record),
-          .backup_is_ours = named != nullptr,
-          .request_id = request_id_in(object)};
+  return {.op = Op::restore, .backup = *data, .backup_is_ours = named != nullptr, .request_id = request_id_in(object)};
 }
 
 std::vector<Ipv4> parse_addresses(const std::string& list) {

@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "control/upgrade/ledger.hpp"
+#include "control/change.hpp"
 #include "fleet/fleet_config.hpp"
 
 namespace hover {
@@ -12,8 +12,9 @@ namespace hover {
 
 // The body is a document from format_backup(). `fleet` is a name that no other fleet has.
 [[nodiscard]] Change parse_restore(std::string_view body, const Service& service, const std::string& fleet);
-[[nodiscard]] std::string format_backup(const Record& whole, const Service& service, const std::string& fleet,
-                                        bool stale);
+[[nodiscard]] std::string format_backup(ByteView whole, const Service& service, const std::string& fleet, bool stale);
+
+[[nodiscard]] Change parse_upgrade(std::string_view body);
 
 // "A,B,C", sorted.
 [[nodiscard]] std::vector<Ipv4> parse_addresses(const std::string& list);

@@ -38,7 +38,7 @@ void ControllerLoop::notice_settings() {
   const SharedSet& set = controller_.set();
   if (!set || set->set.settings.changed_at == settings_changed_at_) return;
   settings_changed_at_ = set->set.settings.changed_at;
-  const std::optional<ServiceSettings> in_set = settings_in(set->set);
+  const std::optional<ServiceSettings>& in_set = set->service;
   if (!in_set && !in_file_) spdlog::warn("the service has no address or port; give them with `hover settings`");
   if (const std::string difference = in_set && in_file_ ? describe_difference(*in_file_, *in_set) : "";
       !difference.empty()) {

@@ -35,6 +35,18 @@ void describe_backends(Metrics& metrics, const std::vector<BackendView>& backend
   }
 }
 
+void describe_joins(Metrics& metrics, const FleetView& view) {
+  metrics.gauge("held_backends", "Backends whose drain or removal turned up late, and resets nothing.",
+                std::ranges::count_if(view.backends, &BackendView::is_held));
+  metrics.gauge("contested_ids", "Backends that have connections under an id that the set no longer gives them.",
+                std::ranges::count_if(view.backends, &BackendView::has_contested_id));
+  metrics.gauge("emptied_pools", "Pools that have no active backend since drains turned up late.",
+                view.is_emptied_by_join());
+  metrics.gauge("refused_copies",
+                "Copies of the set that nodes have lately offered, and that are too old to be joined in.",
+                view.refused_copies.size());
+}
+
 void describe_doors(Metrics& metrics, const std::vector<DoorView>& doors) {
   for (const auto& [door, serving] : doors) {
     metrics.gauge("serving_backends", "Active backends that serve a port in a family.", serving,
@@ -78,6 +90,8 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
   metrics.version(view.set ? view.set->version : Version{});
   metrics.gauge("quorum", "Whether it has just confirmed its backend set with etcd.", controller.has_quorum(now));
   describe_backends(metrics, view.backends);
+  metrics.gauge("format", "The format of the store.", controller.format());
+  describe_joins(metrics, view);
   describe_doors(metrics, view.doors);
   describe_balancers(metrics, view.balancers);
   describe_releases(metrics, view);

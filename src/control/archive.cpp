@@ -1,0 +1,53 @@
+#include "control/archive.hpp"
+
+#include "control/upgrade/import_store.hpp"
+
+namespace hover {
+namespace {
+
+[[noreturn]] void refuse_as_damaged() { throw Error("the stored data is damaged; restore an intact backup"); }
+
+}  // namespace
+
+Bytes write_commit(const Commit& commit) {
+  Bytes bytes = encode(Commit::format);
+  tagged::append(bytes, commit);
+  return bytes;
+}
+
+Commit read_commit(ByteView bytes) {
+  uint32_t format = 0;
+  Reader reader(bytes);
+  reader.read(format);
+  if (is_format_1(bytes)) return import_commit(bytes);
+  if (format != Commit::format) {
+    throw Error("the stored data has format {:#x} and this version reads {:#x}; run the version that wrote it", format,
+                Commit::format);
+  }
+  std::optional<Commit> commit = tagged::decode<Commit>(reader.rest());
+  if (!commit) refuse_as_damaged();
+  return std::move(*commit);
+}
+
+Archive Archive::from(ByteView whole) {
+  Archive archive;
+  if (!whole.empty()) archive.apply(read_commit(whole));
+  return archive;
+}
+
+void Archive::apply(Commit commit) {
+  const std::optional<Records> patched = records.patched(commit.delta);
+  if (!patched) refuse_as_damaged();
+  epoch = commit.epoch;
+  counter = commit.counter;
+  records = *patched;
+  if (!commit.recovered_log.empty()) log.weave(commit.recovered_log);
+  for (LogEntry& entry : commit.log) log.append(std::move(entry));
+}
+
+Bytes Archive::whole() const {
+  if (is_empty()) return {};
+  return write_commit({epoch, counter, {records.rows()}, {}, {log.entries().begin(), log.entries().end()}});
+}
+
+}  // namespace hover

@@ -1,0 +1,159 @@
+#include "control/draft.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "fleet/records/commit.hpp"
+#include "fleet/records/tombstones.hpp"
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+// Looking for old tombstones reads every record, so only one version in so many does.
+constexpr uint64_t versions_per_collection = 4096;
+
+Effect too_old() {
+  return {Ruling::conflict,
+          "data: this copy is from before removals that the controllers have since forgotten, and could bring those "
+          "back; restore a later backup, or apply the list of backends"};
+}
+
+// Names a member or an open port of joined records that its service has no room for, if there is one.
+std::optional<std::string> left_out(const Records& records, const std::string& service, const SignedSet& view) {
+  for (const Row& row : records.rows(service_document(service))) {
+    if (kind_in(row.key) == RecordKind::member) {
+      const Backend backend = membership_of(records, row).backend;
+      if (backend.is_member() && view.set.backends[index_of(backend.id)].address != backend.address) {
+        return fmt::format("the backend {}", backend.address);
+      }
+    }
+    if (kind_in(row.key) == RecordKind::listener && view.service && view.service->ports.size() == Service::max_ports) {
+      const uint16_t port = listener_in(row.key).second;
+      const auto [state, asked] = record_in<ListenerRecord>(row).state;
+      const bool is_open = state == Listening::open && asked >= service_key(service).in(records).listed.date;
+      if (is_open && std::ranges::count(view.service->ports, port) == 0) return fmt::format("the port {}", port);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> left_out(const Records& before, const Records& joined, Viewer& viewer) {
+  for (const std::string& service : changed_services(before, joined)) {
+    if (auto name = left_out(joined, service, *viewer.view(joined, service))) return name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Outcome Draft::add(const Change& change) {
+  LogEntry entry = entry_for(change, unix_ms_ / 1000);
+  if (const LogEntry* earlier = find(entry.request)) return earlier->answer_to(entry);
+  if (change.op == Op::restore) {
+    Effect effect = restore(change);
+    return epoch_ == 0 ? Outcome{std::move(effect)} : conclude(std::move(entry), std::move(effect));
+  }
+
+  Records result = records_;
+  Effect effect = apply_change(result, change, next_date(), counter_, viewer_);
+  const bool may_be_retried = effect.ruling == Ruling::overtaken || effect.ruling == Ruling::undecided;
+  const bool dates_nothing = effect.ruling == Ruling::done && result == records_;
+  if (change.dry_run || may_be_retried || dates_nothing) return {std::move(effect), version()};
+  records_ = result;
+  return conclude(std::move(entry), std::move(effect));
+}
+
+void Draft::open_epoch() { log_own_restore(adopt(absorb(records_, {}, unix_ms_, token_), {}, Source::store)); }
+
+void Draft::take_late(const Archive& theirs, Source source) {
+  if (is_beyond_horizon(records_, theirs.records)) {
+    adopt(absorb(records_, {}, unix_ms_, token_), {theirs.epoch, theirs.counter}, source);
+    return log_own_restore(too_old());
+  }
+  const Records joined = absorb(records_, theirs.records, unix_ms_, token_);
+  const std::optional<std::string> missing = left_out(records_, joined, viewer_);
+  Effect effect = adopt(joined, theirs, source);
+  if (missing) effect.reason += fmt::format("{}no room for {}", effect.reason.empty() ? "" : "; ", *missing);
+  log_own_restore(std::move(effect));
+}
+
+void Draft::resume_from(const Archive& newest) {
+  log_own_restore(adopt(absorb(newest.records, {}, unix_ms_, token_), newest, Source::fleet));
+}
+
+void Draft::seed(const ServiceSettings& first) {
+  if (epoch_ != 0 && !service_key(default_name).in(records_).exists.date) {
+    records_ = records_.with(first_rows(first, unix_ms_));
+  }
+}
+
+const LogEntry* Draft::find(const Digest& request) const {
+  const auto mine = std::ranges::find(log_, request, &LogEntry::request);
+  return mine != log_.end() ? &*mine : base_.log.find(request);
+}
+
+// Whether the fleet has backends, and neither one of those nor any request is known to the backup.
+bool Draft::is_stranger(const Archive& backup) const {
+  const std::vector<Row> ours = records_.rows(keys_of(service_document(default_name), RecordKind::member));
+  const auto is_saved = [&](const Row& row) { return backup.records.find(row.key).has_value(); };
+  const auto is_known = [&](const LogEntry& entry) { return entry.request != Digest{} && find(entry.request); };
+  return !ours.empty() && std::ranges::none_of(ours, is_saved) && std::ranges::none_of(backup.log.entries(), is_known);
+}
+
+// Going back to a backup's own records would cut off every backend added since, so it is joined in.
+Effect Draft::restore(const Change& change) {
+  const Archive backup = Archive::from(change.backup);
+  if (!change.backup_is_ours && is_stranger(backup)) {
+    return {Ruling::conflict,
+            "data: this backup does not name its fleet, and has no backend or change in common with this one"};
+  }
+  if (is_beyond_horizon(records_, backup.records)) return too_old();
+  const Records joined = absorb(records_, backup.records, unix_ms_, token_);
+  if (const std::optional<std::string> missing = left_out(records_, joined, viewer_)) {
+    return {Ruling::conflict,
+            fmt::format("data: with the backup's changes there is no room for {}; remove some first", *missing)};
+  }
+  return adopt(joined, backup, Source::backup);
+}
+
+// The new version is later than both histories', so every node takes it. Gates compare bare counters, so the counter
+// rises across epochs too.
+Effect Draft::adopt(const Records& joined, const Archive& theirs, Source source) {
+  const std::string service(default_name);
+  const SharedSet before = viewer_.view(records_, service);
+  Effect effect = compare_views(*before, *viewer_.view(joined, service));
+  effect.source = theirs.version() > base_.version() ? source : Source::store;
+  records_ = joined;
+  epoch_ = std::max({epoch_, base_.epoch + 1, theirs.epoch + 1});
+  counter_ = std::max(counter_, theirs.counter + 1);
+
+  absl::flat_hash_set<Digest> recovered;
+  for (const LogEntry& entry : recovered_log_) recovered.insert(entry.request);
+  std::ranges::copy_if(theirs.log.entries(), std::back_inserter(recovered_log_), [&](const LogEntry& entry) {
+    return find(entry.request) == nullptr && !recovered.contains(entry.request);
+  });
+  return effect;
+}
+
+Outcome Draft::conclude(LogEntry entry, Effect effect) {
+  Outcome outcome{std::move(effect), version()};
+  log_.emplace_back(std::move(entry)).conclude(outcome);
+  return outcome;
+}
+
+void Draft::log_own_restore(Effect effect) {
+  const Date date = records_.latest();
+  const Change own{
+      .op = Op::restore, .request_id = fmt::format("{:x}/{}", date.founding, date.clock), .who = "controller"};
+  conclude(entry_for(own, unix_ms_ / 1000), std::move(effect));
+}
+
+std::optional<Commit> Draft::commit() const {
+  if (log_.empty() && records_ == base_.records) return std::nullopt;
+  const bool collects = version().counter / versions_per_collection != base_.counter / versions_per_collection;
+  const Records kept = collects ? without_old_tombstones(records_, next_date()) : records_;
+  return Commit{epoch_, version().counter, delta_between(base_.records, with_counter(base_.records, kept, counter_)),
+                recovered_log_, log_};
+}
+
+}  // namespace hover

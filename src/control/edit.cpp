@@ -1,0 +1,252 @@
+#include "control/edit.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "control/guards.hpp"
+#include "fleet/drain.hpp"
+#include "packet/hash.hpp"
+
+namespace hover {
+namespace {
+
+bool lists(const std::vector<uint16_t>& ports, uint16_t port) { return std::ranges::count(ports, port) > 0; }
+
+// Turns one change into rows, and throws if it has to be refused.
+class Edit {
+ public:
+  Edit(const SignedSet& before, const Change& change, const Date& date, uint64_t counter)
+      : records_(before.copy->records),
+        set_(before.set),
+        settings_(before.service),
+        change_(change),
+        date_(date),
+        counter_(counter) {}
+
+  std::vector<Row> rows() && {
+    for (const Target& target : change_.targets) edit(target);
+    admit_newcomers();
+    if (change_.op == Op::apply) remove_unlisted();
+    if (change_.op == Op::settings) edit_settings();
+    if (change_.op == Op::stamps) put(service_key(change_.service), {.stamps = {change_.stamps, date_}});
+    if (change_.op == Op::rekey) put(fleet_key(), {.touched = {true, date_}});
+    return std::move(rows_);
+  }
+
+ private:
+  template <typename T>
+  void put(const RecordKey<T>& key, const T& record) {
+    if (Row row = key.row(record); !row.cells.empty()) rows_.push_back(std::move(row));
+  }
+  [[nodiscard]] RecordKey<MemberRecord> key_of(Ipv4 address) const { return member_key(change_.service, address); }
+
+  void edit(const Target& target) {
+    const std::optional<Membership> old = membership_of(records_, change_.service, target.address);
+    if (change_.op == Op::add || change_.op == Op::apply) {
+      const bool has_its_id = old && set_.backends[index_of(old->backend.id)].address == target.address;
+      if (!has_its_id) return newcomers_.push_back(&target);
+      if (!old->backend.is_member()) returning_.insert(old->backend.id);
+      put(key_of(target.address), enrolled(*old, target));
+    } else if (old && old->backend.is_member()) {
+      put(key_of(target.address), edited_member(*old, target));
+    } else if (old && change_.op == Op::remove) {
+      put(key_of(target.address), {.presence = {Presence::leaving, date_}, .ended = {true, date_}});
+    } else if (!is_finding(change_.op)) {
+      refuse_as_unknown(target.address);
+    }
+  }
+
+  [[nodiscard]] MemberRecord edited_member(const Membership& old, const Target& target) const {
+    switch (change_.op) {
+      case Op::drain:
+        return {.drain = drain_for(old)};
+      case Op::undrain:
+        return {.presence = {Presence::in, date_}, .drain = {{}, date_}};
+      case Op::weight:
+        return {.weight = {target.weight.value_or(old.backend.weight), date_}};
+      case Op::remove:
+        if (change_.force) return {.presence = {Presence::forced_out, date_}, .crashed = {true, date_}};
+        return {.presence = {Presence::leaving, date_}, .drain = drain_for(old)};
+      case Op::finish:
+        return finished(old.backend, target);
+      case Op::crashed:
+        return old.has_crashed ? MemberRecord{} : MemberRecord{.crashed = {true, date_}};
+      default:
+        return {};
+    }
+  }
+
+  // The end takes the date of the drain or removal itself, so it cannot end a later one that a lost history holds.
+  [[nodiscard]] MemberRecord finished(const Backend& old, const Target& target) const {
+    if (old.drain != target.drain || old.drain == 0) return {};
+    const MemberRecord asked = key_of(old.address).in(records_);
+    if (old.state == BackendState::draining || target.state == BackendState::draining) {
+      return old.state == target.state ? MemberRecord{.ended = {true, asked.drain.date}} : MemberRecord{};
+    }
+    MemberRecord member{.ended = {true, std::max(asked.presence.date, asked.held.date)}};
+    if (target.state != BackendState::removed) member.crashed = {true, date_};
+    return member;
+  }
+
+  // A list that gives a member no state leaves its drain alone.
+  [[nodiscard]] MemberRecord enrolled(const Membership& old, const Target& target) const {
+    const bool is_listed = change_.op == Op::apply;
+    const bool is_new = !old.backend.is_member();
+    if (is_new) check_not_a_node(change_, "a backend", target.address);
+    MemberRecord member{.presence = {Presence::in, date_}};
+    if (target.weight || is_listed || is_new) member.weight = {target.weight.value_or(1), date_};
+    if (target.state == BackendState::draining) {
+      member.drain = drain_for(old);
+    } else if (target.state || !is_listed || is_new) {
+      member.drain = {{}, date_};
+    }
+    const bool was_in_default = old.pool.empty() || old.pool == default_name;
+    if (change_.pool != default_name || !was_in_default) member.pool = {change_.pool, date_};
+    return member;
+  }
+
+  // A drain that is asked for again keeps its serial, and so its deadline. A held one starts afresh, since its old
+  // deadline may have passed long ago. The service's deadline is copied in, so no later setting cuts a drain short.
+  [[nodiscard]] Dated<DrainOrder> drain_for(const Membership& old) const {
+    const DrainOrder running = key_of(old.backend.address).in(records_).drain.value;
+    const bool has_same_deadline = change_.deadline_s.value_or(running.deadline_s) == running.deadline_s;
+    if (old.backend.drain != 0 && !old.is_held && has_same_deadline) return {running, date_};
+    const uint32_t usual_s = settings_ ? settings_->drain_deadline_s : change_.file_deadline_s;
+    return {{drain_serial(counter_, remix(date_.clock ^ date_.founding)), change_.deadline_s.value_or(usual_s)}, date_};
+  }
+
+  void admit_newcomers() {
+    if (newcomers_.empty()) return;
+    std::vector<BackendId> ids = spare_ids(set_, newcomers_.size() + returning_.size());
+    std::erase_if(ids, [&](BackendId id) { return returning_.contains(id); });
+    if (ids.size() < newcomers_.size()) refuse_as_full(max_backends);
+    for (size_t i = 0; i < newcomers_.size(); ++i) {
+      if (index_of(ids[i]) < set_.backends.size()) check_rested(change_, set_.backends[index_of(ids[i])]);
+      const RecordKey<MemberRecord> key = key_of(newcomers_[i]->address);
+      MemberRecord member = enrolled({.pool = key.in(records_).pool.value}, *newcomers_[i]);
+      member.id = {ids[i], date_};
+      if (key.in(records_).crashed.value) member.crashed = {false, date_};
+      put(key, member);
+    }
+  }
+
+  void remove_unlisted() {
+    put(pool_key(change_.service, change_.pool), {.listed = {true, date_}});
+    absl::flat_hash_set<Ipv4> listed;
+    for (const Target& target : change_.targets) listed.insert(target.address);
+    for (const Backend& backend : set_.backends) {
+      if (!backend.is_member() || listed.contains(backend.address)) continue;
+      const Membership old = membership_of(records_, change_.service, backend.address).value_or(Membership{});
+      if (old.pool != change_.pool) continue;
+      put(key_of(backend.address), {.presence = {Presence::leaving, date_}, .drain = drain_for(old)});
+    }
+  }
+
+  void edit_settings() {
+    const SettingsEdit& edit = change_.settings;
+    const ServiceSettings old = settings_.value_or(ServiceSettings{});
+    const ServiceSettings wanted = edited(old, edit, change_.force);
+    if (edit.ipv4 && wanted.ipv4 && wanted != old) {
+      check_not_a_node(change_, "the service", {load32(wanted.ipv4.data())});
+    }
+    ServiceRecord service{.exists = {true, date_}};
+    if (edit.ipv4) service.ipv4 = {wanted.ipv4, date_};
+    if (edit.ipv6) service.ipv6 = {wanted.ipv6, date_};
+    if (edit.drain_deadline_s) service.drain_deadline_s = {wanted.drain_deadline_s, date_};
+    put(service_key(change_.service), service);
+    if (edit.mtu) put(fleet_key(), {.mtu = {wanted.mtu, date_}});
+    edit_ports(old, wanted);
+  }
+
+  void edit_ports(const ServiceSettings& old, const ServiceSettings& wanted) {
+    const auto key = [&](uint16_t port) { return listener_key(change_.service, Protocol::tcp, port); };
+    uint64_t rank = date_.clock * Service::max_ports;
+    for (const uint16_t port : wanted.ports) {
+      if (lists(change_.settings.add_ports, port)) put(key(port), {.state = {Listening::open, date_}});
+      if (!lists(old.ports, port)) put(key(port), {.rank = {rank++, date_}});
+    }
+    for (const uint16_t port : change_.settings.remove_ports) {
+      put(key(port), {.state = {lists(wanted.removed_ports, port) ? Listening::closed : Listening::forgotten, date_}});
+    }
+    for (const uint16_t port : old.removed_ports) {
+      const bool has_lost_its_place = !lists(wanted.removed_ports, port) && !lists(wanted.ports, port);
+      if (has_lost_its_place) put(key(port), {.state = {Listening::forgotten, date_}});
+    }
+  }
+
+  const Records& records_;
+  const BackendSet& set_;
+  const std::optional<ServiceSettings>& settings_;
+  const Change& change_;
+  Date date_;
+  uint64_t counter_;
+  std::vector<const Target*> newcomers_;
+  absl::flat_hash_set<BackendId> returning_;  // Former members take these ids back.
+  std::vector<Row> rows_;
+};
+
+// A request may be held up on its way until its sender has given up and asked for the opposite. So it may not alter
+// what was asked for after the sender last looked. A sender that is still there looks again, and retries.
+void check_not_overtaken(const Change& change, const Records& before, const Records& after) {
+  for_each_difference(before, after, [&](const Row* old, const Row* now) {
+    if (old == nullptr || latest_date(*old).value_or(Date{}).clock <= change.as_of) return;
+    if (kind_in(old->key) == RecordKind::member && membership_of(before, *old) == membership_of(after, *now)) return;
+    throw Refusal(Ruling::overtaken, Error("as_of: a later request has changed the same thing; read the date again"));
+  });
+}
+
+}  // namespace
+
+SharedSet Viewer::view(const Records& records, const std::string& service) {
+  SharedSet& last = last_[service];
+  if (!last || last->copy->records != records) {
+    last = view_of(std::make_shared<SignedCopy>(SignedCopy{.records = records}), service, last);
+  }
+  return last;
+}
+
+Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer) {
+  try {
+    const SharedSet before = viewer.view(records, change.service);
+    const Records result = records.with(Edit(*before, change, date, counter).rows());
+    const SharedSet after = viewer.view(result, change.service);
+    if (records.latest().clock > change.as_of) check_not_overtaken(change, records, result);
+    check_result(change, before->set, after->set, after->service);
+    records = result;
+    return compare_views(*before, *after);
+  } catch (const Refusal& refusal) {
+    return refusal.effect();
+  } catch (const Error& error) {
+    return {.ruling = Ruling::conflict, .reason = error.what()};
+  }
+}
+
+bool has_spent_drain(const SignedSet& view, Ipv4 member) {
+  if (!view.copy) return false;
+  const MemberRecord record = member_key(default_name, member).in(view.copy->records);
+  return record.presence.value == Presence::in && record.drain.value.serial != 0 &&
+         record.ended.date == record.drain.date;
+}
+
+Effect compare_views(const SignedSet& before, const SignedSet& after) {
+  Effect effect = compare_members(before.set, after.set);
+  const ServiceSettings none;
+  effect.reason = describe_difference(before.service.value_or(none), after.service.value_or(none));
+  return effect;
+}
+
+std::vector<Row> first_rows(const ServiceSettings& settings, uint64_t unix_ms) {
+  const Date date = Date::of_seeding(unix_ms);
+  const ServiceRecord service{.exists = {true, date},
+                              .ipv4 = {settings.ipv4, date},
+                              .ipv6 = {settings.ipv6, date},
+                              .drain_deadline_s = {settings.drain_deadline_s, date},
+                              .listed = {true, date}};
+  std::vector<Row> rows = {fleet_key().row({.mtu = {settings.mtu, date}}), service_key(default_name).row(service)};
+  for (const uint16_t port : settings.ports) {
+    const ListenerRecord listener{.state = {Listening::open, date}, .rank = {rows.size(), date}};
+    rows.push_back(listener_key(default_name, Protocol::tcp, port).row(listener));
+  }
+  return rows;
+}
+
+}  // namespace hover

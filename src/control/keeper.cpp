@@ -1,0 +1,57 @@
+#include "control/keeper.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Duration longest_election = 2s;
+constexpr size_t max_waiting = 4096;
+
+Outcome unavailable(std::string reason) { return {.effect = {Ruling::unavailable, std::move(reason)}}; }
+
+}  // namespace
+
+void Keeper::submit(Ticket ticket, std::optional<Change> change, Instant now) {
+  if (waiting_.size() >= max_waiting) {
+    finished_.push_back({ticket, std::move(change), unavailable("too many requests are waiting; send it again"), now});
+    return;
+  }
+  // This controller's own retries need an id as much as a client's do.
+  if (change && change->request_id.empty()) change->request_id = new_request_id();
+  // A read that waits in vain holds up its client's others, and a backup may be among those.
+  const bool in_vain = failing_since_ && now - *failing_since_ > longest_election;
+  const Instant deadline =
+      change ? std::min(now + change_patience, change->expires) : now + (in_vain ? Duration{} : read_patience);
+  waiting_.push_back({ticket, std::move(change), now, deadline});
+}
+
+void Keeper::finish(const std::function<bool(const Request&)>& is_confirmed) {
+  std::erase_if(waiting_, [&](Request& request) {
+    std::optional<Outcome> outcome = std::exchange(request.outcome, std::nullopt);
+    if (!outcome || !is_confirmed(request)) return false;
+    answer(request, std::move(*outcome));
+    return true;
+  });
+}
+
+std::vector<Keeper::Finished> Keeper::take_finished(Instant now) {
+  std::erase_if(waiting_, [&](Request& request) {
+    if (now < request.deadline) return false;
+    answer(request, unavailable(why_unavailable(now)));
+    return true;
+  });
+  return std::exchange(finished_, {});
+}
+
+std::string Keeper::why_unavailable(Instant now) const {
+  if (current(now) && lost_) {
+    return "the store is behind the balancers and their set has not been fetched; check the network and the set's keys";
+  }
+  if (current(now) && version().epoch == 0 && !may_found_) {
+    return "the store is empty and no balancer has a set; restore a backup, or start a new fleet with --bootstrap";
+  }
+  return "no quorum of controllers answered in time; send the request again with the same request_id";
+}
+
+std::string Keeper::new_request_id() { return fmt::format("{:016x}/{}", seed_, ++requests_made_); }
+
+}  // namespace hover

@@ -1,0 +1,148 @@
+#include "control/record_keeper.hpp"
+
+#include "fleet/records/tombstones.hpp"
+
+namespace hover {
+namespace {
+
+// A commit takes no more requests once they have named this many backends, which bounds its size.
+constexpr size_t max_targets = 2048;
+
+Archive fold(const CopyParts& parts) {
+  Archive archive;
+  for (const Bytes& part : parts) {
+    if (!part.empty()) archive.apply(read_commit(part));
+  }
+  return archive;
+}
+
+}  // namespace
+
+RecordKeeper::RecordKeeper(const Replica::Options& options, SavedCopy saved,
+                           std::optional<ServiceSettings> first_settings)
+    : Keeper(options.seed), first_settings_(std::move(first_settings)), replica_(options, std::move(saved), *this) {
+  may_found_ = options.bootstrap;
+}
+
+void RecordKeeper::replace(ByteView whole) {
+  archive_ = Archive::from(whole);
+  finish([](const Request&) { return false; });
+}
+
+// The waiting requests were ruled on for the version before this one. Unless this is their commit, that is done again.
+void RecordKeeper::apply(ByteView edit, bool mine) {
+  archive_.apply(read_commit(edit));
+  has_committed_ = has_committed_ || mine;
+  finish([&](const Request&) { return mine; });
+}
+
+Bytes RecordKeeper::join(std::span<const CopyParts> copies, Doubt doubt) const {
+  Archive archive = fold(copies.front());
+  Viewer viewer;
+  Draft draft(archive, viewer, unix_ms_, seed_);
+  for (const CopyParts& parts : copies.subspan(1)) {
+    const Archive late = fold(parts);
+    if (late.version() > archive.version() || !covers(archive.records, late.records)) {
+      draft.take_late(late, Source::store);
+    }
+  }
+  if (doubt == Doubt::likely && !archive.is_empty() && !draft.commit()) draft.open_epoch();
+  if (std::optional<Commit> commit = draft.commit()) archive.apply(std::move(*commit));
+  return archive.whole();
+}
+
+void RecordKeeper::review_offers(const std::vector<SharedCopy>& copies, Instant now) {
+  const std::vector<Offer> known = std::exchange(offers_, {});
+  for (const SharedCopy& copy : copies) {
+    if (copy->version == version()) continue;
+    const auto found = std::ranges::find(known, copy, &Offer::copy);
+    Offer& offer = offers_.emplace_back(found != known.end() ? *found : Offer{copy, now, {}, true});
+    if (std::exchange(offer.judged_at, version()) != version() && copy->version < version()) {
+      offer.is_needed = !covers(archive_.records, copy->records) && !is_beyond_horizon(archive_.records, copy->records);
+    }
+    if (offer.is_needed) replica_.confirm(offer.at);
+  }
+  std::ranges::sort(offers_, std::greater{}, [](const Offer& offer) { return offer.copy->version; });
+}
+
+// Until a read says otherwise, a copy that is ahead is taken for another controller's commit.
+bool RecordKeeper::has_offers() const {
+  return std::ranges::any_of(offers_, [&](const Offer& offer) {
+    return offer.is_needed && (offer.copy->version <= version() || offer.at <= confirmed_at());
+  });
+}
+
+void RecordKeeper::tick(const FleetWitness& fleet, Instant now) {
+  unix_ms_ = replica_.unix_ms(now);
+  failing_since_ = current(now) ? std::optional<Instant>() : failing_since_.value_or(now);
+  lost_ = behind(fleet.newest);
+  review_offers(fleet.copies, now);
+  if (replica_.can_propose()) plan(fleet, now);
+
+  // A change that has an outcome but needs no commit, such as a retry or a dry run, is as good as a read.
+  const bool is_idle = replica_.can_propose();
+  std::erase_if(waiting_, [&](Request& request) {
+    if (!request.change) request.outcome.emplace();
+    if (!request.outcome || (request.change && !is_idle)) return false;
+    replica_.confirm(request.arrived);
+    if (confirmed_at() < request.arrived) return false;
+    answer(request, std::move(*request.outcome));
+    return true;
+  });
+}
+
+void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
+  for (Request& request : waiting_) request.outcome.reset();
+  if (!fleet.settled) return;
+
+  Draft draft(archive_, viewer_, unix_ms_, replica_.token());
+  const bool is_caught_up = !catch_up(draft, fleet) && !lost_;
+  size_t taken = 0;
+  size_t targets = 0;
+  for (Request& request : waiting_) {
+    if (!is_caught_up || taken == max_batch || targets >= max_targets) break;
+    if (!request.change || now >= request.deadline) continue;
+    const bool is_restore = request.change->op == Op::restore;
+    if (archive_.is_empty() && !is_restore) continue;
+    request.outcome = draft.add(*request.change);
+    targets += is_restore ? max_targets : request.change->targets.size();
+    ++taken;
+  }
+  if (first_settings_ && !lost_) draft.seed(*first_settings_);
+  if (const std::optional<Commit> commit = draft.commit()) replica_.propose(write_commit(*commit));
+}
+
+// Returns whether the store needs a commit of the controller's own before it takes requests.
+bool RecordKeeper::catch_up(Draft& draft, const FleetWitness& fleet) const {
+  const Version at_hand = fleet.set ? fleet.set->version : Version{};
+  if (archive_.is_empty() && at_hand < fleet.newest) return false;
+  bool has_joined = false;
+  for (const Offer& offer : offers_) {
+    if (!offer.is_needed || confirmed_at() < offer.at) continue;
+    const SignedCopy& copy = *offer.copy;
+    const Archive theirs{copy.version.epoch, copy.version.counter, copy.records};
+    const bool is_newest = !has_joined && copy.version >= fleet.newest && fleet.silent == 0;
+    if (archive_.is_empty() && is_newest && copy.records.is_whole()) {
+      draft.resume_from(theirs);
+    } else {
+      draft.take_late(theirs, Source::fleet);
+    }
+    has_joined = true;
+  }
+  if (has_joined || lost_) return has_joined;
+  const bool opens = archive_.is_empty() ? may_found_ && offers_.empty() : fleet.forked && at_hand == version();
+  if (opens) draft.open_epoch();
+  return opens;
+}
+
+SharedSet RecordKeeper::sign(const SigningKey& key, const SharedSet& before) const {
+  return view_of(sign_copy(archive_.records, archive_.epoch, archive_.counter, key), default_name, before);
+}
+
+// Without a quorum, the disk may hold one more commit that another controller has acknowledged.
+std::function<Bytes()> RecordKeeper::back_up(bool is_confirmed) const {
+  if (is_confirmed) return [archive = archive_] { return archive.whole(); };
+  return [whole = replica_.salvage()] { return whole; };
+}
+
+}  // namespace hover

@@ -1,0 +1,70 @@
+// The latest requests and what came of each. It answers `hover log`, and keeps a retry from being applied twice.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "control/change.hpp"
+
+namespace hover {
+
+// Requests that were refused or altered nothing are kept too, or a delayed retry of one could take effect later.
+struct LogEntry {
+  static constexpr size_t max_differences = 8;
+
+  Digest request{};  // Of the request's id.
+  Digest content{};  // Of what it asked.
+  uint64_t unix_seconds = 0;
+  std::string who;
+  Op op = Op::add;
+  bool force = false;
+  uint64_t epoch = 0;
+  uint64_t counter = 0;
+  Effect effect;
+
+  // Fills in what came of the request.
+  void conclude(const Outcome& outcome);
+  // The answer to a later request with the same id.
+  [[nodiscard]] Outcome answer_to(const LogEntry& retry) const;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.request);
+    field(2, self.content);
+    field(3, self.unix_seconds);
+    field(4, self.who);
+    field(5, self.op);
+    field(6, self.force);
+    field(7, self.epoch);
+    field(8, self.counter);
+    field(9, self.effect);
+  }
+};
+
+// The entry for a request that has yet to be ruled on.
+[[nodiscard]] LogEntry entry_for(const Change& change, uint64_t unix_seconds);
+
+class RequestLog {
+ public:
+  static constexpr size_t max_size = 10'000;
+
+  // The oldest entry makes room.
+  void append(LogEntry entry);
+  // Takes in another history's entries by their times. Each history keeps its own order.
+  void weave(std::span<const LogEntry> others);
+
+  [[nodiscard]] const std::deque<LogEntry>& entries() const { return entries_; }
+  [[nodiscard]] const LogEntry* find(const Digest& request) const;
+  // The last entries that altered something or made a version, oldest first.
+  [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit) const;
+
+ private:
+  std::deque<LogEntry> entries_;
+  uint64_t dropped_ = 0;
+  absl::flat_hash_map<Digest, uint64_t> places_;  // Counted from the first entry ever.
+};
+
+// Whether `earlier` has a change that `later` lacks, and not for want of room.
+[[nodiscard]] bool has_lost_changes(std::span<const LogEntry> later, std::span<const LogEntry> earlier);
+
+}  // namespace hover

@@ -1,0 +1,181 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "control/draft.hpp"
+#include "control/upgrade/roster.hpp"
+#include "fleet/records/tombstones.hpp"
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+using enum BackendState;
+using testing::HasSubstr;
+
+constexpr Ipv4 first{101};
+constexpr Ipv4 second{102};
+
+std::vector<Target> targets(uint32_t from, size_t count) {
+  std::vector<Target> all(count);
+  for (Target& target : all) target.address = {from++};
+  return all;
+}
+
+class Edits : public testing::Test {
+ protected:
+  Edits() { found(); }
+
+  void found() {
+    archive = {};
+    unix_ms += 60'000;
+    commit([](Draft& draft) { draft.open_epoch(); });
+  }
+
+  void commit(const std::function<void(Draft&)>& fill) {
+    Draft draft(archive, viewer, unix_ms, unix_ms);
+    fill(draft);
+    const std::optional<Commit> made = draft.commit();
+    written = made ? write_commit(*made).size() : 0;
+    if (made) archive.apply(*made);
+  }
+
+  Effect ask(Change change) {
+    if (change.request_id.empty()) change.request_id = std::to_string(++requests);
+    Effect effect;
+    commit([&](Draft& draft) { effect = draft.add(change).effect; });
+    return effect;
+  }
+  Effect ask(Op op, Ipv4 address) { return ask({.op = op, .targets = {{address}}}); }
+  Effect restore(const Bytes& backup) { return ask({.op = Op::restore, .backup = backup, .backup_is_ours = true}); }
+
+  Membership member(Ipv4 address, std::string_view service = default_name) {
+    return membership_of(archive.records, service, address).value_or(Membership{});
+  }
+
+  Archive archive;
+  Viewer viewer;
+  uint64_t unix_ms = 1'800'000'000'000;
+  size_t requests = 0;
+  size_t written = 0;
+};
+
+Change any_change(std::mt19937& random) {
+  const auto draw = [&](uint32_t choices) { return static_cast<uint16_t>(random() % choices); };
+  constexpr std::array ops = {Op::add,    Op::add,   Op::drain,  Op::undrain, Op::weight,
+                              Op::remove, Op::apply, Op::stamps, Op::settings};
+  Change change{.op = ops.at(draw(ops.size())), .stamps = draw(2) == 0, .force = draw(3) == 0};
+  if (change.op == Op::settings) {
+    change.settings = {.ipv4 = parse_address(draw(4) == 0 ? "192.0.2.1" : "192.0.2.2"),
+                       .drain_deadline_s = 1 + draw(2),
+                       .add_ports = {static_cast<uint16_t>(1 + draw(24))},
+                       .remove_ports = {static_cast<uint16_t>(1 + draw(24))}};
+    std::erase(change.settings.remove_ports, change.settings.add_ports[0]);
+  }
+  if ((change.op == Op::drain || change.op == Op::remove) && draw(3) == 0) change.deadline_s = 1 + draw(3);
+  for (uint32_t address = 1; address <= 5 && change.op != Op::stamps && change.op != Op::settings; ++address) {
+    if ((draw(4) == 0) == (change.op == Op::apply)) continue;
+    Target& target = change.targets.emplace_back(Target{{address}});
+    if (change.op == Op::weight || draw(2) == 0) target.weight = 1 + draw(3);
+    if (change.op == Op::apply && draw(3) == 0) target.state = draw(2) == 0 ? active : draining;
+  }
+  return change;
+}
+
+TEST_F(Edits, EveryRequestIsAnsweredAsInFormat1) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    found();
+    Roster twin;
+    std::mt19937 random(seed);
+    for (uint64_t step = 1; step < 500; ++step) {
+      Change change = any_change(random);
+      // The one difference: a port that is removed again is dated anew, and so is the last to lose its place.
+      for (const uint16_t port : settings_in(twin.set).value_or(ServiceSettings{}).removed_ports) {
+        std::erase(change.settings.remove_ports, port);
+      }
+      const Effect expected = apply_change(twin, change, step);
+      const Effect effect = ask(change);
+      ASSERT_EQ(effect.reason, expected.reason) << "seed " << seed << ", step " << step;
+      ASSERT_EQ(encode(effect), encode(expected))
+          << "seed " << seed << ", step " << step << ": " << to_string(change.op);
+    }
+  }
+}
+
+TEST_F(Edits, ChangeToOneOf20000MembersInAThousandServicesWritesOnlyItself) {
+  for (uint32_t service = 0; service < 1000; ++service) {
+    ASSERT_EQ(ask({.targets = targets(1 + 10 * service, 20), .service = fmt::format("s{}", service)}).count, 20);
+  }
+  const Records before = archive.records;
+  EXPECT_EQ(ask({.op = Op::drain, .targets = {{{11}}}, .service = "s1"}).count, 1);
+  EXPECT_LT(written, 300);
+  EXPECT_THAT(changed_services(before, archive.records), testing::ElementsAre("s1"));
+  EXPECT_EQ(member({11}, "s1").backend.id, backend_id(0)) << "ids belong to the service";
+  EXPECT_EQ(member({11}, "s0").backend.state, active);
+}
+
+TEST_F(Edits, ListIsOfOnePool) {
+  ask({.targets = {{first}}, .pool = "canary"});
+  EXPECT_EQ(ask({.op = Op::apply, .targets = {{second}}}).count, 1);
+  EXPECT_EQ(member(first).backend.state, active);
+}
+
+TEST_F(Edits, RequestThatOutlivesItsSenderUndoesNoLaterOne) {
+  ask({.targets = {{first}, {second}}});
+  Change late{.op = Op::drain, .targets = {{first}}, .request_id = "late", .as_of = archive.records.latest().clock};
+  EXPECT_EQ(ask(Op::undrain, first).count, 0);
+  EXPECT_EQ(ask(late).ruling, Ruling::overtaken);
+  EXPECT_EQ(member(first).backend.state, active);
+
+  late.as_of = archive.records.latest().clock;
+  ask(Op::undrain, second);
+  EXPECT_EQ(ask(late).count, 1) << "a sender that is still there retries under the same id";
+}
+
+TEST_F(Edits, DrainFromABackupIsHeldAndStartsAfreshWhenAskedForAgain) {
+  ask(Op::add, first);
+  ask(Op::drain, first);
+  const Bytes backup = archive.whole();
+  found();
+  restore(backup);
+  const Membership held = member(first);
+  EXPECT_TRUE(held.is_held && held.backend.state == draining);
+  ask(Op::drain, first);
+  EXPECT_FALSE(member(first).is_held);
+  EXPECT_NE(member(first).backend.drain, held.backend.drain);
+}
+
+TEST_F(Edits, FullSetGivesAwayAnIdOnlyAfterItsRestAndRefusesARestoreThatDoesNotFit) {
+  ask(Op::add, first);
+  const Bytes backup = archive.whole();
+  found();
+  ASSERT_EQ(ask({.targets = targets(1000, max_backends)}).ruling, Ruling::done);
+  EXPECT_THAT(ask(Op::add, second).reason, HasSubstr("16384 at most"));
+  EXPECT_THAT(restore(backup).reason, HasSubstr("no room"));
+
+  ask({.op = Op::remove, .targets = {{{1007}}}, .force = true});
+  EXPECT_THAT(ask({.targets = {{second}}, .resting_from = archive.counter}).reason, HasSubstr("three hours"));
+  EXPECT_EQ(ask({.targets = {{second}}, .resting_from = archive.counter + 1}).count, 1);
+  EXPECT_EQ(member(second).backend.id, backend_id(7));
+  EXPECT_THAT(ask(Op::add, {1007}).reason, HasSubstr("16384 at most"));
+}
+
+TEST_F(Edits, OldTombstonesAreCollectedAndABackupFromBeforeThemIsRefused) {
+  ask(Op::add, first);
+  const Bytes backup = archive.whole();
+  ask({.op = Op::remove, .targets = {{first}}, .force = true});
+  ask(Op::add, second);
+  for (const uint32_t from : {100'000, 200'000}) {
+    ask({.targets = targets(from, tombstones_kept / 2)});
+    ask({.op = Op::remove, .targets = targets(from, tombstones_kept / 2), .force = true});
+  }
+  unix_ms += 2 * tombstone_life_us / 1000;
+  archive.counter = 4095;
+  ask(Op::undrain, second);
+  EXPECT_FALSE(membership_of(archive.records, default_name, first));
+  EXPECT_THAT(restore(backup).reason, HasSubstr("forgotten"));
+  EXPECT_EQ(member(first).backend.state, removed);
+}
+
+}  // namespace
+}  // namespace hover
