@@ -19,8 +19,8 @@
 #include "fleet/set_exchange.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
-#include "os/etcd.hpp"
 #include "os/udp.hpp"
+#include "os/upgrade/etcd.hpp"
 #include "os/wait.hpp"
 
 namespace {

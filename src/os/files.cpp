@@ -56,6 +56,16 @@ std::optional<Bytes> read_file(const std::filesystem::path& path, size_t max_siz
   return bytes;
 }
 
+Bytes read_or_nothing(const std::filesystem::path& path, size_t max_size) {
+  try {
+    return read_file(path, max_size).value_or(Bytes{});
+  } catch (const SystemError& error) {
+    if (error.is_shortage()) throw;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is too large.
+  }
+  return {};
+}
+
 void replace_file(const std::filesystem::path& path, ByteView bytes, unsigned mode) {
   write_and_rename(path, bytes, mode, true);
 }

@@ -12,6 +12,9 @@ namespace hover {
 // The file's bytes, or nothing if it does not exist. Throws Error if it cannot be read or is over `max_size`.
 [[nodiscard]] std::optional<Bytes> read_file(const std::filesystem::path& path, size_t max_size);
 
+// Empty if it is missing, larger than `max_size` or on a bad block. Throws Error if the host is short of something.
+[[nodiscard]] Bytes read_or_nothing(const std::filesystem::path& path, size_t max_size);
+
 // After a crash or a power loss the file holds either all of `bytes` or what it held before.
 void replace_file(const std::filesystem::path& path, ByteView bytes, unsigned mode = 0600);
 
@@ -21,6 +24,9 @@ void replace_file_lazily(const std::filesystem::path& path, ByteView bytes);
 // Adds to the end of a file that exists, without waiting for the disk.
 void append_to_file(const std::filesystem::path& path, ByteView bytes);
 // The same, and waits.
+void append_to_file_durably(const std::filesystem::path& path, ByteView bytes);
+
+// The same, and returns once the disk has them. After a power loss the file may end in part of them.
 void append_to_file_durably(const std::filesystem::path& path, ByteView bytes);
 
 // Makes the folder if need be and holds it for this process. Throws Error if another process holds it.

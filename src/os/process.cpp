@@ -42,8 +42,13 @@ ChildProcess::~ChildProcess() {
   for (const Instant deadline = now() + stop_patience; now() < deadline; std::this_thread::sleep_for(10ms)) {
     if (ended()) return;
   }
+  kill_now();
+}
+
+void ChildProcess::kill_now() {
+  if (ended()) return;
   kill(pid_, SIGKILL);
-  waitpid(pid_, nullptr, 0);
+  waitpid(pid_, &status_.emplace(), 0);
 }
 
 std::optional<int> ChildProcess::ended() {

@@ -24,6 +24,8 @@ class ChildProcess {
 
   // Once it has ended: its status, as waitpid() gives it.
   [[nodiscard]] std::optional<int> ended();
+  // Sends SIGKILL, and returns once it has ended.
+  void kill_now();
 
  private:
   pid_t pid_ = 0;

@@ -2,7 +2,7 @@
 #include <sstream>
 
 #include "control/upgrade/batch.hpp"
-#include "os/etcd_files.hpp"
+#include "os/upgrade/etcd_files.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace hover;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "control/store.hpp"
+#include "control/upgrade/chain.hpp"
 
 namespace hover {
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "control/rejoin.hpp"
+#include "control/upgrade/rejoin.hpp"
 
 namespace hover {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "control/upgrade/ledger.hpp"
-#include "os/etcd_folder.hpp"
+#include "os/upgrade/etcd_folder.hpp"
 #include "unit/scratch_fleet.hpp"
 
 namespace hover {

@@ -2,7 +2,7 @@
 // tests/golden/README.md says how the files were made.
 #include <gmock/gmock.h>
 
-#include "control/rejoin.hpp"
+#include "control/upgrade/rejoin.hpp"
 #include "fleet/channel.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"

@@ -128,6 +128,7 @@ void Replica::handle_reply(const SequencerReply& reply, Instant now) {
   sequenced_until_ = now + current_for;
   refresh_at_ = now + refresh_interval;
   for (const Bytes& bytes : *reply) take(bytes);
+  count_votes(now);
 }
 
 void Replica::take(ByteView bytes) {
@@ -147,6 +148,11 @@ void Replica::take(ByteView bytes) {
 }
 
 // Commits and reads, by the word of a majority.
+
+void Replica::handle_written(bool synced, Instant now) {
+  copy_.handle_written(synced, now);
+  count_votes(now);
+}
 
 void Replica::note_claim(Peer& peer, const Promise& promise, Instant at) {
   if (!promise.sure || promise.charter.term != term()) return;
@@ -274,6 +280,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
   peer.heard_at = now;
   peer.unix_ms = report->unix_ms;
   peer.report = std::move(report);
+  count_votes(now);
 }
 
 void Replica::handle_question(uint64_t ticket, const Question& question, Instant now) {

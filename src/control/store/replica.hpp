@@ -62,7 +62,7 @@ class Replica {
   [[nodiscard]] std::string_view trouble(Instant now) const;
 
   [[nodiscard]] Work poll(Instant now, uint64_t own_unix_ms);
-  void handle_written(bool synced, Instant now) { copy_.handle_written(synced, now); }
+  void handle_written(bool synced, Instant now);
   void handle_reply(const SequencerReply& reply, Instant now);
   void handle_report(Ipv4 from, std::optional<Report> report, Instant now);
   void handle_question(uint64_t ticket, const Question& question, Instant now);

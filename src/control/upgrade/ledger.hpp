@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/request_log.hpp"
-#include "control/store.hpp"
+#include "control/upgrade/chain.hpp"
 #include "control/upgrade/footing.hpp"
 
 namespace hover {

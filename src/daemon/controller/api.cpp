@@ -38,7 +38,7 @@ bool same_secret(std::string_view left, std::string_view right) {
 
 }  // namespace
 
-Api::Api(Options options, ControllerLoop& loop, const EtcdMember& member)
+Api::Api(Options options, ControllerLoop& loop, StoreHost& member)
     : options_(std::move(options)),
       loop_(loop),
       member_(member),
@@ -76,7 +76,7 @@ std::optional<Token> Api::holder(const HttpRequest& request) const {
 std::optional<HttpResponse> Api::screen(const HttpRequest& request) const {
   if (request.method == "GET") {
     if (auto page = page_response(request.path)) return page;
-    if (request.path == EtcdMember::report_path && same_secret(request.token, options_.peer_token)) return std::nullopt;
+    if (request.path == StoreHost::peer_path && same_secret(request.token, options_.peer_token)) return std::nullopt;
   }
   const std::optional<Token> token = holder(request);
   if (!token) {
@@ -105,10 +105,7 @@ bool Api::is_urgent(const HttpRequest& request) const {
 
 void Api::handle(HttpRequest request, const Respond& respond) {
   const Route* route = find_route(request.path);
-  if (route == nullptr) {
-    const Bytes report = member_.answer(request);
-    return respond({.content_type = "application/octet-stream", .body = {report.begin(), report.end()}});
-  }
+  if (route == nullptr) return member_.answer(request, respond);
   try {
     for (const auto& [name, value] : request.query) {
       if (std::ranges::count(route->parameters, name) > 0) continue;
@@ -188,7 +185,7 @@ void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
   read(respond, [this](const Controller& controller, bool stale, Instant) -> Render {
     return [this, stale, back_up = controller.store().back_up(!stale)] {
       Bytes whole = back_up();
-      if (Bytes saved = stale ? member_.salvage().record.bytes : Bytes{}; !saved.empty()) {
+      if (Bytes saved = stale ? member_.record_on_disk() : Bytes{}; !saved.empty()) {
         if (Archive::from(saved).version() > Archive::from(whole).version()) whole = std::move(saved);
       }
       if (whole.empty()) return no_set();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/controller/controller_loop.hpp"
-#include "daemon/controller/etcd_member.hpp"
+#include "daemon/controller/store_host.hpp"
 #include "daemon/controller/tokens.hpp"
 
 namespace hover {
@@ -19,7 +19,7 @@ class Api {
     std::string fleet_name;  // Backups carry it.
   };
 
-  Api(Options options, ControllerLoop& loop, const EtcdMember& member);
+  Api(Options options, ControllerLoop& loop, StoreHost& member);
 
   // Reads the certificate again, or throws and changes nothing.
   void reload_tls() { server_.reload_tls(); }
@@ -60,7 +60,7 @@ class Api {
 
   Options options_;
   ControllerLoop& loop_;
-  const EtcdMember& member_;
+  StoreHost& member_;
   std::atomic<std::shared_ptr<const std::vector<Token>>> tokens_;
   HttpServer server_;
   boost::asio::thread_pool writers_{2};

@@ -5,6 +5,7 @@
 
 #include "daemon/controller/api.hpp"
 #include "daemon/controller/controller_keys.hpp"
+#include "daemon/controller/upgrade/etcd_member.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
@@ -62,15 +63,15 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   UdpSocket socket(options.address, control_port);
   drop_capability(CAP_NET_ADMIN);
 
-  EtcdMember member(
-      {options.address, options.fleet.controllers, options.state_dir, tls, peer_token(node_keys), bootstrap});
-  ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()}, std::move(socket),
-                      member, options.state_dir);
+  ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()}, socket,
+                      options.state_dir);
+  EtcdMember member({options.address, options.fleet.controllers, options.state_dir, tls, peer_token(node_keys),
+                     bootstrap, [&](StoreHost::Job job) { loop.post(std::move(job)); }});
   Api api({options.address, options.fleet, tls, std::move(tokens), peer_token(node_keys), fleet_name(node_keys)}, loop,
           member);
   spdlog::info("serving the API on https://{}:{}", options.address, api_port);
 
-  while (loop.run(signals) == Signals::Request::reload) reload(options, keys, running, loop, api);
+  while (loop.run(signals, member) == Signals::Request::reload) reload(options, keys, running, loop, api);
 }
 
 }  // namespace hover

@@ -2,25 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
-#include <ctime>
-
 #include "daemon/role_metrics.hpp"
 #include "os/files.hpp"
 
 namespace hover {
 
-ControllerLoop::ControllerLoop(const Controller::Options& options, UdpSocket socket, EtcdMember& store,
+ControllerLoop::ControllerLoop(const Controller::Options& options, const UdpSocket& socket,
                                const std::filesystem::path& state_dir)
     : signed_with_path_(state_dir / "signed-with"),
       signed_with_(read_file(signed_with_path_, size_t{1} << 20).value_or(Bytes{})),
       controller_(options, now()),
       recollection_(state_dir / "recollection", controller_),
       in_file_(settings_in(options.fleet)),
-      socket_(std::move(socket)),
+      socket_(socket),
       metrics_("controller", options.address, options.keys),
-      service_(options.fleet.service),
-      store_(store) {
+      service_(options.fleet.service) {
   if (!signed_with_.empty()) controller_.recall_signature(signed_with_);
 }
 
@@ -72,16 +68,16 @@ void ControllerLoop::ask(Question question, Reader reader) {
   });
 }
 
-Signals::Request ControllerLoop::run(const Signals& signals) {
+Signals::Request ControllerLoop::run(const Signals& signals, StoreHost& store) {
   for (;;) {
     const unsigned ready = wait_readable({signals.fd(), doorbell_.fd(), socket_.fd()}, Controller::tick_interval);
     if (const auto request = (ready & 1) != 0 ? signals.take() : std::nullopt) return *request;
-    turn();
+    turn(store);
     metrics_.answer([&](Metrics& metrics) { describe(metrics, controller_, now()); });
   }
 }
 
-void ControllerLoop::turn() {
+void ControllerLoop::turn(StoreHost& store) {
   std::vector<Job> jobs;
   {
     const std::scoped_lock lock(mutex_);
@@ -93,6 +89,7 @@ void ControllerLoop::turn() {
   for (const Job& job : jobs) job(controller_, time);
   for (size_t i = 0; i < count; ++i) controller_.handle_message(incoming_.source(i), incoming_.bytes(i), time);
   controller_.tick(time);
+  store.serve(controller_, time);
   notice_settings();
   note_signature();
   recollection_.tend(time);
@@ -106,11 +103,6 @@ void ControllerLoop::turn() {
   for (Controller::Answer& answer : controller_.take_answers()) {
     const Reader reader = std::move(readers_.extract(answer.ticket).mapped());
     reader(controller_, std::move(answer), time);
-  }
-  if (std::optional<StoreCall> call = controller_.poll_store(time, std::time(nullptr))) {
-    boost::asio::post(store_thread_, [this, next = std::move(*call)] {
-      post([reply = store_.call(next)](Controller& controller, Instant then) { controller.handle_store(reply, then); });
-    });
   }
 }
 

@@ -1,14 +1,11 @@
 #pragma once
 
-#include <utility>  // Boost 1.81's Asio needs it first.
-
-#include <boost/asio/thread_pool.hpp>
 #include <functional>
 #include <mutex>
 
 #include "control/controller.hpp"
-#include "daemon/controller/etcd_member.hpp"
 #include "daemon/controller/recollection_file.hpp"
+#include "daemon/controller/store_host.hpp"
 #include "daemon/metrics.hpp"
 #include "os/udp.hpp"
 #include "os/wait.hpp"
@@ -19,12 +16,11 @@ namespace hover {
 // threads reach it through post() and ask().
 class ControllerLoop {
  public:
-  using Job = std::function<void(Controller&, Instant)>;
+  using Job = StoreHost::Job;
   using Question = std::function<void(Controller&, Ticket, Instant)>;
   using Reader = std::function<void(const Controller&, Controller::Answer, Instant)>;
 
-  ControllerLoop(const Controller::Options& options, UdpSocket socket, EtcdMember& store,
-                 const std::filesystem::path& state_dir);
+  ControllerLoop(const Controller::Options& options, const UdpSocket& socket, const std::filesystem::path& state_dir);
 
   void post(Job job);
   // `question` makes a request under the ticket that it is given, and `reader` gets the answer.
@@ -37,10 +33,10 @@ class ControllerLoop {
   void set_keys(const NodeKeys& keys, const SigningKey& signing);
 
   // Returns when a signal comes. Throws Error if the store holds what this version cannot read.
-  Signals::Request run(const Signals& signals);
+  Signals::Request run(const Signals& signals, StoreHost& store);
 
  private:
-  void turn();
+  void turn(StoreHost& store);
   void notice_settings();
   void note_signature();
 
@@ -50,7 +46,7 @@ class ControllerLoop {
   RecollectionFile recollection_;
   std::optional<ServiceSettings> in_file_;
   uint64_t settings_changed_at_ = 0;
-  UdpSocket socket_;
+  const UdpSocket& socket_;
   ReceiveBatch incoming_;
   SendBatch outgoing_{socket_};
   MetricsServer metrics_;
@@ -62,9 +58,6 @@ class ControllerLoop {
   Service service_;
   std::vector<Job> jobs_;
   Doorbell doorbell_;
-
-  EtcdMember& store_;
-  boost::asio::thread_pool store_thread_{1};
 };
 
 }  // namespace hover

@@ -1,4 +1,4 @@
-#include "os/etcd.hpp"
+#include "os/upgrade/etcd.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -9,19 +9,16 @@
 #include "os/base64.hpp"
 #include "os/wait.hpp"
 
-// The gateway writes bytes as base64 and 64-bit numbers as strings, and leaves out whatever is false, zero or empty.
 namespace hover {
 namespace {
 
 namespace json = boost::json;
+using namespace etcd_json;
 
 constexpr Duration write_timeout = 4s;  // For those that nothing hurries, and a slow disk must not defeat.
 
-std::string key(std::string_view name) { return to_base64(Bytes(name.begin(), name.end())); }
 std::string head_key() { return key(etcd_head_key); }
 std::string record_key(uint64_t sequence) { return key(fmt::format("{}{:016x}", etcd_record_prefix, sequence)); }
-
-json::object operation(std::string_view kind, json::object request) { return {{kind, std::move(request)}}; }
 
 json::object records_between(uint64_t first, uint64_t end) {
   return {{"key", record_key(first)}, {"range_end", record_key(end)}};
@@ -36,10 +33,6 @@ json::object head_is(const Head& head) {
   return {{"key", head_key()}, {"target", "VALUE"}, {"value", to_base64(encode(head))}};
 }
 
-json::object put(const std::string& name, ByteView value) {
-  return operation("request_put", {{"key", name}, {"value", to_base64(value)}});
-}
-
 json::array append(const StoreCall& call) {
   if (call.record.empty()) return {};
   const Head next = call.next();
@@ -48,22 +41,6 @@ json::array append(const StoreCall& call) {
   writes.push_back(put(record_key(next.sequence), call.record));
   if (call.whole) writes.push_back(operation("request_delete_range", records_between(0, next.sequence)));
   return writes;
-}
-
-const json::array& list_in(const json::value& object, std::string_view name) {
-  static const json::array none;
-  const json::value* list = object.as_object().if_contains(name);
-  return list != nullptr ? list->as_array() : none;
-}
-
-uint64_t number_in(const json::value& object, std::string_view name) {
-  const json::value* number = object.as_object().if_contains(name);
-  return number != nullptr ? std::stoull(std::string(number->as_string())) : 0;
-}
-
-Bytes bytes_in(const json::value& pair, std::string_view name) {
-  const json::value* text = pair.as_object().if_contains(name);
-  return text != nullptr ? from_base64(text->as_string()).value_or(Bytes{}) : Bytes{};
 }
 
 Head head_in(const json::value& range) {
@@ -84,19 +61,11 @@ std::vector<EtcdMemberInfo> members_in(const json::value& response) {
 
 }  // namespace
 
-std::string etcd_url(Ipv4 address, uint16_t port) { return fmt::format("https://{}:{}", address, port); }
-
 EtcdClient::EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout)
-    : http_(to_string(address), etcd_client_port, tls), timeout_(timeout) {}
+    : gateway_(address, tls), timeout_(timeout) {}
 
 json::object EtcdClient::post(const std::string& method, const json::object& body, std::optional<Duration> timeout) {
-  const HttpResponse response = http_.send({.method = "POST", .path = "/v3/" + method, .body = json::serialize(body)},
-                                           timeout.value_or(timeout_));
-  json::error_code error;
-  json::value answer = json::parse(response.body, error);
-  if (!answer.is_object()) throw HttpFailure("etcd {}: status {}, and no JSON", method, response.status);
-  if (response.status != 200) throw HttpFailure("etcd {}: {}", method, json::serialize(answer.as_object()["message"]));
-  return std::move(answer.as_object());
+  return gateway_.post(method, body, timeout.value_or(timeout_));
 }
 
 StoreReply EtcdClient::call(const StoreCall& call, Duration timeout) {
@@ -171,11 +140,8 @@ std::vector<EtcdMemberInfo> EtcdClient::add_learner(const std::string& peer_url)
 void EtcdClient::promote(uint64_t id) { post("cluster/member/promote", {{"ID", std::to_string(id)}}, write_timeout); }
 
 StoreReply EtcdStore::call(const StoreCall& call) {
-  // Once an election has had its time, the call may just be large or the disks slow, so it is given longer.
-  const auto rounds = static_cast<int>(std::min<size_t>(failures_ / 3, 3));
-  const auto megabytes = static_cast<int>(call.record.size() >> 20);
   try {
-    StoreReply reply = member_.call(call, EtcdClient::usual_timeout * (1 + rounds + megabytes));
+    StoreReply reply = member_.call(call, EtcdGateway::timeout_for(call.record.size(), failures_));
     failures_ = 0;
     return reply;
   } catch (const DamagedChain&) {

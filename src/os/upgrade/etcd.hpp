@@ -1,17 +1,12 @@
-// etcd 3.4, through its JSON gateway and mutual TLS.
+// The chain of format 1 in etcd, and the changes of etcd's members that 0.5.0 makes.
 #pragma once
 
 #include <boost/json/object.hpp>
 
-#include "os/etcd_files.hpp"
-#include "os/http.hpp"
+#include "os/etcd_gateway.hpp"
+#include "os/upgrade/etcd_files.hpp"
 
 namespace hover {
-
-inline constexpr uint16_t etcd_client_port = 2379;
-inline constexpr uint16_t etcd_peer_port = 2380;
-
-[[nodiscard]] std::string etcd_url(Ipv4 address, uint16_t port);
 
 struct EtcdMemberInfo {
   uint64_t id = 0;
@@ -42,11 +37,8 @@ struct DamagedChain : std::exception {};
 // A blocking client of one member. A call that fails, is refused or takes too long throws HttpFailure.
 class EtcdClient {
  public:
-  // A call made just after the leader dies hangs for six seconds, although a new one is elected in under one.
-  static constexpr Duration usual_timeout = 500ms;
-
   // `timeout` is for the reads that name none.
-  EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout = usual_timeout);
+  EtcdClient(Ipv4 address, const TlsFiles& tls, Duration timeout = EtcdGateway::usual_timeout);
 
   // May throw DamagedChain.
   [[nodiscard]] StoreReply call(const StoreCall& call, Duration timeout);
@@ -69,7 +61,7 @@ class EtcdClient {
   boost::json::object post(const std::string& method, const boost::json::object& body,
                            std::optional<Duration> timeout = std::nullopt);
 
-  HttpClient http_;
+  EtcdGateway gateway_;
   Duration timeout_;
 };
 

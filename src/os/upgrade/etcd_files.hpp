@@ -6,8 +6,8 @@
 #include <istream>
 #include <map>
 
-#include "control/rejoin.hpp"
-#include "control/store.hpp"
+#include "control/upgrade/chain.hpp"
+#include "control/upgrade/rejoin.hpp"
 
 namespace hover {
 
@@ -60,9 +60,6 @@ struct EtcdData {
 // A file that the disk cannot give back counts as damaged. Throws Error if the host is short of something, or a sound
 // record is of another format.
 [[nodiscard]] EtcdData read_etcd_data(const std::filesystem::path& data);
-
-// Empty if it is missing, larger than `max_size` or on a bad block. Throws Error if the host is short of something.
-[[nodiscard]] Bytes read_or_nothing(const std::filesystem::path& path, size_t max_size);
 
 // In order.
 [[nodiscard]] std::vector<std::filesystem::path> wal_files(const std::filesystem::path& data);

@@ -1,4 +1,4 @@
-#include "os/etcd_files.hpp"
+#include "os/upgrade/etcd_files.hpp"
 
 #include <cstring>
 #include <fstream>
@@ -248,16 +248,6 @@ EtcdData read_etcd_data(const fs::path& data) {
   Salvage salvage{{cluster.value_or(Founding{}), ledger.head().sequence, log.end}, intact};
   if (ledger.head() != Head{}) salvage.record.bytes = encode(ledger.whole());
   return {log.member, std::move(salvage)};
-}
-
-Bytes read_or_nothing(const fs::path& path, size_t max_size) {
-  try {
-    return read_file(path, max_size).value_or(Bytes{});
-  } catch (const SystemError& error) {
-    if (error.is_shortage()) throw;
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is too large.
-  }
-  return {};
 }
 
 std::vector<fs::path> wal_files(const fs::path& data) {

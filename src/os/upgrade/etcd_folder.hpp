@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "os/etcd_files.hpp"
+#include "os/upgrade/etcd_files.hpp"
 
 namespace hover {
 

@@ -1,4 +1,4 @@
-#include "os/etcd_folder.hpp"
+#include "os/upgrade/etcd_folder.hpp"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>

@@ -1,15 +1,15 @@
-#include "daemon/controller/etcd_member.hpp"
+#include "daemon/controller/upgrade/etcd_member.hpp"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
-#include <cstdio>
-#include <regex>
+#include <boost/asio/post.hpp>
 
 #include "control/upgrade/ledger.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
+#include "os/store_folder.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
@@ -25,11 +25,6 @@ constexpr Duration audit_interval = 5s;
 constexpr unsigned audits_per_reading = 12;  // Of the whole chain.
 constexpr int max_failures = 3;
 
-std::filesystem::path runtime_dir() {
-  const char* given = secure_getenv("RUNTIME_DIRECTORY");
-  return given != nullptr ? given : "/run/windhover-controller";
-}
-
 std::string cluster_token(const Founding& cluster) {
   return cluster == Founding{} ? "windhover" : fmt::format("windhover-{}-{:016x}", cluster.generation, cluster.token);
 }
@@ -38,50 +33,15 @@ size_t voters_among(const std::vector<EtcdMemberInfo>& members) {
   return std::ranges::count(members, false, &EtcdMemberInfo::learner);
 }
 
-// etcd 3.6 renamed the flag and takes either name, but not both. 3.7 takes only the new one.
-std::string skip_address_check() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen("etcd --version", "re"), pclose);  // NOLINT(cert-env33-c)
-  std::array<char, 512> text{};
-  if (!output || fread(text.data(), 1, text.size() - 1, output.get()) == 0)
-    throw Error("`etcd --version` said nothing");
-  const bool old = std::regex_search(text.data(), std::regex(R"(etcd Version: 3\.[45]\.)"));
-  return fmt::format("--{}peer-skip-client-san-verification", old ? "experimental-" : "");
-}
-
-std::vector<std::string> etcd_flags(const EtcdMember::Options& options, const std::filesystem::path& data) {
-  const std::string client_url = etcd_url(options.address, etcd_client_port);
-  const std::string peer_url = etcd_url(options.address, etcd_peer_port);
-  std::vector<std::string> flags = {
-      "--name=" + peer_url, "--data-dir=" + data.string(), "--listen-client-urls=" + client_url,
-      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
-      "--initial-advertise-peer-urls=" + peer_url,
-      // A new leader in about 0.6 s, and no election when a member returns from a cut.
-      "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
-      // Room for a whole record; and few Raft entries kept in memory.
-      "--max-request-bytes=10485760", "--snapshot-count=4096",
-      // Only controllers have a certificate, and a host may dial from another of its addresses.
-      skip_address_check(), "--logger=zap", "--log-level=error", "--log-outputs=stderr"};
-  // etcd would add no learner while any voter is out of reach, though more than three have a quorum without two.
-  if (options.controllers.size() > 3) flags.emplace_back("--strict-reconfig-check=false");
-  for (const std::string prefix : {"--", "--peer-"}) {
-    flags.insert(
-        flags.end(),
-        {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + options.tls.authority.string(),
-         prefix + "cert-file=" + options.tls.certificate.string(), prefix + "key-file=" + options.tls.key.string()});
-  }
-  return flags;
-}
-
 }  // namespace
 
 EtcdMember::EtcdMember(Options options)
     : options_(std::move(options)),
-      program_(find_program("etcd")),
+      program_(options_.address, options_.tls),
       peer_url_(etcd_url(options_.address, etcd_peer_port)),
-      folder_(options_.state_dir, runtime_dir()),
+      folder_(options_.state_dir, controller_runtime_dir()),
       local_(options_.address, options_.tls, local_patience),
       store_(options_.address, options_.tls) {
-  if (program_.empty()) throw Error("etcd is not on the PATH; install the package etcd-server");
   std::ranges::sort(options_.controllers, std::less{});
   for (const Ipv4 address : options_.controllers) {
     everyone_.push_back(etcd_url(address, etcd_peer_port));
@@ -89,6 +49,14 @@ EtcdMember::EtcdMember(Options options)
     peers_.push_back({address, {address, options_.tls, peer_patience}, {to_string(address), api_port, options_.tls}});
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void EtcdMember::serve(Controller& controller, Instant time) {
+  std::optional<StoreCall> wanted = controller.poll_store(time, std::time(nullptr));
+  if (!wanted) return;
+  boost::asio::post(call_thread_, [this, next = std::move(*wanted)] {
+    options_.post([reply = call(next)](Controller& caller, Instant then) { caller.handle_store(reply, then); });
+  });
 }
 
 StoreReply EtcdMember::call(const StoreCall& call) {
@@ -101,10 +69,12 @@ StoreReply EtcdMember::call(const StoreCall& call) {
   return {StoreReply::Status::unknown};
 }
 
-Bytes EtcdMember::answer(const HttpRequest& request) const {
+void EtcdMember::answer(const HttpRequest& request, const HttpServer::Respond& respond) {
   const EtcdFolder::Survey survey = folder_.survey();
   const auto part = request.query.find("part");
-  return part != request.query.end() && part->second == "chain" ? encode(survey.best) : encode(report(survey));
+  const Bytes body =
+      part != request.query.end() && part->second == "chain" ? encode(survey.best) : encode(report(survey));
+  respond({.content_type = "application/octet-stream", .body = {body.begin(), body.end()}});
 }
 
 DiskReport EtcdMember::report(const EtcdFolder::Survey& survey) const {
@@ -154,7 +124,7 @@ void EtcdMember::handle_exit(int status) {
   if (WEXITSTATUS(status) == 0) {
     // etcd ends so only on hearing that its identity has been removed: this is a folder from before a rejoin.
     say("is no longer in the cluster, so its folder is set aside");
-    return folder_.clear(salvage());
+    return folder_.clear(folder_.survey().best);
   }
   spdlog::error("etcd exited with status {}", WEXITSTATUS(status));
   ++failures_;
@@ -265,7 +235,7 @@ std::optional<EtcdMember::Quorum> EtcdMember::find_quorum(const Reports& reports
 Bytes EtcdMember::ask(Peer& peer, const std::string& part) {
   try {
     const HttpResponse response =
-        peer.api.send({.path = report_path, .query = {{"part", part}}, .token = options_.peer_token},
+        peer.api.send({.path = peer_path, .query = {{"part", part}}, .token = options_.peer_token},
                       part == "chain" ? chain_patience : peer_patience);
     return response.status == 200 ? Bytes(response.body.begin(), response.body.end()) : Bytes{};
   } catch (const HttpFailure&) {
@@ -398,18 +368,13 @@ void EtcdMember::rejoin(const Quorum& quorum, const Reports& reports, const Salv
 // etcd heeds the list, the state and the token only while it has no log.
 void EtcdMember::launch(const std::vector<std::string>& peer_urls) {
   local_ = {options_.address, options_.tls, local_patience};
-  std::vector<std::string> arguments = etcd_flags(options_, folder_.data());
-  std::vector<std::string> cluster;
-  cluster.reserve(peer_urls.size());
-  for (const std::string& url : peer_urls) {
-    cluster.push_back(fmt::format("{0}={0}", url));  // The URL is the name too.
-  }
   const std::optional<Charter> charter = folder_.charter();
-  arguments.insert(arguments.begin(), {program_, fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
-                                       fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")});
+  std::vector<std::string> arguments = {fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")};
+  // etcd would add no learner while any voter is out of reach, though more than three have a quorum without two.
+  if (everyone_.size() > 3) arguments.emplace_back("--strict-reconfig-check=false");
   if (charter) arguments.push_back("--initial-cluster-token=" + cluster_token(charter->cluster));
   voting_ = !folder_.learner();
-  etcd_.emplace(std::move(arguments), std::vector<std::string>{"GOMAXPROCS=2"});  // More threads only spin.
+  etcd_ = program_.start(folder_.data(), peer_urls, std::move(arguments));
   well_at_ = now();
   audit_at_ = now() + audit_interval;
 }

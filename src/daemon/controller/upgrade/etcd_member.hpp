@@ -1,47 +1,35 @@
 #pragma once
 
+#include <utility>  // Boost 1.81's Asio needs it first.
+
 #include <atomic>
+#include <boost/asio/thread_pool.hpp>
 #include <mutex>
 #include <set>
 #include <thread>
 
-#include "os/etcd.hpp"
-#include "os/etcd_folder.hpp"
-#include "os/process.hpp"
+#include "daemon/controller/etcd_program.hpp"
+#include "daemon/controller/store_host.hpp"
+#include "os/upgrade/etcd.hpp"
+#include "os/upgrade/etcd_folder.hpp"
 
 namespace hover {
 
-// Runs this controller's member of etcd, from a thread of its own. It starts it when control/rejoin.hpp allows, starts
-// it again if it dies, takes it from learner to voter, and replaces it if its data is wrong.
+// Runs this controller's member of etcd in format 1, from a thread of its own. It starts it when
+// control/upgrade/rejoin.hpp allows, starts it again if it dies, takes it from learner to voter, and replaces it if its
+// data is wrong.
 //
 // It is also the controller's only way to the store. So a controller has a quorum just when its own member is in one,
 // and never reads a cluster that is half founded or a member that nobody has checked.
-class EtcdMember {
+class EtcdMember : public StoreHost {
  public:
-  static constexpr const char* report_path = "/v1/member";
-
-  struct Options {
-    Ipv4 address;
-    std::vector<Ipv4> controllers;
-    std::filesystem::path state_dir;
-    TlsFiles tls;
-    std::string peer_token;  // For the other controllers' `report_path`.
-    bool bootstrap = false;
-  };
-
   // Throws Error if etcd is not installed.
   explicit EtcdMember(Options options);
 
-  // For one thread at a time. It blocks.
-  [[nodiscard]] StoreReply call(const StoreCall& call);
-
-  // The rest may be called from any thread.
-  // The body of the answer to a request for `report_path`.
-  [[nodiscard]] Bytes answer(const HttpRequest& request) const;
-  // The best chain on the disk, whether or not etcd runs.
-  [[nodiscard]] Salvage salvage() const { return folder_.survey().best; }
-  // The controller whose member leads, or none while this one's has no quorum.
-  [[nodiscard]] Ipv4 leader() const { return leader_; }
+  void serve(Controller& controller, Instant time) override;
+  void answer(const HttpRequest& request, const HttpServer::Respond& respond) override;
+  [[nodiscard]] Ipv4 leader() const override { return leader_; }
+  [[nodiscard]] Bytes record_on_disk() const override { return folder_.survey().best.record.bytes; }
 
  private:
   struct Peer {
@@ -58,6 +46,7 @@ class EtcdMember {
     std::optional<EtcdMemberInfo> mine;
   };
 
+  [[nodiscard]] StoreReply call(const StoreCall& call);
   void run(const std::stop_token& stop);
   void step();
   void handle_exit(int status);
@@ -86,14 +75,14 @@ class EtcdMember {
   void say(const std::string& news);
 
   Options options_;
-  std::string program_;
+  EtcdProgram program_;
   std::string peer_url_;
   std::vector<std::string> everyone_;  // Peer URLs, in the order of `options_.controllers`.
   EtcdFolder folder_;
   EtcdClient local_;
   std::vector<Peer> peers_;
 
-  std::optional<ChildProcess> etcd_;
+  std::unique_ptr<ChildProcess> etcd_;
   Instant well_at_;                     // When it was started, or last had a quorum.
   std::optional<Instant> stuck_since_;  // Since then it has had no quorum, and could have done something about it.
   int foundings_ = 0;                   // Since it last had a quorum.
@@ -111,6 +100,7 @@ class EtcdMember {
   std::atomic<int> failures_ = 0;  // Exits since it last had a quorum.
   std::atomic<Ipv4> leader_;
   std::jthread thread_;
+  boost::asio::thread_pool call_thread_{1};
 };
 
 }  // namespace hover

@@ -1,4 +1,4 @@
-#include "control/rejoin.hpp"
+#include "control/upgrade/rejoin.hpp"
 
 #include <algorithm>
 #include <tuple>
