@@ -5,7 +5,9 @@
 
 #include "daemon/controller/api.hpp"
 #include "daemon/controller/controller_keys.hpp"
+#include "daemon/controller/replica_host.hpp"
 #include "daemon/controller/upgrade/etcd_member.hpp"
+#include "daemon/controller/upgrade/handover.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
@@ -27,9 +29,21 @@ std::string peer_token(const NodeKeys& keys) { return to_base64(digest(encode(ke
 // It gives away neither the key nor the token.
 std::string fleet_name(const NodeKeys& keys) { return to_base64(digest(encode("fleet " + peer_token(keys)))); }
 
+// It signs the controllers' copies, which must stay readable however many rotations a controller sleeps through.
+ControlKey store_key(const NodeKeys& keys) {
+  ControlKey key;
+  std::ranges::copy(digest(encode("store " + to_base64(encode(keys.flow)))), key.bytes.begin());
+  return key;
+}
+
+std::unique_ptr<StoreHost> make_host(const StoreHost::Options& options, const StoreFolder& folder, bool in_format_1) {
+  if (in_format_1) return std::make_unique<EtcdMember>(options);
+  return std::make_unique<ReplicaHost>(options, folder);
+}
+
 // Each part is taken by itself, so that a bad one does not keep a revoked token in force.
-void reload(const NodeOptions& options, const KeyFolder& folder, ControllerKeys& running, ControllerLoop& loop,
-            Api& api) {
+void reload(const NodeOptions& options, const KeyFolder& folder, ControllerKeys& running, std::vector<Token>& tokens,
+            ControllerLoop& loop, Api& api) {
   const auto take = [](std::string_view part, const auto& load) {
     try {
       load();
@@ -42,7 +56,10 @@ void reload(const NodeOptions& options, const KeyFolder& folder, ControllerKeys&
     keep_tls(folder, options.state_dir, options.address);
     api.reload_tls();
   });
-  take("tokens", [&] { api.set_tokens(read_tokens(folder.tokens())); });
+  take("tokens", [&] {
+    tokens = read_tokens(folder.tokens());
+    api.set_tokens(tokens);
+  });
   take("control and signing", [&] {
     running = fit_keys(options.load_keys(), folder, &running);
     loop.set_keys(running.node, running.signing);
@@ -55,7 +72,7 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   const Signals signals;
   require_listed(options);
   ControllerKeys running = fit_keys(options.load_keys(), keys, nullptr);
-  const auto [node_keys, signing] = running;
+  const NodeKeys node_keys = running.node;
   std::vector<Token> tokens = read_tokens(keys.tokens());
   const Fd claim = claim_folder(options.state_dir);
   const TlsFiles tls = keep_tls(keys, options.state_dir, options.address);
@@ -63,15 +80,33 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   UdpSocket socket(options.address, control_port);
   drop_capability(CAP_NET_ADMIN);
 
-  ControllerLoop loop({options.address, options.fleet, node_keys, signing, bootstrap, random_seed()}, socket,
-                      options.state_dir);
-  EtcdMember member({options.address, options.fleet.controllers, options.state_dir, tls, peer_token(node_keys),
-                     bootstrap, [&](StoreHost::Job job) { loop.post(std::move(job)); }});
-  Api api({options.address, options.fleet, tls, std::move(tokens), peer_token(node_keys), fleet_name(node_keys)}, loop,
-          member);
-  spdlog::info("serving the API on https://{}:{}", options.address, api_port);
-
-  while (loop.run(signals, member) == Signals::Request::reload) reload(options, keys, running, loop, api);
+  const ControlKey copy_key = store_key(running.node);
+  for (bool in_format_1 = starts_in_format_1(options.state_dir);; in_format_1 = !in_format_1) {
+    StoreFolder folder(options.state_dir, controller_runtime_dir());
+    std::optional<Controller::Store> store;
+    if (!in_format_1)
+      store = {{options.address, options.fleet.controllers, bootstrap, random_seed(), copy_key}, folder.load(copy_key)};
+    ControllerLoop loop({options.address, options.fleet, running.node, running.signing, bootstrap, random_seed()},
+                        std::move(store), socket, options.state_dir);
+    const StoreHost::Options surroundings{.address = options.address,
+                                          .controllers = options.fleet.controllers,
+                                          .state_dir = options.state_dir,
+                                          .tls = tls,
+                                          .peer_token = peer_token(node_keys),
+                                          .bootstrap = bootstrap,
+                                          .post = [&](StoreHost::Job job) { loop.post(std::move(job)); }};
+    Handover handover(surroundings, in_format_1);
+    {
+      const std::unique_ptr<StoreHost> host = make_host(surroundings, folder, in_format_1);
+      Api api({options.address, options.fleet, tls, tokens, peer_token(node_keys), fleet_name(node_keys)}, loop, *host);
+      spdlog::info("serving the API on https://{}:{}", options.address, api_port);
+      while (const auto request = loop.run(signals, *host, std::bind_front(&Handover::is_due, &handover))) {
+        if (*request == Signals::Request::stop) return;
+        reload(options, keys, running, tokens, loop, api);
+      }
+    }
+    handover.convert(copy_key);
+  }
 }
 
 }  // namespace hover

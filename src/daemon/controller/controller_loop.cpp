@@ -7,11 +7,11 @@
 
 namespace hover {
 
-ControllerLoop::ControllerLoop(const Controller::Options& options, const UdpSocket& socket,
-                               const std::filesystem::path& state_dir)
+ControllerLoop::ControllerLoop(const Controller::Options& options, std::optional<Controller::Store> store,
+                               const UdpSocket& socket, const std::filesystem::path& state_dir)
     : signed_with_path_(state_dir / "signed-with"),
       signed_with_(read_file(signed_with_path_, size_t{1} << 20).value_or(Bytes{})),
-      controller_(options, now()),
+      controller_(options, now(), std::move(store)),
       recollection_(state_dir / "recollection", controller_),
       in_file_(settings_in(options.fleet)),
       socket_(socket),
@@ -68,13 +68,15 @@ void ControllerLoop::ask(Question question, Reader reader) {
   });
 }
 
-Signals::Request ControllerLoop::run(const Signals& signals, StoreHost& store) {
-  for (;;) {
+std::optional<Signals::Request> ControllerLoop::run(const Signals& signals, StoreHost& store,
+                                                    const std::function<bool(Controller&, Instant)>& is_over) {
+  while (!is_over(controller_, now())) {
     const unsigned ready = wait_readable({signals.fd(), doorbell_.fd(), socket_.fd()}, Controller::tick_interval);
-    if (const auto request = (ready & 1) != 0 ? signals.take() : std::nullopt) return *request;
+    if (const auto request = (ready & 1) != 0 ? signals.take() : std::nullopt) return request;
     turn(store);
     metrics_.answer([&](Metrics& metrics) { describe(metrics, controller_, now()); });
   }
+  return std::nullopt;
 }
 
 void ControllerLoop::turn(StoreHost& store) {

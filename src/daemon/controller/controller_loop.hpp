@@ -20,7 +20,8 @@ class ControllerLoop {
   using Question = std::function<void(Controller&, Ticket, Instant)>;
   using Reader = std::function<void(const Controller&, Controller::Answer, Instant)>;
 
-  ControllerLoop(const Controller::Options& options, const UdpSocket& socket, const std::filesystem::path& state_dir);
+  ControllerLoop(const Controller::Options& options, std::optional<Controller::Store> store, const UdpSocket& socket,
+                 const std::filesystem::path& state_dir);
 
   void post(Job job);
   // `question` makes a request under the ticket that it is given, and `reader` gets the answer.
@@ -32,8 +33,10 @@ class ControllerLoop {
   // Only between calls of run().
   void set_keys(const NodeKeys& keys, const SigningKey& signing);
 
-  // Returns when a signal comes. Throws Error if the store holds what this version cannot read.
-  Signals::Request run(const Signals& signals, StoreHost& store);
+  // Returns when a signal comes, or with nothing once `is_over` says so. Throws Error if the store holds what this
+  // version cannot read.
+  std::optional<Signals::Request> run(const Signals& signals, StoreHost& store,
+                                      const std::function<bool(Controller&, Instant)>& is_over);
 
  private:
   void turn(StoreHost& store);
