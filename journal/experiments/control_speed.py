@@ -1,7 +1,7 @@
 """Measures real controllers on loopback. Run it in its own network namespace, so that it counts only its own bytes:
 
   ninja -C build hover experiment-set_delivery
-  PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py requests|failover BACKENDS
+  PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py requests|failover|pauses|rate BACKENDS
   PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py WAY BACKENDS BALANCERS SECONDS
 
 set_delivery.cpp lists the ways. No gates run, so every drain waits out the time for a silent gate.
@@ -13,6 +13,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -88,6 +89,51 @@ def failover(plane: ControlPlane) -> None:
               f"{min(waits):.2f} / {statistics.median(waits):.2f} / {max(waits):.2f} s")
 
 
+def timed_changes(plane: ControlPlane, node: int, address: str, done: threading.Event, gap_s: float) -> list[float]:
+    """How long each change waited for its acknowledgement, retries included."""
+    waits: list[float] = []
+    link = plane.connect(node)
+    while not done.wait(max(0, gap_s - sum(waits[-1:]))):
+        body = {"op": "weight", "backends": [address], "weight": 2 + len(waits) % 2}
+        began = time.monotonic()
+        assert any(plane.ask(node, "/v1/changes", body, connection=link)[0] == 200 for _ in range(10))
+        waits.append(time.monotonic() - began)
+    return waits
+
+
+def pauses(plane: ControlPlane) -> None:
+    for disk in ("kept", "rebooted", "empty"):
+        longest, until_ready = [], []
+        for _ in range(6):
+            leader, done = plane.leader(), threading.Event()
+            plane.kill(victim := (leader + 1) % 3)
+            plane.change_disk(victim, disk)
+            with ThreadPoolExecutor() as pool:
+                waits = pool.submit(timed_changes, plane, leader, backend(0), done, 0.02)
+                began = time.monotonic()
+                try:
+                    plane.start(victim)
+                    plane.wait_for_voters()
+                finally:
+                    done.set()
+                until_ready.append(time.monotonic() - began)
+            longest.append(max(waits.result()))
+        print(f"{disk}: a change waited at most {statistics.median(longest):.2f} / {max(longest):.2f} s, "
+              f"and all were ready in {statistics.median(until_ready):.2f} / {max(until_ready):.2f} s")
+
+
+def rate(plane: ControlPlane) -> None:
+    for clients, gap_s in (6, 0.06), (1, 0), (24, 0):
+        done = threading.Event()
+        with ThreadPoolExecutor(clients) as pool:
+            jobs = [pool.submit(timed_changes, plane, one % 3, backend(one), done, gap_s) for one in range(clients)]
+            time.sleep(5)
+            done.set()
+        waits = sorted(wait for job in jobs for wait in job.result())
+        print(f"{clients} clients: {len(waits) / 5:.0f} changes a second, p50 {1000 * waits[len(waits) // 2]:.1f} ms, "
+              f"p99 {1000 * waits[len(waits) * 99 // 100]:.1f} ms")
+
+
 def main(way: str, backends: str, balancers: str = "1", seconds: str = "0") -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with tempfile.TemporaryDirectory() as folder, ControlPlane(folder, int(balancers)) as plane:
@@ -96,8 +142,8 @@ def main(way: str, backends: str, balancers: str = "1", seconds: str = "0") -> N
         plane.change("add", everyone)
         if way == "requests":
             requests(plane, everyone)
-        elif way == "failover":
-            failover(plane)
+        elif measure := {"failover": failover, "pauses": pauses, "rate": rate}.get(way):
+            measure(plane)
         else:
             delivery(plane, way, seconds)
 
