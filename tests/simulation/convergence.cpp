@@ -41,7 +41,9 @@ std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
   const SharedSet set = fleet.controllers.front().controller().set();
   if (!set) return Violation(4, "a controller has no set");
   for (const ControllerNode& node : fleet.controllers) {
-    if (node.controller().ledger().roster().set != set->set) return Violation(4, "{} has another set", node.address());
+    if (node.controller().set() == nullptr || node.controller().set()->version != set->version ||
+        std::is_neq(node.controller().store().version() <=> set->version))
+      return Violation(4, "{} has another set", node.address());
   }
   for (size_t index = 0; index < fleet.backends.size(); ++index) {
     const Ipv4 address = fleet.backends[index].address();

@@ -9,11 +9,16 @@
 namespace hover {
 namespace {
 
-// Upstream's 3.4 refuses even --version on arm64 without this. Elsewhere it has no effect.
-constexpr const char* allow_arm64 = "ETCD_UNSUPPORTED_ARCH=arm64";
+std::vector<std::string> etcd_environment() {
+  std::vector<std::string> variables = {"GOMAXPROCS=2"};  // More threads only spin.
+#ifdef __aarch64__
+  variables.emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");  // Without it, upstream's 3.4 refuses even --version.
+#endif
+  return variables;
+}
 
 std::string installed_version() {
-  const std::string command = fmt::format("{} etcd --version", allow_arm64);
+  const std::string command = fmt::format("{} etcd --version", fmt::join(etcd_environment(), " "));
   const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "re"), pclose);  // NOLINT(cert-env33-c)
   std::string text(512, '\0');
   text.resize(output ? fread(text.data(), 1, text.size(), output.get()) : 0);
@@ -58,8 +63,7 @@ std::unique_ptr<ChildProcess> EtcdProgram::start(const std::filesystem::path& da
                  {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls_.authority.string(),
                   prefix + "cert-file=" + tls_.certificate.string(), prefix + "key-file=" + tls_.key.string()});
   }
-  // With more than two threads it only spins.
-  return std::make_unique<ChildProcess>(std::move(flags), std::vector<std::string>{"GOMAXPROCS=2", allow_arm64});
+  return std::make_unique<ChildProcess>(std::move(flags), etcd_environment());
 }
 
 }  // namespace hover

@@ -1,6 +1,7 @@
 #include "daemon/controller/replica_host.hpp"
 
 #include <fmt/ranges.h>
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
@@ -8,7 +9,6 @@
 
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
-#include "os/base64.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
@@ -21,12 +21,23 @@ constexpr Duration quiet_time = 1500ms;  // A shorter wait for a quorum is not l
 constexpr Duration peer_patience = 3s;   // A new connection takes four round trips.
 constexpr Duration copy_patience = 6s;
 
+std::optional<replication::Question> question_in(const HttpRequest& request) {
+  if (!request.query.contains("question")) return std::nullopt;
+  const std::string& text = request.query.at("question");
+  Bytes bytes(text.size() + 1);
+  size_t size = 0;
+  if (sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, &size, nullptr) != 0)
+    return std::nullopt;
+  return tagged::decode<replication::Question>(ByteView(bytes).first(size));
+}
+
 }  // namespace
 
 Bytes ask_controller(HttpClient& api, const std::string& peer_token, const replication::Question& question) {
+  const std::string text = fmt::format("{:02x}", fmt::join(tagged::encode(question), ""));
   try {
     const HttpResponse response =
-        api.send({.path = StoreHost::peer_path, .token = peer_token, .body = to_base64(tagged::encode(question))},
+        api.send({.path = StoreHost::peer_path, .query = {{"question", text}}, .token = peer_token},
                  question.wants_copy ? copy_patience : peer_patience);
     return response.status == 200 ? Bytes(response.body.begin(), response.body.end()) : Bytes{};
   } catch (const HttpFailure&) {
@@ -73,8 +84,7 @@ void ReplicaHost::serve(Controller& controller, Instant time) {
 }
 
 void ReplicaHost::answer(const HttpRequest& request, const HttpServer::Respond& respond) {
-  const std::optional<Bytes> bytes = from_base64(request.body);
-  const auto question = bytes && request.query.empty() ? tagged::decode<replication::Question>(*bytes) : std::nullopt;
+  const std::optional<replication::Question> question = question_in(request);
   if (!question) return respond(error_response(400, "not a question of this release's store"));
   options_.post([this, respond, asked = *question](Controller& controller, Instant time) {
     questions_[++last_ticket_] = respond;
