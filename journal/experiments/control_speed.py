@@ -1,9 +1,10 @@
 """Measures real controllers on loopback. Run it in its own network namespace, so that it counts only its own bytes:
 
   ninja -C build hover experiment-set_delivery
-  PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py requests|failover|pauses|rate BACKENDS
+  PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py WHAT BACKENDS
   PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py WAY BACKENDS BALANCERS SECONDS
 
+WHAT is requests, failover, pauses or rate.
 set_delivery.cpp lists the ways. No gates run, so every drain waits out the time for a silent gate.
 """
 

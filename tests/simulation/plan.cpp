@@ -54,7 +54,7 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   notice_room = dice.one_of({2, 4096});
   socket_room = dice.one_of({32, 256});
   xdp = dice.chance(0.7);
-  (void)dice.chance(0.3);  // A spare draw, so that known seeds keep their plans.
+  in_format_1 = dice.chance(0.15);
   follows_rfc_1337 = dice.chance(0.3);
   gates_come_late = dice.chance(0.2);
   middleboxes = dice.one_of({false, true});

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <boost/asio/post.hpp>
+#include <thread>
 
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
@@ -20,6 +21,8 @@ constexpr Duration watch_interval = 200ms;
 constexpr Duration quiet_time = 1500ms;  // A shorter wait for a quorum is not logged.
 constexpr Duration peer_patience = 3s;   // A new connection takes four round trips.
 constexpr Duration copy_patience = 6s;
+// A new member asks each other one for its list before it answers any. Two that start together wait a second for that.
+constexpr Duration launch_stagger = 80ms;
 
 std::optional<replication::Question> question_in(const HttpRequest& request) {
   if (!request.query.contains("question")) return std::nullopt;
@@ -111,7 +114,11 @@ void ReplicaHost::launch(const Replica::Launch& launch) {
   std::vector<std::string> peer_urls;
   for (const Ipv4 member : launch.charter.members) peer_urls.push_back(etcd_url(member, etcd_peer_port));
   try {
-    if (!launch.resumes) std::filesystem::remove_all(folder_.etcd_data());
+    if (!launch.resumes) {
+      std::filesystem::remove_all(folder_.etcd_data());
+      const std::vector<Ipv4>& members = launch.charter.members;
+      std::this_thread::sleep_for((std::ranges::find(members, options_.address) - members.begin()) * launch_stagger);
+    }
     // The controllers' own copies are what lasts, and etcd's files are never used after a reboot.
     etcd_ = program_.start(folder_.etcd_data(), peer_urls, {"--initial-cluster-token=" + name, "--unsafe-no-fsync"});
     spdlog::info("etcd {} {} the cluster {}, of {}", program_.version(),
