@@ -326,9 +326,8 @@ Greeting Controller::greeting(Instant now) const {
 }
 
 QuorumPath Controller::path_for(const SeekQuorum& probe, Instant now) const {
-  const BackendSet& stored = ledger().roster().set;
   return {.sent_at = probe.sent_at,
-          .newest = std::max(exchange_.version(), Version{stored.epoch, stored.counter}),
+          .newest = std::max(exchange_.version(), keeper_->version()),
           .confirmed_ms_ago = static_cast<uint32_t>((now - keeper_->confirmed_at()) / 1ms + 2)};  // Rounded up.
 }
 
