@@ -80,7 +80,8 @@ class Traffic {
       }
     }
     for (size_t count = 0; (count = in_.receive(greetings_)) > 0;) {
-      for (size_t i = 0; i < count; ++i) latest[in_.source(i)] = std::get<Greeting>(peek(in_.bytes(i))->message);
+      for (size_t i = 0; i < count; ++i)
+        latest[in_.source(i)] = *std::get<Status>(peek(in_.bytes(i))->message).greeting;
     }
   }
 

@@ -35,7 +35,6 @@ struct Puppet {
   bool crashed = false;
   bool ails = false;
   bool blocked = false;
-  Instant report_until;
 };
 
 struct Node {
@@ -209,7 +208,7 @@ class World {
       for (const Datagram& datagram : datagrams) {
         Envelope envelope;
         Reader(datagram.bytes).read(envelope);
-        node.polls += envelope.type == message_type<Poll> || envelope.from.value != first_balancer + i;
+        node.polls += envelope.type == Poll::type || envelope.from.value != first_balancer + i;
       }
       post(me, {first_balancer + i}, std::move(datagrams));
     }
@@ -249,13 +248,9 @@ class World {
     const auto received = gate.channel.receive(from, datagram.bytes);
     if (const auto* poll = received ? std::get_if<Poll>(&received->message) : nullptr) {
       turn_over(gate, index);
-      if (gate.ails) gate.report_until = now_ + 9s;
-      if (datagram.port == control_port || now_ < gate.report_until) {
-        gate.channel.reply(*received,
-                           Checkup{poll->serial, "", std::vector<Ailment>(gate.ails, {door, Ill::not_ready})});
-      }
+      const Checkup checkup{.ailments = std::vector<Ailment>(gate.ails, {door, Ill::not_ready})};
       const GateStatus status{.accepting = true, .listening = true, .applied = poll->concerns};
-      gate.channel.reply(*received, PollAnswer{poll->serial, {}, status, gate.log.page_after(poll->cursor)});
+      gate.channel.reply(*received, PollAnswer{poll->serial, {}, status, gate.log.page_after(poll->cursor), checkup});
     }
     post(me, datagram.to, gate.channel.take_outgoing());
   }

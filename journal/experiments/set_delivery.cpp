@@ -68,7 +68,7 @@ class Arrivals {
     for (size_t i = 0, count = in.receive(socket); i < count; ++i) {
       const auto got = channel.receive(in.source(i), in.bytes(i));
       if (!got) continue;
-      if (const auto* greeting = std::get_if<Greeting>(&got->message)) {
+      if (const auto* greeting = part_of(got->message, &Status::greeting)) {
         router ? seen.note(got->from, greeting->table_counter) : exchange.heard(*got, greeting->version, now());
       } else if (exchange.handle(*got, now())) {
         seen.note(self, exchange.version().counter);
@@ -77,7 +77,8 @@ class Arrivals {
     if (router || now() < greet_at) continue;
     greet_at = now() + 100ms;
     exchange.tick(now());
-    for (const Ipv4 controller : fleet.controllers) channel.send(controller, Greeting{.version = exchange.version()});
+    for (const Ipv4 controller : fleet.controllers)
+      channel.send(controller, Status{.greeting = Greeting{.version = exchange.version()}});
   }
 }
 

@@ -77,8 +77,7 @@ class Puppet {
     stage_.strings->datagrams += count;
     for (size_t i = 0; i < count; ++i) {
       const bool by_data_port = in.source(i) == ScaleFleet::address(part_, index_);
-      if (const auto received = channel_.receive(by_data_port ? real() : in.source(i), in.bytes(i)))
-        answer(*received, by_data_port ? data_port : control_port);
+      if (const auto received = channel_.receive(by_data_port ? real() : in.source(i), in.bytes(i))) answer(*received);
     }
     flush();
   }
@@ -99,24 +98,21 @@ class Puppet {
   }
 
  private:
-  void answer(const Received& received, uint16_t port) {
+  void answer(const Received& received) {
     if (part_ == Role::gate && index_ < stage_.strings->crashed) return;
     if (received.via) ++stage_.strings->relayed;
-    std::visit(Match{[&](const Poll& poll) {
-                       if (poll.wants_claims && port == control_port) channel_.reply(received, Checkup{poll.serial});
-                       channel_.reply(received, answer_to(poll));
+    std::visit(Match{[&](const Poll& poll) { channel_.reply(received, answer_to(poll)); },
+                     [&](const Query& query) {
+                       if (!query.lookups.empty()) channel_.reply(received, answer_to(query));
                      },
-                     [&](const Lookup& lookup) {
-                       ++stage_.strings->lookups;
-                       const bool mine = stage_.population->is_owner(index_, lookup.flow);
-                       channel_.reply(received,
-                                      LookupAnswer{lookup.serial, mine ? Ownership::established : Ownership::none});
+                     [&](const Status& status) {
+                       if (status.greeting) hear(received, *status.greeting);
                      },
-                     [&](const Greeting& greeting) { hear(received, greeting); },
                      [&](const PollAnswer& answer) { hear(answer); },
-                     [&](const SeekQuorum& probe) {
-                       if (part_ == Role::controller)
-                         channel_.reply(received, QuorumPath{.sent_at = probe.sent_at, .newest = exchange_.version()});
+                     [&](const Quorum& quorum) {
+                       if (part_ == Role::controller && quorum.seek)
+                         channel_.reply(received, Quorum{.path = QuorumPath{.sent_at = quorum.seek->sent_at,
+                                                                            .newest = exchange_.version()}});
                      },
                      [&](const SetRequest&) { exchange_.handle(received, now()); },
                      [&](const SetPart& part) {
@@ -130,7 +126,8 @@ class Puppet {
   void hear(const Received& received, const Greeting& greeting) {
     if (part_ == Role::router) stage_.strings->ready = greeting.ready;
     if (part_ == Role::balancer) pushed_ = std::max(pushed_, greeting.version);
-    if (part_ == Role::controller) channel_.reply(received, Greeting{part_, true, exchange_.version()});
+    if (part_ == Role::controller)
+      channel_.reply(received, Status{.greeting = Greeting{part_, true, exchange_.version()}});
   }
 
   void hear(const PollAnswer& answer) {
@@ -141,6 +138,16 @@ class Puppet {
     if (answer.claims.more) poll();
   }
 
+  Answers answer_to(const Query& query) {
+    Answers answers;
+    for (const Lookup& lookup : query.lookups) {
+      ++stage_.strings->lookups;
+      const bool mine = stage_.population->is_owner(index_, lookup.flow);
+      answers.lookups.push_back({lookup.serial, mine ? Ownership::established : Ownership::none});
+    }
+    return answers;
+  }
+
   PollAnswer answer_to(const Poll& poll) {
     ++stage_.strings->polls;
     const GateStatus status{.accepting = poll.drain.drain == 0,
@@ -148,14 +155,14 @@ class Puppet {
                             .applied = poll.concerns,
                             .drain = poll.drain,
                             .connections = stage_.population ? stage_.population->connections_of(index_) : 0};
-    return {poll.serial, {}, status, poll.wants_claims ? page_after(poll.cursor) : ClaimPage{}};
+    return {poll.serial, {}, status, poll.wants_claims ? page_after(poll.cursor) : ClaimPage{}, Checkup{}};
   }
 
   [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) {
     ClaimPage page = stage_.population->page_after(index_, cursor, stage_.strings->replaced);
     stage_.strings->claims += page.held.size() + page.released.size();
     if (page.kind != PageKind::outline)
-      stage_.strings->claims += std::ranges::count_if(page.packed.bytes, [](uint8_t byte) { return byte < 128; });
+      stage_.strings->claims += std::ranges::count_if(page.packed, [](uint8_t byte) { return byte < 128; });
     if (page.kind != PageKind::delta) {
       ++stage_.strings->snapshot_pages;
       const bool is_enough = page.kind == PageKind::outline ? !page.next.is_outlining() : !page.more;
@@ -176,14 +183,16 @@ class Puppet {
 
   void greet() {
     channel_.send(real(),
-                  Greeting{.ready = true, .version = pushed_, .load = {.dropped = stage_.strings->peers_drops}});
+                  Status{.greeting = Greeting{
+                             .ready = true, .version = pushed_, .load = {.dropped = stage_.strings->peers_drops}}});
     briefed_ += Reach::peers_per_greeting;
     if (stage_.real != Role::balancer || briefed_ % stage_.fleet.balancers >= Reach::peers_per_greeting) return;
-    channel_.send(real(), Hints{});
+    Status briefing{.hints = Hints{}};
     for (uint32_t first = 0; first < stage_.fleet.backends; first += Reach::max_bits) {
       const uint32_t bits = std::min(Reach::max_bits, stage_.fleet.backends - first);
-      channel_.send(real(), Reach{backend_id(first), Bytes(bits / 8, 0xff)});
+      briefing.reach.push_back({backend_id(first), Bytes(bits / 8, 0xff)});
     }
+    channel_.send(real(), briefing);
   }
 
   // Drains a backend or brings it back, by turns.

@@ -197,13 +197,13 @@ boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem:
   uint32_t asked = 0;
   uint64_t owned = 0;
   const auto question = [&] {
-    channel.send(address, Lookup{.flow = ScaleFleet::flow(0, asked++ % (sockets.size() - 1))});
+    channel.send(address, Query{.lookups = {{.flow = ScaleFleet::flow(0, asked++ % (sockets.size() - 1))}}});
     return channel.take_outgoing().back().bytes;
   };
   const auto count_answer = [&](Ipv4 source, ByteView bytes) {
     const auto received = channel.receive(source, bytes);
-    const auto* answer = received ? std::get_if<LookupAnswer>(&received->message) : nullptr;
-    if (answer != nullptr && answer->ownership == Ownership::established) ++owned;
+    const auto* answer = received ? std::get_if<Answers>(&received->message) : nullptr;
+    if (answer != nullptr && answer->lookups.at(0).ownership == Ownership::established) ++owned;
   };
   gate.measure("rescue", [&](double) { wire.exchange(address, control_port, question, count_answer); },
                {{"lookups", [&] { return owned; }}});

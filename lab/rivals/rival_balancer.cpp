@@ -57,8 +57,8 @@ class RivalBalancer {
     const Greeting greeting{.ready = exchange_.set() && leave_at_ == Instant::max(),
                             .version = exchange_.version(),
                             .table_counter = table_counter_};
-    for (const Ipv4 router : node_.config.routers) node_.channel.send(router, greeting);
-    for (const Ipv4 controller : node_.config.controllers) node_.channel.send(controller, greeting);
+    for (const Ipv4 router : node_.config.routers) node_.channel.send(router, Status{.greeting = greeting});
+    for (const Ipv4 controller : node_.config.controllers) node_.channel.send(controller, Status{.greeting = greeting});
   }
 
   // Polls the members, and rebuilds the table if the set or anyone's health has changed.
@@ -82,7 +82,9 @@ class RivalBalancer {
 
   void hear(const Received& received) {
     exchange_.handle(received, now());
-    std::visit(Match{[&](const Greeting& greeting) { exchange_.heard(received, greeting.version, now()); },
+    std::visit(Match{[&](const Status& status) {
+                       if (status.greeting) exchange_.heard(received, status.greeting->version, now());
+                     },
                      [&](const PollAnswer& answer) {
                        if (answer.status.listening) missed_polls_.erase(received.from);
                      },

@@ -157,7 +157,7 @@ void Forwarder::hear_greetings() {
     count = received_.receive(control_socket_);
     for (size_t i = 0; i < count; ++i) {
       const auto received = peek(received_.bytes(i));
-      const auto* greeting = received ? std::get_if<Greeting>(&received->message) : nullptr;
+      const auto* greeting = received ? part_of(received->message, &Status::greeting) : nullptr;
       if (greeting != nullptr && greeting->role == Role::balancer) {
         neighbours_.heard(received_.source(i).value, greeting->ready);
       }

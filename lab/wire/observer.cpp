@@ -31,7 +31,7 @@ std::string marked_packets(uint8_t family, const MarkOffsets& marks) {
 std::string packets_of_interest() {
   return fmt::format("(udp dst port {} and udp[8] < 0x40 and ({} or {})) or (udp dst port {} and udp[9] = {})",
                      data_port, marked_packets(protocol::ipv4, marks4), marked_packets(protocol::ipv6, marks6),
-                     control_port, Message(Lookup{}).index());
+                     control_port, Query::type);
 }
 
 // Turns what the filter lets through into records.
@@ -48,7 +48,7 @@ class Observer {
     const ByteView udp = sighting.bytes.subspan((ip[0] & 0x0fU) * size_t{4});
     const Micros at = micros(clock_.at(sighting.at));
     if (load16(&udp[2]) == control_port) {
-      see_lookup(udp.subspan(udp_header_size), at);
+      see_query(udp.subspan(udp_header_size), at);
     } else {
       see_tunnelled(load32(ip + 12), load32(ip + 16), udp.subspan(udp_header_size), at);
     }
@@ -58,10 +58,15 @@ class Observer {
   // The lookups of one fan-out come within this time, and make one record.
   static constexpr Micros fan_out = 10 * one_millisecond;
 
-  void see_lookup(ByteView datagram, Micros at) {
+  void see_query(ByteView datagram, Micros at) {
     const auto received = peek(datagram);
-    const auto* lookup = received ? std::get_if<Lookup>(&received->message) : nullptr;
-    const auto flow = lookup != nullptr && lookup->proof != Proof::none ? id_of(lookup->flow) : std::nullopt;
+    const auto* query = received ? std::get_if<Query>(&received->message) : nullptr;
+    if (query == nullptr) return;
+    for (const Lookup& lookup : query->lookups) see_lookup(lookup, at);
+  }
+
+  void see_lookup(const Lookup& lookup, Micros at) {
+    const auto flow = lookup.proof != Proof::none ? id_of(lookup.flow) : std::nullopt;
     if (!flow) return;
     LookupSeen& recent = recent_lookups_[remix(*flow) % recent_lookups_.size()];
     if (recent.flow == *flow && at - recent.at < fan_out) return;

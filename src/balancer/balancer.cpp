@@ -68,7 +68,8 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       last_tick_(now),
       last_ran_(now),
       started_at_(now) {
-  channel_.set_relay_rule([this](const Envelope& envelope) { return relay_port(envelope); });
+  channel_.set_relay_rule([this](const Envelope& envelope) { return may_relay(envelope); });
+  channel_.set_path_finder([this](Ipv4 node) { return poller_.path_to(node); });
   configure_tables(view.tables(), config, keys.flow, identity.address);
   if (exchange_.adopt(stored)) follow_set(now);
 }
@@ -76,7 +77,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
 void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   notice_pause(now);
   if (poller_.take_knock(source, datagram)) return;
-  const auto received = channel_.receive(source, datagram, port);
+  const auto received = channel_.receive(source, datagram, port == data_port ? Aim::data_path : Aim::control_path);
   if (!received) return;
   const Ipv4 from = received->from;
   if (port == control_port && std::ranges::count(config_.routers, from) == 0) note_company(now);
@@ -86,51 +87,58 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
                  [&](const Hello&) {
                    poller_.take_hello(*received, now);
                    if (std::ranges::count(config_.controllers, from) != 0) report(now);
-                   if (!poller_.member_at(from)) channel_.reply(*received, stats().greeting);
+                   if (!poller_.member_at(from)) channel_.reply(*received, Status{.greeting = stats().greeting});
                  },
-                 [&](const Greeting& greeting) { hear_greeting(*received, greeting, now); },
-                 [&](const Reach& reach) { peers_.hear(from, reach); },
-                 [&](const Hints& hints) {
-                   peers_.hear(from, hints, now);
-                   poller_.take(hints);
-                 },
-                 [&](const Roll& roll) { peers_.hear(from, roll, now); },
-                 [&](const Fitness& theirs) { peers_.hear(from, theirs, now); },
-                 [&](const BetterBalancers& better) { peers_.hear(from, better, now); },
-                 [&](const Deaf& word) { peers_.hear(from, word, now); },
-                 [&](const HasBfd&) { router_watch_.note_peer_with_bfd(now); },
-                 [&](const Checkup& checkup) { poller_.take(from, checkup); },
+                 [&](const Status& status) { hear_status(*received, status, now); },
                  [&](const PollAnswer& answer) {
                    hear_version(*received, answer.version, false, now);
                    poller_.take(*received, answer, now);
                  },
-                 [&](const LookupAnswer& answer) {
-                   if (const auto gate = poller_.member_at(from)) lookups_.take(*gate, answer, now);
-                 },
-                 [&](const Located& place) {
-                   if (const auto gate = poller_.member_at(from)) lookups_.take(*gate, place);
-                 },
-                 [&](const Recall& request) { lookups_.answer(*received, request); },
-                 [&](const Recalled& memory) { lookups_.take(memory); },
-                 [&](const Explain& request) { channel_.reply(*received, explain(request)); },
-                 [&](const FindPhone& request) {
-                   if (!exchange_.set()) return;
-                   channel_.reply(*received, search_claims(request, view_.tables().key, claims_, exchange_.set()->set));
-                 },
+                 [&](const Query& query) { answer_query(*received, query); },
+                 [&](const Answers& answers) { take_answers(from, answers, now); },
                  [](const auto& /*other*/) {},
              },
              received->message);
 }
 
 // A poll pays for its answer's way back.
-std::optional<uint16_t> Balancer::relay_port(const Envelope& envelope) {
-  if (envelope.type == message_type<Poll>) {
-    router_watch_.note_relaying(last_ran_);
-    return poller_.relay_poll(envelope.from, envelope.to);
+bool Balancer::may_relay(const Envelope& envelope) {
+  if (envelope.type != Poll::type)
+    return lane_of(envelope.type) == Lane::poll_answers || relays_.spend_share(envelope.from);
+  router_watch_.note_relaying(last_ran_);
+  return poller_.may_relay_poll(envelope.from);
+}
+
+void Balancer::hear_status(const Received& message, const Status& status, Instant now) {
+  const Ipv4 from = message.from;
+  if (status.hints) {
+    peers_.hear(from, *status.hints, now);
+    poller_.take(*status.hints);
   }
-  const bool answers_poll = envelope.type == message_type<PollAnswer> || envelope.type == message_type<Checkup>;
-  if (!answers_poll && !relays_.spend_share(envelope.from)) return std::nullopt;
-  return envelope.type == message_type<Lookup> ? poller_.polled_port(envelope.to) : control_port;
+  if (status.fitness) peers_.hear(from, *status.fitness, now);
+  if (status.greeting) hear_greeting(message, *status.greeting, now);
+  if (status.is_deaf) peers_.note_deaf(from, now);
+  if (status.has_bfd) router_watch_.note_peer_with_bfd(now);
+  for (const Reach& page : status.reach) peers_.hear(from, page);
+  if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
+  if (status.roll) peers_.hear(from, *status.roll, now);
+}
+
+void Balancer::answer_query(const Received& message, const Query& query) {
+  for (const Lookup& question : query.recalls) lookups_.answer_recall(message, question);
+  if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
+  if (query.find_phone && exchange_.set()) {
+    const PhoneFound found = search_claims(*query.find_phone, view_.tables().key, claims_, exchange_.set()->set);
+    channel_.reply(message, Answers{.phone_found = found});
+  }
+}
+
+void Balancer::take_answers(Ipv4 from, const Answers& answers, Instant now) {
+  for (const Recalled& memory : answers.recalled) lookups_.take(memory);
+  const auto gate = poller_.member_at(from);
+  if (!gate) return;
+  for (const LookupAnswer& answer : answers.lookups) lookups_.take(*gate, answer, now);
+  for (const Located& place : answers.located) lookups_.take(*gate, place);
 }
 
 void Balancer::hear_greeting(const Received& message, const Greeting& greeting, Instant now) {
@@ -140,7 +148,7 @@ void Balancer::hear_greeting(const Received& message, const Greeting& greeting, 
   peers_.hear(message.from, greeting, now);
   view_.tables().trusted.add(message.from);
   // A peer that is catching up must know at once whether it is needed.
-  if (ready() && !greeting.ready) channel_.reply(message, stats().greeting);
+  if (ready() && !greeting.ready) channel_.reply(message, Status{.greeting = stats().greeting});
 }
 
 void Balancer::hear_version(const Received& message, const Version& version, bool vouched, Instant now) {
@@ -420,8 +428,8 @@ void Balancer::greet(Instant now) {
   const Greeting greeting = stats().greeting;
   if (now >= greet_routers_at_) {
     greet_routers_at_ = now + router_greeting_interval - tick_interval / 2;
-    for (const Ipv4 router : config_.routers) channel_.send(router, greeting);
-    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, greeting);
+    for (const Ipv4 router : config_.routers) channel_.send(router, Status{.greeting = greeting});
+    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, Status{.greeting = greeting});
   }
   if (now >= greet_peers_at_) {
     greet_peers_at_ = now + peer_greeting_interval;
@@ -442,34 +450,31 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   for (size_t place = 0; place < peers.size(); ++place) {
     const Ipv4 peer = peers[(next_briefed_ + place) % peers.size()];
     const bool is_briefed = place < Reach::peers_per_greeting;
-    if (is_briefed || is_news) channel_.send(peer, news);
-    if (is_briefed || retells) channel_.send(peer, own);
-    channel_.send(peer, greeting);
-    if (is_deaf_for(unanswered_greetings_until_deaf)) channel_.send(peer, Deaf{}, {}, data_port);
+    Status status{.greeting = greeting, .has_bfd = is_briefed && router_watch_.has_had_bfd_beside_bgp()};
+    if (is_briefed || is_news) status.hints = news;
+    if (is_briefed || retells) status.fitness = own;
+    if (is_briefed) status.reach = pages;
+    channel_.send(peer, std::move(status));
+
+    const bool is_deaf = is_deaf_for(unanswered_greetings_until_deaf);
     if (peers_.is_deaf(peer, now)) {
-      channel_.send(peer, own, {}, data_port);
-      channel_.send(peer, greeting, {}, data_port);
+      channel_.send(peer, Status{.fitness = own, .greeting = greeting, .is_deaf = is_deaf}, {}, Aim::data_path);
+    } else if (is_deaf) {
+      channel_.send(peer, Status{.is_deaf = true}, {}, Aim::data_path);
     }
-    if (!is_briefed) continue;
-    if (router_watch_.has_had_bfd_beside_bgp()) channel_.send(peer, HasBfd{});
-    for (const Reach& page : pages) channel_.send(peer, page);
   }
   next_briefed_ += Reach::peers_per_greeting;
 }
 
 void Balancer::report(Instant now) {
   report_at_ = now + report_interval;
-  const NodeReport report{std::string(release()), engine_, fault().substr(0, NodeReport::max_fault),
-                          health_.out_of_reach(NodeReport::max_gates)};
-  const std::vector<Reach> pages = poller_.reach();
-  const Fitness own = fitness();
-  for (const Ipv4 controller : uplink_.controllers()) {
-    channel_.send(controller, report);
-    for (const Reach& page : pages) channel_.send(controller, page);
-    channel_.send(controller, own);
-    if (!losses_.gates.empty()) channel_.send(controller, losses_);
-    channel_.send(controller, AskRoll{exchange_.version()});
-  }
+  Status status{.report = NodeReport{release(), engine_, fault().substr(0, NodeReport::max_fault),
+                                     health_.out_of_reach(NodeReport::max_gates)},
+                .fitness = fitness(),
+                .reach = poller_.reach(),
+                .wants_roll = exchange_.version()};
+  if (!losses_.gates.empty()) status.losses = losses_;
+  for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
 }
 
 Explanation Balancer::explain(const Explain& request) const {

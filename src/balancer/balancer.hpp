@@ -92,7 +92,10 @@ class Balancer {
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 
  private:
-  [[nodiscard]] std::optional<uint16_t> relay_port(const Envelope& envelope);
+  [[nodiscard]] bool may_relay(const Envelope& envelope);
+  void hear_status(const Received& message, const Status& status, Instant now);
+  void answer_query(const Received& message, const Query& query);
+  void take_answers(Ipv4 from, const Answers& answers, Instant now);
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
   void follow_set(Instant now);

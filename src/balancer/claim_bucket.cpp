@@ -1,5 +1,6 @@
 #include "balancer/claim_bucket.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 

@@ -39,7 +39,7 @@ ClaimCursor ClaimIndex::await(BackendId gate) {
 void ClaimIndex::apply(BackendId gate, const ClaimPage& page) {
   if (page.kind == PageKind::snapshot_start || page.kind == PageKind::outline) forget(gate);
   claimants_[index_of(gate)].told_below = page.next.told_below();
-  if (page.kind == PageKind::outline) return outline_.add(gate, page.packed.bytes);
+  if (page.kind == PageKind::outline) return outline_.add(gate, page.packed);
   if (page.kind == PageKind::delta) {
     prefetch(page.held);
     prefetch(page.released);
@@ -48,7 +48,7 @@ void ClaimIndex::apply(BackendId gate, const ClaimPage& page) {
     return;
   }
   unpacked_ = page.held;
-  read_gaps(page.packed.bytes, [&](uint32_t number) { unpacked_.push_back({number << 1}); });
+  read_gaps(page.packed, [&](uint32_t number) { unpacked_.push_back({number << 1}); });
   append(gate, unpacked_);
 }
 

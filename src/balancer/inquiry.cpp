@@ -70,12 +70,12 @@ void Inquiry::reopen(uint64_t serial) {
 }
 
 void Inquiry::note(BackendId gate, const LookupAnswer& answer) {
-  const bool half_open = answer.ownership == Ownership::half_open && !answer.is_remnant();
-  unsure_ = unsure_ || half_open || (answer.unsure && !answer.is_remnant());
+  const bool half_open = answer.ownership == Ownership::half_open;
+  unsure_ = unsure_ || half_open || answer.ownership == Ownership::unsure;
   auto* found = std::ranges::find(candidates_, gate, &Candidate::gate);
   if (found == candidates_.end()) return;
   found->half_open = found->half_open || half_open;
-  found->remnant = found->remnant || answer.is_remnant();
+  found->remnant = found->remnant || answer.ownership == Ownership::remnant;
   if (answer.serial == question_.serial) found->answered = true;
 }
 

@@ -131,7 +131,7 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
 // The phone's own packets then follow an entry, and need no lookup.
 void Lookups::locate(const Arrival& arrival) {
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
-    if (exact && repeats_.spend()) poller_.send(gate, Locate{arrival.packet.inbound_flow()});
+    if (exact && repeats_.spend()) poller_.send(gate, Query{.locates = {arrival.packet.inbound_flow()}});
   });
 }
 
@@ -227,7 +227,8 @@ void Lookups::ask(Pending& pending, bool is_new_round) {
     }
     if (candidate.asks++ == 0) candidate.first_asked_in = pending.rounds;
     candidate.asked = true;
-    candidate.answered = !poller_.send(candidate.gate, pending.inquiry.question(), is_repeat);
+    const Aim aim = is_repeat ? Aim::arrive : Aim::first_try;
+    candidate.answered = !poller_.send(candidate.gate, Query{.lookups = {pending.inquiry.question()}}, aim);
   }
 }
 
@@ -249,11 +250,11 @@ void Lookups::take(const Recalled& memory) {
   if (found != pending_.end()) found->second.inquiry.recall(view_, memory.gate);
 }
 
-void Lookups::answer(const Received& message, const Recall& request) {
-  const Lookup& question = request.question;
+void Lookups::answer_recall(const Received& message, const Lookup& question) {
   const FlowHash hash = hash_flow(view_.tables().key, question.flow);
   const Tracked entry = find_tracked(view_, hash, {Proof::seq_and_ack, question.seq, question.ack});
-  if (entry && entry.fits_ack(question.ack)) channel_.reply(message, Recalled{question.serial, entry.backend()});
+  if (entry && entry.fits_ack(question.ack))
+    channel_.reply(message, Answers{.recalled = {{question.serial, entry.backend()}}});
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {
@@ -326,7 +327,7 @@ void Lookups::seek_evidence(Pending& pending) {
   pending.has_asked_peers = true;
   if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
   if (!recalls_.spend(static_cast<double>(peers_.count()))) return;
-  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, Recall{inquiry.question()});
+  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, Query{.recalls = {inquiry.question()}});
 }
 
 // A bucket has several claimants at any time, and one that the cookie does not name is rarely the owner.

@@ -23,7 +23,7 @@ class Lookups {
   void take(BackendId gate, const LookupAnswer& answer, Instant now);
   void take(BackendId gate, const Located& place);
   void take(const Recalled& memory);
-  void answer(const Received& message, const Recall& request);
+  void answer_recall(const Received& message, const Lookup& question);
   void tick(Duration elapsed, Instant now);
 
   // No set was newer than this balancer's at `time`. When the news came proves nothing, since it may have been delayed.

@@ -55,8 +55,8 @@ void Peers::hear(Ipv4 controller, const Roll& roll, Instant now) {
   least_lost_[controller] = {roll.least_lost, now + roll_lifetime};
 }
 
-void Peers::hear(Ipv4 controller, const BetterBalancers& better, Instant now) {
-  better_[controller] = {better.count, now + roll_lifetime};
+void Peers::note_better(Ipv4 controller, uint16_t balancers, Instant now) {
+  better_[controller] = {balancers, now + roll_lifetime};
 }
 
 void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
@@ -73,7 +73,7 @@ void Peers::hear(Ipv4 peer, const Hints& hints, Instant now) {
   known.has_fault = hints.has_fault;
 }
 
-void Peers::hear(Ipv4 peer, Deaf /*word*/, Instant now) {
+void Peers::note_deaf(Ipv4 peer, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.heard_until = known.deaf_until = now + greeting_lifetime;

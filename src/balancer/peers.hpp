@@ -16,8 +16,8 @@ class Peers {
   void hear(Ipv4 controller, const Roll& roll, Instant now);
   void hear(Ipv4 peer, const Hints& hints, Instant now);
   void hear(Ipv4 peer, const Fitness& fitness, Instant now);
-  void hear(Ipv4 controller, const BetterBalancers& better, Instant now);
-  void hear(Ipv4 peer, Deaf /*word*/, Instant now);
+  void note_better(Ipv4 controller, uint16_t balancers, Instant now);
+  void note_deaf(Ipv4 peer, Instant now);
   void note_own(RouterSign sign) { router_test_.note(sign); }
 
   // Forgets those that are not listed and have long been silent, and returns them.

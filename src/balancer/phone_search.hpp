@@ -12,10 +12,11 @@ namespace hover {
   Flow flow = request.first;
   for (uint32_t tried = 0; tried < FindPhone::ports; ++tried, ++flow.phone_port) {
     claims.for_each_claimant(hash_flow(key, flow).high(), [&](BackendId gate, bool exact) {
-      if (!exact || found.claimants.size() == PhoneFound::max_claimants || index_of(gate) >= set.backends.size())
-        return;
-      if (const Backend& backend = set.backends[index_of(gate)]; backend.is_member())
-        found.claimants.push_back({flow.phone_port, backend.address});
+      if (!exact || found.gates.size() == PhoneFound::max_claimants || index_of(gate) >= set.backends.size()) return;
+      if (const Backend& backend = set.backends[index_of(gate)]; backend.is_member()) {
+        found.phone_ports.push_back(flow.phone_port);
+        found.gates.push_back(backend.address);
+      }
     });
   }
   return found;

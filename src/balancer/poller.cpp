@@ -13,7 +13,6 @@ constexpr Duration longest_silence = missed_turns_until_silent * Rota::longest_s
 
 // After a poll by each of the other ways, one goes to the control port.
 constexpr uint32_t ways_in_a_round = 3;
-constexpr uint32_t answers_until_ailments_lapse = 3;
 
 // One may be lost, and the next on its way.
 constexpr uint8_t knocks_until_programs_lapse = 3;
@@ -52,14 +51,7 @@ Condition::Contact Poller::Watched::contact() const {
   return speaks ? Condition::Contact::control_only : Condition::Contact::silent;
 }
 
-bool Poller::Watched::probe_is_next() const {
-  return hears_data_port && misses % ways_in_a_round == ways_in_a_round - 1;
-}
-
-void Poller::Watched::note_checkup_or_none(uint32_t poll) {
-  answers_since_checkup = checked == poll ? 0 : answers_since_checkup + 1;
-  if (answers_since_checkup == answers_until_ailments_lapse) ailments.clear();
-}
+bool Poller::Watched::probe_is_next() const { return misses % ways_in_a_round == ways_in_a_round - 1; }
 
 // Retries and detours multiply the polls, which would keep a congested network or host congested. So a gate whose
 // answers come late, but do come, is given longer.
@@ -195,14 +187,15 @@ void Poller::take(const Hints& news) {
 
 // Where polls go missing all round, more of them would only add to the trouble. Where only some peers are cut off, this
 // balancer's own polls are answered, and it is their one way to the gates.
-std::optional<uint16_t> Poller::relay_poll(Ipv4 peer, Ipv4 gate) {
-  if (!(calm_.is_ample() && relayed_.spend_share(peer)) && !spare_.spend_share(peer, 2)) return std::nullopt;
-  return polled_port(gate);
+bool Poller::may_relay_poll(Ipv4 peer) {
+  return (calm_.is_ample() && relayed_.spend_share(peer)) || spare_.spend_share(peer, 2);
 }
 
-uint16_t Poller::polled_port(Ipv4 gate) const {
-  const auto id = member_at(gate);
-  return id && gates_[index_of(*id)].hears_data_port ? data_port : control_port;
+KnownPath Poller::path_to(Ipv4 address) const {
+  const auto id = member_at(address);
+  if (!id) return {};
+  const Watched& gate = gates_[index_of(*id)];
+  return {gate.detour(), gate.was_reached && !gate.unreached};
 }
 
 void Poller::poll(BackendId id, Ways ways, Instant now) {
@@ -212,12 +205,8 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.members = members_.size();
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   claims_.fill(id, request);
-  if (ways.direct && gate.hears_data_port && !ways.is_probe) {
-    channel_.send(gate.address, request, {}, data_port);
-  } else if (ways.direct) {
-    channel_.send(gate.address, request);
-  }
-  if (ways.relay) channel_.send(gate.address, request, ways.relay, data_port);
+  if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
+  if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);
   if (gate.misses != 0 && gate.misses % ways_in_a_round == 0) knock(gate);
 
   const bool has_missed_turns = gate.misses >= missed_turns_until_silent && now - gate.asked_at >= longest_silence;
@@ -249,7 +238,7 @@ void Poller::knock(Watched& gate) {
   if (gate.knocks_in_hand == 1) routes_stale_ = true;
   if (gate.knocks_in_hand != 0) --gate.knocks_in_hand;
   if (knocks_.spend())
-    channel_.send(gate.address, Knock::between(tables_.key, tables_.self, gate.address), {}, data_port);
+    channel_.send(gate.address, Knock::between(tables_.key, tables_.self, gate.address), {}, Aim::data_path);
 }
 
 bool Poller::take_knock(Ipv4 source, ByteView datagram) {
@@ -261,20 +250,6 @@ bool Poller::take_knock(Ipv4 source, ByteView datagram) {
   return true;
 }
 
-void Poller::take(Ipv4 from, const Checkup& checkup) {
-  const auto id = member_at(from);
-  if (!id) return;
-  Watched& gate = gates_[index_of(*id)];
-  if (!after(checkup.serial, gate.answered) || after(checkup.serial, gate.serial)) return;
-  gate.checked = checkup.serial;
-  gate.answers_since_checkup = 0;  // Its own answer may be lost.
-  gate.ailments = checkup.ailments;
-  tables_.set_sealing(*id, checkup.sealing);
-  if (std::exchange(gate.hears_data_port, true)) return;
-  gate.first_data_poll = gate.serial + 1;
-  claims_.ask_soon(*id);
-}
-
 void Poller::take(const Received& message, const PollAnswer& answer, Instant now) {
   const auto id = member_at(message.from);
   if (!id) return;
@@ -282,14 +257,12 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   const std::optional<Sent> sent = gate.find_sent(answer.serial);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
   const bool is_news = after(answer.serial, gate.answered) && !after(answer.serial, gate.serial);
-  if (is_news) gate.note_checkup_or_none(answer.serial);
-  const bool by_phones_way = !(sent && sent->is_probe && gate.hears_data_port);
+  const bool by_phones_way = !(sent && sent->is_probe);
   if (by_phones_way) note_way(gate, message.via);
   const GateStatus& status = answer.status;
   // A probe's answer may have overtaken this one.
   if (by_phones_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
     gate.reached = answer.serial;
-    if (gate.first_data_poll && !after(*gate.first_data_poll, gate.reached)) gate.first_data_poll.reset();
     note_reached(*id, status, now);
     if (!message.via) gate.note_round_trip(sent ? now - sent->at : Rota::longest_step);
     if (!is_news) note_contact(*id, health_.of(*id));
@@ -299,6 +272,10 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   gate.said_hello = false;
   // If the poll before it was answered too, the gate is only slow.
   if (!by_phones_way) gate.probe_answered = gate.reached + 1 != answer.serial;
+  if (answer.checkup) {
+    gate.ailments = answer.checkup->ailments;
+    tables_.set_sealing(*id, answer.checkup->sealing);
+  }
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   claims_.take(*id, answer, sent ? std::optional(sent->at) : std::nullopt);
@@ -308,6 +285,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
 void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   Watched& gate = gates_[index_of(id)];
   regained_ += gate.unreached ? 1 : 0;
+  gate.was_reached = true;
   gate.unreached = gate.probe_answered = false;
   gate.misses = gate.knocks_in_hand = 0;
   const Backend& entry = set_->set.backends[index_of(id)];
@@ -323,10 +301,10 @@ void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
 void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_way) {
   const Watched& gate = gates_[index_of(id)];
   const Condition told{.heard = true,
-                       .accepting = status.accepting && !gate.first_data_poll,
+                       .accepting = status.accepting && gate.was_reached,
                        .listening = status.listening,
                        .ailments = gate.ailments};
-  if (by_phones_way && !gate.first_data_poll) hearsay_.see(id, told);
+  if (by_phones_way && gate.was_reached) hearsay_.see(id, told);
   note_contact(id, told);
 }
 
@@ -386,28 +364,24 @@ bool Poller::caught_up(bool needed) const {
   return std::ranges::all_of(members_, [&](const auto& member) {
     const BackendId id = member.second;
     const Watched& gate = gates_[index_of(id)];
-    const bool tried = !gate.first_data_poll || gate.unreached;
+    const bool tried = gate.was_reached || gate.unreached;
     // A poll that only brought the link up, and is being followed by another, was not missed.
     const bool overdue = gate.misses > 1 && !gate.said_hello && !claims_.is_queued(id) && !claims_.is_hurried(id);
     return (claims_.has_enough(id) && tried) || gate.silent() || (needed && overdue);
   });
 }
 
-bool Poller::send(BackendId backend, const Message& message, bool is_repeat) {
+bool Poller::send(BackendId backend, const Message& message, Aim aim) {
   if (index_of(backend) >= gates_.size() || !gates_[index_of(backend)].address) return false;
-  const Watched& gate = gates_[index_of(backend)];
-  if (is_repeat && gate.hears_data_port && !gate.via && !gate.unreached) {
-    channel_.send(gate.address, message, {}, data_port);
-  } else {
-    channel_.send(gate.address, message, gate.detour());
-  }
+  channel_.send(gates_[index_of(backend)].address, message, {}, aim);
   return true;
 }
 
 void Poller::tell(BackendId backend, const Orphan& orphan) {
+  const Query query{.orphans = {orphan}};
   if (const auto found = departed_.find(backend); found != departed_.end())
-    return channel_.send(found->second.address, orphan);
-  send(backend, orphan);
+    return channel_.send(found->second.address, query, {}, Aim::data_path);
+  send(backend, query);
 }
 
 std::optional<BackendId> Poller::member_at(Ipv4 address) const {

@@ -11,7 +11,7 @@
 namespace hover {
 
 // Polls every member's gate. From the answers it keeps the claims, each gate's condition and the way to it, and so the
-// routes in the tables. A gate that sends checkups is polled on its data port, which is where phones' packets go.
+// routes in the tables. A gate is polled on its data port, which is where phones' packets go.
 //
 // Each gate has one turn in each round, whether it answers or not. Whatever trouble adds to that, here or on a peer's
 // hint, draws on one spare budget that is smaller than the turns together. So do
@@ -25,7 +25,6 @@ class Poller {
       : tables_(tables), channel_(channel), claims_(claims), peers_(peers), health_(health), rota_(rota) {}
 
   void follow(SharedSet set, Instant now);
-  void take(Ipv4 from, const Checkup& checkup);
   void take(const Received& message, const PollAnswer& answer, Instant now);
   void take(const Hints& news);
   void take_hello(const Received& message, Instant now);
@@ -41,10 +40,9 @@ class Poller {
   // Answers may have been dropped at this host, so the polls that lack one say nothing about their gates.
   void excuse_misses();
 
-  // The port to which a poll of `peer`'s is relayed, if there is room for it and its answer.
-  [[nodiscard]] std::optional<uint16_t> relay_poll(Ipv4 peer, Ipv4 gate);
-  // A peer's lookups go there too, since its polls have proved no other way.
-  [[nodiscard]] uint16_t polled_port(Ipv4 gate) const;
+  // Whether there is room to relay a poll of `peer`'s and its answer.
+  [[nodiscard]] bool may_relay_poll(Ipv4 peer);
+  [[nodiscard]] KnownPath path_to(Ipv4 address) const;
 
   // Polls the gate at `address`, if there is one, as the spare budget allows: at once if it was thought lost, and
   // otherwise a step after its last poll.
@@ -72,9 +70,8 @@ class Poller {
   [[nodiscard]] std::vector<BackendId> unproven(Instant now) const;
   [[nodiscard]] const PollTally& tally() const { return tally_; }
 
-  // Sends to a member's gate by the way that works. Returns false if the id is not a member's. A repeat goes to
-  // the data port where it can, in case the other is blocked.
-  bool send(BackendId backend, const Message& message, bool is_repeat = false);
+  // Returns false if the id is not a member's.
+  bool send(BackendId backend, const Message& message, Aim aim = Aim::arrive);
 
   // Whether the gate has lately left the set in good health. Its phones may not know, so its claims are kept. It is
   // sent no packet and no question, but can still reset an orphan.
@@ -93,7 +90,7 @@ class Poller {
  private:
   struct Sent {
     Instant at;
-    bool is_probe = false;  // To the control port of a gate that should answer on its data port.
+    bool is_probe = false;  // To the gate's control port.
   };
 
   struct Watched {
@@ -118,13 +115,10 @@ class Poller {
     uint64_t drain = 0;
     Instant drain_began;
     std::vector<Ailment> ailments;
-    uint32_t checked = 0;  // The serial of its last checkup.
-    uint32_t answers_since_checkup = 0;
-    bool said_hello = false;  // And the poll in flight follows that.
-    bool hears_data_port = false;
-    std::optional<uint32_t> first_data_poll;  // Its serial, until it or a later one is answered.
-    bool probe_answered = false;              // Since those misses began.
-    uint8_t knocks_in_hand = 0;               // Its programs are taken to run until so many more have been sent.
+    bool said_hello = false;      // And the poll in flight follows that.
+    bool was_reached = false;     // Ever, by the way of phones' packets.
+    bool probe_answered = false;  // Since those misses began.
+    uint8_t knocks_in_hand = 0;   // Its programs are taken to run until so many more have been sent.
 
     [[nodiscard]] Ipv4 detour() const { return unreached && relay_is_out ? Ipv4{} : via; }
     [[nodiscard]] Instant polled_at() const { return sent.at(serial % sent.size()).at; }
@@ -133,7 +127,6 @@ class Poller {
     [[nodiscard]] bool silent() const { return contact() == Condition::Contact::silent; }
     [[nodiscard]] bool probe_is_next() const;
     void note_round_trip(Duration took);
-    void note_checkup_or_none(uint32_t poll);
   };
 
   struct Departed {

@@ -23,24 +23,25 @@ Uplink::Uplink(Ipv4 self, const std::vector<Ipv4>& controllers, Channel& channel
 }
 
 void Uplink::handle(const Received& message, Instant now) {
-  std::visit(Match{[&](const Greeting& greeting) {
-                     if (greeting.role != Role::controller) return;
-                     Instant& forget_at = controllers_[message.from];
-                     forget_at = std::max(forget_at, now + forget_controller_after);
-                   },
-                   [&](const SeekQuorum& probe) {
-                     const Path* path = best_path(now);
-                     if (path != nullptr) channel_.reply(message, offer_for(probe, *path, now));
-                   },
-                   [&](const QuorumPath& offer) { learn(message.from, offer, now); },
-                   [&](const AskDrain& ask) { relay(message.from, ask, now); },
-                   [&](const DrainStands& word) { relay(word); }, [](const auto& /*other*/) {}},
-             message.message);
+  const Greeting* greeting = part_of(message.message, &Status::greeting);
+  if (greeting != nullptr && greeting->role == Role::controller) {
+    Instant& forget_at = controllers_[message.from];
+    forget_at = std::max(forget_at, now + forget_controller_after);
+  }
+
+  const auto* quorum = std::get_if<Quorum>(&message.message);
+  if (quorum == nullptr) return;
+  if (const Path* path = best_path(now); path != nullptr && quorum->seek)
+    channel_.reply(message, Quorum{.path = offer_for(*quorum->seek, *path, now)});
+  if (quorum->path) learn(message.from, *quorum->path, now);
+  if (quorum->ask_drain) relay(message.from, *quorum->ask_drain, now);
+  if (quorum->drain_stands) relay(*quorum->drain_stands);
 }
 
 void Uplink::probe_controllers(Instant now) {
   hurry_at_ = now + hurried_interval;
-  for (const Ipv4 controller : controllers()) channel_.send(controller, SeekQuorum{milliseconds_of(now)});
+  for (const Ipv4 controller : controllers())
+    channel_.send(controller, Quorum{.seek = SeekQuorum{milliseconds_of(now)}});
 }
 
 void Uplink::tick(Instant now, bool hurried) {
@@ -56,7 +57,7 @@ void Uplink::tick(Instant now, bool hurried) {
   probe_controllers(now);
   const Path* path = best_path(now);
   if (path != nullptr && path->nodes.size() == 1 && path->round_trip < prompt) return;
-  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, SeekQuorum{milliseconds_of(now)});
+  for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, Quorum{.seek = SeekQuorum{milliseconds_of(now)}});
 }
 
 std::vector<Ipv4> Uplink::controllers() const {
@@ -100,14 +101,14 @@ void Uplink::relay(Ipv4 from, AskDrain ask, Instant now) {
   if (path == nullptr || ask.way_back.size() >= max_word_relays || relayed_.size() >= max_backends) return;
   if (++relayed_[ask.question.gate] > most_relayed_for_gate) return;
   ask.way_back.push_back(from);
-  channel_.send(path->nodes.front(), ask);
+  channel_.send(path->nodes.front(), Quorum{.ask_drain = std::move(ask)});
 }
 
 void Uplink::relay(DrainStands word) {
   if (word.way_back.empty() || word.way_back.size() > max_word_relays) return;
   const Ipv4 next = word.way_back.back();
   word.way_back.pop_back();
-  channel_.send(next, word);
+  channel_.send(next, Quorum{.drain_stands = std::move(word)});
 }
 
 const Uplink::Path* Uplink::best_path(Instant now) const {

@@ -155,35 +155,47 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const auto* polled = std::get_if<PollAnswer>(&received->message);
   if (polled != nullptr && set() && set()->copy) exchange_.heard(*received, polled->version, now);
   std::visit(Match{[&](const Hello&) { gates_.hurry(from); },
-                   [&](const Greeting& theirs) { handle_greeting(*received, theirs, now); },
+                   [&](const Status& status) { handle_status(*received, status, now); },
                    [&](const PollAnswer& answer) { handle_answer(from, answer, now); },
-                   [&](const ServedDoors& served) { gates_.handle(served, now); },
-                   [&](const Checkup& checkup) { gates_.handle(from, checkup); },
-                   [&](const NodeReport& report) { handle_report(from, report); },
-                   [&](const Reach& reach) { gates_.handle(reach, balancers_.note_reach(from, now), now); },
-                   [&](const Roll& roll) { balancers_.note_running(roll.balancers); },
-                   [&](const AskRoll& ask) { channel_.reply(*received, balancers_.roll_for(from, ask.version, now)); },
-                   [&](const Fitness& fitness) { balancers_.handle(from, fitness, now); },
-                   [&](const Losses& losses) { channel_.reply(*received, balancers_.better_than(from, losses, now)); },
-                   [&](const PhoneFound& found) { phone_search_.handle(found); },
-                   [&](const AskDrain& ask) { notary_.ask(*received, ask); },
-                   [&](const SeekQuorum& probe) {
-                     if (has_quorum(now)) channel_.reply(*received, path_for(probe, now));
-                   },
-                   [&](const Explanation& explanation) { explainer_.handle(from, explanation); },
-                   [&](const LookupAnswer& answer) {
-                     explainer_.handle(from, answer);
-                     phone_search_.handle(answer);
-                   },
-                   [](const auto&) {}},
+                   [&](const Quorum& quorum) { handle_quorum(*received, quorum, now); },
+                   [&](const Answers& answers) { handle_answers(from, answers); }, [](const auto&) {}},
              received->message);
+}
+
+void Controller::handle_status(const Received& message, const Status& status, Instant now) {
+  const Ipv4 from = message.from;
+  if (status.report) handle_report(from, *status.report);
+  if (status.fitness) balancers_.handle(from, *status.fitness, now);
+  if (status.greeting) handle_greeting(message, *status.greeting, now);
+  for (const Reach& page : status.reach) gates_.handle(page, balancers_.note_reach(from, now), now);
+  if (status.roll) balancers_.note_running(status.roll->balancers);
+  if (status.served_doors) gates_.handle(*status.served_doors, now);
+
+  Status reply;
+  if (status.losses) reply.better_balancers = balancers_.better_than(from, *status.losses, now);
+  if (status.wants_roll) reply.roll = balancers_.roll_for(from, *status.wants_roll, now);
+  if (reply.better_balancers || reply.roll) channel_.reply(message, reply);
+}
+
+void Controller::handle_quorum(const Received& message, const Quorum& quorum, Instant now) {
+  if (quorum.ask_drain) notary_.ask(message, *quorum.ask_drain);
+  if (quorum.seek && has_quorum(now)) channel_.reply(message, Quorum{.path = path_for(*quorum.seek, now)});
+}
+
+void Controller::handle_answers(Ipv4 from, const Answers& answers) {
+  for (const LookupAnswer& answer : answers.lookups) {
+    explainer_.handle(from, answer);
+    phone_search_.handle(answer);
+  }
+  if (answers.explanation) explainer_.handle(from, *answers.explanation);
+  if (answers.phone_found) phone_search_.handle(*answers.phone_found);
 }
 
 void Controller::handle_greeting(const Received& message, const Greeting& theirs, Instant now) {
   if (theirs.role == Role::controller) {
     controllers_.handle(message.from, theirs, now);
   } else {
-    channel_.reply(message, greeting(now));
+    channel_.reply(message, Status{.greeting = greeting(now)});
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
   }
   exchange_.heard(message, theirs.version, now);
@@ -191,7 +203,8 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
 
 void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
   gates_.handle(from, answer, now);
-  if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty()) tell_controllers(news);
+  if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty())
+    tell_controllers(Status{.served_doors = news});
 }
 
 void Controller::tell_controllers(const Message& message) {
@@ -272,7 +285,7 @@ void Controller::greet_controllers(Instant now) {
     if (controller == address_) {
       controllers_.handle(address_, greeting(now), now);
     } else {
-      channel_.send(controller, greeting(now));
+      channel_.send(controller, Status{.greeting = greeting(now)});
     }
   }
 }
@@ -280,10 +293,9 @@ void Controller::greet_controllers(Instant now) {
 void Controller::introduce(Instant now) {
   const NodeReport report{release()};
   controllers_.handle(address_, report);
-  tell_controllers(report);
-  tell_controllers(Roll{balancers_.known_to_run()});
+  tell_controllers(Status{.report = report, .roll = Roll{balancers_.known_to_run()}});
   // A balancer greets only the controllers that it knows of, and this one may be at a new address.
-  for (const Ipv4 balancer : balancers_.down(now)) channel_.send(balancer, greeting(now));
+  for (const Ipv4 balancer : balancers_.down(now)) channel_.send(balancer, Status{.greeting = greeting(now)});
 }
 
 // A store that has lost data vouches for nothing, and only the balancers can show that it has.

@@ -102,6 +102,9 @@ class Controller {
   };
 
   void pass_on(Arrival arrival, Instant now);
+  void handle_status(const Received& message, const Status& status, Instant now);
+  void handle_quorum(const Received& message, const Quorum& quorum, Instant now);
+  void handle_answers(Ipv4 from, const Answers& answers);
   void handle_greeting(const Received& message, const Greeting& theirs, Instant now);
   void handle_answer(Ipv4 from, const PollAnswer& answer, Instant now);
   void tell_controllers(const Message& message);

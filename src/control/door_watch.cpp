@@ -6,22 +6,9 @@
 #include <utility>
 
 namespace hover {
-namespace {
 
-constexpr uint32_t well_after_answers = 3;  // One lost checkup cures nothing.
-
-}  // namespace
-
-void DoorWatch::hear(const Checkup& checkup) {
-  if (checkup.serial > checkup_.serial) checkup_ = checkup;
-}
-
-void DoorWatch::hear_answer(uint32_t serial, std::span<const Door> doors, Instant now) {
-  if (serial != checkup_.serial) {
-    if (++answers_without_ >= well_after_answers) checkup_.ailments.clear();
-    return;
-  }
-  answers_without_ = 0;
+void DoorWatch::hear(const Checkup& checkup, std::span<const Door> doors, Instant now) {
+  checkup_ = checkup;
   for (const Door door : doors) {
     if (ails(checkup_.ailments, door)) continue;
     if (std::erase_if(served_, [&](const Served& served) { return served.door == door; }) == 0) has_new_door_ = true;

@@ -14,9 +14,8 @@ class DoorWatch {
   // After this, a door is taken to have been moved to other backends on purpose.
   static constexpr Duration expected_for = 1h;
 
-  void hear(const Checkup& checkup);
   // The answer to a poll. `doors` are those that the gate is known to have checked.
-  void hear_answer(uint32_t serial, std::span<const Door> doors, Instant now);
+  void hear(const Checkup& checkup, std::span<const Door> doors, Instant now);
   // Time spent out of service does not count, so that a deploy must bring back every door.
   void forget_moved_doors(Instant in_service_since, Instant now);
 
@@ -39,7 +38,6 @@ class DoorWatch {
   };
 
   Checkup checkup_;
-  uint32_t answers_without_ = 0;
   std::vector<Served> served_;  // Those that were seen last come last.
   bool has_new_door_ = false;
 };

@@ -32,7 +32,8 @@ void Explainer::handle(Ipv4 from, const Explanation& explanation) {
   report->balancers[from] = explanation;
   for (const auto* named : {&explanation.syn_goes_to, &explanation.tracked, &explanation.claimants}) {
     for (const Ipv4 gate : *named) {
-      if (report->gates.try_emplace(gate).second) channel_.send(gate, Lookup{explanation.serial, report->flow});
+      if (report->gates.try_emplace(gate).second)
+        channel_.send(gate, Query{.lookups = {{explanation.serial, report->flow}}});
     }
   }
 }
@@ -65,10 +66,10 @@ void Explainer::ask(const Inquiry& inquiry) {
   uint64_t serial = inquiry.first_serial;
   for (const FlowReport& report : inquiry.reports) {
     for (const auto& [balancer, answer] : report.balancers) {
-      if (!answer) channel_.send(balancer, Explain{serial, report.flow});
+      if (!answer) channel_.send(balancer, Query{.explain = Explain{serial, report.flow}});
     }
     for (const auto& [gate, answer] : report.gates) {
-      if (!answer) channel_.send(gate, Lookup{serial, report.flow});
+      if (!answer) channel_.send(gate, Query{.lookups = {{serial, report.flow}}});
     }
     ++serial;
   }

@@ -165,11 +165,6 @@ void GateWatch::handle(const Reach& reach, uint64_t counter, Instant now) {
   }
 }
 
-void GateWatch::handle(Ipv4 from, const Checkup& checkup) {
-  Gate* gate = find(from);
-  if (gate != nullptr && checkup.serial <= gate->polled) gate->doors.hear(checkup);
-}
-
 void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   Gate* gate = find(from);
   if (gate == nullptr || answer.serial <= gate->answered || answer.serial > gate->polled) return;
@@ -184,7 +179,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   gate->missed = 0;
   // A gate that lacks the latest settings finds nothing wrong with a new door.
   const bool informed = answer.status.applied >= set_->set.settings.changed_at;
-  gate->doors.hear_answer(answer.serial, informed ? std::span(doors_) : std::span<Door>(), now);
+  if (answer.checkup) gate->doors.hear(*answer.checkup, informed ? std::span(doors_) : std::span<Door>(), now);
   if (gate->backend.drain == 0) gate->doors.forget_moved_doors(gate->drain_seen, now);
   if (gate->backend.is_member()) tell_news(*gate);
   const bool is_well = gate->backend.state == BackendState::active && gate->logged.health == GateHealth::up &&

@@ -35,7 +35,6 @@ class GateWatch {
 
   // From a balancer that holds the set `counter`.
   void handle(const Reach& reach, uint64_t counter, Instant now);
-  void handle(Ipv4 from, const Checkup& checkup);
   void handle(Ipv4 from, const PollAnswer& answer, Instant now);
   void handle(const ServedDoors& served, Instant now);
   [[nodiscard]] ServedDoors take_door_news(Ipv4 address, Instant now);

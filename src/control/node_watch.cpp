@@ -145,11 +145,11 @@ Roll NodeWatch::roll_for(Ipv4 asker, const Version& version, Instant now) const 
   return roll;
 }
 
-BetterBalancers NodeWatch::better_than(Ipv4 asker, const Losses& losses, Instant now) const {
-  return {static_cast<uint16_t>(std::ranges::count_if(nodes_, [&](const auto& entry) {
+uint16_t NodeWatch::better_than(Ipv4 asker, const Losses& losses, Instant now) const {
+  return std::ranges::count_if(nodes_, [&](const auto& entry) {
     return entry.first != asker && entry.second.ready(now) &&
            entry.second.fitness.does_better_than(losses, router_test_, now);
-  }))};
+  });
 }
 
 // In a quiet fleet whose routers hold no session with it, a balancer that they do send to has no sign of that either.

@@ -52,7 +52,7 @@ void Notary::tick(const SigningKey& key) {
     for (const auto& [from, ask] : answered.mapped()) {
       if (!word || word->question != ask.question) word = DrainStands{ask.question, sign(key, word_for(ask.question))};
       word->way_back = ask.way_back;
-      channel_.send(from, *word);
+      channel_.send(from, Quorum{.drain_stands = word});
     }
   }
 }

@@ -26,14 +26,15 @@ void PhoneSearch::start(Ticket ticket, const std::vector<Flow>& flows, const std
 void PhoneSearch::handle(const PhoneFound& found) {
   const std::optional<Question> page = take_question(found.serial);
   if (!page) return;
-  for (const auto& [phone_port, gate] : found.claimants) {
-    searches_.front().open[++last_serial_] = {{page->flow.phone, phone_port, page->flow.service_port}, gate};
+  for (size_t i = 0; i < std::min(found.phone_ports.size(), found.gates.size()); ++i) {
+    const Flow flow{page->flow.phone, found.phone_ports[i], page->flow.service_port};
+    searches_.front().open[++last_serial_] = {flow, found.gates[i]};
   }
 }
 
 void PhoneSearch::handle(const LookupAnswer& answer) {
   const std::optional<Question> question = take_question(answer.serial);
-  if (!question || answer.ownership == Ownership::none) return;
+  if (!question || !answer.fits()) return;
   std::vector<Flow>& held = searches_.front().held;
   if (std::ranges::count(held, question->flow) == 0) held.push_back(question->flow);
 }
@@ -74,10 +75,10 @@ bool PhoneSearch::ask(Search& search, Instant now) {
     ++question.tries;
     spent += question.gate ? 1 : lookups_per_page;
     if (question.gate) {
-      channel_.send(question.gate, Lookup{serial, question.flow});
+      channel_.send(question.gate, Query{.lookups = {{serial, question.flow}}});
     } else {
       channel_.send(search.balancers[(serial + question.tries) % search.balancers.size()],
-                    FindPhone{serial, question.flow});
+                    Query{.find_phone = FindPhone{serial, question.flow}});
     }
   }
   return awaited;

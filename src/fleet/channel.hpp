@@ -2,13 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <boost/mp11/algorithm.hpp>
 #include <functional>
 #include <optional>
 #include <utility>
 
 #include "fleet/messages.hpp"
-#include "fleet/ports.hpp"
+#include "fleet/upgrade/dialect.hpp"
+#include "fleet/ways.hpp"
 #include "packet/drop.hpp"
 
 namespace hover {
@@ -29,19 +29,17 @@ struct Envelope {
   uint64_t echo = 0;     // The receiver's last offer.
 };
 
-template <typename Body>
-inline constexpr uint8_t message_type = boost::mp11::mp_find<Message, Body>::value;
-static_assert(message_type<Knock> == Knock::type);
-
 // Kinds of datagram that a balancer queues apart, so that none waits behind another.
 enum class Lane : uint8_t {
-  changes,       // And greetings, and all else that is rare.
-  poll_answers,  // And the checkups that go before them.
-  lookup_answers,
-  relays,  // For another node.
+  changes,  // And statuses, and all else that is rare.
+  poll_answers,
+  queries,  // And their answers.
+  relays,   // For another node.
 };
 inline constexpr size_t lane_count = 4;
 
+// The lane of a message that is for this node.
+[[nodiscard]] Lane lane_of(uint8_t type);
 // The lane of a datagram that has come to `self`. Nothing in it has been checked yet.
 [[nodiscard]] Lane lane_of(ByteView datagram, Ipv4 self);
 
@@ -77,15 +75,20 @@ class Channel {
 
   void set_keys(std::vector<ControlKey> keys) { keys_ = std::move(keys); }
 
-  // Says to which port a datagram is relayed, or that it is not. Without one, all go to the control port.
-  using RelayRule = std::function<std::optional<uint16_t>(const Envelope&)>;
-  void set_relay_rule(RelayRule rule) { relay_rule_ = std::move(rule); }
+  // Says whether a datagram for another node is relayed. Without one, all are.
+  using RelayRule = std::function<bool(const Envelope&)>;
+  void set_relay_rule(RelayRule rule) { may_relay_ = std::move(rule); }
 
-  void send(Ipv4 to, const Message& message, Ipv4 via = {}, uint16_t port = control_port);
+  // Gives choose_way() what is known of the path to a node. Without one, nothing is.
+  using PathFinder = std::function<KnownPath(Ipv4)>;
+  void set_path_finder(PathFinder finder) { path_to_ = std::move(finder); }
+
+  // A divisible message that is too long goes in several datagrams. Any other must fit in one.
+  void send(Ipv4 to, const Message& message, Ipv4 via = {}, Aim aim = Aim::arrive);
   void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
 
-  // `source` is the address that the datagram came from. A Hello that it draws goes to `hello_port`.
-  [[nodiscard]] std::optional<Received> receive(Ipv4 source, ByteView datagram, uint16_t hello_port = control_port);
+  // `source` is the address that the datagram came from. A Hello that it draws is sent with `hello_aim`.
+  [[nodiscard]] std::optional<Received> receive(Ipv4 source, ByteView datagram, Aim hello_aim = Aim::control_path);
 
   [[nodiscard]] std::vector<Datagram> take_outgoing() { return std::exchange(outgoing_, {}); }
   [[nodiscard]] const DropCounts& drops() const { return drops_; }
@@ -105,13 +108,17 @@ class Channel {
     uint64_t session = 0;  // The other side's; zero until it has proved itself.
     // One for each lane that is read here, since lanes overtake each other by any distance.
     std::array<Window, lane_count - 1> windows{};
+    upgrade::Dialect dialect;
   };
 
   [[nodiscard]] bool authentic(ByteView datagram) const;
   [[nodiscard]] bool linked(Ipv4 node) const;
   [[nodiscard]] Link& link_to(Ipv4 node);
   [[nodiscard]] uint64_t next_nonce();
-  void seal(Ipv4 to, Ipv4 via, const Message& message, uint64_t echo, uint16_t port);
+  std::nullopt_t relay(const Envelope& envelope, Ipv4 source, ByteView datagram);
+  void greet_stranger(const Envelope& theirs, Link& link, Way way);
+  // Fills in the rest of the envelope.
+  void seal(Envelope envelope, Link& link, Way way, ByteView body);
   std::nullopt_t drop(Drop reason);
 
   Ipv4 self_;
@@ -119,7 +126,9 @@ class Channel {
   uint64_t nonce_;
   uint64_t session_;
   absl::flat_hash_map<Ipv4, Link> links_;
-  RelayRule relay_rule_ = [](const Envelope& /*envelope*/) { return control_port; };
+  RelayRule may_relay_ = [](const Envelope& /*envelope*/) { return true; };
+  PathFinder path_to_ = [](Ipv4 /*node*/) { return KnownPath{}; };
+  Bytes body_;  // Kept for its capacity.
   std::vector<Datagram> outgoing_;
   DropCounts drops_;
 };

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/tagged.hpp"
 #include "packet/cookie.hpp"
 
 namespace hover {
@@ -32,6 +33,11 @@ struct Door {
 
   [[nodiscard]] const Address& address_in(const Service& service) const { return ipv6 ? service.ipv6 : service.ipv4; }
   friend bool operator==(Door, Door) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.port);
+    field(2, self.ipv6);
+  }
 };
 
 [[nodiscard]] std::vector<Door> doors_of(const Service& service);
@@ -41,33 +47,59 @@ struct Ailment {
   Ill ill = Ill::no_listener;
 
   friend bool operator==(Ailment, Ailment) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.door);
+    field(2, self.ill);
+  }
 };
 
 // Such as "IPv6 port 1883: no server listens".
 [[nodiscard]] std::string to_string(const Ailment& ailment);
 [[nodiscard]] std::string to_string(const std::vector<Ailment>& ailments);
 
-// Goes just before a gate's answer to a poll. That is every answer while it has ailments, and for a few seconds after.
-// The same holds after its sealing has changed. Otherwise it is every answer to a balancer's poll of its control port,
-// and one in 16 of a controller's.
+template <>
+struct tagged::Tags<Sealing> {
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.life);
+    field(2, self.period);
+  }
+};
+
+// A part of a gate's answer to a poll.
 struct Checkup {
-  uint32_t serial = 0;  // The poll's.
   std::string release;
   std::vector<Ailment> ailments;
   Sealing sealing;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.release);
+    field(2, self.ailments);
+    field(3, self.sealing);
+  }
 };
 
 // A controller tells the others which doors a backend has served: when it sees a new one, and while it has a fault.
 struct ServedDoors {
-  static constexpr size_t max_doors = 128;
+  static constexpr size_t max_doors = 64;
 
   struct Entry {
     Door door;
     uint32_t served_s_ago = 0;
+
+    static void fields(auto& self, auto& field) {
+      field(1, self.door);
+      field(2, self.served_s_ago);
+    }
   };
 
   Ipv4 backend;
   std::vector<Entry> doors;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.backend);
+    field(2, self.doors);
+  }
 };
 
 }  // namespace hover

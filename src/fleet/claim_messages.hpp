@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "fleet/codec.hpp"
 #include "fleet/gaps.hpp"
+#include "fleet/tagged.hpp"
 #include "packet/claim.hpp"
 
 namespace hover {
@@ -27,6 +27,12 @@ struct ClaimCursor {
   [[nodiscard]] uint64_t told_below() const { return is_outlining() ? 0 : least_unsent(); }
 
   friend bool operator==(const ClaimCursor&, const ClaimCursor&) = default;
+
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.log);
+    field(2, self.position);
+    field(3, self.copy_from);
+  }
 };
 
 enum class PageKind : uint8_t {
@@ -50,7 +56,7 @@ struct PatchSketch {
 };
 
 struct ClaimPage {
-  static constexpr size_t max_claims = 290;
+  static constexpr size_t max_claims = 272;
   static constexpr size_t max_packed = max_claims * sizeof(Claim);
 
   ClaimCursor follows;
@@ -59,7 +65,17 @@ struct ClaimPage {
   bool more = false;
   std::vector<Claim> held;
   std::vector<Claim> released;
-  Tail packed;  // In place of a snapshot's `held`: the gaps between its claims, less their last bits, or its sketches.
+  Bytes packed;  // In place of a snapshot's `held`: the gaps between its claims, less their last bits, or sketches.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.follows);
+    field(2, self.next);
+    field(3, self.kind);
+    field(4, self.more);
+    field.fixed(5, self.held);
+    field.fixed(6, self.released);
+    field(7, self.packed);
+  }
 };
 
 }  // namespace hover

@@ -23,13 +23,6 @@ struct Tail {
   Bytes bytes;
 };
 
-// A message that has no positional form.
-template <typename T>
-concept TaggedMessage = requires(T& message, tagged::Writer& writer) {
-  T::type;
-  T::fields(message, writer);
-};
-
 class Writer {
  public:
   explicit Writer(Bytes& out) : out_(out) {}
@@ -40,8 +33,6 @@ class Writer {
       write(static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr (std::integral<T>) {
       for (size_t byte = sizeof(T); byte-- > 0;) out_.push_back(static_cast<uint64_t>(value) >> 8 * byte);
-    } else if constexpr (TaggedMessage<T>) {
-      tagged::append(out_, value);
     } else {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
     }
@@ -81,9 +72,6 @@ class Reader {
       value = static_cast<T>(take(sizeof(T), static_cast<uint64_t>(last_of(T{}))));
     } else if constexpr (std::integral<T>) {
       value = static_cast<T>(take(sizeof(T), std::same_as<T, bool> ? 1 : UINT64_MAX));
-    } else if constexpr (TaggedMessage<T>) {
-      ok_ = ok_ && tagged::Reader::read_struct(in_, value);
-      in_ = {};
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
     }

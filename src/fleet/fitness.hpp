@@ -31,17 +31,12 @@ struct Losses {
 
   Version members_since;         // No backend has joined in a later set.
   std::vector<BackendId> gates;  // In order. Any beyond `max_gates` are left out.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.members_since);
+    field(2, self.gates);
+  }
 };
-
-struct BetterBalancers {
-  uint16_t count = 0;
-};
-
-// Nothing comes to the sender's control port. It says so to its peers' data ports, and they greet it on its own.
-struct Deaf {};
-
-// A router has held a BFD session with the sender's process. So routers here judge balancers by BFD.
-struct HasBfd {};
 
 struct Fitness {
   static constexpr Duration lifetime = 5s;
@@ -56,6 +51,14 @@ struct Fitness {
   [[nodiscard]] bool does_better_than(const Losses& other) const {
     return is_sound && version >= other.members_since && unproven.size() < other.gates.size() &&
            std::ranges::includes(other.gates, unproven);
+  }
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.router);
+    field(2, self.is_sound);
+    field(3, self.still_relays);
+    field(4, self.version);
+    field(5, self.unproven);
   }
 };
 

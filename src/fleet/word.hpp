@@ -19,6 +19,13 @@ struct DrainQuestion {
   Digest nonce{};  // No other node can foresee it, so none can get the answer before the gate has asked.
 
   friend bool operator==(const DrainQuestion&, const DrainQuestion&) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.gate);
+    field(2, self.drain);
+    field(3, self.deadline_s);
+    field(4, self.nonce);
+  }
 };
 
 // What a controller signs to say yes. It is longer than a Version, which is all else that the key signs.

@@ -38,30 +38,31 @@ void ClaimLog::note_change(Change change) {
   }
 }
 
-ClaimPage ClaimLog::page_after(const ClaimCursor& cursor) const {
+ClaimPage ClaimLog::page_after(const ClaimCursor& cursor, size_t room) const {
   ClaimPage page{.follows = cursor, .next = cursor};
   if (cursor.log != id_ || cursor.position < first_ || cursor.position > end()) {
     page.kind = PageKind::snapshot_start;
     page.next = {.log = id_, .position = end(), .copy_from = cursor.flags()};
     if (holders_.size() <= most_without_outline) page.next.copy_from &= ~ClaimCursor::outline;
-    copy_snapshot(page);
+    copy_snapshot(page, room);
   } else if (cursor.least_unsent() < ClaimCursor::complete) {
     page.kind = PageKind::snapshot_rest;
-    copy_snapshot(page);
+    copy_snapshot(page, room);
   } else {
-    copy_deltas(page);
+    copy_deltas(page, room);
   }
   page.more = page.next.least_unsent() < ClaimCursor::complete || page.next.position < end();
   return page;
 }
 
-void ClaimLog::copy_snapshot(ClaimPage& page) const {
-  SnapshotWriter(page).write(holders_.lower_bound(static_cast<uint32_t>(page.next.least_unsent())), holders_.end(),
-                             [](const auto& entry) { return Claim{entry.first}; });
+void ClaimLog::copy_snapshot(ClaimPage& page, size_t room) const {
+  SnapshotWriter(page, room)
+      .write(holders_.lower_bound(static_cast<uint32_t>(page.next.least_unsent())), holders_.end(),
+             [](const auto& entry) { return Claim{entry.first}; });
 }
 
-void ClaimLog::copy_deltas(ClaimPage& page) const {
-  const uint64_t last = std::min(end(), page.next.position + ClaimPage::max_claims);
+void ClaimLog::copy_deltas(ClaimPage& page, size_t room) const {
+  const uint64_t last = std::min(end(), page.next.position + room);
   for (; page.next.position < last; ++page.next.position) {
     const auto [claim, held_ever_since] = changes_[page.next.position - first_];
     (held_ever_since || holders_.contains(claim.bits) ? page.held : page.released).push_back(claim);

@@ -21,7 +21,7 @@ class ClaimLog {
   void hold(Claim claim);
   void release(Claim claim);
 
-  [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) const;
+  [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor, size_t room = ClaimPage::max_claims) const;
 
  private:
   struct Holders {
@@ -35,8 +35,8 @@ class ClaimLog {
   };
 
   void note_change(Change change);
-  void copy_snapshot(ClaimPage& page) const;
-  void copy_deltas(ClaimPage& page) const;
+  void copy_snapshot(ClaimPage& page, size_t room) const;
+  void copy_deltas(ClaimPage& page, size_t room) const;
   [[nodiscard]] uint64_t end() const { return first_ + changes_.size(); }
 
   uint64_t id_;

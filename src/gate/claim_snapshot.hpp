@@ -9,7 +9,9 @@ namespace hover {
 // Fills a page of a snapshot or an outline, in the form that `page.next` asks for, and moves that cursor on.
 class SnapshotWriter {
  public:
-  explicit SnapshotWriter(ClaimPage& page) : page_(page), flags_(page.next.flags()) {
+  // `room` is counted in unpacked claims.
+  explicit SnapshotWriter(ClaimPage& page, size_t room = ClaimPage::max_claims)
+      : page_(page), room_(room), flags_(page.next.flags()) {
     if (page.next.is_outlining()) page.kind = PageKind::outline;
   }
 
@@ -38,23 +40,24 @@ class SnapshotWriter {
   // These two return false if there is no room.
   bool add(Claim claim) {
     if (flags_ != 0) return pack(claim.bits >> 1);
-    if (page_.held.size() == ClaimPage::max_claims) return false;
+    if (page_.held.size() == room_) return false;
     page_.held.push_back(claim);
     return true;
   }
 
   bool pack(uint32_t number) {
-    if (size_ + longest_gap > bytes_.size()) return false;
+    if (size_ + longest_gap > room_ * sizeof(Claim)) return false;
     size_ = write_gap(&bytes_[size_], number - std::exchange(last_, number)) - bytes_.data();
     return true;
   }
 
   void finish(uint64_t copy_from) {
     page_.next.copy_from = copy_from;
-    page_.packed.bytes.assign(bytes_.data(), bytes_.data() + size_);
+    page_.packed.assign(bytes_.data(), bytes_.data() + size_);
   }
 
   ClaimPage& page_;
+  size_t room_;
   uint64_t flags_;
   std::array<uint8_t, ClaimPage::max_packed> bytes_{};
   size_t size_ = 0;

@@ -156,9 +156,9 @@ void Claims::tick(uint64_t clock_ms, Instant now) {
   }
 }
 
-ClaimPage Claims::page_after(const ClaimCursor& cursor) {
+ClaimPage Claims::page_after(const ClaimCursor& cursor, size_t room) {
   if (tables_.answered.has_news.replace(1, 0)) follow_buckets();
-  return log_.page_after(cursor);
+  return log_.page_after(cursor, room);
 }
 
 void Claims::follow_buckets() {

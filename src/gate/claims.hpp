@@ -33,7 +33,7 @@ class Claims {
   // Follows the buckets in which SYNs have been answered, and lets old claims go.
   void tick(uint64_t clock_ms, Instant now);
 
-  [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor);
+  [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor, size_t room = ClaimPage::max_claims);
 
   // Whether this backend has or had a connection with this hash.
   [[nodiscard]] bool includes(FlowHash hash) const { return entries_.contains(hash.bits); }

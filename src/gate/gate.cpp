@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration tick_interval = 100ms;
 constexpr Duration closing_tick_interval = 10ms;
-constexpr Duration time_to_report_recovery = 3 * Poll::longest_round;
-constexpr uint32_t controller_polls_per_checkup = 16;
 constexpr uint32_t least_device_mtu = 1280 + tunnel_overhead;  // Every IPv6 phone may send that much.
 
 // A gate that starts or wakes takes no connections until it has called every balancer, and they have had time to poll
@@ -112,7 +110,7 @@ void Gate::keep_drain_age(Instant now) {
   tables_.drain = age.drain;
 }
 
-void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
+void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
   const bool was_active = member_.is_active();
@@ -120,25 +118,29 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t 
   if (member_.is_active() && !was_active) examine(now);  // Its last look may be from before a deploy.
   std::visit(Match{
                  [&](const Hello&) { channel_.reply(*received, greeting()); },
-                 [&](const Poll& poll) { answer_poll(*received, poll, port, now); },
-                 [&](const Lookup& lookup) {
-                   ++stats_.lookups;
-                   channel_.reply(*received, answer_lookup(view_, host_, lookup));
-                 },
-                 [&](const Locate& request) {
-                   if (const auto place = locate(view_, host_, request.flow)) channel_.reply(*received, *place);
-                 },
-                 [&](const Orphan& orphan) {
-                   const bool claimed = claims_.includes(hash_flow(tables_.key, orphan.flow));
-                   if (reset_orphan(view_, host_, orphan, claimed)) ++stats_.reset_orphans;
-                 },
+                 [&](const Poll& poll) { answer_poll(*received, poll, now); },
+                 [&](const Query& query) { answer_query(*received, query); },
                  [](const auto& /*other*/) {},
              },
              received->message);
 }
 
+void Gate::answer_query(const Received& message, const Query& query) {
+  Answers answers;
+  stats_.lookups += query.lookups.size();
+  for (const Lookup& lookup : query.lookups) answers.lookups.push_back(answer_lookup(view_, host_, lookup));
+  for (const Flow& flow : query.locates) {
+    if (const auto place = locate(view_, host_, flow)) answers.located.push_back(*place);
+  }
+  for (const Orphan& orphan : query.orphans) {
+    const bool claimed = claims_.includes(hash_flow(tables_.key, orphan.flow));
+    if (reset_orphan(view_, host_, orphan, claimed)) ++stats_.reset_orphans;
+  }
+  if (!answers.lookups.empty() || !answers.located.empty()) channel_.reply(message, std::move(answers));
+}
+
 // A balancer takes the claims for complete as of its poll.
-void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port, Instant now) {
+void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   if (poll.wants_claims) trust(message.from, now);
   if (!census_ended_) return;
   ++stats_.polls;
@@ -147,17 +149,14 @@ void Gate::answer_poll(const Received& message, const Poll& poll, uint16_t port,
   if (!health_.watches(tables_.service)) examine(now);
   take_notices(now);
   PollAnswer answer{poll.serial, member_.version(), status(now)};
+  answer.checkup = Checkup{release(), health_.ailments(), sealing_};
   if (poll.wants_claims) {
     lonely_at_ = now + lonely_after;
     unmet_.erase(message.from);
     members_ = poll.members;
-    answer.claims = claims_.page_after(poll.cursor);
+    answer.claims = claims_.page_after(poll.cursor, answer.room_for_claims());
   }
-  const bool introduces = poll.wants_claims ? port == control_port : poll.serial % controller_polls_per_checkup == 1;
-  if (introduces || now < report_health_until_) {
-    channel_.reply(message, Checkup{poll.serial, release(), health_.ailments(), sealing_});
-  }
-  channel_.reply(message, answer);
+  channel_.reply(message, std::move(answer));
 }
 
 void Gate::take_notices(Instant now) {
@@ -270,7 +269,8 @@ GateStatus Gate::status(Instant now) const {
           .connections = std::max(claims_.connections(), drain_.may_hold_connections() ? 1U : 0U),
           .handshakes = drain_.handshakes(),
           .opened = stats_.status.opened,
-          .life = tables_.life};
+          .life = tables_.life,
+          .id = tables_.has_id ? std::optional(tables_.id) : std::nullopt};
 }
 
 void Gate::examine(Instant now) {
@@ -278,8 +278,7 @@ void Gate::examine(Instant now) {
   health_.examine(tables_.service, member_.is_active());
   const std::optional<Ill> unready = ready_ ? std::nullopt : std::optional(Ill::not_ready);
   health_.set_general(wired_.ipv4 ? unready : Ill::not_wired, wired_.ipv6 ? unready : Ill::not_wired);
-  const Sealing former = std::exchange(sealing_, sealing_at(tables_, host_.clock_ms()));
-  if (!health_.ailments().empty() || sealing_ != former) report_health_until_ = now + time_to_report_recovery;
+  sealing_ = sealing_at(tables_, host_.clock_ms());
 }
 
 void Gate::trust(Ipv4 balancer, Instant now) {

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "fleet/ports.hpp"
 #include "gate/claims.hpp"
 #include "gate/drain.hpp"
 #include "gate/families.hpp"
@@ -54,8 +53,7 @@ class Gate {
   Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const Stored& stored,
        const GateView& view, Host& host, Instant now);
 
-  // Balancers poll by the data port, so that health covers the way that phones' packets take.
-  void handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port = control_port);
+  void handle_message(Ipv4 source, ByteView datagram, Instant now);
 
   // Returns when to call it next.
   Instant tick(Instant now);
@@ -89,7 +87,8 @@ class Gate {
   void follow_standing(Instant now);
   void keep_drain_age(Instant now);
   void take_notices(Instant now);
-  void answer_poll(const Received& message, const Poll& poll, uint16_t port, Instant now);
+  void answer_poll(const Received& message, const Poll& poll, Instant now);
+  void answer_query(const Received& message, const Query& query);
   void examine(Instant now);
   void call_balancers(Instant now);
   void call_every_balancer();
@@ -100,7 +99,9 @@ class Gate {
   [[nodiscard]] bool is_abreast() const;
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
-  [[nodiscard]] Greeting greeting() const { return {.role = Role::gate, .version = member_.version()}; }
+  [[nodiscard]] Status greeting() const {
+    return {.greeting = Greeting{.role = Role::gate, .version = member_.version()}};
+  }
 
   GateView view_;
   GateTables& tables_;
@@ -121,7 +122,6 @@ class Gate {
   Instant caught_up_at_;
   Instant last_tick_;
   Instant examine_at_;
-  Instant report_health_until_;
   Sealing sealing_;
   Instant store_opened_at_;
   Instant census_began_;

@@ -53,10 +53,11 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
   }
   // A balancer takes `half_open` only once every gate with better evidence has said no.
   if (finish.valid) return {lookup.serial, finish.is_certain() ? Ownership::established : Ownership::half_open};
-  if (socket.owns(numbers) || gate.graves(hash).has_owner(hash, numbers)) return LookupAnswer::remnant(lookup.serial);
+  if (socket.owns(numbers) || gate.graves(hash).has_owner(hash, numbers)) return {lookup.serial, Ownership::remnant};
   // A bare RST may also be for another backend that answered the same SYN, so it is acted on here and not sent for.
   if (lookup.proof == Proof::seq) forget_handshake(gate, hash, lookup.seq - 1);
-  return {lookup.serial, Ownership::none, under_way || would_reset_its_phone(socket, lookup.ack)};
+  const bool is_unsure = under_way || would_reset_its_phone(socket, lookup.ack);
+  return {lookup.serial, is_unsure ? Ownership::unsure : Ownership::none};
 }
 
 std::optional<Located> locate(const GateView& gate, Host& host, const Flow& flow) {

@@ -59,7 +59,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
 
 bool Member::handle(const Received& message, Instant now) {
   if (const auto* poll = std::get_if<Poll>(&message.message)) hear(message, *poll, now);
-  if (const auto* word = std::get_if<DrainStands>(&message.message)) seeker_.take(*word, exchange_.keys(), now);
+  if (const auto* word = part_of(message.message, &Quorum::drain_stands)) seeker_.take(*word, exchange_.keys(), now);
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
   const bool is_newer = exchange_.handle(message, now);
   if (is_newer) follow_set(now);

@@ -30,14 +30,15 @@ void WordSeeker::seek(uint64_t drain, Duration deadline, Instant now, Way way) {
                       .deadline_s = static_cast<uint32_t>(deadline / 1s),
                       .nonce = digest(encode(std::array{secret_, ++asked_}))}};
   unanswered_.push_back({ask.question, now});
-  if (!controllers_.empty()) channel_.send(controllers_[(self_.value + asked_) % controllers_.size()], ask);
+  if (!controllers_.empty())
+    channel_.send(controllers_[(self_.value + asked_) % controllers_.size()], Quorum{.ask_drain = ask});
   const std::vector<Ipv4> nodes = neighbours(now);
   for (size_t sent = 0; sent < std::min(relays, nodes.size()); ++sent)
-    channel_.send(nodes[turn_++ % nodes.size()], ask);
+    channel_.send(nodes[turn_++ % nodes.size()], Quorum{.ask_drain = ask});
 }
 
 void WordSeeker::repeat(Ipv4 node) {
-  if (!unanswered_.empty()) channel_.send(node, AskDrain{unanswered_.back().question});
+  if (!unanswered_.empty()) channel_.send(node, Quorum{.ask_drain = AskDrain{unanswered_.back().question}});
 }
 
 void WordSeeker::take(const DrainStands& word, std::span<const VerifyingKey> keys, Instant now) {

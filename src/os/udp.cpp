@@ -65,20 +65,20 @@ std::vector<UdpSocket> open_lanes(Ipv4 address, uint16_t port) {
   constexpr uint32_t type_at = 1;
   constexpr uint32_t to_at = 6;
   const auto choose = [](Lane lane) { return sock_filter BPF_STMT(BPF_RET | BPF_K, static_cast<uint32_t>(lane)); };
-  auto steps = std::to_array<sock_filter>({
+  std::vector<sock_filter> steps{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, to_at),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address.value, 1, 0),
       choose(Lane::relays),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, type_at),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<PollAnswer>, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<Checkup>, 0, 1),
-      choose(Lane::poll_answers),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, message_type<LookupAnswer>, 0, 1),
-      choose(Lane::lookup_answers),
-      choose(Lane::changes),
-  });
-  set_option(lanes.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{steps.size(), steps.data()},
-             "sort the control port's messages");
+  };
+  for (uint32_t type = 0; type <= UINT8_MAX; ++type) {
+    if (lane_of(type) == Lane::changes) continue;
+    steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, type, 0, 1));
+    steps.push_back(choose(lane_of(type)));
+  }
+  steps.push_back(choose(Lane::changes));
+  set_option(lanes.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+             sock_fprog{static_cast<uint16_t>(steps.size()), steps.data()}, "sort the control port's messages");
   return lanes;
 }
 

@@ -128,9 +128,9 @@ class Rig {
   void ask_about(const Segment& segment, FuzzedDataProvider& input) {
     const Flow flow{segment.source, segment.source_port, segment.destination_port};
     const auto proof = static_cast<Proof>(input.ConsumeIntegralInRange(0, 3));
-    peer_->send(Lookup{1, flow, proof, segment.seq, segment.ack});
+    peer_->send(Query{.lookups = {{1, flow, proof, segment.seq, segment.ack}}});
     const bool has_socket = host_.socket({}, flow).owns({Proof::seq_and_ack, segment.seq, segment.ack});
-    peer_->send(Orphan{flow, segment.seq, segment.ack, segment.timestamp->echo, input.ConsumeBool()});
+    peer_->send(Query{.orphans = {{flow, segment.seq, segment.ack, segment.timestamp->echo, input.ConsumeBool()}}});
     require(!has_socket || host_.sent.empty());
   }
 

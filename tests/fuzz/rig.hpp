@@ -7,7 +7,9 @@
 #include "fleet/build_packet.hpp"
 #include "fleet/channel.hpp"
 #include "fleet/fleet_config.hpp"
+#include "fleet/message_body.hpp"
 #include "fleet/text.hpp"
+#include "fuzz/field_filler.hpp"
 #include "fuzz/input.hpp"
 
 namespace hover::fuzz {
@@ -64,6 +66,27 @@ inline Bytes sample_packet(FuzzedDataProvider& input) {
   return fragment;
 }
 
+inline Message any_message(FuzzedDataProvider& input) {
+  FieldFiller fill{[&](uint64_t most) { return input.ConsumeIntegralInRange<uint64_t>(0, most); },
+                   [&] { return input.ConsumeIntegralInRange<size_t>(0, 40); }};
+  constexpr size_t types = std::variant_size_v<Message>;
+  return boost::mp11::mp_with_index<types>(input.ConsumeIntegralInRange<size_t>(0, types - 1), [&](auto index) {
+    std::variant_alternative_t<index, Message> body;
+    if constexpr (requires { body.fields(body, fill); }) {
+      fill(0, body);
+    } else {
+      body = any<decltype(body)>(input);
+    }
+    return Message(body);
+  });
+}
+
+inline Bytes body_of(const Message& message) {
+  Bytes body;
+  append_body(body, message);
+  return body;
+}
+
 // A node that has the fleet's keys and sends nonsense. It has a link with its target, so all that it sends is read.
 class Insider {
  public:
@@ -72,25 +95,22 @@ class Insider {
 
   Insider(Ipv4 self, Ipv4 target, Exchange exchange)
       : self_(self), target_(target), exchange_(std::move(exchange)), channel_(self, keys.control, self.value) {
-    send(Reach{});
+    send(Status{});
   }
 
   // Any message at all, or a mangled one whose MAC is therefore wrong.
   void send_any(FuzzedDataProvider& input) {
-    constexpr size_t types = std::variant_size_v<Message>;
-    const Message message = boost::mp11::mp_with_index<types>(
-        input.ConsumeIntegralInRange<size_t>(0, types - 1),
-        [&](auto type) { return Message(any<std::variant_alternative_t<type, Message>>(input)); });
-    if (std::visit([](const auto& body) { return encode(body).size(); }, message) > 1300) return;
+    const Message message = any_message(input);
+    if (body_of(message).size() > 1300) return;
     channel_.send(target_, message);
-    const Bytes datagram = edited(channel_.take_outgoing().back().bytes, input);
+    const Bytes datagram = edited(channel_.take_outgoing().front().bytes, input);
     std::ignore = peek(datagram);
     deliver(datagram);
   }
 
   void send(const Message& message) {
     channel_.send(target_, message);
-    deliver(channel_.take_outgoing().back().bytes);
+    deliver(channel_.take_outgoing().front().bytes);
   }
 
  private:

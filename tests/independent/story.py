@@ -10,7 +10,7 @@ MARGIN_S = 2
 FLAGS = "FSRP."
 KEPT_OF_A_RUN = 5
 UNTOLD = ("back", "for_s", "counted_from", "late_syns")
-ANSWERS = {0: "not mine", 1: "a handshake of mine", 2: "mine"}
+ANSWERS = {0: "not mine", 1: "a handshake of mine", 2: "mine", 3: "unsure", 4: "a closed one of mine"}
 
 
 def name_fault(fault):

@@ -1,5 +1,6 @@
 """Reads the captures, and follows each of a phone's packets from place to place."""
 
+import io
 import ipaddress
 import json
 import mmap
@@ -19,8 +20,8 @@ SERVICE = (ipaddress.ip_address("203.0.113.10").packed, ipaddress.ip_address("20
 CONTROL_PORT = (6081).to_bytes(2, "big")
 CONTROL_FORMAT, POLL_ANSWER, LOOKUP, LOOKUP_ANSWER = 1, 6, 7, 8
 EVIDENCE = ("table", "tracking", "stamp", "lookup")
-MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 UDP_PAYLOAD, LABEL = 28, 12
+SESSION_END, BODY, MAC = 45, 70, 16
 MERGED_S = 0.05
 FAKE_SAMPLE = 8  # One fake flow in so many is judged, to save time.
 
@@ -44,15 +45,47 @@ def inner_packet(packet):
     return packet[UDP_PAYLOAD if packet[UDP_PAYLOAD] >= 0x40 else UDP_PAYLOAD + LABEL:]
 
 
+def varint_in(stream):
+    number = 0
+    for place, byte in enumerate(iter(lambda: stream.read(1), b"")):
+        number |= (byte[0] & 0x7f) << 7 * place
+        if byte[0] < 0x80:
+            break
+    return number
+
+
+def fields_in(message):
+    """A message's fields by tag, in protobuf's wire format. It may be cut short."""
+    stream, fields = io.BytesIO(message), {}
+    while key := varint_in(stream):
+        if key & 7 == 2:
+            fields[key >> 3] = stream.read(varint_in(stream))
+        elif key & 7 == 0:
+            fields[key >> 3] = varint_in(stream)
+        else:
+            fields[key >> 3] = int.from_bytes(stream.read(8 if key & 7 == 1 else 4), "little")
+    return fields
+
+
+def lookup_in(packet):
+    """The fields of a Query's lookup, or of its answer. Empty for any other message, and for 0.5.0's."""
+    if packet[29] not in (LOOKUP, LOOKUP_ANSWER) or packet[SESSION_END] & 1:
+        return {}
+    return fields_in(fields_in(packet[BODY:int.from_bytes(packet[2:4]) - MAC]).get(1, b""))
+
+
 def phone_in(packet, asked):
     """The phone's address and port, as bytes. `asked` remembers lookups, since their answers name no phone."""
     if packet[0] == 0x45 and packet[9] == socket.IPPROTO_UDP:
         if packet[22:24] == DATA_PORT and packet[UDP_PAYLOAD] != CONTROL_FORMAT:
             packet = inner_packet(packet)
-        elif packet[22:24] in (CONTROL_PORT, DATA_PORT) and packet[29] == LOOKUP:
-            return asked.setdefault(packet[70:78], packet[78:96].removeprefix(MAPPED_IPV4))
+        elif packet[22:24] not in (CONTROL_PORT, DATA_PORT) or not (lookup := lookup_in(packet)):
+            return None
+        elif packet[29] == LOOKUP:
+            flow = fields_in(lookup[2])
+            return asked.setdefault(lookup.get(1), flow[1] + flow.get(2, 0).to_bytes(2, "big"))
         else:
-            return asked.get(packet[70:78]) if packet[29] == LOOKUP_ANSWER else None
+            return asked.get(lookup.get(1))
     if packet[0] == 0x45 and packet[9] == socket.IPPROTO_TCP:
         return packet[16:20] + packet[22:24] if packet[12:16] in SERVICE else packet[12:16] + packet[20:22]
     if packet[0] >> 4 == 6 and packet[6] == socket.IPPROTO_TCP:
@@ -61,10 +94,10 @@ def phone_in(packet, asked):
 
 
 def lookup_sighting(at, node, packet):
-    """The offsets were found by looking at lookups, since docs/wire.md gives only the envelope's."""
+    lookup = lookup_in(packet)
     if packet[29] == LOOKUP:
-        return Sighting(at, "lookup", node, False, None, (balancer_at(packet[12:16]), int.from_bytes(packet[99:103])))
-    return Sighting(at, "answer", node, False, None, (balancer_at(packet[16:20]), packet[78]))
+        return Sighting(at, "lookup", node, False, None, (balancer_at(packet[12:16]), lookup.get(4, 0)))
+    return Sighting(at, "answer", node, False, None, (balancer_at(packet[16:20]), lookup.get(2, 0)))
 
 
 def sighting(at, node, packet):

@@ -57,8 +57,8 @@ BackendNode::Queue BackendNode::queue_for(Port port, const Bytes& /*bytes*/) con
   return port == Port::data ? Queue::packets : Queue::socket;
 }
 
-void BackendNode::receive(Port port, Ipv4 source, Bytes& bytes) {
-  gate_->handle_message(source, bytes, clock.now(), port == Port::data ? data_port : control_port);
+void BackendNode::receive(Port /*port*/, Ipv4 source, Bytes& bytes) {
+  gate_->handle_message(source, bytes, clock.now());
   flush();
 }
 

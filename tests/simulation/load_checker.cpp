@@ -22,9 +22,10 @@ void LoadChecker::sends(const Datagram& datagram, Instant now) {
   Reader(datagram.bytes).read(envelope);
   const bool relayed = envelope.from != balancer_;
   if (relayed) ++tally_["messages relayed"];
-  if (envelope.type == message_type<Poll> || envelope.type == message_type<PollAnswer>) count_poll(relayed, now);
-  if (envelope.type == message_type<Lookup> && !relayed) {
-    count_question(envelope.to, std::get<Lookup>(peek(datagram.bytes).value().message));
+  if (envelope.type == Poll::type || envelope.type == PollAnswer::type) count_poll(relayed, now);
+  if (envelope.type == Query::type && !relayed) {
+    const auto query = std::get<Query>(peek(datagram.bytes).value().message);
+    for (const Lookup& lookup : query.lookups) count_question(envelope.to, lookup);
   }
 }
 

@@ -13,7 +13,7 @@ void Network::send(Ipv4 from, Ipv4 to, Port port, Bytes bytes) {
       remix(fingerprint_ + to.value + time_.now().time_since_epoch().count()) + std::hash<std::string_view>{}(content);
   if (!passes(from, to)) return;
   if (time_.tracing() && bytes.at(0) == Envelope::current_format) {
-    time_.trace("{} sends {} a message of type {}", from, to, peek(bytes).value().message.index());
+    time_.trace("{} sends {} a message of type {}", from, to, bytes.at(1));
   }
 
   // In fair weather the delay depends on the two hosts alone, so packets keep their order.

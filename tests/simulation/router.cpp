@@ -44,7 +44,7 @@ std::vector<Ipv4> Router::members() const {
 void Router::receive(Port port, Ipv4 source, Bytes& bytes) {
   if (port == Port::control) {
     const auto received = channel_.receive(source, bytes);
-    if (const auto* greeting = received ? std::get_if<Greeting>(&received->message) : nullptr) {
+    if (const auto* greeting = received ? part_of(received->message, &Status::greeting) : nullptr) {
       ready_until_[received->from] = world.time.now() + (greeting->ready ? hold_time : 0ms);
     }
     return send(Port::control, channel_.take_outgoing());

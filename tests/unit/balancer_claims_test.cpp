@@ -27,8 +27,8 @@ struct Claims : ::testing::TestWithParam<bool> {
   }
 
   bool poll() {
-    const ClaimPage page = decode<ClaimPage>(encode(log.page_after(cursor))).value();
-    EXPECT_TRUE(GetParam() || (page.packed.bytes.empty() && page.kind != PageKind::outline));
+    const ClaimPage page = tagged::decode<ClaimPage>(tagged::encode(log.page_after(cursor))).value();
+    EXPECT_TRUE(GetParam() || (page.packed.empty() && page.kind != PageKind::outline));
     index.apply(backend_id(7), page);
     cursor = page.next;
     return page.more;

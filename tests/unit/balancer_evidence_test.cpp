@@ -10,7 +10,7 @@ struct ReusedPort : ::testing::Test, BalancerRig {
 
   void bury(size_t gate) {
     gates[gate].claims.hold(claim_of(segment(0)));
-    gates[gate].judge = [](const Lookup& /*lookup*/) { return LookupAnswer::remnant(0); };
+    gates[gate].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{0, Ownership::remnant}; };
   }
   void delay(size_t gate, Duration by) {
     network = [=](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(gate) ? by : Duration{}; };

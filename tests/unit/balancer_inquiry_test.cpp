@@ -13,7 +13,8 @@ struct InquiryTest : ::testing::Test, BalancerRig {
     ack.ack = Cookie{backend_id(gate), 5, 9}.write(hash_of(ack), ack.seq - 1) + 1;
     gates[gate].judge = [ack](const Lookup& lookup) {
       if (lookup.ack != ack.ack) return LookupAnswer{};
-      return lookup.seq == ack.seq ? LookupAnswer{.ownership = Ownership::half_open} : LookupAnswer{.unsure = true};
+      return lookup.seq == ack.seq ? LookupAnswer{.ownership = Ownership::half_open}
+                                   : LookupAnswer{.ownership = Ownership::unsure};
     };
     return ack;
   }
@@ -300,7 +301,7 @@ TEST_F(Orphans, AVouchThatRestsOnAnOldReadOfTheStoreProvesNothing) {
 }
 
 TEST_F(Orphans, AnUnsureAnswerBlocksAllButAStamp) {
-  gates[second].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.unsure = true}; };
+  gates[second].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = Ownership::unsure}; };
   EXPECT_EQ(orphans_after(packet), 0);
   const size_t named = other_gate(packet, 3);
   gates[named].bounces = true;

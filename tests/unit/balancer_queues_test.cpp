@@ -52,9 +52,9 @@ TEST(SendCrew, ALargeLoadShowsProgressAllAlong) {
 // Two linked channels. The receiver has a loopback address.
 struct Lanes : ::testing::Test {
   Lanes() {
-    std::ignore = receiver.receive(there, sealed(here, Greeting{}));
+    std::ignore = receiver.receive(there, sealed(here, Status{}));
     std::ignore = sender.receive(here, receiver.take_outgoing().back().bytes);
-    EXPECT_TRUE(receiver.receive(there, sealed(here, Greeting{})));
+    EXPECT_TRUE(receiver.receive(there, sealed(here, Status{})));
   }
 
   Bytes sealed(Ipv4 to, const Message& message) {
@@ -70,7 +70,7 @@ struct Lanes : ::testing::Test {
 
 TEST_F(Lanes, AMessageThatOtherLanesOvertookIsStillAcceptedOnce) {
   const Bytes slow = sealed(here, PollAnswer{});
-  for (int answer = 0; answer < 1'000; ++answer) ASSERT_TRUE(receiver.receive(there, sealed(here, LookupAnswer{})));
+  for (int answer = 0; answer < 1'000; ++answer) ASSERT_TRUE(receiver.receive(there, sealed(here, Answers{})));
   EXPECT_TRUE(receiver.receive(there, slow));
   EXPECT_FALSE(receiver.receive(there, slow));
 }
@@ -85,15 +85,17 @@ TEST_F(Lanes, TheKernelSortsMessagesAsTheChannelDoesEvenWhileOneLaneOverflows) {
 
   const UdpSocket socket(here, 0);
   SendBatch out(socket);
-  const Bytes answer = sealed(here, LookupAnswer{});
+  const Bytes answer = sealed(here, Answers{});
   for (int copy = 0; copy < 50'000; ++copy) out.add(here, port, answer);
   out.flush();
   EXPECT_GT(lanes[static_cast<size_t>(lane_of(answer, here))].drops(), 0);
 
   ReceiveBatch in;
   std::set<Lane> used;
+  Bytes old_checkup = answer;
+  old_checkup[1] = upgrade::old_checkup_type;
   for (const Bytes& datagram :
-       {sealed(here, SetPart{}), sealed(here, PollAnswer{}), sealed(here, Checkup{}), sealed({3}, LookupAnswer{})}) {
+       {sealed(here, SetPart{}), sealed(here, PollAnswer{}), old_checkup, sealed({3}, Answers{})}) {
     out.add(here, port, datagram);
     out.flush();
     const Lane lane = *used.insert(lane_of(datagram, here)).first;

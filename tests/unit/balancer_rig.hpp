@@ -8,6 +8,7 @@
 
 #include "balancer/balancer.hpp"
 #include "fleet/build_packet.hpp"
+#include "fleet/message_body.hpp"
 #include "fleet/text.hpp"
 #include "gate/claim_log.hpp"
 #include "os/files.hpp"
@@ -141,6 +142,8 @@ class BalancerRig {
   std::optional<Version> vouches_for;
   uint32_t confirmed_ms_ago = 0;  // By the controller's store.
   std::function<bool(const Received&)> is_sent = [](const Received& /*message*/) { return true; };  // By a balancer.
+  // Takes parts out of each status that a balancer sends.
+  std::function<void(Status&)> censor;
   // How long a control datagram takes on one hop, or nothing if it is lost.
   std::function<std::optional<Duration>(Ipv4 from, Ipv4 to)> network = [](Ipv4, Ipv4) { return Duration{}; };
 
@@ -182,9 +185,21 @@ class BalancerRig {
     }
   }
 
+  void apply_censor(Bytes& datagram) const {
+    Envelope envelope;
+    Reader(datagram).read(envelope);
+    if (!censor || envelope.type != Status::type || upgrade::is_old(envelope.session)) return;
+    Message message = peek(datagram).value().message;
+    censor(std::get<Status>(message));
+    datagram.resize(Knock::envelope_size);
+    append_body(datagram, message);
+    Writer(datagram).write(mac(keys_.control[0], datagram));
+  }
+
   void collect(size_t i) {
     std::vector<Datagram> datagrams = nodes[i].machine->take_datagrams();
     std::erase_if(datagrams, [&](const Datagram& datagram) { return !is_sent(peek(datagram.bytes).value()); });
+    for (Datagram& datagram : datagrams) apply_censor(datagram.bytes);
     nodes[i].polls_and_relays += std::ranges::count_if(datagrams, [&](const Datagram& datagram) {
       const Received sent = peek(datagram.bytes).value();
       return sent.from != balancer_at(i) || std::holds_alternative<Poll>(sent.message);
@@ -207,7 +222,7 @@ class BalancerRig {
       } else if (const size_t id = datagram.to.value - gate_at(0).value; id < gates.size() && gates[id].up) {
         ScriptedGate& gate = gates[id];
         if (datagram.port == gate.blocked_port) continue;
-        if (const auto received = gate.channel.receive(from, datagram.bytes)) play(gate, *received, datagram.port);
+        if (const auto received = gate.channel.receive(from, datagram.bytes)) play(gate, *received);
         post(datagram.to, gate.channel.take_outgoing());
       }
     }
@@ -215,30 +230,33 @@ class BalancerRig {
 
   void play_controller(const Received& received) {
     if (!vouches_for) return;
-    control_.reply(received, Greeting{Role::controller, true, *vouches_for});
-    if (const auto* probe = std::get_if<SeekQuorum>(&received.message)) {
-      control_.reply(received, QuorumPath{probe->sent_at, 0, {}, *vouches_for, confirmed_ms_ago});
+    control_.reply(received, Status{.greeting = Greeting{Role::controller, true, *vouches_for}});
+    if (const auto* probe = part_of(received.message, &Quorum::seek)) {
+      control_.reply(received, Quorum{.path = QuorumPath{probe->sent_at, 0, {}, *vouches_for, confirmed_ms_ago}});
     }
     exchange_.handle(received, {});
   }
 
-  static void play(ScriptedGate& gate, const Received& received, uint16_t port) {
+  static void play(ScriptedGate& gate, const Received& received) {
     std::visit(Match{[&](const Poll& poll) {
                        ++gate.polls;
-                       if (port == control_port || !gate.ailments.empty()) {
-                         gate.channel.reply(received, Checkup{poll.serial, "", gate.ailments});
-                       }
                        const GateStatus status{.accepting = true, .listening = true, .applied = poll.concerns};
-                       gate.channel.reply(received,
-                                          PollAnswer{poll.serial, {}, status, gate.claims.page_after(poll.cursor)});
+                       gate.channel.reply(received, PollAnswer{poll.serial,
+                                                               {},
+                                                               status,
+                                                               gate.claims.page_after(poll.cursor),
+                                                               Checkup{.ailments = gate.ailments}});
                      },
-                     [&](const Lookup& lookup) {
-                       gate.asked.push_back(lookup);
-                       LookupAnswer answer = gate.judge(lookup);
-                       answer.serial = lookup.serial;
-                       gate.channel.reply(received, answer);
+                     [&](const Query& query) {
+                       std::ranges::copy(query.orphans, std::back_inserter(gate.orphans));
+                       for (const Lookup& lookup : query.lookups) {
+                         gate.asked.push_back(lookup);
+                         LookupAnswer answer = gate.judge(lookup);
+                         answer.serial = lookup.serial;
+                         gate.channel.reply(received, Answers{.lookups = {answer}});
+                       }
                      },
-                     [&](const Orphan& orphan) { gate.orphans.push_back(orphan); }, [](const auto& /*other*/) {}},
+                     [](const auto& /*other*/) {}},
                received.message);
   }
 

@@ -120,7 +120,7 @@ TEST_F(LongRoundTest, ACutOfOneWayIsDetouredWithinARoundAndEndsSoonAfterIt) {
 }
 
 TEST_F(LongRoundTest, PeersThatGiveUpAHealthyGateCostItOnePollAtMost) {
-  is_sent = [](const Received& sent) { return !std::holds_alternative<Reach>(sent.message); };
+  censor = [](Status& status) { status.reach.clear(); };
   for (size_t node = 0; node < 4; ++node) start_balancer(node);
   run_for(2s);
   cut([](Ipv4 from, Ipv4 to) { return from < balancer_at(4) && to == gate_at(5); });
@@ -137,7 +137,8 @@ TEST_F(LongRoundTest, PeersThatGiveUpAHealthyGateCostItOnePollAtMost) {
 TEST_F(LongRoundTest, OnlyAFewTellWhatAllSee) {
   std::set<Ipv4> tellers;
   is_sent = [&](const Received& sent) {
-    if (const auto* news = std::get_if<Hints>(&sent.message); news && !news->hints.empty()) tellers.insert(sent.from);
+    if (const auto* news = part_of(sent.message, &Status::hints); news && !news->hints.empty())
+      tellers.insert(sent.from);
     return true;
   };
   // Balancers that start together greet in the same tick.
@@ -160,7 +161,8 @@ TEST_F(LongRoundTest, ALookupWaitsOutTheRoundForAnOrphansProof) {
 
 TEST_F(LongRoundTest, AGateThatCallsIsPolledAheadOfItsTurn) {
   gates[5].polls = 0;
-  for (size_t node = 0; node < nodes.size(); ++node) gates[5].channel.send(balancer_at(node), Greeting{Role::gate});
+  for (size_t node = 0; node < nodes.size(); ++node)
+    gates[5].channel.send(balancer_at(node), Status{.greeting = Greeting{Role::gate}});
   run_for(1s);
   EXPECT_GE(gates[5].polls, nodes.size());
 }
@@ -192,7 +194,7 @@ TEST_F(LargeFleetTest, AThirdOfTheGatesAreLeftOutInTwoSecondsThoughAThirdOfTheBa
 }
 
 TEST_F(LargeFleetTest, ABalancerCountsOnNoPeerThatSendsNoHints) {
-  is_sent = [](const Received& sent) { return !std::holds_alternative<Hints>(sent.message); };
+  censor = [](Status& status) { status.hints.reset(); };
   start_balancer(0);
   run_for(1s);
   gates[7].up = false;

@@ -49,7 +49,7 @@ TEST_F(Doors, DeadServerBesideALiveOneIsShownAndLoggedOnceEachWay) {
   ail(both, {{mqtt, Ill::no_listener}});
   EXPECT_EQ(seen(both).health, GateHealth::ailing);
   EXPECT_EQ(serving(mqtt), 0);
-  gate(both).checkup.reset();
+  gate(both).checkup = Checkup{};
   run(1s);
   EXPECT_THAT(controller().take_news(),
               ElementsAre("backend 0.0.0.102 is ailing: IPv4 port 1883: no server listens", "backend 0.0.0.102 is up"));

@@ -23,7 +23,7 @@ class ControlRig {
     Channel channel;
     GateStatus status{.accepting = true, .listening = true, .life = 1};
     bool stubborn = false;
-    std::optional<Checkup> checkup;  // Sent before each answer.
+    std::optional<Checkup> checkup;
   };
 
   using StoreLink = std::function<StoreReply(size_t controller, const StoreCall&)>;
@@ -104,8 +104,9 @@ class ControlRig {
       for (const Datagram& datagram : one.take_datagrams()) deliver(address, datagram);
       for (const auto& answer : one.take_answers()) outcomes_.emplace(answer.ticket, std::get<Outcome>(answer.result));
       if (now.time_since_epoch() % 100ms != 0ms) continue;
-      channel_.send(address, Greeting{.ready = true, .version = exchange_.version(), .load = balancer_load()});
-      channel_.send(address, report);
+      channel_.send(address, Status{.greeting = Greeting{
+                                        .ready = true, .version = exchange_.version(), .load = balancer_load()}});
+      channel_.send(address, Status{.report = report});
     }
     exchange_.tick(now);
     if (each_step) each_step();
@@ -138,7 +139,9 @@ class ControlRig {
   }
 
   void play_balancer(const Received& received) {
-    std::visit(Match{[&](const Greeting& greeting) { exchange_.heard(received, greeting.version, now); },
+    std::visit(Match{[&](const Status& status) {
+                       if (status.greeting) exchange_.heard(received, status.greeting->version, now);
+                     },
                      [&](const auto&) { exchange_.handle(received, now); }},
                received.message);
   }
@@ -151,11 +154,8 @@ class ControlRig {
       puppet.status.drain = poll->drain;
       puppet.status.accepting = poll->drain.drain == 0;
     }
-    if (puppet.checkup) {
-      puppet.checkup->serial = poll->serial;
-      puppet.channel.reply(received, *puppet.checkup);
-    }
-    puppet.channel.reply(received, PollAnswer{.serial = poll->serial, .status = puppet.status});
+    puppet.channel.reply(received,
+                         PollAnswer{.serial = poll->serial, .status = puppet.status, .checkup = puppet.checkup});
   }
 
   uint64_t seed_ = 100;

@@ -81,8 +81,8 @@ class Word : public testing::Test, public ControlRig {
  private:
   bool carry(Ipv4 from, const Datagram& datagram) {
     if (const auto seen = peek(datagram.bytes)) {
-      if (const auto* ask = std::get_if<AskDrain>(&seen->message)) questions.push_back(ask->question);
-      if (const auto* word = std::get_if<DrainStands>(&seen->message)) words.push_back(*word);
+      if (const auto* ask = part_of(seen->message, &Quorum::ask_drain)) questions.push_back(ask->question);
+      if (const auto* word = part_of(seen->message, &Quorum::drain_stands)) words.push_back(*word);
     }
     if (separated.contains({from, datagram.to})) return true;
     if (!hosts.contains(datagram.to) && !relay_nodes.contains(datagram.to)) return false;
@@ -217,12 +217,12 @@ TEST_F(Word, RelayCanNeitherForgeNorReplayIt) {
   run(5s);
 
   const DrainQuestion open = questions.back();
-  tell_gate(genuine);
-  tell_gate(DrainStands{open, genuine.signature});
-  tell_gate(DrainStands{open, sign(SigningKey{{8}}, word_for(open))});
+  tell_gate(Quorum{.drain_stands = genuine});
+  tell_gate(Quorum{.drain_stands = DrainStands{open, genuine.signature}});
+  tell_gate(Quorum{.drain_stands = DrainStands{open, sign(SigningKey{{8}}, word_for(open))}});
   run(100ms);
   EXPECT_FALSE(host().closed);
-  tell_gate(DrainStands{open, sign(signing, word_for(open))});
+  tell_gate(Quorum{.drain_stands = DrainStands{open, sign(signing, word_for(open))}});
   run(100ms);
   EXPECT_TRUE(host().closed) << "the same way, with the key";
 }
@@ -288,7 +288,7 @@ TEST_F(Word, DamagedFileCountsAsNone) {
 
 TEST_F(Word, BalancerLearnsOfAControllerThatGreetsIt) {
   Uplink& uplink = relay_nodes.at(relays[0]).uplink;
-  uplink.handle({.from = {4}, .message = Greeting{.role = Role::controller}}, now);
+  uplink.handle({.from = {4}, .message = Status{.greeting = Greeting{.role = Role::controller}}}, now);
   EXPECT_THAT(uplink.controllers(), testing::ElementsAre(Ipv4{1}, Ipv4{2}, Ipv4{3}, Ipv4{4}));
   uplink.tick(now + 1h);
   EXPECT_EQ(uplink.controllers(), controllers);

@@ -91,15 +91,6 @@ TEST_F(ChannelTest, KeysRotateWithoutLosingAMessage) {
   EXPECT_FALSE(b.receive(alice, sealed(a, bob)));
 }
 
-TEST_F(ChannelTest, TheLargestMessagesFitADatagram) {
-  PollAnswer answer;
-  answer.claims.held.resize(ClaimPage::max_claims);
-  EXPECT_TRUE(b.receive(alice, sealed(a, bob, answer)));
-  answer.claims = {.packed = {Bytes(ClaimPage::max_packed)}};
-  EXPECT_TRUE(b.receive(alice, sealed(a, bob, answer)));
-  EXPECT_TRUE(b.receive(alice, sealed(a, bob, Reach{.bits = Bytes(Reach::max_bits / 8)})));
-}
-
 // Alice has the set, and Bob fetches it.
 struct SetExchangeTest : ChannelTest {
   SetExchangeTest() {

@@ -12,7 +12,7 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
     const char* name;
     Story story;
     Ownership ownership;
-    bool flag;  // Unsure, or with ownership, stamped.
+    bool stamped;
     bool resets_if_claimed;
     bool resets_unclaimed;
   };
@@ -24,11 +24,11 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
       {"its keepalive", [](Phone& phone, Bench&) { phone.dial(), --phone.phone_seq; }, established, false, false, false},
       {"its second segment", [](Phone& phone, Bench&) { phone.dial(), phone.phone_seq += 9; }, established, false, false, false},
       {"a segment of it whose number is damaged", [](Phone& phone, Bench&) { phone.dial(), phone.phone_seq ^= 1 << 30; },
-       none, true, false, false},
+       unsure, false, false, false},
       {"a handshake that the cache lost",
        [](Phone& phone, Bench& host) { phone.dial(), host.lose_handshakes(); }, half_open, false, false, false},
       {"its second segment", [](Phone& phone, Bench& host) { phone.dial(), host.lose_handshakes(), phone.phone_seq += 9; },
-       none, true, false, false},
+       unsure, false, false, false},
       {"a handshake with the last boot",
        [](Phone& phone, Bench& host) { phone.dial(), host.begin(), ++host.tables().life, ++host.tables().sealing.life; }, none, false, true, true},
       {"a handshake with no stamp that a deadline ended",
@@ -41,8 +41,8 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
       {"a socket", [](Phone& phone, Bench&) { phone.connect(); }, established, true, false, false},
       {"an unstamped socket", [](Phone& phone, Bench& host) { host.tables().stamps = false, phone.connect(); },
        established, false, false, false},
-      {"a TIME_WAIT", [](Phone& phone, Bench&) { phone.connect(), phone.be_hung_up_on(); }, half_open, true, false, false},
-      {"a grave", [](Phone& phone, Bench& host) { phone.connect(), host.abort(phone.flow); }, half_open, true, true, true},
+      {"a TIME_WAIT", [](Phone& phone, Bench&) { phone.connect(), phone.be_hung_up_on(); }, remnant, false, false, false},
+      {"a grave", [](Phone& phone, Bench& host) { phone.connect(), host.abort(phone.flow); }, remnant, false, true, true},
       {"a socket that has gone, after a flood",
        [](Phone& phone, Bench& host) {
          phone.connect(), host.write(phone.flow, "x"), phone.listen(), phone.say("y");
@@ -58,7 +58,7 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
     row.story(phone, bench);
     const LookupAnswer answer =
         answer_lookup(bench.view(), bench.host, lookup_for(parsed(build_segment(phone.next()))));
-    EXPECT_EQ(std::pair(answer.ownership, answer.unsure), std::pair(row.ownership, row.flag));
+    EXPECT_EQ(std::pair(answer.ownership, answer.stamped), std::pair(row.ownership, row.stamped));
     for (const bool claimed : {true, false}) {
       std::ignore = phone.hear();
       const bool resets = claimed ? row.resets_if_claimed : row.resets_unclaimed;

@@ -39,78 +39,6 @@ BackendSet sample_set() {
   return set;
 }
 
-std::vector<Message> sample_messages() {
-  const BalancerLoad load{
-      .forwarded = 4, .dropped = 5, .lookups = 6, .claims = 7, .silent_backends = 8, .detoured_backends = 9};
-  const DrainAge drain{.drain = 11, .milliseconds = 12};
-  const ClaimCursor cursor{.log = 13, .position = 14, .copy_from = 15};
-  const GateStatus status{.accepting = false,
-                          .listening = true,
-                          .applied = 16,
-                          .drain = drain,
-                          .connections = 17,
-                          .handshakes = 18,
-                          .opened = 19,
-                          .life = 20};
-  const Claim claim = Claim::exact(0x12345678);
-  const ClaimPage page{.follows = cursor,
-                       .next = {21, 22, 23},
-                       .kind = PageKind::snapshot_rest,
-                       .more = true,
-                       .held = {claim, {claim.bits | 1}},
-                       .released = {claim.whole_bucket()}};
-  const SharedSet set = sign_set(sample_set(), signing);
-  return {
-      Hello{},
-      Greeting{.role = Role::controller,
-               .ready = true,
-               .version = version,
-               .table_counter = 3,
-               .table_digest = {4},
-               .load = load},
-      Reach{.first = backend_id(8192), .bits = {0xa5, 1}},
-      SetRequest{.since = {1, 2}, .target = version, .parts = {3, 4}},
-      SetPart{.version = set->version,
-              .signature = set->signature,
-              .settings = set->set.settings,
-              .since = 1,
-              .part = 2,
-              .parts = 3,
-              .entries = set->set.backends},
-      Poll{.serial = 1,
-           .version = version,
-           .concerns = 2,
-           .members = 3,
-           .drain = drain,
-           .wants_claims = true,
-           .cursor = cursor},
-      PollAnswer{.serial = 1, .version = version, .status = status, .claims = page},
-      Lookup{.serial = 1, .flow = flow6, .proof = Proof::quoted_seq, .seq = 3, .ack = 4},
-      LookupAnswer{.serial = 1, .ownership = Ownership::established, .unsure = true},
-      Explain{.serial = 1, .flow = flow4},
-      Explanation{.serial = 1, .version = version, .syn_goes_to = {{2}}, .tracked = {{3}}, .claimants = {{4}, {5}}}};
-}
-
-// Two channels that have met. With fixed seeds they always say the same.
-struct Conversation {
-  Conversation() {
-    sender.send(receiver_address, Explain{});
-    std::ignore = receiver.receive(sender_address, sender.take_outgoing().at(0).bytes);
-    std::ignore = sender.receive(receiver_address, receiver.take_outgoing().at(0).bytes);
-  }
-
-  std::vector<Bytes> seal_samples() {
-    for (const Message& message : sample_messages()) sender.send(receiver_address, message);
-    std::vector<Bytes> datagrams;
-    for (Datagram& datagram : sender.take_outgoing()) datagrams.push_back(std::move(datagram.bytes));
-    return datagrams;
-  }
-
-  static constexpr Ipv4 sender_address{1}, receiver_address{2};
-  Channel sender{sender_address, {ControlKey{{5}}}, 1};
-  Channel receiver{receiver_address, {ControlKey{{5}}}, 1000};
-};
-
 Bytes sample_report() {
   return encode(MemberReport{
       .address = {1}, .disk = Disk::proven, .log = {.term = 3, .index = 4}, .voting = true, .failing = true});
@@ -133,7 +61,6 @@ TEST(NextRelease, DISABLED_WriteGoldenFiles) {
     replace_file(golden_folder / "next" / name, bytes, 0644);
   };
   write("backend-set", store_set(*sign_set(sample_set(), signing)));
-  write("messages", encode(Conversation().seal_samples()));
   write("member-report", sample_report());
   write("label", sample_label());
   write("hashes", encode(sample_hashes()));
@@ -145,23 +72,20 @@ TEST_P(Release, ItsStoredSetOpensWhole) {
   EXPECT_EQ(set->set, sample_set());
 }
 
-TEST_P(Release, EachOfItsMessagesIsAcceptedAndReadWhole) {
+// Each is decoded, and then written as it would be for 0.5.0. upgrade_messages_test.cpp checks what the fields mean.
+TEST_P(Release, EachOfItsDatagramsIsAuthenticAndReadWhole) {
   const auto datagrams = decode<std::vector<Bytes>>(golden("messages")).value();
-  const std::vector<Message> samples = sample_messages();
-  const auto body = [](const Message& message) {
-    return std::pair(message.index(), std::visit([](const auto& fields) { return encode(fields); }, message));
-  };
-  ASSERT_EQ(datagrams.size(), samples.size());
-  Conversation conversation;
-  for (size_t i = 0; i < samples.size(); ++i) {
-    const auto received = conversation.receiver.receive(Conversation::sender_address, datagrams[i]);
-    ASSERT_TRUE(received) << "type " << i;
-    EXPECT_EQ(body(received->message), body(samples[i]));
+  Channel receiver({2}, {ControlKey{{5}}}, 1);
+  for (const Bytes& datagram : datagrams) {
+    std::ignore = receiver.receive({1}, datagram);
+    const upgrade::OldMessage sent{datagram.at(1),
+                                   {datagram.begin() + Knock::envelope_size, datagram.end() - sizeof(Digest)}};
+    EXPECT_THAT(upgrade::write_old(peek(datagram).value().message), ::testing::ElementsAre(sent));
   }
+  EXPECT_EQ(receiver.take_outgoing().size(), 10) << "all but the Hello draw one";
 }
 
 TEST_P(Release, WhatIsSentTodayIsWhatItSent) {
-  EXPECT_EQ(encode(Conversation().seal_samples()), golden("messages"));
   EXPECT_EQ(sample_report(), golden("member-report"));
   EXPECT_EQ(sample_label(), golden("label"));
 }

@@ -239,10 +239,10 @@ class SmallFleet {
 
   void carry_message(Ipv4 from, const Datagram& datagram) {
     if (const auto got = datagram.to == controller ? control_.receive(from, datagram.bytes) : std::nullopt) {
-      if (const auto* ask = std::get_if<AskDrain>(&got->message)) notary_.ask(*got, *ask);
-      if (vouches_) control_.reply(*got, Greeting{Role::controller, true, control_set_.version()});
-      if (const auto* probe = vouches_ ? std::get_if<SeekQuorum>(&got->message) : nullptr) {
-        control_.reply(*got, QuorumPath{.sent_at = probe->sent_at, .newest = control_set_.version()});
+      if (const auto* ask = part_of(got->message, &Quorum::ask_drain)) notary_.ask(*got, *ask);
+      if (vouches_) control_.reply(*got, Status{.greeting = Greeting{Role::controller, true, control_set_.version()}});
+      if (const auto* probe = vouches_ ? part_of(got->message, &Quorum::seek) : nullptr) {
+        control_.reply(*got, Quorum{.path = QuorumPath{.sent_at = probe->sent_at, .newest = control_set_.version()}});
       }
     }
     if (auto* node = running(backends, backend_address(0), datagram.to)) {

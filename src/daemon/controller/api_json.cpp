@@ -176,12 +176,12 @@ json::object flow_json(const FlowReport& report, const SharedSet& set) {
   json::array silent;
   for (const auto& [gate, answer] : report.gates) {
     if (!answer) silent.push_back(address_json(gate));
-    if (!answer || answer->ownership == Ownership::none) continue;
+    if (!answer || !answer->fits()) continue;
     const Backend* backend = set ? set->set.find(gate) : nullptr;
     holders.push_back({{"address", address_json(gate)},
                        {"id", backend != nullptr ? json::value(index_of(backend->id)) : json::value()},
                        {"connection", answer->ownership == Ownership::established ? "established" : "half-open"},
-                       {"stamped", answer->stamped()}});
+                       {"stamped", answer->stamped}});
   }
   const auto opinion_json = [](const auto& entry) {
     const Explanation said = entry.second.value_or(Explanation{});

@@ -177,7 +177,7 @@ class GateDaemon {
       const bool is_balancers = programs_.view().tables->balancers.contains(datagrams_.source(i));
       if (is_balancers) wiring_.note_way_in(datagrams_.device(i));
       if (!datagram.empty() && datagram[0] == Envelope::current_format) {
-        gate_.handle_message(datagrams_.source(i), datagram, now(), data_port);
+        gate_.handle_message(datagrams_.source(i), datagram, now());
         continue;
       }
       if (is_balancers) wiring_.note_missed(now());

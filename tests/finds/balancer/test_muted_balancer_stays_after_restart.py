@@ -6,9 +6,6 @@ import time
 
 from balancer_kit import TRIGGER, balancer_metric, fates, own_fleet  # noqa: F401
 from conftest import eventually
-from known import known_issue
-
-pytestmark = known_issue("Partitions")
 
 
 @TRIGGER

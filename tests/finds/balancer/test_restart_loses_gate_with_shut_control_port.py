@@ -10,8 +10,8 @@ from balancer_kit import TRIGGER, balancer_metric, fates, own_fleet  # noqa: F40
 from conftest import eventually
 
 
-def restart(fleet):
-    fleet.lab.do("stop", "balancer:0", "for_s=2")
+def restart(fleet, index=0):
+    fleet.lab.do("stop", f"balancer:{index}", "for_s=2")
     eventually(lambda: len(fleet.lab.ecmp()) == 2)
     eventually(lambda: len(fleet.lab.ecmp()) == 3)
 
@@ -35,3 +35,16 @@ def test_every_balancer_serves_a_gate_that_its_peers_serve(fleet, trigger, fault
     silent, detoured = (balancer_metric(fleet, 0, f"{kind}_backends") for kind in ("silent", "detoured"))
     assert seen == {"answered": 200}, (f"BROKEN: calls are {seen}. ECMP holds {fleet.lab.ecmp()}, and the first has "
                                        f"{silent} silent backends and {detoured} detoured")
+
+
+def test_a_gate_with_a_shut_control_port_is_still_served_after_every_balancer_restarts(fleet):
+    calls = fleet.calls(100, timestamps=False)
+    fleet.lab.exec("backend:0", "nft", "table ip wall { chain in { type filter hook input priority 0; "
+                                       "udp dport 6081 drop; }; }")
+    time.sleep(11)  # As above.
+    for index in range(3):
+        restart(fleet, index)
+    seen = fates(calls, 20)
+    troubled = [balancer_metric(fleet, index, f"{kind}_backends")
+                for index in range(3) for kind in ("silent", "detoured")]
+    assert (seen, sum(troubled)) == ({"answered": 100}, 0)

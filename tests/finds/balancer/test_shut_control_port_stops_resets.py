@@ -5,9 +5,6 @@ unused port."""
 import time
 
 from balancer_kit import TRIGGER, fates, own_fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER

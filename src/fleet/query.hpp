@@ -1,0 +1,197 @@
+// Questions about single connections, and their answers.
+#pragma once
+
+#include "fleet/backend_set.hpp"
+#include "packet/numbers.hpp"
+
+namespace hover {
+
+constexpr Proof last_of(Proof /*tag*/) { return Proof::none; }
+
+// A packet's headers: "is this yours?"
+struct Lookup {
+  uint64_t serial = 0;
+  Flow flow;
+  Proof proof = Proof::none;
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.serial);
+    field(2, self.flow);
+    field(3, self.proof);
+    field.fixed(4, self.seq);
+    field.fixed(5, self.ack);
+  }
+};
+
+// What a gate is asked about a packet from a phone.
+[[nodiscard]] inline Lookup lookup_for(const Packet& packet) {
+  const Numbers numbers = Numbers::of(packet);
+  return {.flow = packet.inbound_flow(), .proof = numbers.proof, .seq = numbers.seq, .ack = numbers.ack};
+}
+
+enum class Ownership : uint8_t {
+  none,
+  half_open,
+  established,
+  unsure,   // Nothing fits, but it may be a later segment of a handshake here, or a stale one of a connection.
+  remnant,  // Only what a connection has left fits: its grave or TIME_WAIT.
+};
+constexpr Ownership last_of(Ownership /*tag*/) { return Ownership::remnant; }
+
+struct LookupAnswer {
+  uint64_t serial = 0;
+  Ownership ownership = Ownership::none;
+  bool stamped = false;  // Of an established connection. It is only shown to operators.
+
+  [[nodiscard]] bool fits() const { return ownership != Ownership::none && ownership != Ownership::unsure; }
+
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.serial);
+    field(2, self.ownership);
+    field(3, self.stamped);
+  }
+};
+
+// Tells a gate that no member owns this connection. If the gate can show that it opened it, it resets the phone.
+struct Orphan {
+  Flow flow;
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+  uint32_t timestamp_echo = 0;
+  bool tracked = false;  // The gate once told this balancer that it owned the connection.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.flow);
+    field.fixed(2, self.seq);
+    field.fixed(3, self.ack);
+    field.fixed(4, self.timestamp_echo);
+    field(5, self.tracked);
+  }
+};
+
+// The gate of a peer's tracking entry. Only a peer with one that fits both numbers answers.
+struct Recalled {
+  uint64_t serial = 0;
+  BackendId gate = {};
+
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.serial);
+    field(2, self.gate);
+  }
+};
+
+// The numbers that the phone's next segment will have. Only a gate with an open socket answers.
+struct Located {
+  Flow flow;
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.flow);
+    field.fixed(2, self.seq);
+    field.fixed(3, self.ack);
+  }
+};
+
+// Asks a balancer what it knows of a 5-tuple. It changes nothing.
+struct Explain {
+  uint64_t serial = 0;
+  Flow flow;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.serial);
+    field(2, self.flow);
+  }
+};
+
+struct Explanation {
+  uint64_t serial = 0;
+  Version version;
+  std::vector<Ipv4> syn_goes_to;  // None or one.
+  std::vector<Ipv4> tracked;
+  std::vector<Ipv4> claimants;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.serial);
+    field(2, self.version);
+    field(3, self.syn_goes_to);
+    field(4, self.tracked);
+    field(5, self.claimants);
+  }
+};
+
+// Asks a balancer which gates claim the flows that are like `first`, for so many of the phone's ports from there on.
+struct FindPhone {
+  static constexpr uint32_t ports = 2048;
+
+  uint64_t serial = 0;
+  Flow first;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.serial);
+    field(2, self.first);
+  }
+};
+
+// `gates[i]` claims the flow from `phone_ports[i]`. A claim is only a fingerprint, so most of these are chance.
+struct PhoneFound {
+  static constexpr size_t max_claimants = 200;
+
+  uint64_t serial = 0;
+  std::vector<uint16_t> phone_ports;
+  std::vector<Ipv4> gates;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.serial);
+    field.fixed(2, self.phone_ports);
+    field(3, self.gates);
+  }
+};
+
+// Any number of questions for one node.
+struct Query {
+  static constexpr uint8_t type = 7;
+  static constexpr bool is_divisible = true;
+
+  // For a gate.
+  std::vector<Lookup> lookups;
+  std::vector<Orphan> orphans;  // These have no answer.
+  std::vector<Flow> locates;    // Where does it stand? Fakes with its 5-tuple have used up its lookups.
+
+  // For a balancer.
+  std::vector<Lookup> recalls;  // No gate owns this connection. Have you tracked it?
+  std::optional<Explain> explain;
+  std::optional<FindPhone> find_phone;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.lookups);
+    field(2, self.orphans);
+    field(3, self.locates);
+    field(4, self.recalls);
+    field(5, self.explain);
+    field(6, self.find_phone);
+  }
+};
+
+struct Answers {
+  static constexpr uint8_t type = 8;
+  static constexpr bool is_divisible = true;
+
+  std::vector<LookupAnswer> lookups;
+  std::vector<Located> located;
+  std::vector<Recalled> recalled;
+  std::optional<Explanation> explanation;
+  std::optional<PhoneFound> phone_found;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.lookups);
+    field(2, self.located);
+    field(3, self.recalled);
+    field(4, self.explanation);
+    field(5, self.phone_found);
+  }
+};
+
+}  // namespace hover

@@ -1,0 +1,157 @@
+// What nodes tell each other of themselves and of the fleet.
+#pragma once
+
+#include "fleet/checkup.hpp"
+#include "fleet/fitness.hpp"
+#include "fleet/role.hpp"
+
+namespace hover {
+
+// Totals since a balancer started.
+struct BalancerLoad {
+  uint64_t forwarded = 0;
+  uint64_t dropped = 0;
+  uint64_t lookups = 0;
+  uint64_t claims = 0;  // Held now.
+  uint16_t silent_backends = 0;
+  uint16_t detoured_backends = 0;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.forwarded);
+    field(2, self.dropped);
+    field(3, self.lookups);
+    field(4, self.claims);
+    field(5, self.silent_backends);
+    field(6, self.detoured_backends);
+  }
+};
+
+// Balancers send this to routers, controllers and each other. A controller answers with its own, and a gate that
+// nobody polls sends one to be found.
+struct Greeting {
+  Role role = Role::balancer;
+  bool ready = false;  // A balancer wants traffic. A controller has just confirmed `version` with its store.
+  Version version;
+  uint64_t table_counter = 0;  // Of the set that the balancer's Maglev table was built from.
+  Digest table_digest{};
+  BalancerLoad load;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.role);
+    field(2, self.ready);
+    field(3, self.version);
+    field(4, self.table_counter);
+    field(5, self.table_digest);
+    field(6, self.load);
+  }
+};
+
+// What a balancer or a controller tells the controllers of itself, about once a second.
+struct NodeReport {
+  static constexpr size_t max_fault = 200;
+  static constexpr size_t max_gates = 200;
+
+  std::string release;
+  std::string engine;
+  std::string fault;            // Why it cannot forward, if it cannot.
+  std::vector<Ipv4> data_path;  // Gates that answer it on their control port only.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.release);
+    field(2, self.engine);
+    field(3, self.fault);
+    field(4, self.data_path);
+  }
+};
+
+// For peers and controllers. Which backends the sending balancer reaches directly:
+// bit i of `bits` is the backend `first + i`.
+struct Reach {
+  static constexpr uint32_t max_bits = 8192;
+  static constexpr uint32_t peers_per_greeting = 16;  // They take turns, since a detour needs only one fresh one.
+
+  BackendId first = {};
+  Bytes bits;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.first);
+    field(2, self.bits);
+  }
+};
+
+// Gates whose health the sending balancer has seen change. Even with none, it says that the sender shares the watch.
+struct Hints {
+  static constexpr size_t max_hints = 128;
+  static constexpr uint16_t out_of_reach = 0;
+
+  struct Hint {
+    BackendId gate = {};
+    uint16_t state = out_of_reach;  // Or a digest of what the gate says of its health.
+
+    static void fields(auto& self, auto& field) {
+      field(1, self.gate);
+      field(2, self.state);
+    }
+  };
+
+  std::vector<Hint> hints;
+  bool has_fault = false;  // The sender's own host loses some packets, or has yet to be tried.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.hints);
+    field(2, self.has_fault);
+  }
+};
+
+// A controller's list of the balancers.
+struct Roll {
+  static constexpr size_t max_balancers = 300;
+
+  std::vector<Ipv4> balancers;  // That are up. Between controllers, those that have ever been.
+  // The fewest gates that are out of reach of another balancer, which is ready and on the asker's version or a later
+  // one. One that says that no router sends to it does not count.
+  uint16_t least_lost = UINT16_MAX;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.balancers);
+    field(2, self.least_lost);
+  }
+};
+
+// Every part is optional and stands alone: a missing one is no news.
+struct Status {
+  static constexpr uint8_t type = 1;
+  static constexpr bool is_divisible = true;
+
+  std::optional<Hints> hints;
+  std::optional<NodeReport> report;
+  std::optional<Fitness> fitness;
+  std::optional<Greeting> greeting;
+  // Nothing comes to the sender's control port. It says so to its peers' data ports, and they greet it on its own.
+  bool is_deaf = false;
+  // A router has held a BFD session with the sender's process. So routers here judge balancers by BFD.
+  bool has_bfd = false;
+  std::vector<Reach> reach;
+  std::optional<Losses> losses;  // A controller answers with `better_balancers`.
+  std::optional<uint16_t> better_balancers;
+  std::optional<Version> wants_roll;  // The sender's version. A controller answers with `roll`.
+  std::optional<Roll> roll;
+  std::optional<ServedDoors> served_doors;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.hints);
+    field(2, self.report);
+    field(3, self.fitness);
+    field(4, self.greeting);
+    field(5, self.is_deaf);
+    field(6, self.has_bfd);
+    field(7, self.reach);
+    field(8, self.losses);
+    field(9, self.better_balancers);
+    field(10, self.wants_roll);
+    field(11, self.roll);
+    field(12, self.served_doors);
+  }
+};
+
+}  // namespace hover
