@@ -70,13 +70,15 @@ bool CallChecker::is_owed_reset(Tag tag) const {
   return call.gone && call.keeps_id && (goes_by_stamp(call) || (call.recorded && !call.passed_for_handshake));
 }
 
-void CallChecker::timed_out(Tag tag) {
+void CallChecker::timed_out(Tag tag, const Flow& flow, const Numbers& numbers) {
   Call& call = calls_[tag];
   const bool may_connect = !call.server_isn && (call.service_port != second_port || changes_.is_second_port_open());
   call.calm_tries = (is_awaited(tag) || may_connect) && is_calm_for(call) ? call.calm_tries + 1 : 0;
   if (call.calm_tries <= most_calm_tries) return;
-  // Without a stamp, one call in 130 passes for a handshake that a gate has lost.
-  if (call.gone && !goes_by_stamp(call) && overflowed_.any() && ++untold_ <= 2 + gone_unstamped_ / 40) {
+  // Without a stamp, one call in 260 passes for a handshake that a gate has lost. This must be such a call.
+  const auto passes_at = [&](const auto& backend) { return backend.second(flow, numbers); };
+  if (call.gone && !goes_by_stamp(call) && std::ranges::any_of(overflowed_, passes_at) &&
+      ++untold_ <= 2 + gone_unstamped_ / 40) {
     ++tally_["calls that were not reset, since they passed for a lost handshake"];
     call.passed_for_handshake = true;
     return;
@@ -186,7 +188,7 @@ void CallChecker::give_up(Ipv4 backend) {
 }
 
 void CallChecker::crashed(Ipv4 backend) {
-  overflowed_.reset(number_of(backend));
+  overflowed_.erase(backend);
   for (Call& call : calls_) {
     if (call.held && call.backend == backend) end(call);
   }

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <bitset>
+#include <functional>
 #include <map>
 #include <set>
 
-#include "packet/parse.hpp"
+#include "packet/numbers.hpp"
 #include "simulation/change_checker.hpp"
 
 namespace hover::sim {
@@ -17,6 +17,9 @@ using Tag = uint16_t;
 // product believes. Any method may throw Violation.
 class CallChecker {
  public:
+  // Whether a segment's numbers could follow a cookie of one backend's.
+  using CookieTest = std::function<bool(const Flow&, const Numbers&)>;
+
   CallChecker(const Timeline& time, const Plan& plan, const Survey& survey, const ChangeChecker& changes, Tally& tally)
       : time_(time), plan_(plan), survey_(survey), changes_(changes), tally_(tally) {}
 
@@ -24,7 +27,8 @@ class CallChecker {
   [[nodiscard]] Tag dialled(uint16_t phone_port, uint16_t service_port);
   void connected(Tag tag, uint32_t server_isn);
   void progressed(Tag tag) { calls_[tag].calm_tries = 0; }
-  void timed_out(Tag tag);
+  // `numbers` are those of the segment that it sends again.
+  void timed_out(Tag tag, const Flow& flow, const Numbers& numbers);
   void meddled_with(Tag tag, bool foreign);
   void hung_up(Tag tag) { calls_[tag].over = true; }
   void was_reset(Tag tag);
@@ -36,7 +40,7 @@ class CallChecker {
   void reached_gate(const Packet& packet, Ipv4 backend);
   void reached_kernel(const Packet& packet, Ipv4 backend);
   void drew_reset(Tag tag, Ipv4 backend) const;
-  void syn_cache_overflowed(Ipv4 backend) { overflowed_.set(number_of(backend)); }
+  void syn_cache_overflowed(Ipv4 backend, CookieTest fits_a_cookie) { overflowed_[backend] = std::move(fits_a_cookie); }
   void socket_ended(Tag tag) { calls_[tag].held = false; }
   void lost_sockets(Ipv4 backend);
   void lost_records(Ipv4 backend);
@@ -98,7 +102,7 @@ class CallChecker {
   std::array<bool, max_hosts> given_up_{};
   std::array<bool, max_hosts> leaving_{};
   Tag last_tag_ = 0;
-  std::bitset<max_hosts> overflowed_;  // Since the backend last booted.
+  std::map<Ipv4, CookieTest> overflowed_;  // Since the backend last booted.
   int gone_unstamped_ = 0;
   int untold_ = 0;
 };

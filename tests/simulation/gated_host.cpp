@@ -19,19 +19,35 @@ GatedHost::GatedHost(World& world, Ipv4 address, const Clock& clock)
 void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
   const Incoming in{std::span(datagram).subspan(label_size)};
   world_.calls.reached_gate(in, address_);
-  if (passes_by_gate(in)) return kernel_.receive(in);
+  if (passes_by_gate(in) && passes_firewall(in)) {
+    ++world_.tally["SYNs that a kernel answered itself"];
+    return kernel_.receive(in);
+  }
   if (world_.plan.sabotage == Sabotage::deaf_gate) gate_.tables->answers_until_ms.set(UINT64_MAX);
 
-  const auto view_socket = [&](const Flow& flow) { return kernel_.view(flow); };
-  Admission admission = take_in(gate_, source, datagram, view_socket, clock_.now().time_since_epoch() / 1us);
+  const uint64_t now_us = clock_.now().time_since_epoch() / 1us;
+  SocketView socket = kernel_.view(in.inbound_flow());
+  const Splice* splice = splices_.follow(hash_flow(gate_.tables->key, in.inbound_flow()), socket);
+  const bool splices = world_.plan.firewalls && world_.plan.sabotage != Sabotage::unspliced;
+  Admission admission = take_in(gate_, source, datagram, [&](Inbound& inbound) {
+    return splices ? splices_.judge(socket, splice, inbound, now_us) : judge(gate_, socket, inbound, now_us);
+  });
+  if (splice != nullptr && admission.judgement.action == Act::deliver && !admission.judgement.replaced)
+    Splices::translate_inbound(*splice, socket, admission, clock_ms());
   const bool bounces = admission.judgement.action == Act::bounce;
   if (bounces && !in.opens() && world_.plan.sabotage == Sabotage::trusting_gate) return kernel_.receive(in);
   notify(admission.notice);
-  act(source, admission);
+  act(source, admission, splice);
   if (admission.copy.empty()) return;
   world_.time.after(5us, [host = weak_from_this(), source, copy = std::move(admission.copy)] {
     if (const auto up = host.lock()) up->receive(source, copy);
   });
+}
+
+SocketView GatedHost::socket(const Address& /*service*/, const Flow& flow) {
+  SocketView socket = kernel_.view(flow);
+  splices_.follow(hash_flow(gate_.tables->key, flow), socket);
+  return socket;
 }
 
 bool GatedHost::answer_knock(Ipv4 source, const Bytes& datagram) {
@@ -49,7 +65,7 @@ bool GatedHost::passes_by_gate(const Incoming& in) {
          clock_ms() < gate_.tables->answers_until_ms.get();
 }
 
-void GatedHost::act(Ipv4 source, Admission& admission) {
+void GatedHost::act(Ipv4 source, Admission& admission, const Splice* splice) {
   const Packet& packet = admission.in.packet;
   const Judgement& judgement = admission.judgement;
   switch (judgement.action) {
@@ -61,10 +77,15 @@ void GatedHost::act(Ipv4 source, Admission& admission) {
       world_.trace_packet("gate bounces", address_, packet);
       ++world_.tally["packets bounced"];
       return world_.network.send(address_, source, Port::data, std::move(admission.bytes));
-    case Act::deliver:
-      return kernel_.receive(Incoming(admission.bytes));
+    case Act::deliver: {
+      Incoming segment(admission.bytes);
+      if (judgement.replaced && segment.opens()) segment.window = 0;  // No phone hears the answer, so it has no tag.
+      if (passes_firewall(segment)) kernel_.receive(segment, splice);
+      return;
+    }
     case Act::open: {
       const Incoming ack(admission.bytes);
+      if (!passes_firewall(ack)) return;
       if (gate_.is_unsure(admission.in.hash, clock_ms())) ++world_.tally["sockets opened after a SYN cache overflowed"];
       return kernel_.open(ack, judgement.terms);
     }
@@ -74,10 +95,10 @@ void GatedHost::act(Ipv4 source, Admission& admission) {
         return send(std::move(admission.bytes));
       }
       if ((judgement.segment.flags & tcp::syn) == 0) {
-        ++world_.tally["SYNs that met another's handshake"];
+        ++world_.tally["SYNs that met another's handshake or spliced socket"];
         return send(std::move(admission.bytes));
       }
-      if (gate_.is_unsure(admission.in.hash, clock_ms())) world_.calls.syn_cache_overflowed(address_);
+      if (gate_.is_unsure(admission.in.hash, clock_ms())) note_overflow();
       world_.changes.took_syn(address_, packet.destination_port);
       world_.calls.answered(packet.window, address_, judgement.segment.seq);
       return send(std::move(admission.bytes));
@@ -88,7 +109,26 @@ void GatedHost::act(Ipv4 source, Admission& admission) {
   }
 }
 
-void GatedHost::pass_outbound(Bytes packet, const SocketView& sender) {
+bool GatedHost::passes_firewall(const Incoming& in) {
+  if (!world_.plan.firewalls || firewall_.admits(in)) return true;
+  world_.calls.reached_kernel(in, address_);  // A firewall does not excuse a packet of another backend's.
+  world_.trace_packet("firewall drops", address_, in);
+  ++world_.tally["packets dropped by a firewall"];
+  return false;
+}
+
+void GatedHost::note_overflow() {
+  world_.calls.syn_cache_overflowed(address_, [host = weak_from_this()](const Flow& flow, const Numbers& numbers) {
+    const auto up = host.lock();
+    return up && detail::may_follow_cookie(up->gate_, hash_flow(up->gate_.tables->key, flow), numbers, up->clock_ms());
+  });
+}
+
+void GatedHost::pass_outbound(Bytes packet, SocketView sender) {
+  if (world_.plan.firewalls) {
+    firewall_.note_reply(Incoming(packet));
+    if (!splices_.translate_outbound(packet, sender, clock_ms())) return;
+  }
   const Departure departure = let_out(gate_, sender, packet, clock_ms());
   notify(departure.notice);
   if (departure.reason == Drop::none) send(std::move(packet));

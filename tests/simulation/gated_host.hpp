@@ -1,6 +1,8 @@
 #pragma once
 
+#include "simulation/firewall.hpp"
 #include "simulation/server_kernel.hpp"
+#include "simulation/splices.hpp"
 #include "support/gate_programs.hpp"
 
 namespace hover::sim {
@@ -20,7 +22,7 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
   [[nodiscard]] ServerKernel& kernel() { return kernel_; }
 
   [[nodiscard]] uint64_t clock_ms() override { return clock_.now().time_since_epoch() / 1ms; }
-  [[nodiscard]] SocketView socket(const Address& /*service*/, const Flow& flow) override { return kernel_.view(flow); }
+  [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] std::vector<Notice> take_notices() override { return std::exchange(notices_, {}); }
   bool destroy_socket(const Address& /*service*/, const Flow& flow) override { return kernel_.destroy_socket(flow); }
   void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override;
@@ -31,8 +33,10 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
 
  private:
   [[nodiscard]] bool passes_by_gate(const Incoming& in);
-  void act(Ipv4 source, Admission& admission);
-  void pass_outbound(Bytes packet, const SocketView& sender);
+  void act(Ipv4 source, Admission& admission, const Splice* splice);
+  [[nodiscard]] bool passes_firewall(const Incoming& in);
+  void note_overflow();
+  void pass_outbound(Bytes packet, SocketView sender);
   void send(Bytes packet);
   void notify(const Notice& notice);
 
@@ -42,6 +46,8 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
   GateMemory memory_;
   GateView gate_ = memory_.view();
   std::vector<Notice> notices_;
+  Splices splices_{gate_};
+  Firewall firewall_;
   ServerKernel kernel_;
 };
 

@@ -26,7 +26,7 @@ struct SabotageCase {
   Sabotage sabotage;
   int promise;
 };
-constexpr std::array<SabotageCase, 10> sabotages = {{
+constexpr std::array<SabotageCase, 11> sabotages = {{
     {"trusting-gate", Sabotage::trusting_gate, 1},
     {"deaf-gate", Sabotage::deaf_gate, 2},
     {"hasty-deadline", Sabotage::hasty_deadline, 2},
@@ -37,6 +37,7 @@ constexpr std::array<SabotageCase, 10> sabotages = {{
     {"flat-weights", Sabotage::flat_weights, 5},
     {"eager-retries", Sabotage::eager_retries, Violation::budget},
     {"no-orphans", Sabotage::no_orphans, Violation::liveness},
+    {"unspliced", Sabotage::unspliced, Violation::liveness},
 }};
 
 thread_local uint64_t current_seed = 0;

@@ -21,7 +21,7 @@ class Partition {
     fleet_.survey();
     std::vector<Ipv4> owed;
     std::ranges::copy_if(gates_, std::back_inserter(owed), [&](Ipv4 gate) { return is_owed(gate); });
-    for (Duration passed{}; passed < cut_time && !owed.empty(); passed += step) {
+    for (Duration passed{}; passed < cut_time; passed += step) {
       world_.time.run_for(step);
       for (const Phone& phone : fleet_.router.phones()) check(phone, owed);
     }
@@ -94,11 +94,20 @@ class Partition {
     return owed;
   }
 
-  void check(const Phone& phone, const std::vector<Ipv4>& owed) const {
-    if (phone.waited() <= longest_wait) return;
+  // A balancer with no grounds to yield may lose a phone's packets. The wait counts from when the router last sent the
+  // phone to such a one. A phone that no backend has accepted yet may be meant for any.
+  void check(const Phone& phone, const std::vector<Ipv4>& owed) {
+    const Ipv4 balancer = fleet_.router.next_hop(phone.flow());
     const Ipv4 backend = world_.calls.backend_of(phone.tag());
-    const bool is_held = world_.calls.promised(phone.tag()) && std::ranges::count(owed, backend) != 0;
-    if (is_held || owed.size() == gates_.size()) throw Violation(1, "call {} has waited over 10 s", phone.tag());
+    const bool is_held = backend && world_.calls.promised(phone.tag());
+    const auto is_out_of_reach = [&](Ipv4 gate) {
+      return (!is_held || gate == backend) && std::ranges::count(owed, gate) == 0 &&
+             !(balancer && is_routed(balancer) && has_way(balancer, gate));
+    };
+    Instant& excused_at = excused_at_[phone.tag()];
+    if (std::ranges::any_of(gates_, is_out_of_reach)) excused_at = world_.time.now();
+    if (std::min(phone.waited(), world_.time.now() - excused_at) > longest_wait)
+      throw Violation(1, "call {} has waited over 10 s", phone.tag());
   }
 
   static constexpr uint64_t both_ways = 2;
@@ -109,6 +118,7 @@ class Partition {
   const std::vector<Ipv4>& balancers_;
   const std::vector<Ipv4> gates_;
   std::vector<std::pair<Ipv4, Ipv4>> cuts_;
+  std::map<Tag, Instant> excused_at_;
 };
 
 }  // namespace

@@ -146,7 +146,9 @@ void Phone::retransmit() {
       if (!socket_->peer_closed()) world_.calls.gave_up(tag_);
       return hang_up();
     }
-    if (!socket_->peer_closed()) world_.calls.timed_out(tag_);
+    if (!socket_->peer_closed()) {
+      world_.calls.timed_out(tag_, flow(), {Proof::seq_and_ack, socket_->acked(), socket_->receive_next()});
+    }
   }
   follow_socket();
 }

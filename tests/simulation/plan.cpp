@@ -55,8 +55,11 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   socket_room = dice.one_of({32, 256});
   xdp = dice.chance(0.7);
   in_format_1 = dice.chance(0.15);
+  const uint64_t kind_of_host = Dice(keys.flow.first, 1).below(6);  // Drawn apart, so that seeds keep their plans.
+  firewalls = kind_of_host < 3;
   follows_rfc_1337 = dice.chance(0.3);
   gates_come_late = dice.chance(0.2);
+  host_cookies = kind_of_host == 0 && !gates_come_late;
   middleboxes = dice.one_of({false, true});
   stamps = dice.chance(0.6);
   switches_stamps = dice.chance(0.3);

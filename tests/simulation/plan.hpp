@@ -18,6 +18,7 @@ enum class Sabotage : uint8_t {
   flat_weights,     // Tables ignore weights.
   eager_retries,    // A balancer that is starved sends every control message three times.
   no_orphans,       // A gate's process sends no resets.
+  unspliced,        // A gate overlooks its host's firewall.
 };
 
 // What is asked for on the command line.
@@ -89,6 +90,8 @@ struct Plan {
   size_t notice_room;  // Further notices are lost until the gate's process reads these.
   size_t socket_room;  // Datagrams.
   bool xdp;            // Balancers forward while their process is paused or starved.
+  bool firewalls;      // Every backend has a stateful one, so its gate splices.
+  bool host_cookies;   // Those backends answer their gates' SYNs with cookies of their own, and keep nothing.
   bool follows_rfc_1337;
   bool gates_come_late;  // The servers answer the first SYNs themselves.
   bool middleboxes;

@@ -89,9 +89,12 @@ void Router::forge(uint8_t flags) {
 }
 
 void Router::spread(const Flow& flow, Bytes packet) {
+  if (const Ipv4 balancer = next_hop(flow)) world.network.send(address(), balancer, Port::data, std::move(packet));
+}
+
+Ipv4 Router::next_hop(const Flow& flow) const {
   const std::vector<Ipv4> ready = members();
-  if (ready.empty()) return;
-  world.network.send(address(), ready[hash_flow(key_, flow).bits % ready.size()], Port::data, std::move(packet));
+  return ready.empty() ? Ipv4{} : ready[hash_flow(key_, flow).bits % ready.size()];
 }
 
 }  // namespace hover::sim

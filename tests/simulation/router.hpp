@@ -18,6 +18,8 @@ class Router : public Process {
 
   [[nodiscard]] std::deque<Phone>& phones() { return phones_; }
   [[nodiscard]] std::vector<Ipv4> members() const;
+  // None if no balancer is ready.
+  [[nodiscard]] Ipv4 next_hop(const Flow& flow) const;
 
  private:
   void begin(Disk /*disk*/) override {}

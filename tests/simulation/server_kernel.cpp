@@ -19,13 +19,15 @@ Segment header_for(const Incoming& in) {
 }  // namespace
 
 ServerKernel::ServerKernel(World& world, Ipv4 address, const Clock& clock, Device device)
-    : world_(world), address_(address), clock_(clock), device_(std::move(device)) {}
+    : world_(world), address_(address), clock_(clock), device_(std::move(device)) {
+  if (world.plan.host_cookies) cookie_key_ = {world.dice.next(), world.dice.next()};
+}
 
-void ServerKernel::receive(const Incoming& in) {
+void ServerKernel::receive(const Incoming& in, const Splice* splice) {
   world_.trace_packet("kernel gets", address_, in);
   world_.calls.reached_kernel(in, address_);
   const auto found = sockets_.find(in.inbound_flow());
-  if (found == sockets_.end()) return listen(in);
+  if (found == sockets_.end()) return world_.plan.host_cookies ? listen_with_cookies(in, splice) : listen(in);
 
   TcpSocket& socket = found->second.socket;
   const State before = socket.state();
@@ -36,7 +38,7 @@ void ServerKernel::receive(const Incoming& in) {
     return listen(in);
   }
   socket.receive(in, clock_.now());
-  if (before == State::syn_received && socket.state() == State::established) accept(found->second, in);
+  if (before == State::syn_received && socket.state() == State::established) accept(found->second, in, splice);
   serve(found);
 }
 
@@ -48,11 +50,25 @@ bool ServerKernel::ends_time_wait(const TcpSocket& remnant, const Incoming& in) 
 void ServerKernel::listen(const Incoming& in) {
   if (in.has(tcp::rst)) return;
   if (listener == Listener::none || !in.opens()) return device_(build_segment(reset_for(in)), {});
-  ++world_.tally["SYNs that a kernel answered itself"];
   TcpSocket::Setup setup{header_for(in), static_cast<uint32_t>(world_.dice.next())};
   if (in.peer_clock) setup.timestamp_offset = world_.dice.next();
   world_.calls.answered(in.window, address_, setup.isn);
   serve(sockets_.emplace(in.inbound_flow(), TcpSocket(setup, in, clock_.now())).first);
+}
+
+void ServerKernel::listen_with_cookies(const Incoming& in, const Splice* splice) {
+  const uint64_t secret = remix(hash_flow(cookie_key_, in.inbound_flow()).bits + (in.opens() ? in.seq : in.seq - 1));
+  TcpSocket::Setup setup{header_for(in), static_cast<uint32_t>(secret)};
+  const bool has_cookie = may_answer_cookie(in) && in.ack == setup.isn + 1;
+  if (listener == Listener::none || !(in.opens() || has_cookie)) return listen(in);
+
+  if (in.peer_clock) setup.timestamp_offset = secret >> 32;
+  TcpSocket socket(setup, in, clock_.now());
+  if (in.opens()) return device_(build_segment(socket.take_outgoing().at(0)), {});
+  ++world_.tally["sockets that a host made from its own cookie"];
+  const auto made = sockets_.emplace(in.inbound_flow(), Entry{std::move(socket)}).first;
+  accept(made->second, in, splice);
+  serve(made);
 }
 
 void ServerKernel::open(const Incoming& in, const Terms& terms) {
@@ -65,10 +81,13 @@ void ServerKernel::open(const Incoming& in, const Terms& terms) {
   serve(made);
 }
 
-void ServerKernel::accept(Entry& entry, const Incoming& in) {
+void ServerKernel::accept(Entry& entry, const Incoming& in, const Splice* splice) {
   entry.tag = in.window;
   entry.whole = true;
-  world_.calls.accepted(entry.tag, address_, entry.socket.isn(), entry.stamped);
+  if (splice != nullptr) ++world_.tally["calls spliced"];
+  SocketView socket = view_open(entry);
+  if (splice != nullptr) splice->translate(socket);
+  world_.calls.accepted(entry.tag, address_, socket.own_isn(), socket.stamped);
 }
 
 // Plays the server and sends what the socket has to say. Returns the next socket.

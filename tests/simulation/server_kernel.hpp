@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gate/host.hpp"
-#include "packet/gate/judge.hpp"
+#include "packet/gate/splice.hpp"
 #include "simulation/tcp_socket.hpp"
 #include "simulation/world.hpp"
 
@@ -15,7 +15,8 @@ class ServerKernel {
 
   ServerKernel(World& world, Ipv4 address, const Clock& clock, Device device);
 
-  void receive(const Incoming& in);
+  // `splice` is the flow's, if it has one. The checker is told of connections in their phones' numbers.
+  void receive(const Incoming& in, const Splice* splice = nullptr);
   // Makes a socket from a handshake's last ACK, as bpf_sk_assign_tcp_reqsk() has Linux do.
   void open(const Incoming& in, const Terms& terms);
   // Runs the sockets' timers. Now and then the server closes or aborts a connection.
@@ -38,9 +39,10 @@ class ServerKernel {
   using Sockets = std::map<Flow, Entry, FlowOrder>;
 
   void listen(const Incoming& in);
+  void listen_with_cookies(const Incoming& in, const Splice* splice);
   [[nodiscard]] bool ends_time_wait(const TcpSocket& remnant, const Incoming& in) const;
   [[nodiscard]] static SocketView view_open(const Entry& entry);
-  void accept(Entry& entry, const Incoming& in);
+  void accept(Entry& entry, const Incoming& in, const Splice* splice = nullptr);
   Sockets::iterator serve(Sockets::iterator found);
 
   World& world_;
@@ -48,6 +50,7 @@ class ServerKernel {
   const Clock& clock_;
   Device device_;
   Sockets sockets_;
+  FlowKey cookie_key_;
 };
 
 }  // namespace hover::sim

@@ -11,7 +11,8 @@ constexpr uint32_t most_in_flight = 20 * segment_size;
 constexpr Duration challenge_interval = 500ms;
 constexpr Duration time_wait_length = 60s;
 
-uint8_t stream_byte(uint32_t isn, uint32_t seq) { return (seq + 3 * isn) * 0x9e3779b1U >> 24; }
+// A splice gives the two ends different numbers for the server's stream, so a byte goes by its place in its stream.
+uint8_t stream_byte(uint32_t name, uint32_t offset) { return (offset + 4 * name) * 0x9e3779b1U >> 24; }
 
 }  // namespace
 
@@ -34,7 +35,7 @@ Segment reset_for(const Incoming& in) {
 }
 
 TcpSocket::TcpSocket(Setup setup, Instant now)
-    : setup_(std::move(setup)), state_(State::syn_sent), first_timestamp_(timestamp(now)) {
+    : setup_(std::move(setup)), state_(State::syn_sent), is_phone_(true), first_timestamp_(timestamp(now)) {
   emit_from(isn(), now);
   arm(now);
 }
@@ -133,7 +134,8 @@ void TcpSocket::take_ack(uint32_t ack, Instant now) {
 
 void TcpSocket::take_data(const Incoming& in, Instant now) {
   for (uint32_t i = 0; i < in.payload.size(); ++i) {
-    if (in.payload[i] != stream_byte(peer_isn_, in.seq + i)) return end(Ending::wrong_bytes);
+    if (in.payload[i] != stream_byte(is_phone_ ? ~isn() : peer_isn_, in.seq + i - peer_isn_))
+      return end(Ending::wrong_bytes);
   }
   const uint32_t data_end = in.seq + in.payload_size();
   ahead_[in.seq - peer_isn_] = data_end - peer_isn_;
@@ -234,7 +236,7 @@ uint32_t TcpSocket::emit_from(uint32_t seq, Instant now) {
   const bool last = closing_ && size == 0;
   Segment& segment = emit(last ? tcp::ack | tcp::fin : tcp::ack, seq, now);
   segment.payload.resize(size);
-  for (uint32_t i = 0; i < size; ++i) segment.payload[i] = stream_byte(isn(), seq + i);
+  for (uint32_t i = 0; i < size; ++i) segment.payload[i] = stream_byte(is_phone_ ? isn() : ~peer_isn_, seq + i - isn());
   return seq + size + (last ? 1 : 0);
 }
 

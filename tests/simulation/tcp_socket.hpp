@@ -30,7 +30,7 @@ struct FlowOrder {
 
 // One end of a connection, by Linux's rules: retransmission, PAWS (RFC 7323), and challenge ACKs for SYNs and inexact
 // RSTs (RFC 5961). It has no congestion control, and backs off to 3.2 s and not 120, so that trials end soon.
-// Each byte of a stream is a function of its sequence number and the stream's first, so the receiver can check it.
+// Each byte of a stream is a function of its place and the phone's first number, so the receiver can check it.
 //
 // After any call, send take_outgoing(). Call tick() at due().
 class TcpSocket {
@@ -101,6 +101,7 @@ class TcpSocket {
 
   Setup setup_;
   State state_;
+  bool is_phone_ = false;
   Ending ending_ = Ending::none;
   uint32_t first_timestamp_;
   uint32_t acked_ = setup_.isn;

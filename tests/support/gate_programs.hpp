@@ -73,9 +73,8 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
 
 }  // namespace detail
 
-// `datagram` starts with its label. `view_socket(flow)` gives what the kernel holds.
-[[nodiscard]] Admission take_in(const GateView& gate, Ipv4 source, ByteView datagram, auto view_socket,
-                                uint64_t now_us) {
+// `datagram` starts with its label. `decide(in)` gives the judgement on a packet that has been read.
+[[nodiscard]] Admission take_in(const GateView& gate, Ipv4 source, ByteView datagram, auto decide) {
   Admission admission;
   auto& [in, judgement, notice, bytes, copy] = admission;
   Label label;
@@ -85,7 +84,7 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
 
   const Packet& packet = in.packet;
   const Flow flow = packet.inbound_flow();
-  judgement = judge(gate, view_socket(flow), in, now_us);
+  judgement = decide(in);
   if (judgement.action == Action::bounce && label.evidence == Evidence::lookup) judgement.drop(Drop::no_owner);
   if (needs_checksum(judgement) && !detail::is_intact(&datagram[label_size], packet))
     judgement.drop(Drop::bad_checksum);
@@ -109,6 +108,13 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
     if (packet.timestamp_at != 0) detail::rewrite_word(bytes, packet, packet.echo_at(), judgement.echo);
   }
   return admission;
+}
+
+// The same for a host that needs no splice. `view_socket(flow)` gives what the kernel holds.
+[[nodiscard]] Admission take_in(const GateView& gate, Ipv4 source, ByteView datagram, auto view_socket,
+                                uint64_t now_us) {
+  return take_in(gate, source, datagram,
+                 [&](const Inbound& in) { return judge(gate, view_socket(in.packet.inbound_flow()), in, now_us); });
 }
 
 // Stamps a TCP segment in place. `sender` is the open socket that sent it, if one did.
