@@ -15,6 +15,7 @@ from releases import GOLDEN, keys_in_etcd
 from test_release import contents, make_changes
 
 NEXT = GOLDEN / "next"
+NO_SECRET = 4 * "0123456789abcdef"  # Stands in for the control key, which no reader needs.
 PHONES = """
 import os, socket, time
 held = [socket.create_connection((os.environ["HOVER_VIP4"], 5222), 20, ("", port)) for port in (20001, 20002, 20003)]
@@ -34,6 +35,13 @@ def save(path, value):
     path.write_text(json.dumps(value, indent=1) + "\n")
 
 
+def save_keys(folder, target):
+    """The flow key names the fleet in its backups, and the set's key checks its signatures."""
+    keys = (folder / "keys/node.toml").read_text().split("\n", 1)[1]
+    (target / "keys").mkdir()
+    (target / "keys/node.toml").write_text(re.sub(r'(control = \[\s*")\w+', r"\g<1>" + NO_SECRET, keys))
+
+
 def save_changes(folder):
     with ControlPlane(folder) as plane:
         plane.bootstrap()
@@ -41,6 +49,7 @@ def save_changes(folder):
         save(NEXT / "etcd.json", keys_in_etcd(plane))
         save(NEXT / "contents.json", contents(plane))
         plane.hover("backup", NEXT / "backup.json")
+        save_keys(folder, NEXT)
 
 
 def save_fleet(lab, target):
@@ -65,9 +74,7 @@ def save_fleet(lab, target):
     lab.do("stop", "balancer:0")
     lab.sh("backend:0", f"cd {gate} && cp $(ls standing opened seals) {target}")
     shutil.copy(lab.dir / "disks/balancer:0/backend-set", target)
-    keys = (lab.dir / "fleet/keys/node.toml").read_text().split("\n", 1)[1]
-    (target / "keys").mkdir()
-    (target / "keys/node.toml").write_text(re.sub(r'(control = \[\s*")\w+', r"\g<1>" + 64 * "0", keys))
+    save_keys(lab.dir / "fleet", target)
 
 
 if __name__ == "__main__":

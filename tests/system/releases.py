@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+import tomllib
 
 import pytest
 
@@ -49,8 +50,18 @@ def upgrade_from_store(plane, folder):
     plane.start(0, 1, 2)
 
 
+def become_fleet(plane, folder):
+    """Gives a new plane the name of the fleet that made a golden backup. Since 0.5.0 the flow key names a fleet."""
+    backup = golden(folder, "backup")
+    config, keys = plane.folder / "fleet.toml", plane.folder / "keys/node.toml"
+    config.write_text(config.read_text().replace('"192.0.2.1"', json.dumps(backup["service"])))
+    if "fleet" in backup["version"]:
+        own, saved = (tomllib.loads(path.read_text())["flow"] for path in (keys, GOLDEN / folder / "keys/node.toml"))
+        keys.write_text(keys.read_text().replace(own, saved))
+
+
 class Upgrade:
-    """Sets a site up on the last release, by that release's manual. Then moves its nodes by today's manual."""
+    """Sets a site up on the last release, by that release's manual. Then moves its nodes, one at a time."""
 
     def __init__(self, site, balancer_options="", init_options=""):
         self.site = site
@@ -70,11 +81,11 @@ class Upgrade:
                 site.sh(host, f"echo BALANCER_OPTIONS={balancer_options} >> /etc/windhover/node.env")
             site.follow(*hosts.NEW_FLEET[2:])
         eventually(lambda: site.next_hops() == [3, 3])
-        site.type(hosts.manual()[f"Upgrade from {LAST}"][0])  # It defines `roll`.
 
     def roll(self, host, role, release):
         """`release` is `self.old` or `self.new`."""
-        self.site.type(f"cd {release}; roll {role} {host}")
+        self.site.sh(host, f"""dpkg --install {release}/windhover_*.deb; systemctl restart windhover-{role}
+            timeout 30 sh -c 'until hover doctor > /run/doctor; do sleep 0.2; done' || ! cat /run/doctor""")
         self.assert_runs(host, release)
         eventually(lambda: self.site.next_hops() == [3, 3])
 

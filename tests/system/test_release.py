@@ -2,11 +2,9 @@
 
 import pytest
 
-import control_plane
 from control_plane import ControlPlane, backend
-from releases import GOLDEN, golden, upgrade_from_store
+from releases import GOLDEN, become_fleet, golden, upgrade_from_store
 
-fleet = control_plane.founded
 RELEASES = pytest.mark.parametrize("release", ["0.1.0", "0.3.0", "0.4.0", "0.5.0"])
 FLEETS = pytest.mark.parametrize("folder", ["0.4.0/fleet", "0.5.0/fleet"])
 CHANGES = [
@@ -36,7 +34,9 @@ def assert_has_its_settings_and_its_drain(plane):
     expected = {"ports": [5222, 8883], "removed_ports": [443], "mtu": 1450, "drain_deadline_s": 700}
     settings = plane.read("/v1/settings")["settings"]
     assert {name: settings[name] for name in expected} == expected
-    assert 3500 < plane.read("/v1/backends")["backends"][0]["drain_left_s"] <= 3600
+    drain = {"op": "drain", "backends": ["10.128.0.1"], "dry_run": True, "force": True}
+    shortens = [bool(plane.insist("/v1/changes", {**drain, "deadline_s": each})["changed"]) for each in (3599, 3600)]
+    assert shortens == [True, False], "the drain has lost its own deadline"
 
 
 @RELEASES
@@ -58,8 +58,7 @@ def test_a_working_fleets_store_opens_whole(tmp_path, folder):
 @FLEETS
 def test_a_working_fleets_backup_is_restored_whole(tmp_path, folder):
     with ControlPlane(tmp_path) as plane:
-        config = plane.folder / "fleet.toml"
-        config.write_text(config.read_text().replace('"192.0.2.1"', f'"{golden(folder, "backup")["service"]}"'))
+        become_fleet(plane, folder)
         plane.bootstrap()
         plane.hover("restore", GOLDEN / folder / "backup.json")
         restored, saved = contents(plane), golden(folder, "contents")
@@ -69,9 +68,12 @@ def test_a_working_fleets_backup_is_restored_whole(tmp_path, folder):
 
 
 @RELEASES
-def test_its_backup_is_restored_whole(fleet, release):
-    fleet.hover("restore", GOLDEN / release / "backup.json")
-    restored = contents(fleet)
+def test_its_backup_is_restored_whole(tmp_path, release):
+    with ControlPlane(tmp_path) as plane:
+        become_fleet(plane, release)
+        plane.bootstrap()
+        plane.hover("restore", GOLDEN / release / "backup.json")
+        restored = contents(plane)
     founding, restoring = restored["log"].pop(1), restored["log"].pop()
     assert founding["op"] == restoring["op"] == "restore"
     assert restored == golden(release, "contents")

@@ -94,9 +94,9 @@ def test_the_manual_upgrades_a_fleet_and_takes_it_back(site, fleet):
     phones = Phones(site)
     phones.ask("churn 30")
     add_phones(site, phones, 20)
-    for release, block in ((fleet.new, hosts.manual()[f"Upgrade from {LAST}"][1]),
-                           (fleet.old, hosts.manual()[f"Go back to {LAST}"][0])):
-        site.type(f"cd {release}\n{block}")
+    for release, heading in (fleet.new, f"Upgrade from {LAST}"), (fleet.old, f"Go back to {LAST}"):
+        for block in f"cd {release}", *hosts.manual()[heading][:2]:  # After a third, there is no way back.
+            site.type(block)
         for host, _ in steps(GATES_LAST):
             fleet.assert_runs(host, release)
         add_phones(site, phones, 5)

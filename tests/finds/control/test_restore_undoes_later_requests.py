@@ -6,7 +6,7 @@ import pytest
 from conftest import eventually
 from control_plane import HOVER
 from operator_kit import CASES, Plane, within
-from releases import GOLDEN, last_program, upgrade_from_store
+from releases import GOLDEN, become_fleet, last_program, upgrade_from_store
 
 
 def settings(plane):
@@ -97,6 +97,8 @@ def test_a_restore_after_a_recovery_under_any_release_keeps_the_settings_of_both
     with Plane(tmp_path / "plane") as plane:
         backup = GOLDEN / release / "recovered/backup.json" if release else tmp_path / "backup"
         if release:
+            become_fleet(plane, f"{release}/recovered")
+            plane.copy("keys/node.toml")
             upgrade_from_store(plane, f"{release}/recovered")
             plane.start_balancers()
             plane.wait_for_voters()
