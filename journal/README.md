@@ -40,6 +40,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
 | [blackouts](blackouts.md) | A balancer starts sooner when its peers are down |
+| [tagged-messages](tagged-messages.md) | Messages have tagged fields, and one function picks their way |
 
 ## The gate
 

@@ -17,7 +17,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
-| [muted_balancer_stays_after_restart](muted_balancer_stays_after_restart.md) | A balancer that cannot send to control ports stays in service after a restart |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
@@ -25,7 +24,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
-| [shut_control_port_stops_resets](shut_control_port_stops_resets.md) | A rebooted backend whose control port is shut resets nobody |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
@@ -174,6 +172,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
 | [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
 | [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |
+| [muted_balancer_stays_after_restart](muted_balancer_stays_after_restart.md) | A balancer that cannot send to control ports stays in service after a restart |
 | [narrow_link_needs_icmp](narrow_link_needs_icmp.md) | Long answers hang on a narrow link if the firewall drops ICMP |
 | [nat_table_resets_every_phone](nat_table_resets_every_phone.md) | A NAT chain on a backend reset every phone |
 | [new_backend_unknown_for_minutes](new_backend_unknown_for_minutes.md) | A cut-off balancer did not learn of a new backend |
@@ -270,6 +269,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
 | [shrunk_buffer_shuts_window](shrunk_buffer_shuts_window.md) | A spliced phone stops sending once its server has shrunk its buffer |
+| [shut_control_port_stops_resets](shut_control_port_stops_resets.md) | A rebooted backend whose control port is shut resets nobody |
 | [silent_gate_draws_next_call](silent_gate_draws_next_call.md) | A port's next connection followed the entry of a silent gate |
 | [silent_gate_stops_stamped_resets](silent_gate_stops_stamped_resets.md) | One silent gate stopped the resets of stamped phones |
 | [silent_gates_entry_strays](silent_gates_entry_strays.md) | A new connection followed a silent gate's entry |

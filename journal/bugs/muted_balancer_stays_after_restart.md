@@ -5,5 +5,6 @@
   and stayed in ECMP, and 32 had no answer in 20 s.
 - **Cause:** A new process [never tries a gate's data port](restart_loses_gate_with_shut_control_port.md) without a `Checkup`, so it detours. Its polls go to the relay's data port,
   but its lookups go to the relay's control port (`Poller::send`).
-- **Fix:** None yet. A lookup could go to the relay's port that polls take (`Peers::port_for_polls`), but would there queue behind phones' packets and floods, on every detour. No code was tried.
+- **Fix:** A new process polls the data port first, so it does not detour. On a real detour, a repeated lookup [goes the way of the polls](../tagged-messages.md#one-choice-of-way).
+- **Cost:** While the port is shut each lookup waits 35 ms for its repeat, and a balancer makes at most 2,000 repeats a second.
 - **Test:** `tests/finds/balancer/test_muted_balancer_stays_after_restart.py`.
