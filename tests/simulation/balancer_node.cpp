@@ -31,7 +31,7 @@ void BalancerNode::begin(Disk disk) {
   std::memset(memory_.data(), 0, layout.size());
   view_ = layout.view({reinterpret_cast<uint8_t*>(memory_.data()), layout.size()});
   newest_ = {};
-  load_.emplace(address(), world.tally);
+  load_.emplace(address(), world.plan.fleet.balancers.size() - 1, world.tally);
   balancer_.emplace(plan.node_file, plan.keys, Balancer::Identity{address(), world.dice.next(), plan.least_round},
                     view_, on_disk_, clock.now());
   tick();

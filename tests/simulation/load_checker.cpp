@@ -6,8 +6,7 @@ namespace hover::sim {
 namespace {
 
 constexpr Duration window = 5s;
-constexpr Duration quiet_interval = 100ms;    // Between the polls of one gate, in a fleet of up to ten.
-constexpr size_t calm_relays_per_s = 10'000;  // Polls, each with its answer.
+constexpr Duration quiet_interval = 100ms;  // Between the polls of one gate, in a fleet of up to ten.
 constexpr int most_asks = 3;
 
 }  // namespace
@@ -39,7 +38,7 @@ void LoadChecker::count_poll(bool relayed, Instant now) {
   const size_t quiet = std::max<size_t>(members, 1) * (window / quiet_interval);
   // One whose own polls are at their quiet rate has no trouble, and may be its peers' only way to the gates.
   const bool is_calm = polls_.size() <= quiet + quiet / 20;
-  if (is_calm && relays_.size() <= 2 * calm_relays_per_s * (window / 1s)) return;
+  if (is_calm && relays_.size() <= 2 * quiet * peers_) return;  // Each peer's quiet polls, and their answers.
   if (polls_.size() + relays_.size() <= 2 * quiet) return;
   throw Violation(Violation::budget, "{} sent {} polls and relays in 5 s, and sends {} when all is quiet", balancer_,
                   polls_.size() + relays_.size(), quiet);

@@ -10,7 +10,7 @@ namespace hover::sim {
 // Holds one process of a balancer to its budgets, from what it sends. Any method may throw Violation.
 class LoadChecker {
  public:
-  LoadChecker(Ipv4 balancer, Tally& tally) : balancer_(balancer), tally_(tally) {}
+  LoadChecker(Ipv4 balancer, size_t peers, Tally& tally) : balancer_(balancer), peers_(peers), tally_(tally) {}
 
   void has_members(size_t members, Instant now);
   // The lookup with this number asks with this serial from now on.
@@ -27,6 +27,7 @@ class LoadChecker {
   void count_question(Ipv4 gate, const Lookup& lookup);
 
   Ipv4 balancer_;
+  size_t peers_;
   Tally& tally_;
   std::deque<Members> members_;
   std::deque<Instant> polls_;
