@@ -83,12 +83,13 @@ Change any_change(std::mt19937& random) {
 }
 
 TEST_F(Edits, EveryRequestIsAnsweredAsInFormat1) {
+  const Change first_settings{.op = Op::settings, .settings = {.ipv4 = parse_address("192.0.2.2"), .add_ports = {443}}};
   for (uint32_t seed = 0; seed < 20; ++seed) {
     found();
     Roster twin;
     std::mt19937 random(seed);
     for (uint64_t step = 1; step < 500; ++step) {
-      Change change = any_change(random);
+      Change change = step == 1 ? first_settings : any_change(random);
       // The one difference: a port that is removed again is dated anew, and so is the last to lose its place.
       for (const uint16_t port : settings_in(twin.set).value_or(ServiceSettings{}).removed_ports) {
         std::erase(change.settings.remove_ports, port);
