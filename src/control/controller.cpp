@@ -258,11 +258,16 @@ void Controller::tick(Instant now) {
 }
 
 void Controller::follow_store(Instant now) {
+  const bool was_empty = !stored_;
   if (std::exchange(stored_version_, keeper_->version()) != keeper_->version()) {
     stored_ = stored_version_.epoch != 0 ? keeper_->sign(signing_, stored_) : nullptr;
     if (exchange_.adopt(stored_)) publish(now);
   }
-  if (keeper_->take_committed()) announce(now);
+  if (keeper_->take_committed()) {
+    // If every disk was lost, nobody knows which balancers have run. Any that is listed may be serving an older set.
+    if (was_empty && stored_version_.epoch > 1) balancers_.note_running(config_.balancers);
+    announce(now);
+  }
   collect_finished(now);
 }
 
