@@ -107,10 +107,7 @@ void BalancerNode::flush() {
   std::vector<Datagram> datagrams = balancer_->take_datagrams();
   const int copies = world.plan.sabotage == Sabotage::eager_retries && is_starved() ? 3 : 1;
   for (int copy = 0; copy < copies; ++copy) {
-    for (const Datagram& datagram : datagrams) {
-      if (!world.plan.partition || peek(datagram.bytes).value().from == address())
-        load_->sends(datagram, world.time.now());
-    }
+    for (const Datagram& datagram : datagrams) load_->sends(datagram, world.time.now());
   }
   send(Port::control, std::move(datagrams));
   send(Port::data, balancer_->take_packets());
