@@ -94,6 +94,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [kestrel-peak](kestrel-peak.md) | The full rate, the attack and the soak, and why the lab spares no machine |
 | [simulation](simulation.md) | A deterministic simulation, and what it found |
 | [independent-check](independent-check.md) | A checker written without reading the code |
+| [loosened-checks](loosened-checks.md) | Which looser rules were right, and which are strict again |
+| [one-release-back](one-release-back.md) | Only the last release's programs run beside this one |
 | [record-checks](record-checks.md) | Every run of the record check, by seed |
 | [procedures](procedures.md) | The operator's procedures, run as written and interrupted |
 | [review](review.md) | What reading the code taught |
