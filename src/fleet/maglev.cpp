@@ -9,7 +9,7 @@
 namespace hover {
 namespace {
 
-constexpr std::array<uint32_t, 3> table_sizes = {65'521, 262'139, 1'048'573};
+constexpr std::array<uint32_t, 6> table_sizes = {1'021, 4'093, 16'381, 65'521, 262'139, 1'048'573};
 
 // A backend's share is exact to one slot, so these keep the error under 2% and 5%.
 constexpr uint64_t ample_slots = 50;
@@ -21,11 +21,11 @@ std::vector<Backend> select(std::span<const Backend> backends, auto wanted) {
   return selected;
 }
 
-uint32_t size_for(std::span<const Backend> backends) {
+uint32_t size_for(std::span<const Backend> backends, uint32_t least_size) {
   const uint64_t lightest = std::ranges::min(backends, {}, &Backend::weight).weight;
   const uint64_t total = total_weight(backends);
   for (const uint32_t size : table_sizes) {
-    if (size * lightest >= ample_slots * total) return size;
+    if (size >= least_size && size * lightest >= ample_slots * total) return size;
   }
   return table_sizes.back();
 }
@@ -60,12 +60,12 @@ std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t s
   }
 }
 
-std::vector<BackendId> build_maglev(std::span<const Backend> backends) {
+std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size) {
   auto active = select(backends, [](const Backend& backend) { return backend.state == BackendState::active; });
   if (active.empty()) return {};
   std::ranges::sort(active, {}, [](const Backend& backend) { return backend.address.value; });
 
-  const uint32_t size = size_for(active);
+  const uint32_t size = size_for(active, least_size);
   std::vector<MaglevTurn> turns;
   for (const Backend& backend : active) {
     const FlowHash hash{SipHash(FlowKey{}).finish(backend.address.value, 4)};

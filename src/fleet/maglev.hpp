@@ -27,8 +27,9 @@ struct MaglevTurn {
 [[nodiscard]] std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t size);
 
 // The table of the active backends, or an empty one if there are none. Its size is the first of 65,521, 262,139 and
-// 1,048,573 that gives the lightest backend 50 slots, or else the last.
-[[nodiscard]] std::vector<BackendId> build_maglev(std::span<const Backend> backends);
+// 1,048,573 that gives the lightest backend 50 slots, or else the last. Where there are many services, a lower
+// `least_size` allows 1,021, 4,093 and 16,381 too.
+[[nodiscard]] std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size = 65'521);
 
 // Throws Error if, with every member active, the lightest would get too few slots for its share to be honoured.
 void check_weights(std::span<const Backend> backends);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration offer_interval = 200ms;
 constexpr Duration longest_offer_interval = 1s;
 constexpr int offers_until_balancer = 2;
+constexpr int offers_of_a_refused_copy = 10;
 
 }  // namespace
 
@@ -73,6 +74,7 @@ void SetExchange::offer(std::span<const Ipv4> controllers, Ipv4 balancer, Instan
     server_.offer(node);
     if (former() != set_) former_.push(node, {});
   }
+  if (offers_made_ % offers_of_a_refused_copy == 0) shelf_.forget_refused();
 }
 
 bool SetExchange::handle(const Received& message, Instant now) {

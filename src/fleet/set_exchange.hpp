@@ -31,7 +31,7 @@ class SetExchange {
   // A set of format 1, unless the newest copy has imported it.
   [[nodiscard]] const SharedSet& former() const { return former_.set(); }
   // Whether it holds anything that set() does not supersede.
-  [[nodiscard]] bool has_offers() const { return !shelf_.kept().empty() || (former() && former() != set_); }
+  [[nodiscard]] bool has_offers() const { return !shelf_.offers().empty() || (former() && former() != set_); }
   // The member's entry as it will be once the store has taken those. Nothing if they add nothing to its record.
   [[nodiscard]] std::optional<Backend> offered_entry(Ipv4 member) const;
 

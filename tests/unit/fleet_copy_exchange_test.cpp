@@ -197,8 +197,10 @@ TEST_F(CopyExchange, ACopyFromBeyondTheHorizonIsRefusedAloud) {
   balancer.exchange.adopt(store.copy());
   publish();
   run(3s);
-  EXPECT_EQ(gate.exchange.take_news().size(), 1U);
-  for (const Station* one : stations) EXPECT_EQ(one->exchange.copies().size(), 1U);
+  for (Station* one : stations) {
+    EXPECT_EQ(one->exchange.take_news().size(), 1U);
+    EXPECT_EQ(one->exchange.copies().size(), 1U);
+  }
 }
 
 TEST_F(CopyExchange, AnUnsignedCopyIsNotTaken) {

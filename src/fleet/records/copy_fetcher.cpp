@@ -24,7 +24,7 @@ void CopyFetcher::heard(const Received& message, const Version& theirs, Instant 
 void CopyFetcher::take(const Received& message, const CopyPart& part, std::span<const VerifyingKey> keys, Instant now) {
   if (loose_.size() > max_loose_pages) loose_ = {};
   for (const Bytes& page : part.pages) loose_.add(page);
-  if (!part.head) return;
+  if (!part.head || !part.scope.fits_a_datagram()) return;
   const std::optional<CopyHead> head = part.head->open(keys);
   if (!head) return;
   const Version version = head->version();

@@ -45,7 +45,7 @@ void CopyServer::push(Ipv4 to, Ipv4 via) {
 }
 
 void CopyServer::offer(Ipv4 to) {
-  for (const SharedCopy& copy : shelf_.kept()) {
+  for (const SharedCopy& copy : shelf_.offers()) {
     send(to, {}, {}, {.head = copy->head, .cause = CopyPart::Cause::offer, .scope = copy->scope});
   }
 }
@@ -85,8 +85,8 @@ SharedCopy CopyServer::find(const CopyRequest& request) const {
         page_at(copy->records.root(), request.gaps.empty() ? KeyPrefix{} : request.gaps.front().place);
     return !page || page->kind != Page::Kind::missing;
   };
-  const auto kept = std::ranges::find_if(shelf_.kept(), is_it);
-  if (kept != shelf_.kept().end()) return *kept;
+  const std::vector<SharedCopy> offers = shelf_.offers();
+  if (const auto offered = std::ranges::find_if(offers, is_it); offered != offers.end()) return *offered;
   const auto recent = std::ranges::find_if(recent_, is_it);
   return recent != recent_.end() ? *recent : nullptr;
 }

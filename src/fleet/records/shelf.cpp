@@ -38,20 +38,26 @@ void Shelf::keep_if_needed(SharedCopy copy) {
 }
 
 // One with a higher version is kept all the same, until the store has outnumbered it. Its node follows no lower one.
-bool Shelf::refuse_if_too_old(const SignedCopy& copy) {
-  if (copy.version >= version() || !is_beyond_horizon(records(), copy.records)) return false;
-  if (!have_same_founding(copy.version, version()) && news_.size() < max_remembered) {
-    news_.push_back(fmt::format(
-        "backend set {}.{} is refused: it is older than the oldest removal that the fleet still remembers, so "
-        "any change that only it holds must be asked for again",
-        copy.version.epoch, copy.version.counter));
-  }
+bool Shelf::refuse_if_too_old(const SharedCopy& copy) {
+  if (copy->version >= version() || !is_beyond_horizon(records(), copy->records)) return false;
+  if (have_same_founding(copy->version, version()) || news_.size() >= max_remembered) return true;
+  news_.push_back(fmt::format(
+      "backend set {}.{} is refused: it is older than the oldest removal that the fleet still remembers, so "
+      "any change that only it holds must be asked for again",
+      copy->version.epoch, copy->version.counter));
+  if (refused_.size() < max_kept) refused_.push_back(copy);
   return true;
 }
 
 std::vector<SharedCopy> Shelf::copies() const {
   std::vector<SharedCopy> all = kept_;
   if (newest_) all.insert(all.begin(), newest_);
+  return all;
+}
+
+std::vector<SharedCopy> Shelf::offers() const {
+  std::vector<SharedCopy> all = kept_;
+  all.insert(all.end(), refused_.begin(), refused_.end());
   return all;
 }
 

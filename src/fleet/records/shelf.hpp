@@ -27,16 +27,20 @@ class Shelf {
   // Whether it keeps so many that further offers must wait with the nodes that make them.
   [[nodiscard]] bool is_full() const;
 
+  // The kept copies, and those that it has lately refused as too old, so that the controllers can report them too.
+  [[nodiscard]] std::vector<SharedCopy> offers() const;
+  void forget_refused() { refused_.clear(); }
   // A line for the log about each copy that was refused.
   [[nodiscard]] std::vector<std::string> take_news() { return std::exchange(news_, {}); }
 
  private:
   void keep_if_needed(SharedCopy copy);
-  [[nodiscard]] bool refuse_if_too_old(const SignedCopy& copy);
+  [[nodiscard]] bool refuse_if_too_old(const SharedCopy& copy);
 
   bool needs_whole_;
   SharedCopy newest_;
   std::vector<SharedCopy> kept_;
+  std::vector<SharedCopy> refused_;
   std::deque<std::pair<Version, Scope>> dropped_;
   std::vector<std::string> news_;
 };
