@@ -40,14 +40,14 @@ class Station {
         const auto received = channel.receive(in_.source(i), in_.bytes(i));
         if (!received) continue;
         if (std::holds_alternative<CopyPart>(received->message)) bytes_fetched += in_.bytes(i).size();
-        if (const auto* greeting = std::get_if<Greeting>(&received->message)) hear_greeting(*received, *greeting);
+        if (const auto* greeting = part_of(received->message, &Status::greeting)) hear_greeting(*received, *greeting);
         exchange.handle(*received, now());
       }
     }
     exchange.tick(now());
   }
 
-  void greet(Ipv4 to) { channel.send(to, Greeting{.version = exchange.version()}); }
+  void greet(Ipv4 to) { channel.send(to, Status{.greeting = Greeting{.version = exchange.version()}}); }
 
   Channel channel;
   SetExchange exchange{channel, {verifying_key(signing)}};

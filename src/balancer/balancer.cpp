@@ -143,6 +143,8 @@ void Balancer::take_answers(Ipv4 from, const Answers& answers, Instant now) {
 
 void Balancer::hear_greeting(const Received& message, const Greeting& greeting, Instant now) {
   hear_version(message, greeting.version, greeting.role == Role::controller && greeting.ready, now);
+  if (greeting.role == Role::gate && !poller_.member_at(message.from))
+    exchange_.heard_stranger(message, greeting.version);
   if (greeting.role == Role::gate) poller_.prompt(message.from);
   if (greeting.role != Role::balancer) return;
   peers_.hear(message.from, greeting, now);

@@ -10,7 +10,9 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   has_timestamp_ = packet.timestamp_at != 0;
   gathered_.reset();
   named_.clear();
-  for_each_cookie_owner(hash_, packet, [&](BackendId gate) { named_.push_back(gate); });
+  for_each_cookie_owner(hash_, packet, [&](BackendId id) {
+    poller_->for_each_bearer(id, [&](BackendId gate) { named_.push_back(gate); });
+  });
 
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
@@ -37,7 +39,8 @@ void Inquiry::recall(const TableView& view, BackendId gate) {
 void Inquiry::heed_stamp(const TableView& view) {
   if (!Stamp::is_one(echo_, hash_)) return;
   stamp_ = echo_;
-  consider(view, Stamp::read(echo_, hash_).backend, &Candidate::stamped);
+  poller_->for_each_bearer(Stamp::read(echo_, hash_).backend,
+                           [&](BackendId gate) { consider(view, gate, &Candidate::stamped); });
 }
 
 // Any ACK names some gate. If that were enough to ask it, a blind ACK would have to guess only the cookie's seal.

@@ -64,11 +64,21 @@ void Poller::follow(SharedSet set, Instant now) {
   const auto& backends = set_->set.backends;
   gates_.resize(std::max(gates_.size(), backends.size()));
   pending_.resize(gates_.size());
+  absl::flat_hash_map<Ipv4, BackendId> former_ids;
+  for (const Backend& entry : backends) {
+    if (!entry.is_member() || gates_[index_of(entry.id)].address == entry.address) continue;
+    if (const auto former = member_at(entry.address)) former_ids[entry.address] = *former;
+  }
   for (uint32_t index = 0; index < gates_.size(); ++index) {
     Watched& gate = gates_[index];
     const Backend entry = index < backends.size() ? backends[index] : Backend{.state = BackendState::removed};
     const Ipv4 address = entry.is_member() ? entry.address : Ipv4{};
-    if (address != gate.address) reassign(backend_id(index), address, now);
+    if (address != gate.address) {
+      reassign(backend_id(index), address, now);
+      // Until its gate says otherwise, a member whose id has changed is taken to stamp with the old one.
+      const auto was = former_ids.find(address);
+      note_kept_id(backend_id(index), was != former_ids.end() ? std::optional(was->second) : std::nullopt);
+    }
     if (entry.drain != gate.drain) {
       gate.drain = entry.drain;
       gate.drain_began = now;
@@ -276,6 +286,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
     gate.ailments = answer.checkup->ailments;
     tables_.set_sealing(*id, answer.checkup->sealing);
   }
+  if (status.id) note_kept_id(*id, status.id);
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   claims_.take(*id, answer, sent ? std::optional(sent->at) : std::nullopt);
@@ -425,12 +436,26 @@ void Poller::describe(BalancerLoad& load) const {
   load.detoured_backends = std::ranges::count_if(gates_, [](const Watched& gate) { return bool{gate.detour()}; });
 }
 
+void Poller::note_kept_id(BackendId member, std::optional<BackendId> kept) {
+  const auto found = kept_ids_.find(member);
+  if (kept.value_or(member) == (found != kept_ids_.end() ? found->second : member)) return;
+  kept_ids_.erase(member);
+  if (kept && *kept != member) kept_ids_[member] = *kept;
+  routes_stale_ = true;
+}
+
 void Poller::publish_routes() {
   routes_stale_ = false;
-  for (size_t index = 0; index < gates_.size(); ++index) {
-    const Watched& gate = gates_[index];
+  std::vector<bool> contested(max_backends);
+  for (const auto& [member, kept] : kept_ids_) {
+    contested[index_of(kept)] = true;
+    routes_published_ = std::max<size_t>(routes_published_, index_of(kept) + 1);
+  }
+  const Watched nobody;
+  for (size_t index = 0; index < std::max(gates_.size(), routes_published_); ++index) {
+    const Watched& gate = index < gates_.size() ? gates_[index] : nobody;
     const Route route{gate.detour() ? gate.detour() : gate.address, gate.unreached, bool{gate.detour()},
-                      gate.unreached && gate.knocks_in_hand != 0};
+                      gate.unreached && gate.knocks_in_hand != 0, contested[index]};
     if (tables_.routes[index].get() != route.pack()) tables_.routes[index].set(route.pack());
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "balancer/budget.hpp"
 #include "balancer/claim_sync.hpp"
 #include "balancer/hearsay.hpp"
@@ -83,6 +85,16 @@ class Poller {
     return index_of(id) < gates_.size() && gates_[index_of(id)].joined_at >= time;
   }
 
+  // Visits the members that a stamp or a cookie with this id may be from. That is the id's own, and after two histories
+  // have been joined, any other whose gate still has connections under it.
+  void for_each_bearer(BackendId id, const auto& visit) const {
+    if (!kept_ids_.contains(id)) visit(id);
+    if (!tables_.route(id).contested) return;
+    for (const auto& [member, kept] : kept_ids_) {
+      if (kept == id) visit(member);
+    }
+  }
+
   [[nodiscard]] std::optional<BackendId> member_at(Ipv4 address) const;
   [[nodiscard]] std::vector<Reach> reach() const;
   void describe(BalancerLoad& load) const;
@@ -155,6 +167,7 @@ class Poller {
   void note_way(Watched& gate, Ipv4 via);
   void poll_by_any_way(BackendId id, Instant now);
   void poll_queued(Instant now);
+  void note_kept_id(BackendId member, std::optional<BackendId> kept);
   void publish_routes();
 
   Tables& tables_;
@@ -171,6 +184,7 @@ class Poller {
   std::vector<uint8_t> pending_;
   absl::flat_hash_map<Ipv4, BackendId> members_;
   absl::flat_hash_map<BackendId, Departed> departed_;
+  std::map<BackendId, BackendId> kept_ids_;  // By member: the id that its gate stamps with, if that is not its own.
   SharedBudget spare_;
   Budget calm_;                   // Each missed poll draws on it.
   SharedBudget relayed_{10'000};  // Enough for 16 peers that are cut off from all the gates of Kestrel's fleet.
@@ -179,6 +193,7 @@ class Poller {
   Version members_since_;
   uint64_t regained_ = 0;
   size_t last_turn_ = 0;
+  size_t routes_published_ = 0;  // A kept id may be beyond every member's.
   bool any_silent_ = false;
   bool routes_stale_ = false;
 };

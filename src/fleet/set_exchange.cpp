@@ -56,6 +56,10 @@ void SetExchange::heard(const Received& message, const Version& theirs, Instant 
   if (holds_copy || !set_) fetcher_.heard(message, theirs, now);
 }
 
+void SetExchange::heard_stranger(const Received& message, const Version& theirs) {
+  if (theirs != Version{} && theirs < version() && !have_same_founding(theirs, version())) server_.announce(message);
+}
+
 void SetExchange::push(Ipv4 to, const Version& theirs) {
   if (theirs >= version()) return;
   set_->copy ? server_.push(to) : former_.push(to, theirs);
@@ -82,12 +86,12 @@ bool SetExchange::handle(const Received& message, Instant now) {
     server_.serve(message, *request);
   } else if (const auto* part = std::get_if<CopyPart>(&message.message)) {
     fetcher_.take(message, *part, keys_, now);
+    if (part->cause == CopyPart::Cause::offer) server_.announce(message);  // Nobody polls a gate that is no member.
     return follow();
   } else if (const auto* former_request = std::get_if<SetRequest>(&message.message)) {
     former_.serve(message, *former_request);
     // A node with no set asks in both formats.
-    if (former_request->since != Version{} && former_request->since < shelf_.version())
-      server_.push(message.from, message.via);
+    if (former_request->since != Version{} && former_request->since < shelf_.version()) server_.announce(message);
   } else if (const auto* former_part = std::get_if<SetPart>(&message.message)) {
     return former_.take(message, *former_part, now) && follow();
   }
@@ -102,15 +106,14 @@ bool SetExchange::tick(Instant now) {
 
 std::optional<Backend> SetExchange::offered_entry(Ipv4 member) const {
   const RecordKey<MemberRecord> key = member_key(default_name, member);
-  const std::optional<Row> own = shelf_.records().find(key.text);
-  if (!own) return std::nullopt;
-  if (const Backend* entry = former() ? former()->set.find(member) : nullptr) {
-    const auto record = record_in<MemberRecord>(*own);
+  const Row own = shelf_.records().find(key.text).value_or(Row{key.text});
+  if (const Backend* entry = former() && former() != set_ ? former()->set.find(member) : nullptr) {
+    const auto record = record_in<MemberRecord>(own);
     if (Date::of_counter(entry->changed_at) > std::max(record.presence.date, record.drain.date)) return *entry;
   }
-  Row joined = *own;
+  Row joined = own;
   for (const SharedCopy& copy : shelf_.kept()) joined = join(joined, copy->records.find(key.text).value_or(joined));
-  if (joined.cells == own->cells) return std::nullopt;
+  if (joined.cells == own.cells) return std::nullopt;
   return membership_of(shelf_.records(), joined).backend;
 }
 

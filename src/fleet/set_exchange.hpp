@@ -41,6 +41,8 @@ class SetExchange {
 
   // Fetches from the sender of `message` if `theirs` is newer, or is another history's version of the same number.
   void heard(const Received& message, const Version& theirs, Instant now);
+  // For a gate that the set does not list. A lost history may have added it, and it offers that once it sees this one.
+  void heard_stranger(const Received& message, const Version& theirs);
   // Sends, unasked, the start of what a node that holds `theirs` lacks.
   void push(Ipv4 to, const Version& theirs);
   // If the controllers do not take an offer, it goes to a `balancer` too, which keeps it and offers it in turn.

@@ -81,7 +81,7 @@ void Gate::follow_standing(Instant now) {
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
   }
-  if (knows && standing.entry.is_member()) {
+  if (knows && standing.entry.is_member() && !must_keep_id()) {
     tables_.id = standing.entry.id;
     std::atomic_thread_fence(std::memory_order_release);
     tables_.has_id = true;
@@ -94,6 +94,15 @@ void Gate::follow_standing(Instant now) {
   drain_.follow(member_.drain(now));
   keep_drain_age(now);
 }
+
+// Joining two histories of the store can give a member another id. Its phones hold stamps and cookies with the old one,
+// so the gate keeps that until it is idle, and tells the balancers. Those that hold format 1 would not understand.
+bool Gate::must_keep_id() const {
+  if (!tables_.has_id || tables_.id == member_.standing().entry.id || !member_.holds_copy()) return false;
+  return !census_ended_ || has_connections() || host_.clock_ms() < tables_.answers_until_ms.get();
+}
+
+bool Gate::has_connections() const { return has_sockets_ || drain_.handshakes() != 0 || drain_.may_hold_connections(); }
 
 // The tables last as long as the connections do, so a drain keeps its age even if every process and disk is lost.
 // They hold its start, and not its age, which a stall between two readings of the clock would add to.
@@ -180,8 +189,7 @@ Instant Gate::tick(Instant now) {
   elapsed = std::min(elapsed, longest_unnoticed_pause);
 
   // Sockets that were there before it first joined are not the fleet's to close.
-  const bool has_connections = has_sockets_ || drain_.handshakes() != 0 || drain_.may_hold_connections();
-  member_.tick(now, tables_.has_id && has_connections);
+  member_.tick(now, tables_.has_id && has_connections());
   follow_standing(now);
   call_balancers(now);
   call_unmet(now);

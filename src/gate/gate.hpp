@@ -64,6 +64,7 @@ class Gate {
   void abandon_census();
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
+  [[nodiscard]] std::vector<std::string> take_news() { return member_.take_news(); }  // For the log.
   [[nodiscard]] std::optional<Bytes> take_standing() { return member_.take_to_store(); }
   [[nodiscard]] std::optional<Bytes> take_seals() { return seals_.take_to_store(host_.clock_ms()); }
   // For Stored::opened. Losing it costs only that some phones are not reset after a reboot.
@@ -97,6 +98,8 @@ class Gate {
   void note_knockers(Instant now);
   void forget_retired(Instant now);
   [[nodiscard]] bool is_abreast() const;
+  [[nodiscard]] bool must_keep_id() const;
+  [[nodiscard]] bool has_connections() const;
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
   [[nodiscard]] Status greeting() const {

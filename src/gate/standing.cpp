@@ -62,6 +62,7 @@ bool Member::handle(const Received& message, Instant now) {
   if (const auto* word = part_of(message.message, &Quorum::drain_stands)) seeker_.take(*word, exchange_.keys(), now);
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
   const bool is_newer = exchange_.handle(message, now);
+  if (is_newer && !last_balancer_) last_balancer_ = message.from;
   if (is_newer) follow_set(now);
   return is_newer;
 }
@@ -115,8 +116,7 @@ void Member::follow_set(Instant now) {
 bool Member::is_behind(const Poll& poll) const {
   const Version& mine = standing_.version;
   // A version of another founding's may lack what this gate holds, and only a fetch can show that.
-  const bool holds_copy = exchange_.set() && exchange_.set()->copy;
-  if (exchange_.has_offers() || (holds_copy && !have_same_founding(poll.version, mine))) return true;
+  if (exchange_.has_offers() || (holds_copy() && !have_same_founding(poll.version, mine))) return true;
   return poll.version > mine && (poll.version.epoch != mine.epoch || poll.concerns > mine.counter);
 }
 

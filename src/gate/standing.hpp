@@ -42,6 +42,7 @@ class Member {
 
   // Of the set that it can serve.
   [[nodiscard]] Version version() const { return exchange_.version(); }
+  [[nodiscard]] bool holds_copy() const { return exchange_.set() && exchange_.set()->copy; }  // And not format 1.
   [[nodiscard]] const Enrolment& standing() const { return standing_; }
 
   // The service has no address until the gate knows the fleet's settings.
@@ -97,7 +98,7 @@ class Member {
   Instant wonder_at_;
   News newer_;
   News overdue_;              // Every balancer should have it by now.
-  Ipv4 last_balancer_;        // To poll it.
+  Ipv4 last_balancer_;        // To poll it, or else the node that gave it a set.
   bool is_disputed_ = false;  // A copy that it offers has another state or drain for it.
   bool unstored_ = false;
   bool storing_ = false;

@@ -5,6 +5,7 @@
 #include "control/upgrade/rejoin.hpp"
 #include "fleet/channel.hpp"
 #include "fleet/text.hpp"
+#include "gate/standing.hpp"
 #include "os/files.hpp"
 #include "packet/tunnel.hpp"
 
@@ -67,9 +68,28 @@ TEST(NextRelease, DISABLED_WriteGoldenFiles) {
 }
 
 TEST_P(Release, ItsStoredSetOpensWhole) {
-  const SharedSet set = load_set(golden("backend-set"), std::vector{verifying_key(signing)});
+  const SharedSet set = load_holdings(golden("backend-set"), std::vector{verifying_key(signing)}).former;
   ASSERT_NE(set, nullptr);
   EXPECT_EQ(set->set, sample_set());
+  EXPECT_EQ(store_holdings(set), golden("backend-set")) << "a node can go back to that release";
+}
+
+// 0.4.0's has the same form.
+TEST(LastRelease, ItsGatesStandingOpensWholeAndIsWrittenAsItWas) {
+  const auto golden = [](const char* name) { return read_file(golden_folder / "0.5.0" / name, 1 << 20).value(); };
+  const Bytes stored = golden("standing");
+  const NodeKeys keys{.control = {ControlKey{}}, .set = {decode<VerifyingKey>(golden("standing.pub")).value()}};
+  const Ipv4 self{0x0a800002};
+  Channel channel(self, keys.control, 1);
+  Member member(self, {}, keys, channel, stored, 1, 1, {});
+  EXPECT_TRUE(member.is_active());
+  EXPECT_EQ(member.standing().entry.id, backend_id(17));
+  EXPECT_EQ(member.standing().entry.weight, 2);
+  EXPECT_TRUE(member.opening().has_port(5222));
+
+  constexpr size_t header_size = 36;
+  const Bytes rewritten = member.take_to_store().value();
+  EXPECT_TRUE(std::ranges::equal(std::span(rewritten).subspan(header_size), std::span(stored).subspan(header_size)));
 }
 
 // Each is decoded, and then written as it would be for 0.5.0. upgrade_messages_test.cpp checks what the fields mean.

@@ -83,7 +83,10 @@ class SmallFleet {
   void commit(auto change) {
     ++set.counter;
     change(set);
-    control_set_.adopt(sign_set(set, signing_key_));
+    publish(sign_set(set, signing_key_));
+  }
+  void publish(const auto& signed_set_or_copy) {
+    control_set_.adopt(signed_set_or_copy);
     for (int twice = 0; twice < 2; ++twice) {
       control_set_.push(balancer_address(0), {});
       settle();
@@ -240,6 +243,7 @@ class SmallFleet {
   void carry_message(Ipv4 from, const Datagram& datagram) {
     if (const auto got = datagram.to == controller ? control_.receive(from, datagram.bytes) : std::nullopt) {
       if (const auto* ask = part_of(got->message, &Quorum::ask_drain)) notary_.ask(*got, *ask);
+      if (std::holds_alternative<CopyRequest>(got->message)) control_set_.handle(*got, now);
       if (vouches_) control_.reply(*got, Status{.greeting = Greeting{Role::controller, true, control_set_.version()}});
       if (const auto* probe = vouches_ ? part_of(got->message, &Quorum::seek) : nullptr) {
         control_.reply(*got, Quorum{.path = QuorumPath{.sent_at = probe->sent_at, .newest = control_set_.version()}});

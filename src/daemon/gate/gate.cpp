@@ -79,6 +79,7 @@ class GateDaemon {
       if ((readable & 8) != 0) stops = handle_signal(signals_, options_, gate_, metrics_);
       if (now() >= tick_at_) survive([&] { tick(now()); });
       if (auto standing = gate_.take_standing()) folder_.write("standing", std::move(*standing));
+      for (const std::string& line : gate_.take_news()) spdlog::warn("{}", line);
       gate_.set_storing(folder_.is_writing("standing"));
       control_.send(gate_.take_datagrams());
       survive([&] { folder_.append("opened", gate_.take_newly_opened(now())); });

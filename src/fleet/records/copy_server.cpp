@@ -37,11 +37,17 @@ void CopyServer::serve(const Received& message, const CopyRequest& request) {
   send(message.from, message.via, std::move(pages), {.head = copy->head, .scope = scope});
 }
 
-void CopyServer::push(Ipv4 to, Ipv4 via) {
+void CopyServer::push(Ipv4 to) {
   const SharedCopy& copy = shelf_.newest();
   if (!copy) return;
   if (!pushed_) add_new_pages(pushed_.emplace(), copy->records, previous_, max_pages);
-  send(to, via, *pushed_, {.head = copy->head, .cause = CopyPart::Cause::push, .scope = copy->scope});
+  send(to, {}, *pushed_, {.head = copy->head, .cause = CopyPart::Cause::push, .scope = copy->scope});
+}
+
+void CopyServer::announce(const Received& message) {
+  const SharedCopy& copy = shelf_.newest();
+  if (copy)
+    send(message.from, message.via, {}, {.head = copy->head, .cause = CopyPart::Cause::push, .scope = copy->scope});
 }
 
 void CopyServer::offer(Ipv4 to) {

@@ -18,7 +18,9 @@ class CopyServer {
 
   void serve(const Received& message, const CopyRequest& request);
   // Sends the newest copy's head, and the pages in which it differs from the one before.
-  void push(Ipv4 to, Ipv4 via = {});
+  void push(Ipv4 to);
+  // Answers with just that head.
+  void announce(const Received& message);
   // Sends the head of each kept copy.
   void offer(Ipv4 to);
 

@@ -27,7 +27,7 @@ void Shelf::add(SharedCopy copy) {
 }
 
 void Shelf::keep_if_needed(SharedCopy copy) {
-  if ((newest_ && (supersedes(*newest_, *copy) || refuse_if_too_old(*copy))) ||
+  if ((newest_ && (supersedes(*newest_, *copy) || refuse_if_too_old(copy))) ||
       std::ranges::any_of(kept_, [&](const SharedCopy& other) { return stands_for(*other, *copy); })) {
     dropped_.emplace_back(copy->version, copy->scope);
     if (dropped_.size() > max_remembered) dropped_.pop_front();

@@ -260,7 +260,8 @@ template <typename View>
 HOVER_INLINE Lead best_lead(const View& view, FlowHash hash, uint32_t echo, const Numbers& numbers) {
   const Tables& tables = view.tables();
   const Lead stamp{Stamp::read(echo, hash).backend, Evidence::stamp};
-  const bool is_stamped = is_stamp(tables, echo, hash) && tables.route(stamp.backend).next_hop;
+  const Route named = is_stamp(tables, echo, hash) ? tables.route(stamp.backend) : Route{};
+  const bool is_stamped = named.next_hop && !named.contested;
   if (is_stamped && !tables.foreign_flows.may_hold(hash)) [[likely]]
     return stamp;
   const Tracked entry = find_tracked(view, hash, numbers);

@@ -18,12 +18,19 @@ struct alignas(8) Route {
   bool silent = false;
   bool detour = false;
   bool programs_run = false;  // Though it is silent.
+  bool contested =
+      false;  // Another member's gate stamps with this id, so only a lookup can place a packet that has it.
 
   [[nodiscard]] HOVER_INLINE uint64_t pack() const {
-    return next_hop.value | uint64_t{silent} << 32 | uint64_t{detour} << 33 | uint64_t{programs_run} << 34;
+    return next_hop.value | uint64_t{silent} << 32 | uint64_t{detour} << 33 | uint64_t{programs_run} << 34 |
+           uint64_t{contested} << 35;
   }
   HOVER_INLINE static Route unpack(uint64_t word) {
-    return {{static_cast<uint32_t>(word)}, (word >> 32 & 1) != 0, (word >> 33 & 1) != 0, (word >> 34 & 1) != 0};
+    return {{static_cast<uint32_t>(word)},
+            (word >> 32 & 1) != 0,
+            (word >> 33 & 1) != 0,
+            (word >> 34 & 1) != 0,
+            (word >> 35 & 1) != 0};
   }
 };
 

@@ -1,0 +1,103 @@
+// Balancers and gates in a fleet whose store has had two histories, and the import of the first one.
+#include "control/upgrade/import.hpp"
+#include "fleet/records/tombstones.hpp"
+#include "unit/requests.hpp"
+#include "unit/small_fleet.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct Recovered : ::testing::Test, SmallFleet {
+  Recovered() : SmallFleet(2, 3) {}
+
+  void announce(const Requests& history) {
+    publish(history.copy({{6}}));
+    run_for(1500ms);
+  }
+
+  Requests lost = Requests{.records = import_set(set), .counter = set.counter}.recovered();
+  Requests store = lost.recovered();
+};
+
+TEST_F(Recovered, AGateObeysALostDrainAcrossARebootUntilTheStoreOverrulesIt) {
+  lost.drain(backend_address(0));
+  announce(lost);
+  announce(store);
+  reboot(0);
+  run_for(1500ms);
+  EXPECT_EQ(backends[0].machine->stats(now).standing.version.epoch, store.epoch);
+  EXPECT_FALSE(status(0).accepting);
+  for (const Call& call : connect_many(30)) EXPECT_NE(call.backend, 0U);
+
+  store.undrain(backend_address(0));
+  announce(store);
+  EXPECT_TRUE(status(0).accepting);
+}
+
+TEST_F(Recovered, ALiveGateKeepsAContestedIdAndNoPacketStrays) {
+  announce(lost);
+  std::vector<Call> calls = connect_many(30);
+  store.ask({member_key(default_name, backend_address(0)).row({.id = {backend_id(7), store.date()}}),
+             member_key(default_name, backend_address(1)).row({.id = {backend_id(0), store.date()}})});
+  announce(store);
+  for (const bool timestamps : {true, false})
+    std::ranges::copy(connect_many(30, timestamps), std::back_inserter(calls));
+  start_balancer(1, false);
+  run_for(3s);
+
+  const auto arrivals = [&] { return backends[0].arrivals + backends[1].arrivals + backends[2].arrivals; };
+  const size_t before = arrivals();
+  for (Call& call : calls) {
+    const uint32_t stamp = call.echo;
+    for (const size_t balancer : {0, 1}) EXPECT_EQ(send(balancer, call.from_phone()), call.backend);
+    reply(call);
+    EXPECT_EQ(call.echo, stamp);
+  }
+  EXPECT_EQ(arrivals() - before, 2 * calls.size());
+  EXPECT_EQ(status(0).id, backend_id(0));
+
+  store.drain(backend_address(0));
+  backends[0].host.sockets.clear();
+  announce(store);
+  run_for(90s);
+  EXPECT_EQ(status(0).id, backend_id(7)) << "an empty gate takes its entry's id";
+}
+
+Roster roster_after(const std::vector<Change>& changes) {
+  Roster roster{{.epoch = 1}};
+  for (const Change& change : changes) {
+    const BackendSet before = roster.set;
+    EXPECT_EQ(apply_change(roster, change, before.counter + 1).ruling, Ruling::done);
+    date_request(roster, before, change, 0, before.counter + 1);
+  }
+  return roster;
+}
+
+TEST(Import, EachSetOfAHistoryKeepsItsMeaningAndCoversThoseBefore) {
+  const std::vector<Change> history = {
+      {.op = Op::settings, .settings = {.ipv4 = test_service.ipv4, .add_ports = {5222, 443, 80}}},
+      {.op = Op::add, .targets = {{{1}}, {{2}}, {{3}}, {{4}}, {{5}}}},
+      {.op = Op::drain, .targets = {{{1}}, {{2}}}, .deadline_s = 30},
+      {.op = Op::stamps, .stamps = false},
+      {.op = Op::undrain, .targets = {{{2}}}},
+      {.op = Op::remove, .targets = {{{3}}}, .force = true},
+      {.op = Op::settings, .settings = {.mtu = 9000, .remove_ports = {80}}},
+      {.op = Op::apply, .targets = {{{1}}, {{2}, 5}, {{4}}}},
+      {.op = Op::stamps, .stamps = true}};
+  Records earlier;
+  for (ptrdiff_t made = 1; made <= std::ssize(history); ++made) {
+    const BackendSet set = roster_after({history.begin(), history.begin() + made}).set;
+    const Records records = import_set(set);
+    const BackendSet view = backends_of(records, default_name);
+    for (const Backend& entry : set.backends) {
+      EXPECT_TRUE(is_note(entry) || view.backends.at(index_of(entry.id)) == entry);
+    }
+    EXPECT_EQ(view.settings, set.settings);
+    EXPECT_EQ(settings_of(records, default_name), settings_in(set));
+    EXPECT_TRUE(covers(records, earlier)) << "version " << set.counter;
+    earlier = join(earlier, records);
+  }
+}
+
+}  // namespace
+}  // namespace hover::testing
