@@ -18,18 +18,18 @@ def test_a_detour_outlasts_its_gates_way_back_and_its_upgrade(tmp_path, monkeypa
     programs = {"old": last_program(tmp_path), "new": BIN / "hover"}
     gate = tmp_path / "gate-program"
     gate.symlink_to(programs["new"])
-    # The lab runs the `hover` that lies beside it.
+    # The lab runs the `hover` that lies beside it. Old controllers keep the set in a format that old gates read.
     (tmp_path / "hover").write_text(f"""#!/bin/sh
         case "$*" in
           balancer*{FIRST_BALANCER}*) ;;
           balancer*) exec {programs[relays]} "$@";;
           gate*) exec {gate} "$@";;
+          controller*) exec {programs["old"]} "$@";;
         esac
         exec {programs["new"]} "$@"
         """)
     (tmp_path / "hover").chmod(0o755)
     monkeypatch.setitem(conftest.hover_lab.__kwdefaults__, "program", shutil.copy(BIN / "hover-lab", tmp_path))
-    monkeypatch.setenv("HOVER_FORMAT", "1")
 
     with wired(tmp_path / "lab") as fleet:
         calls = fleet.calls(100, timestamps=False)
