@@ -69,9 +69,8 @@ bool Fleet::is_in_touch(const Process& node) const { return node.keeps_up() && m
 
 bool Fleet::meets_quorum(const Process& node) const {
   const Network& network = world_.network;
-  return !store.flaky && std::ranges::any_of(controllers, [&](const Process& controller) {
-    return controller.keeps_up() && network.joins(controller.address(), store_address) &&
-           network.joins(controller.address(), node.address());
+  return std::ranges::any_of(controllers, [&](const ControllerNode& controller) {
+    return store.allows_quorum(world_, controller) && network.joins(controller.address(), node.address());
   });
 }
 

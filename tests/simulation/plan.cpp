@@ -65,6 +65,7 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   switches_stamps = dice.chance(0.3);
   changes_settings = dice.chance(0.3);
   loses_store = dice.chance(0.1);
+  in_format_1 = dice.chance(0.15);
   least_round = dice.one_of<Duration>({0s, 0s, 1200ms, Poll::longest_round});
   if (!partition) return;
   least_round = {};

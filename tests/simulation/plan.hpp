@@ -11,7 +11,7 @@ enum class Sabotage : uint8_t {
   trusting_gate,    // Hands its kernel what it should bounce.
   deaf_gate,        // Takes every SYN, even while it drains.
   hasty_deadline,   // The fleet is told half of the drain deadline.
-  lone_controller,  // A controller that is cut off from the store is told that nothing has changed.
+  lone_controller,  // A controller that is cut off from the others is told that nothing has changed.
   forgetful_boot,   // A backend loses its disk as it reboots.
   guessing,         // A balancer sends by the table what it should look up.
   slow_tables,      // A table takes four seconds to build.
@@ -99,6 +99,7 @@ struct Plan {
   bool switches_stamps;
   bool changes_settings;
   bool partition;
+  bool in_format_1;  // The upgrade from 0.5.0 has not been finished.
   bool loses_store;  // At the end, the store goes back to an old or empty disk.
 };
 

@@ -19,7 +19,8 @@ class Trial {
     await_rest();
     if (world_.plan.gates_come_late) world_.gates_answer_from = world_.time.now() + 1s;
     for (Phone& phone : fleet_.router.phones()) world_.time.after(world_.dice.spell(2s), [&phone] { phone.dial(); });
-    const MemoryStore old_store = fleet_.store.records;
+    old_store_ = fleet_.store.records;
+    for (const ControllerNode& node : fleet_.controllers) old_disks_.push_back(node.disk.file);
     if (world_.plan.partition) {
       world_.time.run_for(5s);
       run_partition(world_, fleet_);
@@ -33,7 +34,7 @@ class Trial {
     faults_.stop();
     staff_.stop();
     await_rest(recovery_time);
-    if (world_.plan.loses_store) lose_store(world_.dice.chance(0.5) ? old_store : MemoryStore{});
+    if (world_.plan.loses_store) lose_store();
     hear_every_phone();
     await_overdue_drains();
     if (world_.dice.chance(0.3)) crash_one_backend();
@@ -58,12 +59,15 @@ class Trial {
   }
 
   // The controllers must find the set among the balancers, and build on that.
-  void lose_store(const MemoryStore& remains) {
+  void lose_store() {
     ++world_.tally["stores lost"];
     for (Process& node : fleet_.controllers) node.kill();
     fleet_.survey();
     world_.time.run_for(4s);
-    fleet_.store.records = remains;
+    fleet_.store.records = world_.dice.chance(0.5) ? old_store_ : MemoryStore{};
+    for (ControllerNode& node : fleet_.controllers) {
+      node.disk = {world_.dice.one_of({Bytes{}, Bytes{}, world_.dice.pick(old_disks_), node.disk.file})};
+    }
     for (Process& node : fleet_.controllers) node.start(Disk::empty);
     const auto& intents = staff_.intents();
     const size_t active = std::ranges::find(intents, BackendState::active, &Operator::Intent::state) - intents.begin();
@@ -104,6 +108,8 @@ class Trial {
   Fleet fleet_;
   Operator staff_;
   Faults faults_;
+  MemoryStore old_store_;
+  std::vector<Bytes> old_disks_;
 };
 
 }  // namespace
