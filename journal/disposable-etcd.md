@@ -1,0 +1,71 @@
+# etcd only puts changes in order
+
+## The problem
+
+In 0.5.0 the store's only durable copy was etcd's. So a recovery parsed bbolt's pages and the write-ahead log, ranked disks by Raft's order, and
+otherwise took a member through removal, learner and promotion ([refounding.md](refounding.md)). That was 1,483 lines, and the simulation ran none of them. Three faults came from etcd's own rules:
+
+- A host with etcd 3.4 could never join a cluster of 3.5, since a cluster's version only rises.
+- etcd 3.5.16 does not store a learner's promotion, and 3.6 refuses to start with two stored learners. Every reboot promoted one.
+- Upstream's 3.4 exits on arm64 without `ETCD_UNSUPPORTED_ARCH`, which the controller did not pass.
+
+## The design
+
+Each controller keeps its own file, `copy`: a snapshot, and then one entry for each change. `control/store/` decides everything, and `replica_host.cpp` does the input and output.
+
+**A commit.** The writer appends a record in etcd, by compare-and-swap. It syncs the record to its copy, and meanwhile asks the others for their reports. The question tells them to read etcd,
+and they answer once they have synced. A record is committed when a majority hold it. Only then is it applied, signed for the fleet, or built on, so a copy has at most one record in doubt.
+
+**A read** asks a majority for their term and their last record, and waits until it has committed that far.
+
+Neither trusts etcd. Each record names the one before it, and a controller takes one record for each place in the chain. So an etcd that forgets or garbles records
+cannot get two histories onto a majority. etcd therefore runs with `--unsafe-no-fsync`, and its files are never read after a reboot.
+
+**A recovery** is the same for a first start, a reboot, lost disks, a new address and a broken etcd.
+
+1. A controller that is in no working cluster draws a *charter*: a new term, and the controllers that it hears. It needs all of them, or a majority whose copies are *sure*.
+2. Each of those syncs the charter, and from then on takes no record of an earlier term. That is the fence.
+3. Each starts an empty etcd, fetches the copies that its own does not cover, and proposes their join as the first record. The first proposal wins.
+
+A copy is sure if this boot wrote it and it reaches a mark in `/run`. Any other becomes sure only by taking a new term's first record.
+A charter names each member's *run*, a number drawn at its start. Otherwise a controller that lost its disk could re-enter a term that it had left, and make a majority with a member that was cut off there.
+
+**Time.** Reports carry each controller's clock, and a date starts from their median. Of two it takes the earlier: a date in the past is raised to the highest seen, but one in the future stays for good.
+
+## The options for a controller that returns
+
+| Way | Cases | Price |
+| --- | --- | --- |
+| Rejoin as a learner, and found anew only without a quorum (0.5.0) | resume, rejoin, found, follow | No pause. Keeps the first two faults above |
+| Found anew at every start | found, follow | Every restart pauses changes. A controller that crashes in a loop pauses them in a loop, and forgets its back-off each time. Not built |
+| Use the others' etcd, and found anew only when it stops | found, follow | No pause at the return, but three ready controllers could have no member to spare. Not built |
+| **Resume if the copy is sure, and otherwise found anew** | resume, found, follow | A pause at each reboot. Resuming costs three lines, since a wrong guess about etcd's files is safe |
+
+MEASUREMENTS
+
+## Wrong turns
+
+- **Signing the copy with the set's key.** A controller that slept through a rotation could not have read its own disk, nor could all three after a power cut in the middle of one.
+  Entries and etcd's records carry a MAC instead, under a key derived from the flow key, which never rotates. It refuses damage and another fleet's folder. It is no defence against someone who can write to the disk.
+- **Joining every copy whole.** A controller can hold a record that never reached a majority. If the others recover without it and it returns next week, the join would carry out a request that had failed.
+  So terms share a *line* for as long as every recovery was made from a sure majority, and a record that a later term of its line left out is dropped. Across lines it is kept, since it may have been acknowledged.
+- **Waiting for every member's copy.** One member with a full disk would then stop all founding. The first record is made from enough copies and names them, and a member that it leaves out founds again.
+- **Calling a controller ready whenever a majority confirms its reads.** If etcd gives one controller a record and then forgets it, that controller can read, but never write again.
+- Two failures of the random test looked like wedged recoveries. Both were the rig's: it lost a question without reporting a failure.
+
+## etcd's versions
+
+Everything ran on Debian's 3.4.23. No build of 3.5 or later was to be had, so **those were only read**, at the tags v3.5.16, v3.6.5 and v3.7.0.
+
+- All three still have `--unsafe-no-fsync`, `--snapshot-count` and the flags for logging and elections. 3.6 judges a comparison over an empty range as 3.4 does, which the append relies on.
+- A new cluster takes its lowest member's version, or 3.0 while one is unknown. So a host with 3.4 now founds a cluster of 3.4 with two of 3.5.
+- No member is ever added or promoted, so no learner is stored.
+- **3.4 and 3.6 cannot be mixed.** 3.6 announces itself by a kind of request on which 3.4 panics. 3.5 still uses the old kind. The controller logs etcd's version at each start and exit.
+- 3.4 checks the architecture before it reads its flags, so `etcd --version` needs the variable too. Later versions only warn of it. arm64 was not run.
+
+## What is left
+
+- A controller whose etcd can never run keeps founding, at last once in 64 s, and each try pauses the others.
+- If two controllers cannot reach each other and both reach the third, they may take turns in the cluster until their back-offs have grown.
+- A machine that is resumed from a snapshot of its memory takes its mark along, and passes for sure.
+- With commits and reads decided by the controllers themselves, etcd only settles races between writers. A term's founder could do that, at the price of a recovery for every lost leader.
