@@ -36,15 +36,21 @@ std::optional<Violation> find_lagging_node(const Fleet& fleet, const SharedSet& 
 
 }  // namespace
 
-std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
+std::optional<Violation> find_unrest_of_controllers(Fleet& fleet, const Operator& staff) {
   if (!staff.is_idle()) return Violation(Violation::liveness, "a change is never acknowledged");
   const SharedSet set = fleet.controllers.front().controller().set();
   if (!set) return Violation(4, "a controller has no set");
   for (const ControllerNode& node : fleet.controllers) {
-    if (node.controller().set() == nullptr || node.controller().set()->version != set->version ||
-        std::is_neq(node.controller().store().version() <=> set->version))
+    const Keeper& store = node.controller().store();
+    if (store.version().epoch == 0 || store.sign({}, nullptr)->version != set->version)
       return Violation(4, "{} has another set", node.address());
   }
+  return std::nullopt;
+}
+
+std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
+  if (auto unrest = find_unrest_of_controllers(fleet, staff)) return unrest;
+  const SharedSet set = fleet.controllers.front().controller().set();
   for (size_t index = 0; index < fleet.backends.size(); ++index) {
     const Ipv4 address = fleet.backends[index].address();
     if (!agrees(set->set.find(address), staff.intents()[index])) return Violation(4, "a change to {} is lost", address);

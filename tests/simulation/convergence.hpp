@@ -7,6 +7,8 @@ namespace hover::sim {
 
 // What keeps the fleet from being at rest with the set that the operator was promised, if anything does.
 [[nodiscard]] std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff);
+// Only its first part: every change is acknowledged, and the controllers hold one set.
+[[nodiscard]] std::optional<Violation> find_unrest_of_controllers(Fleet& fleet, const Operator& staff);
 
 // The fifth promise: the balancers that run place SYNs alike, and by weight among the backends that run.
 void check_shares(Fleet& fleet, const Operator& staff);

@@ -80,6 +80,21 @@ void Operator::set_weight(size_t backend, uint16_t weight) {
   });
 }
 
+void Operator::repeat_held_drains() {
+  const SharedSet set = fleet_.controllers.front().controller().set();
+  for (size_t backend = 0; backend < intents_.size(); ++backend) {
+    const Backend* entry = set->set.find(address_of(backend));
+    const BackendState state = intents_[backend].state;
+    if (entry == nullptr || !set->held.contains(entry->id) || state == BackendState::active) continue;
+    ++world_.tally["late drains asked for again"];
+    // From now on only the new drain's deadline may close a connection.
+    world_.changes.return_requested(entry->address);
+    world_.changes.return_acknowledged(entry->address);
+    take_out(backend, state == BackendState::draining ? Op::drain : Op::remove, state == BackendState::abandoned,
+             [] {});
+  }
+}
+
 void Operator::take_out(size_t backend, Op op, bool force, const Action& then) {
   const Ipv4 address = address_of(backend);
   const BackendState state = op == Op::drain ? BackendState::draining

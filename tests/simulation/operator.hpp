@@ -22,6 +22,8 @@ class Operator {
   void stop() { stopped_ = true; }
 
   void set_weight(size_t backend, uint16_t weight);
+  // Asks again for each drain or removal that a recovery has taken in late. Until then those reset nothing.
+  void repeat_held_drains();
 
   [[nodiscard]] bool is_idle() const { return under_way_ == 0; }
   [[nodiscard]] const std::vector<Intent>& intents() const { return intents_; }

@@ -54,7 +54,7 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   notice_room = dice.one_of({2, 4096});
   socket_room = dice.one_of({32, 256});
   xdp = dice.chance(0.7);
-  (void)dice.chance(0.3);  // A spare draw, so that known seeds keep their plans.
+  in_format_1 = dice.chance(0.15);
   const uint64_t kind_of_host = Dice(keys.flow.first, 1).below(6);  // Drawn apart, so that seeds keep their plans.
   firewalls = kind_of_host < 3;
   follows_rfc_1337 = dice.chance(0.3);

@@ -72,6 +72,8 @@ class Trial {
     const auto& intents = staff_.intents();
     const size_t active = std::ranges::find(intents, BackendState::active, &Operator::Intent::state) - intents.begin();
     staff_.set_weight(active, 4 - intents.at(active).weight);
+    await(15s, [&] { return find_unrest_of_controllers(fleet_, staff_); });
+    staff_.repeat_held_drains();
     await_rest();
   }
 
