@@ -148,6 +148,7 @@ TEST(Store, OldDiskDoesNotVoteWithOneThatLags) {
   plane.start(2, true);
   plane.run(30s);
   EXPECT_FALSE(plane.serves(1) || plane.serves(2));
+  EXPECT_TRUE(plane.numbers(1).empty() && plane.numbers(2).empty()) << "neither answers from its disk";
   plane.start(0);
   plane.run(1s);
   EXPECT_EQ(plane.numbers(1), (Numbers{1, 2}));

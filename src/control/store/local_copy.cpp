@@ -17,12 +17,17 @@ LocalCopy::LocalCopy(SavedCopy saved, const ControlKey& key, Contents& contents)
       latest_{std::move(saved.charter), saved.copy.held(), saved.sure},
       synced_(latest_),
       committed_(saved.copy.committed),
-      pending_(std::move(saved.copy.pending)) {
-  const std::span parts(saved.copy.parts);
-  if (parts.empty()) return;
-  contents_.replace(parts.front());
-  for (const Bytes& edit : parts.subspan(1)) contents_.apply(edit, false);
+      pending_(std::move(saved.copy.pending)),
+      unshown_(std::move(saved.copy.parts)) {}
+
+void LocalCopy::show() {
+  const std::optional<CopyParts> parts = std::exchange(unshown_, std::nullopt);
+  if (!parts || parts->empty()) return;
+  contents_.replace(parts->front());
+  for (const Bytes& edit : std::span(*parts).subspan(1)) contents_.apply(edit, false);
 }
+
+Copy LocalCopy::snapshot() const { return {committed_, unshown_ ? *unshown_ : CopyParts{contents_.whole()}, pending_}; }
 
 void LocalCopy::enter(Charter charter) {
   append_entry(unwritten_, {.charter = charter}, key_);
@@ -43,8 +48,14 @@ void LocalCopy::commit(bool mine) {
   if (!record) return;
   append_entry(unwritten_, {.commits = true}, key_);
   committed_ = record->at;
-  if (record->is_origin()) return contents_.replace(record->body);
-  contents_.apply(record->body, mine);
+  if (record->is_origin()) {
+    unshown_.reset();
+    contents_.replace(record->body);
+  } else if (unshown_) {
+    unshown_->push_back(record->body);
+  } else {
+    contents_.apply(record->body, mine);
+  }
 }
 
 std::optional<DiskWrite> LocalCopy::poll_write(Instant now) {

@@ -15,6 +15,8 @@ class LocalCopy {
   // An edit must follow committed(). An origin replaces any pending record, and makes the copy sure.
   void hold(Record record);
   void commit(bool mine);
+  // Gives the Contents what was on the disk, once that has caught up. Nobody is answered from an old copy.
+  void show();
 
   [[nodiscard]] std::optional<DiskWrite> poll_write(Instant now);
   void handle_written(bool synced, Instant now);
@@ -24,7 +26,7 @@ class LocalCopy {
   [[nodiscard]] const Position& committed() const { return committed_; }
   [[nodiscard]] bool has_pending() const { return pending_.has_value(); }
   [[nodiscard]] bool disk_works(Instant now) const;
-  [[nodiscard]] Copy snapshot() const { return {committed_, {contents_.whole()}, pending_}; }
+  [[nodiscard]] Copy snapshot() const;
 
  private:
   ControlKey key_;
@@ -33,6 +35,7 @@ class LocalCopy {
   Promise synced_;
   Position committed_;
   std::optional<Record> pending_;
+  std::optional<CopyParts> unshown_;  // All that is committed, until the Contents have it.
 
   Bytes unwritten_;
   bool urgent_ = false;  // Someone waits for the unwritten entries. Nobody waits for the note of a commit.
