@@ -33,7 +33,8 @@ void RecordKeeper::replace(ByteView whole) {
 void RecordKeeper::apply(ByteView edit, bool mine) {
   archive_.apply(read_commit(edit));
   has_committed_ = has_committed_ || mine;
-  finish([&](const Request&) { return mine; });
+  // A read may have come after the others took this commit, so it waits for a confirmation of its own.
+  finish([&](const Request& request) { return mine && request.change; });
 }
 
 Bytes RecordKeeper::join(std::span<const CopyParts> copies, Doubt doubt) const {

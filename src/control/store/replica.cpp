@@ -186,7 +186,7 @@ void Replica::count_votes(Instant now) {
   copy_.show();
   confirmed_at_ = times[majority - 1];
   // If a faulty etcd gave it a record that the others never get, they can confirm its reads, but it is stuck.
-  confirmed_until_ = std::min(now + current_for, peers_.front().vouched_at + commit_patience);
+  confirmed_until_ = std::min(now + current_for, std::min(confirmed_at_, peers_.front().vouched_at) + commit_patience);
 }
 
 // Recovery.
