@@ -70,6 +70,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [safe-rejoin](safe-rejoin.md) | A member that has forgotten does not vote |
 | [merging-histories](merging-histories.md) | Each backend and setting is as it was last asked to be |
 | [record-recoveries](record-recoveries.md) | The control plane's record through lost disks and restores |
+| [disposable-etcd](disposable-etcd.md) | Controllers keep their own copies, and etcd only orders changes |
 | [refounding](refounding.md) | Every recovery founds a new cluster |
 | [recollection](recollection.md) | What a controller keeps beside etcd |
 | [set-delivery](set-delivery.md) | Balancers get signed differences, and do not read etcd |
@@ -129,7 +130,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [claims-at-scale](claims-at-scale.md) | `ack_flood.cpp`, `claim_turnover.cpp`, `claims-by-patch.patch`, `claims-no-outline.patch` |
 | [commands](commands.md) | `serial_failover.py` |
 | [control-budget](control-budget.md) | `aftermath.cpp` |
-| [etcd](etcd.md) | `control_speed.py` |
+| [etcd](etcd.md), [disposable-etcd](disposable-etcd.md) | `control_speed.py` |
 | [flood-aftermath](flood-aftermath.md) | `flood_cost.py`, `too-few-machines.toml` |
 | [full-copy](full-copy.md) | `full_copy.cpp` |
 | [gate-cost](gate-cost.md) | `gate-fetch-rows.patch`, `gate-main-table.patch`, `gate-no-rule.patch` |

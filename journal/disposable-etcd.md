@@ -41,7 +41,27 @@ A charter names each member's *run*, a number drawn at its start. Otherwise a co
 | Use the others' etcd, and found anew only when it stops | found, follow | No pause at the return, but three ready controllers could have no member to spare. Not built |
 | **Resume if the copy is sure, and otherwise found anew** | resume, found, follow | A pause at each reboot. Resuming costs three lines, since a wrong guess about etcd's files is safe |
 
-MEASUREMENTS
+## What it costs
+
+`experiments/control_speed.py pauses 1800` and `rate 1800`: three controllers and the client on four cores of a shared machine, once each. One follower returns six times with each disk, while a client writes through the leader.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| A change's longest wait at a restart, median / most | 0.02 / 0.11 s | 0.03 / 0.04 s |
+| At a reboot | 0.02 / 0.03 s | 0.40 / 0.83 s |
+| With an empty disk | 0.02 / 0.04 s | 0.73 / 0.87 s |
+| Until a rebooted controller is ready | 1.04 / 2.05 s | 0.73 / 0.88 s |
+| 100 changes a second through all three, p50 / p99 | 13 / 38 ms | 21 / 45 ms |
+| One client, p50 | 3.9 ms | 7.3 ms |
+| Changes a second from 24 clients | 870 | 711 |
+
+A change may wait 3 s, so the pause fails none. A read waits 0.5 s, and may come back marked stale.
+
+The first version paused for up to 2.3 s. A new member of etcd asks each peer for its list of members before it serves its own, so members that start in the same instant wait a second for each other.
+Starting them 80 ms apart was the whole fix.
+
+The aim was 1,400 lines for this and the join together, and it was missed. This alone has 1,757: 1,050 in `control/store/`, 508 for the file, the process and the threads, and 199 in etcd's client.
+0.5.0's 1,483 left out its client and its committer, which this count includes.
 
 ## Wrong turns
 
@@ -51,6 +71,8 @@ MEASUREMENTS
   So terms share a *line* for as long as every recovery was made from a sure majority, and a record that a later term of its line left out is dropped. Across lines it is kept, since it may have been acknowledged.
 - **Waiting for every member's copy.** One member with a full disk would then stop all founding. The first record is made from enough copies and names them, and a member that it leaves out founds again.
 - **Calling a controller ready whenever a majority confirms its reads.** If etcd gives one controller a record and then forgets it, that controller can read, but never write again.
+- **Answering waiting reads when the controller's own change commits.** The peer's word for that change may be older than the read. Seed 2267 of the simulation had a gate close a connection on the word of a controller that had heard nobody for 4 s.
+- **Loading the disk's copy into the controller at its start.** It then answered, marked stale, from a disk of any age.
 - Two failures of the random test looked like wedged recoveries. Both were the rig's: it lost a question without reporting a failure.
 
 ## etcd's versions

@@ -1,5 +1,7 @@
 # Why etcd, and how the controller uses it
 
+This is how format 1 is stored. For format 2, see [disposable-etcd.md](disposable-etcd.md).
+
 ## The problem
 
 An acknowledged change must survive crashes of the control plane. The data is small (10,000 backends are 250 KB) and

@@ -1,5 +1,7 @@
 # Every recovery founds a new cluster
 
+This is how format 1 is stored. For format 2, see [disposable-etcd.md](disposable-etcd.md).
+
 0.4.0 repaired etcd in place. After a reboot it started the two longest logs, after two lost disks it ran `--force-new-cluster`, and
 every cluster had the same token. Six bugs came of that. Each had a patch of its own, and each patch needed another special case.
 
