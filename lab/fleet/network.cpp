@@ -37,8 +37,6 @@ void prepare_for_gate(const NetNamespace& space) {
   space.set("ipv6/conf/eth0/accept_ra", "0");
   space.set("ipv6/conf/eth0/disable_ipv6", "0");
   space.set("ipv4/tcp_syncookies", "1");
-  // A kernel that was built without Multipath TCP has no such setting.
-  if (std::filesystem::exists("/proc/sys/net/mptcp")) space.set("mptcp/enabled", "0");
   // A card would cut up and checksum what the gate's kernel sends. A veth would leave that to a router's socket.
   const NetNamespace::Visit visit(space);
   run_tool({"ethtool", "-K", "eth0", "tx", "off"});

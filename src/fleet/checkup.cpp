@@ -14,7 +14,7 @@ struct Words {
 
 constexpr std::array<Words, static_cast<size_t>(last_of(Ill{})) + 1> words{{
     {"no_listener", "no server listens"},
-    {"multipath_listener", "the server listens with Multipath TCP; set net.mptcp.enabled=0 and restart it"},
+    {"multipath_listener", "the server listens with Multipath TCP, which a 0.5.0 gate cannot serve; upgrade the gate"},
     {"not_accepting", "the server has stopped accepting connections"},
     {"not_ready", "the readiness check fails"},
     {"blocked", "a firewall on the backend drops phones' SYNs, or it has no route to phones"},

@@ -19,7 +19,6 @@ constexpr uint32_t progress_until_trusted = waited_until_stuck + 2;
 
 std::optional<Ill> Health::Watched::ill() const {
   if (listener == Listener::none) return Ill::no_listener;
-  if (listener == Listener::multipath) return Ill::multipath_listener;
   if (stuck_for != 0) return Ill::not_accepting;
   if (diverted) return Ill::diverted;
   if (unanswered > unanswered_until_blocked) return Ill::blocked;

@@ -66,19 +66,6 @@ def test_a_host_that_turns_syn_cookies_off_resets_nobody(wire, old):
         wire.lab.sh("backend:0", "sysctl net.ipv4.tcp_syncookies=1")
 
 
-def test_a_multipath_listener_is_sent_no_phone_that_it_could_not_accept(wire, old):
-    with wire.setting("net.mptcp.enabled", 1):
-        old.ask("unlisten")
-        try:
-            old.ask(f"listen {socket.IPPROTO_MPTCP}")
-            assert passed_over(wire)
-            eventually(lambda: wire.gate_metric(0, "accepting") == 0)
-            assert "net.mptcp.enabled=0" in (wire.lab.dir / "logs/gate:0.log").read_text()
-        finally:
-            old.ask("unlisten")
-            old.ask("listen")
-
-
 @contextlib.contextmanager
 def firewall(wire, first="", last=""):
     """It admits the service and the fleet's own traffic, and nothing else."""

@@ -245,7 +245,7 @@ def test_only_a_host_that_starts_a_gate_gets_its_kernel_settings(site):
     assert "sysctl.d" not in site.sh(host, "dpkg --listfiles windhover")
     assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["0", "1", "0", "0", "1"]
     site.sh(host, "systemctl start windhover-gate")
-    assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["1", "0", "2", "1", "2"]
+    assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["1", "1", "2", "1", "2"]
     eventually(lambda: "hover0" in site.sh(host, "ip link"))
 
 

@@ -138,7 +138,7 @@ exercise() {
     echo "$unit: the connections outlived a reload, a kill and a restart"
   done
   for role in balancer gate; do eventually lacks_sys_admin "windhover-$role"; done
-  [ "$(ip netns exec gate sysctl -n net.mptcp.enabled)" = 0 ]
+  [ "$(ip netns exec gate sysctl -n net.ipv4.conf.all.arp_announce)" = 2 ]
   ip netns exec gate hover doctor --address 10.1.0.1 | grep '^ok *filters'
 
   eventually hover backend drain 10.1.0.1 --deadline-s 1 --force

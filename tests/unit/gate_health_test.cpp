@@ -78,7 +78,6 @@ TEST_F(Examining, EachFaultIsFoundInTimeAtItsOwnDoorAndSoIsItsEnd) {
   };
   for (const auto& [ill, queue, answer, looks] :
        std::vector<Row>{{Ill::no_listener, {Listener::none}, ProbeAnswer::none, 1},
-                        {Ill::multipath_listener, {Listener::multipath}, ProbeAnswer::answered, 1},
                         {Ill::not_accepting, {Listener::ready, true, 7}, ProbeAnswer::answered, 11},
                         {Ill::not_accepting, {Listener::full, false, 7}, ProbeAnswer::none, 11},
                         {Ill::blocked, {Listener::ready}, ProbeAnswer::none, 10},

@@ -116,9 +116,8 @@ const std::vector<Case> cases = {
   EXPECT_EQ(bench.received(phone.flow), "x");
 }},
 {"ABackendThatCannotServeLeavesTheSynToAnother", [](Phone& phone, Bench& bench) {
-  for (const Listener listener : {Listener::none, Listener::full, Listener::multipath}) {
+  for (const Listener listener : {Listener::none, Listener::full}) {
     bench.set_listener(listener);
-    if (::testing::Test::IsSkipped()) break;
     EXPECT_EQ(bench.socket(phone.flow).listener, listener);
     EXPECT_EQ(phone.send(phone.syn()), bounced);
   }

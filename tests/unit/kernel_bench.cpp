@@ -193,13 +193,7 @@ void KernelBench::set_listener(Listener listener) {
   listener_ = {};
   queued_ = {};
   if (listener == Listener::none) return;
-  try {
-    if (listener == Listener::multipath) set_sysctl("net/mptcp/enabled", 1);
-  } catch (const std::exception& refusal) {
-    GTEST_SKIP() << "This kernel allows no Multipath TCP: " << refusal.what();
-  }
-  const int kind = listener == Listener::multipath ? IPPROTO_MPTCP : IPPROTO_TCP;
-  listener_ = Fd(checked(::socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK, kind), "open a listener"));
+  listener_ = Fd(checked(::socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK, 0), "open a listener"));
   set_option(listener_.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   const sockaddr_in6 name{.sin6_family = AF_INET6, .sin6_port = htons(test_service.ports[0])};
   checked(bind(listener_.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");

@@ -155,7 +155,7 @@ HOVER_STEP(is_damaged) { return is_intact(buffer, tunnelled_at, work.in.packet) 
 HOVER_INLINE int act(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& work) {
   Judgement& judgement = work.judgement;
   if (judgement.action == Action::open && socket != nullptr)
-    limits_segments(socket) ? open_by_splice(buffer, work) : open_by_either_way(buffer, work);
+    needs_handshake(socket) ? open_by_splice(buffer, work) : open_by_either_way(buffer, work);
   if ((judgement.action == Action::bounce || judgement.action == Action::reset) &&
       has_opened_since(buffer, work) != 0) {
     judgement.action = Action::drop;

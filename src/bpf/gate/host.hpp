@@ -123,10 +123,12 @@ HOVER_INLINE bool is_tracked(__sk_buff* buffer) {
   return HOVER_HAS(whole->_nfct) && HOVER_FIELD(whole->_nfct) != 0;
 }
 
-// TCP_MAXSEG.
-HOVER_INLINE bool limits_segments(bpf_sock* listener) {
+// Whether the listener needs to see a whole handshake. A socket that is made from an ACK alone would ignore its
+// TCP_MAXSEG, and the kernel makes none at all for a Multipath listener.
+HOVER_INLINE bool needs_handshake(bpf_sock* listener) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, listener);
-  return tcp != nullptr && HOVER_FIELD(tcp->rx_opt.user_mss) != 0;
+  if (tcp == nullptr) return false;
+  return HOVER_FIELD(tcp->rx_opt.user_mss) != 0 || (HOVER_HAS(tcp->is_mptcp) && HOVER_FIELD(tcp->is_mptcp));
 }
 
 }  // namespace hover

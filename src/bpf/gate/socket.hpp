@@ -182,8 +182,6 @@ HOVER_INLINE void set_count_shift(bpf_sock* socket, uint32_t count_shift) {
 HOVER_INLINE Listener view_listener(bpf_sock* socket) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tcp == nullptr) return Listener::none;
-  if (HOVER_FIELD_INFO(tcp->is_mptcp, BPF_CORE_FIELD_EXISTS) != 0 && HOVER_FIELD(tcp->is_mptcp))
-    return Listener::multipath;
   const auto* queue = reinterpret_cast<const sock*>(tcp);
   return HOVER_FIELD(queue->sk_ack_backlog) > HOVER_FIELD(queue->sk_max_ack_backlog) ? Listener::full : Listener::ready;
 }

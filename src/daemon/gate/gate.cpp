@@ -106,9 +106,6 @@ class GateDaemon {
         (faults_with({.ipv4 = service.ipv4}).empty() || faults_with({.ipv6 = service.ipv6}).empty());
     if (const auto faults = faults_with(service); !faults.empty() && !serves_one)
       throw Error("{}", fmt::join(faults, "\n"));
-    for (const Ailment& ailment : gate_.ailments()) {
-      if (ailment.ill == Ill::multipath_listener) throw Error("{}", to_string(ailment));
-    }
   }
 
   // What was asked is asked again.

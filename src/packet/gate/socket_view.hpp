@@ -60,8 +60,7 @@ enum class SocketState : uint8_t {
 enum class Listener : uint8_t {
   none,
   ready,
-  full,       // Its queue is.
-  multipath,  // The kernel lets no gate open sockets for it.
+  full,  // Its queue is.
 };
 
 // A copy that is made for one packet, and never kept.

@@ -1,6 +1,6 @@
 """C3, P9, I7. `hover settings` adds a port on which one backend's server listens with Multipath TCP, as Go's do. Its
-gate names that, and goes on serving the first port. Trigger: the gate restarts. It refuses to, so phones without stamps
-hang on the first port when they move. In the control the second port's listener is plain.
+gate goes on serving the first port. Trigger: the gate restarts. If it refused to, phones without stamps would hang on
+the first port when they move. In the control the second port's listener is plain.
 """
 
 import sys
@@ -17,6 +17,7 @@ listener.listen()
 print(flush=True)
 signal.pause()
 """
+CALLER = "import os, socket; socket.create_connection((os.environ['HOVER_VIP4'], 8883), 1)"
 
 
 @CASES
@@ -24,11 +25,10 @@ def test_a_gate_that_was_serving_starts_again(lab, tmp_path, trigger):
     fleet = Fleet(lab, tmp_path)
     phones = Phones(fleet.lab, "phone-no-timestamps", patience_s=10)
     assert served(phones.dial(60)) == 60
-    fleet.lab.sh("backend:0", "sysctl net.mptcp.enabled=1")  # As it was when the server started, before the gate.
+    fleet.lab.sh("backend:0", "sysctl net.mptcp.enabled=1")
     fleet.lab.popen("backend:0", sys.executable, "-c", LISTENER, "262" if trigger else "6").stdout.readline()
-    fleet.lab.sh("backend:0", "sysctl net.mptcp.enabled=0")
     fleet.lab.hover("settings", "--add-ports", "8883")
-    eventually(lambda: ("multipath_listener" in fleet.metrics("backend:0")) == trigger)
+    eventually(lambda: fleet.lab.exec("phone", sys.executable, "-c", CALLER, check=False).returncode == 0)
     time.sleep(1)
     assert "backend:0" in Phones(fleet.lab).dial(40)
 

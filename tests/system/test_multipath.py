@@ -1,0 +1,50 @@
+"""Servers that listen with Multipath TCP, as Go's do. The gate splices their connections, which are plain TCP."""
+
+import select
+import socket
+
+import pytest
+
+from conftest import eventually
+from wire import Call, chatter, wired_lab
+
+
+@pytest.fixture
+def wire(tmp_path):
+    """Backend 0 is the only active one, and its server listens with Multipath TCP."""
+    with wired_lab(tmp_path / "lab") as wire:
+        for node in "backend:0", "phone":
+            if refusal := wire.lab.sh(node, "sysctl -q net.mptcp.enabled=1 2>&1", check=False):
+                pytest.skip(f"this kernel allows no Multipath TCP: {refusal}")
+        wire.activate(0)
+        call = eventually(lambda: next((call for call in wire.calls(1) if call.backend == "backend:0"), None))
+        call.ask("unlisten")
+        call.ask(f"listen {socket.IPPROTO_MPTCP}")
+        call.close()
+        assert "mptcp" in wire.lab.sh("backend:0", "ss -Hltni sport = $HOVER_PORT")
+        eventually(lambda: wire.gate_metric(0, "accepting") == 1)
+        yield wire
+
+
+def test_its_phones_are_served_through_a_restart_and_a_rehash_and_close_cleanly(wire):
+    [multipath] = wire.sockets("phone", 1, socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_MPTCP)
+    multipath.settimeout(8)
+    calls = wire.mixed_calls(2) + [Call(*wire.dial([multipath]))]
+    assert all(call.ask("blob 300000") == ("backend:0", "x" * 300000) for call in calls)
+    with chatter(calls) as carry_on:
+        with wire.down("gate", 0):
+            carry_on()
+        wire.lab.do("rehash")
+    calls += wire.mixed_calls(1)
+    eventually(lambda: wire.gate_metric(0, "connections") >= len(calls))
+    for call in calls:
+        call.connection.shutdown(socket.SHUT_WR)
+        assert call.connection.recv(1) == b""
+    eventually(lambda: not wire.lab.sh("backend:0", "ss -Htn state last-ack sport = $HOVER_PORT"))
+
+
+def test_its_phones_are_reset_at_a_drains_deadline(wire):
+    calls = wire.mixed_calls(2)
+    wire.activate(0, 1)
+    wire.lab.hover("backend", "drain", wire.lab.address("backend:0"), "--deadline-s", "1", "--wait")
+    assert all(select.select([call.connection], [], [], 10)[0] and call.is_reset() for call in calls)
