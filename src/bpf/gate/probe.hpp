@@ -32,6 +32,18 @@ HOVER_STEP(put_next_segment) {
   return replace_own_segment(buffer, packet, next) ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
+// For the SYN-ACK that answers a probe.
+HOVER_STEP(learn_limits) {
+  const Packet& packet = work.in.packet;
+  const Offer& offer = work.judgement.terms.options;
+  const bool timestamps = ((packet.ack - 1) & probe_has_timestamps) != 0;
+  if (auto* local = only_value<GateLocal>(&local_map)) {
+    local->segment_limits.set(gate.tables->service, packet.outbound_flow(), offer.mss, packet.window);
+    local->segment_limits.set_sack(gate.tables->service, packet.outbound_flow(), timestamps, offer.sack);
+  }
+  return 0;
+}
+
 // It counts only if it could have gone on to a phone. The answer of a host behind this one came in by some device.
 // Returns TC_ACT_OK if the probe goes on, with `work.judgement.segment`.
 HOVER_STEP(take_probe_answer) {
@@ -50,7 +62,7 @@ HOVER_STEP(take_probe_answer) {
   ProbeAnswer answer = ProbeAnswer::answered;
   if (packet.has(tcp::syn)) {
     const bpf_sock* sender = half_open_sender(buffer);
-    local->segment_limits.set(tables.service, packet.outbound_flow(), work.judgement.terms.options.mss, packet.window);
+    learn_limits(buffer, work);
     if (buffer->ingress_ifindex != 0 || (sender != nullptr && is_translated(*sender, packet))) {
       answer = ProbeAnswer::diverted;
     } else if (sender != nullptr) {  // A cookie would take no ACK but the true one.

@@ -188,6 +188,8 @@ HOVER_INLINE void note_small_segments(const FlowHash& hash, const Offer& offer, 
 HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Work& work, bool must_splice) {
   const bool ipv4 = work.in.packet.source.is_ipv4();
   Offer& options = work.judgement.terms.options;
+  if (const auto* local = only_value<GateLocal>(&local_map))
+    local->segment_limits.apply_sack(tables.service, work.in.packet.inbound_flow(), options);
   const auto* small = call<uint16_t*>(BPF_FUNC_map_lookup_elem, &hover_sizes_1, &work.in.hash.bits);
   if (small != nullptr && options.mss == Offer::unpack(0, ipv4).mss) {
     options.mss = *small;

@@ -30,9 +30,12 @@ void LinuxHost::send_to_phone(const Address& service, const Flow& flow, const Ba
 void LinuxHost::knock(const Address& service, uint16_t port) { std::ignore = call_and_hang_up(service, port, 0s); }
 
 void LinuxHost::probe(const Address& service, const Flow& flow, uint32_t index) {
-  const uint32_t isn = ++probes_ << 16 | index;
-  programs_.local().probe_isns[index].set(isn);
-  write({service, flow, {.seq = isn, .options = {.mss = 1220}, .window = 1024, .flags = tcp::syn}});
+  Shared<uint32_t>& latest = programs_.local().probe_isns[index];
+  const bool timestamps = (latest.get() & probe_has_timestamps) == 0;
+  const uint32_t isn = ++probes_ << 16 | (timestamps ? probe_has_timestamps : 0) | index;
+  latest.set(isn);
+  const Offer offer{.mss = 1220, .sack = true, .timestamps = timestamps};
+  write({service, flow, {.seq = isn, .options = offer, .window = 1024, .flags = tcp::syn}});
 }
 
 ProbeAnswer LinuxHost::take_probe_answer(uint32_t index) {

@@ -21,6 +21,10 @@ enum class ProbeAnswer : uint8_t { none, answered, diverted };
 
 inline constexpr uint32_t max_probes = 2 * Service::max_ports;
 
+// A probe's first sequence number holds its index in the low bits. It also has this bit if the SYN has timestamps, as
+// every second one does: a host that answers with a cookie agrees to SACK only then.
+inline constexpr uint32_t probe_has_timestamps = 1 << 15;
+
 // A firewall may limit each address's rate. So beside 203.0.113.1 and 2001:db8:ffff::1, which are caller 0, probes can
 // come from 203.0.113.128/25 and 2001:db8:ff80::/41. All are reserved for examples.
 inline constexpr uint8_t first_spare_caller = 128;
@@ -38,17 +42,26 @@ HOVER_INLINE bool is_probe(const Flow& flow) {
          flow == probe_flow(ipv4, flow.service_port, caller | first_spare_caller);
 }
 
-// The segment size and the window in each door's answer to its probe, which has passed the listener, the routes and the
-// firewall. A gate announces no more.
+// The segment size, the window and the SACK option in each door's answer to its probe, which has passed the listener,
+// the routes and the firewall. A gate announces no more.
 class SegmentLimits {
  public:
   HOVER_INLINE void set(const Service& service, const Flow& flow, uint16_t size, uint16_t window) {
     windows_[index_for(service, flow)].set(window);
     sizes_[index_for(service, flow)].set(size);
   }
+  HOVER_INLINE void set_sack(const Service& service, const Flow& flow, bool timestamps, bool sack) {
+    declines_sack_[timestamps ? 1 : 0][index_for(service, flow)].set(!sack);
+  }
   HOVER_INLINE void apply(const Service& service, const Flow& flow, Offer& offer) const {
-    const uint16_t limit = sizes_[index_for(service, flow)].get();
+    const uint64_t index = index_for(service, flow);
+    const uint16_t limit = sizes_[index].get();
     if (limit != 0 && limit < offer.mss) offer.mss = limit;
+    limit_sack(index, offer);
+  }
+  // For the options of a new socket, whose segment size is the phone's own.
+  HOVER_INLINE void apply_sack(const Service& service, const Flow& flow, Offer& offer) const {
+    limit_sack(index_for(service, flow), offer);
   }
   HOVER_INLINE void narrow(const Service& service, const Flow& flow, uint16_t& window) const {
     const uint16_t limit = windows_[index_for(service, flow)].get();
@@ -62,6 +75,11 @@ class SegmentLimits {
     return bounded(2 * place + (flow.phone.is_ipv4() ? 0 : 1), max_probes);
   }
 
+  HOVER_INLINE void limit_sack(uint64_t index, Offer& offer) const {
+    if (declines_sack_[bounded(offer.timestamps ? 1 : 0, 2)][index].get()) offer.sack = false;
+  }
+
+  Shared<bool> declines_sack_[2][max_probes];  // To phones without timestamps, and to those with.
   Shared<uint16_t> sizes_[max_probes];
   Shared<uint16_t> windows_[max_probes];
 };

@@ -8,9 +8,6 @@ import time
 import pytest
 
 from clients_kit import HOST_CHECK_S, TRIGGER, Echo, Radio, fates, own_wire, take_port  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 WALL = "nft 'table inet wall { chain in { type filter hook input priority 0; %s; }; }'"
 HOSTS = {"cookies": "sysctl net.ipv4.tcp_syncookies=2; " + WALL % "ct state invalid drop",
