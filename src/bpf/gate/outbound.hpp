@@ -14,6 +14,7 @@ HOVER_STEP(view_sender) {
   if (sender != nullptr) sender = call<bpf_sock*>(BPF_FUNC_sk_fullsock, sender);
   if (sender == nullptr || sender->type != stream || sender->state == BPF_TCP_LISTEN) {
     if (work.in.packet.has(tcp::syn)) weigh_second_answer(buffer, work);
+    if (work.in.packet.flags == tcp::ack) follow_proxy(buffer, work);
     if (work.in.packet.has(tcp::rst)) recall_splice(buffer, work);
     return splice_answer(buffer, work);
   }

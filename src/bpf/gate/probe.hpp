@@ -6,12 +6,6 @@
 
 namespace hover {
 
-// The half-open socket that sent this. Null if the answer is a cookie or a SYN proxy's.
-HOVER_INLINE const bpf_sock* half_open_sender(__sk_buff* buffer) {
-  const bpf_sock* sender = buffer->sk;
-  return sender != nullptr && sender->state == BPF_TCP_NEW_SYN_RECV ? sender : nullptr;
-}
-
 // Whether NAT has given it other addresses or ports than its socket's. The gate would not find such a socket.
 HOVER_INLINE bool is_translated(const volatile bpf_sock& sender, const Packet& packet) {
   const auto differs = [](const Address& address, const volatile uint32_t* words) __attribute__((always_inline)) {

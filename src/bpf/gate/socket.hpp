@@ -59,6 +59,7 @@ struct tcp_sock {
 };
 struct hlist_node {
   hlist_node* next;
+  hlist_node** pprev;
 };
 struct sock_common {
   hlist_node skc_node;
@@ -202,6 +203,21 @@ HOVER_INLINE void view_handshake(bpf_sock* socket, SocketView& view) {
   view.state = SocketState::handshake;
   view.receive_next = HOVER_FIELD(request->rcv_nxt);
   view.send_next = view.send_unacked = HOVER_FIELD(request->snt_isn) + 1;
+}
+
+// The half-open socket that sent this. Null if the answer is a cookie or a SYN proxy's.
+HOVER_INLINE const bpf_sock* half_open_sender(__sk_buff* buffer) {
+  const bpf_sock* sender = buffer->sk;
+  return sender != nullptr && sender->state == BPF_TCP_NEW_SYN_RECV ? sender : nullptr;
+}
+
+// Whether that socket is still in the kernel's table. A firewall may have held its answer until it had gone.
+HOVER_INLINE bool has_waiting_sender(__sk_buff* buffer, uint32_t isn) {
+  const bpf_sock* sender = half_open_sender(buffer);
+  if (sender == nullptr) return false;
+  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, sender);
+  return request != nullptr && HOVER_FIELD(request->snt_isn) == isn &&
+         HOVER_FIELD(reinterpret_cast<const sock_common*>(request)->skc_node.pprev) != nullptr;
 }
 
 // The flow's socket, or else its listener, or null. Release it.

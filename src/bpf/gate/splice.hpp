@@ -51,8 +51,7 @@ struct EarlierAnswers {
 };
 
 extern "C" {
-[[gnu::section(".maps")]] Challenges challenges_map;   // NOLINT(misc-definitions-in-headers)
-[[gnu::section(".maps")]] EarlierAnswers answers_map;  // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] Challenges challenges_map;  // NOLINT(misc-definitions-in-headers)
 }
 
 // The next process takes these over.
@@ -64,6 +63,7 @@ extern "C" {
 [[gnu::section(".maps")]] FlowSplices hover_ends_1;
 // The segment sizes that SYNs announced, if they are too small for a cookie to hold.
 [[gnu::section(".maps")]] FlowSizes hover_sizes_1;
+[[gnu::section(".maps")]] EarlierAnswers answers_map;
 }
 // NOLINTEND(misc-definitions-in-headers)
 
@@ -91,12 +91,18 @@ HOVER_INLINE void forget_splice(const FlowHash& hash) {
   if (recent_splice(hash) != nullptr) call<long>(BPF_FUNC_map_delete_elem, &hover_ends_1, &hash.bits);
 }
 
+// Makes the splice go by the host's answer that had this number. Returns false if none had.
+HOVER_INLINE bool choose_answer(Splice& splice, const FlowHash& hash, uint32_t isn) {
+  if (isn == splice.host_isn) return true;
+  const uint64_t key = hash.bits ^ isn;
+  const auto* earlier = call<HostAnswer*>(BPF_FUNC_map_lookup_elem, &answers_map, &key);
+  if (earlier != nullptr) splice.go_by(*earlier);
+  return earlier != nullptr;
+}
+
 // A socket that opens with another number than the host's last answer is an earlier answer's, or behind a SYN proxy.
 HOVER_INLINE void settle_answer(Splice& splice, const FlowHash& hash, uint32_t socket_isn) {
-  if (socket_isn != splice.host_isn) {
-    const uint64_t key = hash.bits ^ socket_isn;
-    if (const auto* earlier = call<HostAnswer*>(BPF_FUNC_map_lookup_elem, &answers_map, &key)) splice.go_by(*earlier);
-  }
+  choose_answer(splice, hash, socket_isn);
   splice.socket_isn = socket_isn;
 }
 
@@ -324,12 +330,17 @@ HOVER_STEP(weigh_second_answer) {
   const uint64_t key = work.in.hash.bits ^ splice->host_isn;
   const HostAnswer earlier = splice->answer();
   call<long>(BPF_FUNC_map_update_elem, &answers_map, &key, &earlier, uint64_t{BPF_ANY});
-  if (splice->is_awaited.get() == 0) return 0;
-  bpf_sock* socket = find_socket(buffer, packet.source, packet.outbound_flow());
-  if (socket == nullptr) return 0;
-  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, socket);
-  if (request != nullptr && HOVER_FIELD(request->snt_isn) == packet.seq) splice->answers.set(0);
-  call<long>(BPF_FUNC_sk_release, socket);
+  if (splice->is_awaited.get() != 0 && has_waiting_sender(buffer, packet.seq)) splice->answers.set(0);
+  return 0;
+}
+
+// For a bare ACK that comes from no open socket. A SYN proxy sends one once it has made its own handshake with TCP.
+// That alone shows which of the proxy's answers the connection goes by, since the socket has the number of none.
+HOVER_STEP(follow_proxy) {
+  const Packet& packet = work.in.packet;
+  Splice* splice = recent_splice(work.in.hash);
+  if (splice == nullptr || packet.ack != splice->phone_isn + 1) return 0;
+  if (choose_answer(*splice, work.in.hash, packet.seq - 1) && !splice->is_answered()) splice->answers.set(1);
   return 0;
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 constexpr const char* tables_map = "hover_tables_2";
 constexpr const char* notices_map = "hover_notices_1";
-constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1", "hover_sizes_1"};
+constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1", "hover_sizes_1",
+                                    "answers_map"};
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {

@@ -6,9 +6,10 @@ import socket
 import struct
 import threading
 
+import pytest
 from scapy.layers.inet import TCP
 
-from clients_kit import TRIGGER, fates, own_wire  # noqa: F401
+from clients_kit import TRIGGER, Echo, fates, own_wire, take_port  # noqa: F401
 from conftest import eventually
 from wire import decoded
 
@@ -63,14 +64,17 @@ class Program:
 
 
 @TRIGGER
-def test_a_phone_is_served_though_its_splice_draws_a_cookie_and_then_a_socket(fleet, trigger):
-    """The sysctl stands for the overflow. In the control both SYNs draw a cookie."""
+@pytest.mark.parametrize("device", [None, b"eth0"], ids=["unbound", "bound"])
+def test_a_phone_is_served_though_its_splice_draws_a_cookie_and_then_a_socket(fleet, device, trigger):
+    """The sysctl stands for the overflow. In the control both SYNs draw a cookie. The lab's eth0 has no IPv6 route."""
     fleet.activate(0)
+    if device:
+        Echo(fleet, *take_port(fleet, [(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device)]))
     program = Program(fleet)
     for tables in "iptables", "ip6tables":
         fleet.lab.sh("backend:0", f"{tables} -A INPUT -p tcp --dport $HOVER_PORT -j NFQUEUE")
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)
-    phones = fleet.mixed_phones(1)
+    phones = fleet.phones(1) + fleet.phones(1, timestamps=False) if device else fleet.mixed_phones(1)
     for port, phone in enumerate(phones, 3000):
         fleet.lab.sh("backend:0", "sysctl net.ipv4.tcp_syncookies=2")
         program.slow_port = port
