@@ -112,18 +112,42 @@ TEST_F(GateSplice, APhoneThatTheFirewallRejectsIsToldSo) {
   });
 }
 
-TEST_F(GateSplice, APhoneWhoseSecondSynIsRejectedGetsNoSocketThatTheFirewallHasForgotten) {
+TEST_F(GateSplice, APhoneWhoseSecondSynIsRejectedBeginsAgainWithOne) {
   lab::run_tool({"nft",
                  "table inet wall { chain in { type filter hook input priority 0; "
-                 "tcp dport 5222 tcp flags syn ct state established reject with tcp reset; }; }"});
+                 "tcp dport 5222 tcp flags syn ct state established reject with tcp reset; "
+                 "tcp dport 5222 tcp flags ack meta length > 100 ct expiration < 1h drop; }; }"});
   for_each_phone([&](Phone& phone) {
+    bench.programs.local().single_syns_until_ms.set(0);
     phone.dial();
-    const uint32_t next = phone.server_seq;
-    EXPECT_EQ(phone.say("hello"), dropped(Drop::not_opened));
-    const Packet refusal = phone.listen();
-    EXPECT_TRUE(refusal.has(tcp::rst));
-    EXPECT_EQ(refusal.seq, next);
+    EXPECT_EQ(phone.send(phone.next("hello")), dropped(Drop::not_opened));
+    EXPECT_THAT(phone.hear(), IsEmpty());
+    bench.pass(200ms);
+    ASSERT_EQ(phone.say("hello"), opened);
+    expect_answer(phone);
+    // The second rule drops this if conntrack takes the connection for closed, and so is about to forget it.
+    phone.say(std::string(100, 'x'));
+    EXPECT_EQ(bench.received(phone.flow).size(), 105);
   });
+}
+
+TEST_F(GateSplice, ALimitThatHasRefusedASecondSynAdmitsAsManyPhonesAsItSays) {
+  uint32_t number = 41'000;
+  for (const char* verdict : {"drop", "reject with tcp reset"}) {
+    const auto admit = [&](int syns) {
+      lab::run_tool({"nft", fmt::format("table inet wall; delete table inet wall; table inet wall {{ chain in {{ "
+                                        "type filter hook input priority 0; "
+                                        "tcp flags syn limit rate over 1/hour burst {} packets {}; }}; }}",
+                                        syns, verdict)});
+    };
+    bench.programs.local().single_syns_until_ms.set(0);
+    admit(1);
+    Phone first(bench, ++number);
+    first.dial();
+    first.say("");
+    admit(8);
+    for (int count = 0; count < 8; ++count) Phone(bench, ++number).connect();
+  }
 }
 
 TEST_F(GateSplice, TheKernelReadsSackBlocksWhereverTheyAre) {

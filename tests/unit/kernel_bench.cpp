@@ -97,6 +97,7 @@ KernelBench::KernelBench()
     routing.capture_to(peer);
   }
   begin();
+  programs.local().single_syns_until_ms.set(0);
   if (const std::string fault = wiring_.mend(wiring_.plan({})).fault; !fault.empty()) throw Error("{}", fault);
 }
 

@@ -72,6 +72,9 @@ struct Splice {
   }
 
   [[nodiscard]] HOVER_INLINE bool is_answered() const { return answers.get() != 0; }
+  [[nodiscard]] HOVER_INLINE bool has_only_one_prompt_answer() const {
+    return answers.get() == 1 && is_awaited.get() == 0;
+  }
 
   // Whether the segment's own half-open socket is there, and its answer still held up. That answer would be taken for
   // the next socket's, so this one must not be ended as a remnant.
@@ -155,8 +158,8 @@ struct Splice {
 
   // What follows an answer that is awaited, as behind a firewall that asks a program in user space. The phone may have
   // nothing more to send. `is_kept` says that the answer came from a half-open socket.
-  [[nodiscard]] HOVER_INLINE BareSegment after_late_answer(bool is_kept) const {
-    return is_kept && answers.get() == 1 ? syn() : last_ack(phone_window, !is_kept);
+  [[nodiscard]] HOVER_INLINE BareSegment after_late_answer(bool is_kept, bool repeats_syn) const {
+    return is_kept && repeats_syn && answers.get() == 1 ? syn() : last_ack(phone_window, !is_kept);
   }
 
  private:
@@ -180,9 +183,11 @@ HOVER_INLINE void start_splicing(const Splice& splice, Judgement& judgement) {
 }
 
 // The further steps. `splice` is the flow's, or null. Returns false if the segment is judge()'s.
+// `repeats_syn` says that the host's firewall is not known to limit SYNs. See journal/second-syn.md.
 //
 // Whoever has a half-open socket to give the segment to needs no turn, since the kernel makes one socket of it at most.
-HOVER_INLINE bool go_on_splicing(const Splice* splice, const SocketView& socket, Inbound& in, Judgement& judgement) {
+HOVER_INLINE bool go_on_splicing(const Splice* splice, const SocketView& socket, Inbound& in, Judgement& judgement,
+                                 bool repeats_syn) {
   const Packet& packet = in.packet;
   if (!may_answer_cookie(packet)) return false;
   const bool has_begun = in.step >= splicing::sent_syn;
@@ -194,7 +199,7 @@ HOVER_INLINE bool go_on_splicing(const Splice* splice, const SocketView& socket,
       judgement.replace(Action::deliver, splice->last_ack(packet.window, true), splicing::last);
     } else if (has_sent_ack) {  // The server waits for data (TCP_DEFER_ACCEPT), or its queue is full.
       judgement.action = Action::deliver;
-    } else if (splice->answers.get() == 1 && in.step != splicing::repeated_syn) {
+    } else if (repeats_syn && splice->answers.get() == 1 && in.step != splicing::repeated_syn) {
       // The kernel times no SYN-ACK that it has sent twice. It would take the gate's microseconds for the round trip.
       judgement.replace(Action::deliver, splice->syn(), splicing::repeated_syn);
     } else {

@@ -1,6 +1,7 @@
 """C1, C10. A backend's firewall limits the rate of SYNs. The gate plays each phone's SYN to the host twice, so the
 firewall admits half as many as it says. Phones that are within the limit connect, and then hang or are reset."""
 
+import contextlib
 import time
 
 import pytest
@@ -43,11 +44,15 @@ STRICT = """nft 'table inet host { chain in { type filter hook input priority 0;
 
 @TRIGGER
 def test_a_phone_whose_second_syn_was_rejected_outlasts_a_silence(fleet, trigger):  # noqa: F811
-    """The phone is served, but conntrack has seen a RST, and forgets the connection in 10 s."""
+    """A limit of three should serve two phones. The fourth SYN is rejected, after which conntrack forgets its
+    connection in 10 s. So the gate begins again, but the limit has no SYN left for that."""
     site = fleet()
     site.sh(STRICT % (3 if trigger else 4, site.port))
     time.sleep(1.5)
-    calls = site.calls(1) + site.calls(1)
+    calls = site.calls(1)
+    with contextlib.suppress(ConnectionResetError):
+        calls += site.calls(1)
+    assert len(calls) == 2, "BROKEN: the second phone under a limit of 3 was reset"
     time.sleep(12)
     found = fates(calls, patience_s=4)
     assert found == {"works": 2}, f"BROKEN: 2 connections that had been answered: {found}"
