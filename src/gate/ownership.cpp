@@ -12,6 +12,7 @@ namespace {
 // obeys if its ACK is current, and a NAT may whatever it is. So nothing that the socket has sent is used.
 bool would_reset_its_phone(const SocketView& socket, uint32_t ack) {
   constexpr uint64_t longest_lag = 1U << 30;  // The widest window (RFC 7323, 2.3).
+  if (socket.is_away) return true;            // Its numbers are unknown until it is restored.
   return socket.owns({Proof::quoted_seq, ack}) ||
          (socket.state == SocketState::open &&
           socket.send_unacked - ack <= std::clamp<uint64_t>(socket.bytes_acked, 1, longest_lag));

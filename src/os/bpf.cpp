@@ -69,8 +69,8 @@ void BpfObject::set_value_size(const char* map, size_t size) {
   checked(bpf_map__set_value_size(bpf_object__find_map_by_name(object_.get(), map), size), "size a BPF map");
 }
 
-void BpfObject::set_ring_size(const char* map, size_t size) {
-  checked(bpf_map__set_max_entries(bpf_object__find_map_by_name(object_.get(), map), size), "size a BPF ring");
+void BpfObject::set_capacity(const char* map, size_t entries) {
+  checked(bpf_map__set_max_entries(bpf_object__find_map_by_name(object_.get(), map), entries), "size a BPF map");
 }
 
 void BpfObject::reuse(const char* map, const LoadedMap& loaded) {
@@ -123,6 +123,26 @@ RingReader::RingReader(int map_fd, Visitor visit)
 }
 
 void RingReader::read() { checked(ring_buffer__consume(ring_.get()), "read a BPF ring"); }
+
+std::vector<uint64_t> list_keys(int map_fd) {
+  constexpr uint32_t batch = 4096;
+  Bytes values(size_t{batch} * info_of<bpf_map_info>(map_fd).value_size);
+  std::vector<uint64_t> keys;
+  uint32_t bucket = 0;
+  for (int result = 0; result != -ENOENT;) {
+    const size_t had = keys.size();
+    uint32_t count = batch;
+    keys.resize(had + batch);
+    result = bpf_map_lookup_batch(map_fd, &bucket, &bucket, &keys[had], values.data(), &count, nullptr);
+    if (result != -ENOENT) checked(result, "list a BPF map");
+    keys.resize(had + count);
+  }
+  return keys;
+}
+
+void erase_key(int map_fd, uint64_t key) {
+  if (const int result = bpf_map_delete_elem(map_fd, &key); result != -ENOENT) checked(result, "erase from a BPF map");
+}
 
 Bytes read_per_cpu(int map_fd, size_t value_size) {
   assert(value_size % 8 == 0);

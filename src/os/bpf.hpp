@@ -36,7 +36,8 @@ class BpfObject {
   explicit BpfObject(std::string_view elf);
 
   void set_value_size(const char* map, size_t size);
-  void set_ring_size(const char* map, size_t size);
+  void set_capacity(const char* map, size_t entries);
+  void set_ring_size(const char* map, size_t bytes) { set_capacity(map, bytes); }
   void reuse(const char* map, const LoadedMap& loaded);
   void set_constants(ByteView rodata);
   void load();
@@ -69,6 +70,10 @@ class RingReader {
   Visitor visit_;
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> ring_;
 };
+
+// For a hash map with keys of eight bytes. Erasing a key that is not there is no error.
+[[nodiscard]] std::vector<uint64_t> list_keys(int map_fd);
+void erase_key(int map_fd, uint64_t key);
 
 // Every CPU's copy of the first value of a per-CPU array, end to end.
 [[nodiscard]] Bytes read_per_cpu(int map_fd, size_t value_size);

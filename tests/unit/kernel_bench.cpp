@@ -97,6 +97,8 @@ KernelBench::KernelBench()
     routing.capture_to(peer);
   }
   begin();
+  const int living = programs.object().map_fd(GatePrograms::living_map);
+  for (const uint64_t hash : list_keys(living)) erase_key(living, hash);
   programs.local().single_syns_until_ms.set(0);
   if (const std::string fault = wiring_.mend(wiring_.plan({})).fault; !fault.empty()) throw Error("{}", fault);
 }
@@ -238,6 +240,11 @@ void KernelBench::finish(const Flow& flow) { checked(shutdown(server_fd(flow), S
 void KernelBench::abort(const Flow& flow) { accepted_.erase(flow); }
 
 void KernelBench::vanish(const Flow& flow) {
+  take_away(flow);
+  erase_key(programs.object().map_fd(GatePrograms::living_map), hash_flow(tables().key, flow).bits);
+}
+
+void KernelBench::take_away(const Flow& flow) {
   set_option(server_fd(flow), IPPROTO_TCP, TCP_REPAIR, 1);
   accepted_.erase(flow);
 }

@@ -34,7 +34,8 @@ class KernelBench final : public Bench {
   void write(const Flow& flow, std::string_view text) override;
   void finish(const Flow& flow) override;
   void abort(const Flow& flow) override;
-  void vanish(const Flow& flow) override;
+  void vanish(const Flow& flow) override;  // As a move that the gate has given up.
+  void take_away(const Flow& flow);        // As the first half of a move with TCP_REPAIR.
 
   // Hands the device a bare IP packet. Returns how many connections the server got.
   size_t inject(const Bytes& packet);

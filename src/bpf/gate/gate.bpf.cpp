@@ -49,19 +49,26 @@ extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {
   return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
 }
 
-// Never attached. The process runs it on a SocketQuestion.
+// Never attached. The process runs it on a SocketQuestion. It also corrects the flow's place among the living.
 extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
   using namespace hover;
   SocketQuestion question;
-  if (!read_bytes(buffer, 0, &question, sizeof question)) return TC_ACT_SHOT;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !read_bytes(buffer, 0, &question, sizeof question)) return TC_ACT_SHOT;
+  const FlowHash hash = hash_flow(tables->key, question.flow);
   if (bpf_sock* socket = find_socket(buffer, question.service, question.flow)) {
     view_socket(buffer, question.service, question.flow, socket, question.socket);
-    if (const GateTables* tables = find_gate().tables)
-      follow_splice(socket, hash_flow(tables->key, question.flow), question.socket);
+    const Splice* splice = follow_splice(socket, hash, question.socket);
+    if (question.socket.state == SocketState::time_wait) strike_off(hash);
+    if (is_living(question.socket)) {
+      list_as_living(hash, splice);
+      strike_off_if_closed(socket, hash);
+    }
     if (const auto* whole = call<bpf_sock*>(BPF_FUNC_sk_fullsock, socket)) question.bound_device = whole->bound_dev_if;
     if (question.flow.phone_port == 0) question.queue = view_queue(socket);
     call<long>(BPF_FUNC_sk_release, socket);
   }
+  question.socket.is_away = question.socket.state == SocketState::none && find_living(hash) != nullptr;
   if (question.flow.phone_port == 0) question.queue.oldest = hover_find_oldest(buffer);
   return overwrite(buffer, 0, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
 }

@@ -42,6 +42,26 @@ HOVER_INLINE void follow_echo(__sk_buff* buffer, bpf_sock* socket, Work& work) {
   if (const uint32_t shift = judge_echo(buffer, work); shift != work.socket.count_shift) set_count_shift(socket, shift);
 }
 
+// Keeps the list of living connections, for a packet that has been judged. Returns 1 if its flow is to be listed.
+// That is asked for only while a socket is new, and when it recovers, so that other packets do not touch the list.
+HOVER_STEP(judge_life) {
+  const SocketView& socket = work.socket;
+  const Packet& packet = work.in.packet;
+  Judgement& judgement = work.judgement;
+  if (judgement.action == Action::reset && find_living(work.in.hash) != nullptr) judgement.drop(Drop::no_owner);
+  if (judgement.action != Action::deliver) return 0;
+  const bool resets = judgement.replaced ? (judgement.segment.flags & tcp::rst) != 0 : packet.has(tcp::rst);
+  if (resets || socket.state == SocketState::time_wait) return strike_off(work.in.hash), 0;
+  if (!socket.is_held || !may_answer_cookie(packet)) return 0;
+  return (socket.may_time_out ? after(packet.ack, socket.send_unacked) : socket.bytes_acked == 0) ? 1 : 0;
+}
+
+HOVER_INLINE void follow_life(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& work) {
+  if (judge_life(buffer, work) != 1 || socket == nullptr) return;
+  list_flow(buffer, work, splice);
+  strike_off_if_closed(socket, work.in.hash);
+}
+
 HOVER_STEP(narrow_answer) {
   if (const auto* local = only_value<GateLocal>(&local_map))
     local->segment_limits.narrow(gate.tables->service, work.in.packet.inbound_flow(), work.judgement.segment.window);
@@ -145,7 +165,10 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   if (splice != nullptr && socket != nullptr && work.judgement.action == Action::deliver && !work.judgement.replaced)
     work.overshoot = overshoot_of(socket, packet);
   if (work.overshoot != 0) pass_ack_alone(buffer, work, splice);
+  if (splice == nullptr && work.socket.state == SocketState::time_wait && work.judgement.action == Action::bounce)
+    rebuild_splice(buffer, work);
   follow_echo(buffer, socket, work);
+  follow_life(buffer, socket, splice, work);
   const int action = act(buffer, socket, splice, work);
   if (socket != nullptr) call<long>(BPF_FUNC_sk_release, socket);
   return action;

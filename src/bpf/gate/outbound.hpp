@@ -20,7 +20,13 @@ HOVER_STEP(view_sender) {
   }
   view_open_socket(sender, work.socket);
   work.segment_size = segment_size_of(sender);
-  return splice_outbound(buffer, work, follow_open_splice(sender, work.in.hash, work.socket));
+  Splice* splice = follow_open_splice(sender, work.in.hash, work.socket);
+  if (!is_living(work.socket) || work.in.packet.has(tcp::rst)) {
+    strike_off(work.in.hash);
+  } else if (work.socket.bytes_acked == 0) {
+    list_flow(buffer, work, splice);
+  }
+  return splice_outbound(buffer, work, splice);
 }
 
 // Returns TC_ACT_OK if the splice goes on, with `work.judgement.segment`.

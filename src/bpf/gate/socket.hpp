@@ -27,6 +27,7 @@ struct sock {
   sock_reuseport* sk_reuseport_cb;
   int sk_rcvbuf;
   uint8_t sk_userlocks : 4;
+  uint8_t sk_shutdown;
   uint32_t sk_ack_backlog, sk_max_ack_backlog;
 };
 struct inet_connection_sock {
@@ -156,7 +157,10 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.all_timeouts = HOVER_FIELD(tcp->total_rto);
   asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
   detail::read_recovery(tcp, view.recovery);
-  view.may_end = socket->state != BPF_TCP_ESTABLISHED || detail::may_time_out(tcp, view.recovery.timeouts);
+  view.may_time_out = detail::may_time_out(tcp, view.recovery.timeouts);
+  view.may_end = socket->state != BPF_TCP_ESTABLISHED || view.may_time_out;
+  constexpr uint8_t both_ways = 3;  // SHUTDOWN_MASK
+  view.is_held = HOVER_FIELD(reinterpret_cast<const sock*>(tcp)->sk_shutdown) != both_ways;
   view.finished = socket->state == BPF_TCP_FIN_WAIT1;
 }
 

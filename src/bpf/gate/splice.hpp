@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/host.hpp"
+#include "bpf/gate/living.hpp"
 #include "bpf/gate/step.hpp"
 #include "packet/gate/splice.hpp"
 
@@ -87,6 +88,15 @@ HOVER_INLINE Splice* recent_splice(const FlowHash& hash) {
   return call<Splice*>(BPF_FUNC_map_lookup_elem, &hover_ends_1, &hash.bits);
 }
 
+// The splice of the flow's connection, for when there is no socket that holds it.
+HOVER_INLINE Splice* last_splice(const FlowHash& hash) {
+  Splice* listed = find_living(hash);
+  if (listed == nullptr) return recent_splice(hash);
+  return listed->is_answered() ? listed : nullptr;
+}
+
+HOVER_SPLICE_STEP(list_flow) { return list_as_living(work.in.hash, splice), 0; }
+
 HOVER_INLINE void forget_splice(const FlowHash& hash) {
   if (recent_splice(hash) != nullptr) call<long>(BPF_FUNC_map_delete_elem, &hover_ends_1, &hash.bits);
 }
@@ -110,9 +120,10 @@ HOVER_INLINE void settle_answer(Splice& splice, const FlowHash& hash, uint32_t s
 HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, SocketView& view) {
   auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL);
   if (splice == nullptr) {
-    splice = recent_splice(hash);
+    const bool was_moved = is_restored(socket);
+    splice = was_moved ? last_splice(hash) : recent_splice(hash);
     if (splice == nullptr) return nullptr;
-    if (!is_restored(socket)) {
+    if (!was_moved) {
       if (!splice->made(view)) return nullptr;
       if (view.bytes_acked == 0) settle_answer(*splice, hash, view.own_isn());
       if (!splice->is_answered()) splice->answers.set(1);  // By an earlier try.
@@ -366,17 +377,22 @@ HOVER_STEP(follow_proxy) {
   return 0;
 }
 
-// For a RST that comes from no socket, as a firewall's does. An old connection's splice is left only in its socket.
+// For a RST that comes from no socket, as a firewall's does. An old connection's splice is no longer a recent one.
 HOVER_STEP(recall_splice) {
-  const Packet& packet = work.in.packet;
-  if (recent_splice(work.in.hash) != nullptr) return 0;
-  bpf_sock* socket = find_socket(buffer, packet.source, packet.outbound_flow());
-  if (socket == nullptr) return 0;
-  if (auto* whole = call<bpf_sock*>(BPF_FUNC_sk_fullsock, socket)) {
-    if (auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, whole, 0ULL, 0ULL))
-      call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, splice, uint64_t{BPF_NOEXIST});
+  if (const Splice* listed = find_living(work.in.hash); listed != nullptr && listed->is_answered())
+    call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, listed, uint64_t{BPF_NOEXIST});
+  return 0;
+}
+
+// For a segment that a TIME_WAIT with no splice does not own. If it gives the splice back, it is judged again.
+HOVER_STEP(rebuild_splice) {
+  if (work.in.step != Step::none || !is_fin_of_lost_splice(gate, work.socket, work.in)) return 0;
+  Splice splice{};
+  splice.rebuild(work.socket, work.in.packet);
+  if (call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, &splice, uint64_t{BPF_NOEXIST}) == 0) {
+    work.judgement.action = Action::drop;
+    work.judgement.again = Step::waited;
   }
-  call<long>(BPF_FUNC_sk_release, socket);
   return 0;
 }
 

@@ -9,6 +9,7 @@
 #include "bpf/frame.hpp"
 #include "daemon/gate/folder.hpp"
 #include "daemon/gate/linux_host.hpp"
+#include "daemon/gate/living_flows.hpp"
 #include "daemon/gate/mender.hpp"
 #include "daemon/gate/merger.hpp"
 #include "daemon/gate/preflight.hpp"
@@ -162,8 +163,18 @@ class GateDaemon {
   void finish_census() {
     census_done_.clear();
     absl::Cleanup abandon = [this] { gate_.abandon_census(); };
-    gate_.finish_census(census_.get(), now());
+    std::vector<Sighting> sockets = census_.get();
+    gate_.finish_census(sockets, now());
     std::move(abandon).Cancel();
+    correct_living_flows(std::move(sockets));
+  }
+
+  void correct_living_flows(std::vector<Sighting> census) {
+    if (is_correcting_.exchange(true)) return;
+    absl::Cleanup done = [this] { is_correcting_ = false; };
+    corrector_ = std::jthread([this, census = std::move(census), done = std::move(done)](const std::stop_token& stop) {
+      living_alarm_.attempt([&] { living_flows_.correct(census, now(), stop); });
+    });
   }
 
   // The programs leave to the kernel a control message, and a datagram that came in fragments, or by a device that they
@@ -210,6 +221,10 @@ class GateDaemon {
   Instant quiet_at_;
   Doorbell census_done_;
   std::future<std::vector<Sighting>> census_;
+  LivingFlows living_flows_{programs_};
+  Alarm living_alarm_{"the list of living connections is kept again"};
+  std::atomic<bool> is_correcting_ = false;
+  std::jthread corrector_;
   std::optional<Mender> mender_;
 };
 

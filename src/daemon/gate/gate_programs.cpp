@@ -1,6 +1,7 @@
 #include "daemon/gate/gate_programs.hpp"
 
 #include <bit>
+#include <mutex>
 
 #include "embedded/gate_bpf.hpp"
 
@@ -9,8 +10,8 @@ namespace {
 
 constexpr const char* tables_map = "hover_tables_2";
 constexpr const char* notices_map = "hover_notices_1";
-constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1", "hover_sizes_1",
-                                    "answers_map"};
+constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1",
+                                    "hover_sizes_1",  "answers_map",     GatePrograms::living_map};
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {
@@ -32,6 +33,7 @@ BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
   } else {
     object.set_ring_size(notices_map, std::max<size_t>(512 << 10, std::bit_ceil(size_t{layout.rows} * 64)));
   }
+  object.set_capacity(GatePrograms::living_map, size_t{layout.rows} * 32);  // Twice the connections that are expected.
   for (const char* name : socket_maps) {
     if (const auto map = find_map(earlier, name)) object.reuse(name, *map);
   }
@@ -62,7 +64,7 @@ void GatePrograms::look_through(std::vector<unsigned> devices) {
 
 // A socket goes before a listener, and a listener before nothing.
 SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) const {
-  const std::scoped_lock lock(devices_mutex_);
+  const std::shared_lock lock(devices_mutex_);
   std::optional<SocketQuestion> best;
   const auto ask = [&](unsigned device) {
     SocketQuestion question{.service = service, .flow = flow};

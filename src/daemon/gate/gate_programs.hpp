@@ -1,6 +1,6 @@
 #pragma once
 
-#include <mutex>
+#include <shared_mutex>
 #include <span>
 
 #include "bpf/gate/layout.hpp"
@@ -17,6 +17,7 @@ class GatePrograms {
   static constexpr const char* net = "hover_gate_net";
   static constexpr const char* own = "hover_gate_own";
   static constexpr const char* merged = "hover_gate_merged";
+  static constexpr const char* living_map = "hover_living_1";
 
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
   GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
@@ -37,7 +38,7 @@ class GatePrograms {
   Mapping tables_;
   Mapping local_;
   int look_;
-  mutable std::mutex devices_mutex_;
+  mutable std::shared_mutex devices_mutex_;
   std::vector<unsigned> devices_;
   std::vector<Notice> notices_;
   RingReader ring_;

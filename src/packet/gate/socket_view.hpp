@@ -80,8 +80,11 @@ struct SocketView {
   uint64_t bytes_acked = 0;
   Recovery recovery;
   SocketClock clock;
-  uint32_t count_shift = 0;  // See shift_past_echo().
-  bool finished = false;     // Its server has no more to send, and the phone has yet to acknowledge that.
+  uint32_t count_shift = 0;   // See shift_past_echo().
+  bool finished = false;      // Its server has no more to send, and the phone has yet to acknowledge that.
+  bool is_held = false;       // Its server has not closed it, and at least one of the two ends may still send.
+  bool may_time_out = false;  // Its phone has stopped answering, so it may go with no further packet.
+  bool is_away = false;       // There is none, and the last gave no sign of ending. See bpf/gate/living.hpp.
 
   [[nodiscard]] HOVER_INLINE uint32_t phone_isn() const { return receive_next - bytes_received - 1; }
   [[nodiscard]] HOVER_INLINE uint32_t own_isn() const { return send_unacked - bytes_acked - 1; }

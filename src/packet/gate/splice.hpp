@@ -49,6 +49,16 @@ struct Splice {
     if (earlier.phone_isn == phone_isn && earlier.cookie == cookie) go_by(earlier.answer());
   }
 
+  // Makes as much of a splice as a TIME_WAIT needs, from its phone's FIN. The phone has acknowledged all that the
+  // socket sent, so the FIN's ACK and the socket's next number name the same byte.
+  HOVER_INLINE void rebuild(const SocketView& remnant, const Packet& fin) {
+    cookie = fin.ack - 1;
+    host_isn = socket_isn = remnant.send_next - 1;
+    clock = fin.timestamp_echo + 1;  // With no grave, release() would take one off a stamp.
+    stamped = true;                  // So that the clock stands still.
+    answers.set(1);
+  }
+
   [[nodiscard]] HOVER_INLINE HostAnswer answer() const { return {host_isn, host_clock, host_scale}; }
 
   HOVER_INLINE void go_by(const HostAnswer& chosen) {
@@ -168,6 +178,20 @@ struct Splice {
     return scaled < 0xffff ? scaled : 0xffff;
   }
 };
+
+// A socket that its server has closed loses its own copy of the splice, and later connections may push out the flow's.
+// The phone's FIN then fits by one number only. So that one must be exact, and a grave, a stamp or the balancer's
+// tracking entry must vouch for the other.
+HOVER_INLINE bool is_fin_of_lost_splice(const GateView& gate, const SocketView& remnant, const Inbound& in) {
+  const Packet& fin = in.packet;
+  if (!may_answer_cookie(fin) || !fin.has(tcp::fin) || fin.payload_size() != 0) return false;
+  if (remnant.receive_next - fin.seq > 1) return false;  // By one, it repeats a FIN whose ACK was lost.
+  const GraveRow& graves = gate.graves(in.hash);
+  if (graves.has_owner(in.hash, Numbers::of(fin)) || is_past_handshake(*gate.tables, in.hash, fin.timestamp_echo))
+    return true;
+  const auto any = [](const Grave& /*grave*/) __attribute__((always_inline)) { return true; };
+  return in.evidence == Evidence::tracked && graves.find(in.hash, any) == nullptr;
+}
 
 // How far the phone's segment has got. Each step uses it up, and a copy comes again.
 namespace splicing {

@@ -8,11 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
-from known import known_issue
 from move_kit import FIREWALL, accept, moved, talk
 from wire import KINDS, PHONES
-
-pytestmark = known_issue("Backend hosts")
 
 CALLERS = """
 import contextlib, socket, sys, time

@@ -8,9 +8,6 @@ import time
 import move_kit
 from clients_kit import TRIGGER, own_wire, take_port, vanish  # noqa: F401
 from conftest import eventually
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 LOCK = "nft 'table inet lock { chain in { type filter hook input priority 0; tcp sport %d drop; }; }'"
 

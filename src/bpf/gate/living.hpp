@@ -1,0 +1,54 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// The list of living connections: those whose sockets have given no sign of ending.
+//
+// A socket that ends sends or takes a FIN or a RST, or retransmits in vain, and the gate sees each of those. The
+// exception is one that its server closes with TCP_REPAIR, to restore it later. So a flow that is on this list and has
+// no socket is *away*: its phone is not reset, and its splice waits here for the new socket.
+//
+// No packet is delivered on the list's word. The gate's process corrects it after each census
+// (daemon/gate/living_flows.hpp). See journal/moved-sockets.md.
+#pragma once
+
+#include "bpf/interface.hpp"
+#include "packet/gate/splice.hpp"
+
+// By the flow's hash. The value is all zeros if the connection is not spliced. The loader sizes it.
+struct LivingSplices {
+  int (*type)[BPF_MAP_TYPE_HASH];
+  int (*map_flags)[BPF_F_NO_PREALLOC];
+  int (*max_entries)[1];
+  uint64_t* key;
+  uint32_t (*value)[sizeof(hover::Splice) / sizeof(uint32_t)];
+};
+
+// The next process takes it over.
+extern "C" {
+[[gnu::section(".maps")]] LivingSplices hover_living_1;  // NOLINT(misc-definitions-in-headers)
+}
+
+namespace hover {
+
+HOVER_INLINE Splice* find_living(const FlowHash& hash) {
+  return call<Splice*>(BPF_FUNC_map_lookup_elem, &hover_living_1, &hash.bits);
+}
+
+HOVER_INLINE void strike_off(const FlowHash& hash) {
+  call<long>(BPF_FUNC_map_delete_elem, &hover_living_1, &hash.bits);
+}
+
+// `splice` may be null. If the list is full, the connection goes on, but cannot be moved.
+HOVER_INLINE void list_as_living(const FlowHash& hash, const Splice* splice) {
+  Splice entry{};
+  if (splice != nullptr) __builtin_memcpy(static_cast<void*>(&entry), splice, sizeof entry);
+  if (const Splice* listed = find_living(hash); listed == nullptr || listed->host_isn != entry.host_isn)
+    call<long>(BPF_FUNC_map_update_elem, &hover_living_1, &hash.bits, &entry, uint64_t{BPF_ANY});
+}
+
+HOVER_INLINE bool is_living(const SocketView& socket) { return socket.is_held && !socket.may_time_out; }
+
+// Call it after listing a socket without its lock. Another core may have aborted it, and struck it off, just before.
+HOVER_INLINE void strike_off_if_closed(const volatile bpf_sock* socket, const FlowHash& hash) {
+  if (socket->state == BPF_TCP_CLOSE) strike_off(hash);
+}
+
+}  // namespace hover

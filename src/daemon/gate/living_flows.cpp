@@ -1,0 +1,28 @@
+#include "daemon/gate/living_flows.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace hover {
+
+void LivingFlows::correct(std::span<const Sighting> census, Instant now, const std::stop_token& stop) {
+  const GateTables& tables = *programs_.view().tables;
+  const int list = programs_.object().map_fd(GatePrograms::living_map);
+  const std::vector<uint64_t> listed = list_keys(list);
+  absl::flat_hash_set<uint64_t> unseen(listed.begin(), listed.end());
+  for (const Sighting& socket : census) {
+    if (stop.stop_requested()) return;
+    const bool is_listed = unseen.erase(hash_flow(tables.key, socket.flow).bits) != 0;
+    // The census is already out of date, so the programs decide by the socket as it is now.
+    if (is_listed ? !socket.live : socket.live && !socket.finished)
+      std::ignore = programs_.look(tables.service.address_for(socket.flow), socket.flow);
+  }
+
+  absl::erase_if(away_since_, [&](const auto& away) { return !unseen.contains(away.first); });
+  for (const uint64_t hash : unseen) {
+    if (now - away_since_.try_emplace(hash, now).first->second < longest_move) continue;
+    erase_key(list, hash);
+    away_since_.erase(hash);
+  }
+}
+
+}  // namespace hover

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <stop_token>
+
+#include "daemon/gate/gate_programs.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Corrects the programs' list of living connections (bpf/gate/living.hpp) by each census of the kernel's sockets.
+// Any one thread at a time may use it.
+class LivingFlows {
+ public:
+  // A socket that has been away for this long is given up, and its phone can be reset.
+  static constexpr Duration longest_move = 5min;
+
+  explicit LivingFlows(const GatePrograms& programs) : programs_(programs) {}
+
+  // Each socket that is older than the list takes a system call, so a gate's first call can take seconds.
+  void correct(std::span<const Sighting> census, Instant now, const std::stop_token& stop = {});
+
+ private:
+  const GatePrograms& programs_;
+  absl::flat_hash_map<uint64_t, Instant> away_since_;
+};
+
+}  // namespace hover
