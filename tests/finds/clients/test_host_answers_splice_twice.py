@@ -74,7 +74,7 @@ def test_a_phone_is_served_though_its_splice_draws_a_cookie_and_then_a_socket(fl
     for tables in "iptables", "ip6tables":
         fleet.lab.sh("backend:0", f"{tables} -A INPUT -p tcp --dport $HOVER_PORT -j NFQUEUE")
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)
-    phones = fleet.phones(1) + fleet.phones(1, timestamps=False) if device else fleet.mixed_phones(1)
+    phones = fleet.phones(2) + fleet.phones(2, timestamps=False) if device else fleet.mixed_phones(1)
     for port, phone in enumerate(phones, 3000):
         fleet.lab.sh("backend:0", "sysctl net.ipv4.tcp_syncookies=2")
         program.slow_port = port

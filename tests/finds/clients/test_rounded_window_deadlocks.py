@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from gate_kit import TRIGGER, fleet, report  # noqa: F401
-from known import known_issue
 from wire import Call
 
 FIREWALL = "nft 'table inet host { chain in { type filter hook input priority 0; ct state established accept; }; }'"
@@ -30,8 +29,7 @@ def outcome(connection):
 
 
 @TRIGGER
-@pytest.mark.parametrize("buffer", [None, pytest.param(4096, marks=known_issue("Backend hosts"))],
-                         ids=["default-buffer", "small-buffer"])
+@pytest.mark.parametrize("buffer", [None, 4096], ids=["default-buffer", "small-buffer"])
 def test_a_phone_may_upload_while_its_server_writes(fleet, buffer, trigger):  # noqa: F811
     """The control's callers come to the same server through the same firewall, but past no gate."""
     site = fleet(options=[(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer)] if buffer else [])

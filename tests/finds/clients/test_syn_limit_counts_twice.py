@@ -10,7 +10,7 @@ from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
 from known import known_issue
 from wire import Call
 
-pytestmark = known_issue("Backend hosts")
+pytestmark = known_issue("Backend hosts", at="under a limit of")
 
 LIMIT = """nft 'table inet host { chain in { type filter hook input priority 0;
     ip saddr != 203.0.113.0/24 tcp dport %d tcp flags & (syn | ack) == syn counter\

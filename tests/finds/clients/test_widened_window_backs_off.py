@@ -7,9 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients_kit import HOST_CHECK_S, TRIGGER, own_wire, take_port  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Backend hosts")
 
 FIREWALL = "nft 'table inet host { chain in { type filter hook input priority 0; ct state established accept; }; }'"
 SIZE, PATIENCE_S = 40_000, 30

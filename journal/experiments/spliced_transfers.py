@@ -1,0 +1,65 @@
+"""Times transfers on spliced connections. It prints its figures, and judges nothing:
+
+  python3 -m pytest -p conftest -s journal/experiments/spliced_transfers.py
+"""
+
+import contextlib
+import socket
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from clients_kit import Radio, own_wire, take_port  # noqa: F401
+from move_kit import FIREWALL, accept
+
+SECOND_SYNS = "nft insert rule inet host in tcp flags syn ct state established drop"
+
+
+def repeats_of(connection: socket.socket) -> int:
+    return int(struct.unpack_from("I", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104), 100)[0])
+
+
+def transfer(sender: socket.socket, receiver: socket.socket, size: int, pause_s: float = 0) -> str:
+    """The seconds that it took, up to 25, and how many segments the sender has repeated."""
+    sender.setsockopt(socket.SOL_SOCKET, 32, 4 * size)  # SO_SNDBUFFORCE
+    began = time.monotonic()
+    sender.sendall(bytes(size))
+    receiver.settimeout(1)
+    while size > 0 and time.monotonic() < began + 25:
+        with contextlib.suppress(TimeoutError):
+            size -= len(receiver.recv(4096))
+        time.sleep(pause_s)
+    return f"{time.monotonic() - began:.1f}/{repeats_of(sender)}"
+
+
+def test_uploads_to_small_buffers(fleet: Any) -> None:
+    """Each row has four kinds of phone, and then a caller that passes no gate."""
+    [listener] = take_port(fleet)
+    fleet.lab.sh("backend:0", FIREWALL)
+    with ThreadPoolExecutor(130) as pool:
+        rows = {}
+        for buffer in 1024, 1500, 2048, 2100, 2300, 2500, 2700, 2900, 3300, 4096, 5000, 6000, 8192:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer)
+            time.sleep(1)
+            for pause_s in 0.003, 0.05:
+                [direct] = fleet.sockets("operator", 1, socket.AF_INET, socket.SOCK_STREAM)
+                direct.connect((fleet.lab.address("backend:0"), fleet.port))
+                pairs = [(direct, accept(listener, direct))]
+                pairs[:0] = [(phone, accept(listener, *fleet.dial([phone]))) for phone in fleet.mixed_phones(1)]
+                rows[buffer, pause_s] = [pool.submit(transfer, *pair, 40_000, pause_s) for pair in pairs]
+        for case, uploads in rows.items():
+            print(*case, *(upload.result() for upload in uploads))
+
+
+def test_downloads_with_and_without_the_second_syn(fleet: Any) -> None:
+    [listener] = take_port(fleet)
+    fleet.lab.sh("backend:0", FIREWALL + "; sysctl net.ipv4.tcp_no_metrics_save=1")
+    phones = Radio(fleet, 16, 0.05).phones
+    for syns in 2, 1:
+        for control in b"cubic", b"bbr":
+            for size in 20_000, 20_000, 1_000_000, 1_000_000:
+                listener.setsockopt(socket.IPPROTO_TCP, 13, control)  # TCP_CONGESTION
+                [phone] = fleet.dial([phones.pop()])
+                print(syns, control.decode(), size, transfer(accept(listener, phone), phone, size))
+        fleet.lab.sh("backend:0", SECOND_SYNS)
