@@ -1,6 +1,6 @@
 """Times transfers on spliced connections. It prints its figures, and judges nothing:
 
-  python3 -m pytest -p conftest -s journal/experiments/spliced_transfers.py
+  PYTHONPATH=tests/system:tests/finds/kits python3 -m pytest -p conftest -s journal/experiments/spliced_transfers.py
 """
 
 import contextlib
@@ -36,6 +36,7 @@ def transfer(sender: socket.socket, receiver: socket.socket, size: int, pause_s:
 def test_uploads_to_small_buffers(fleet: Any) -> None:
     """Each row has four kinds of phone, and then a caller that passes no gate."""
     [listener] = take_port(fleet)
+    listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL)
     with ThreadPoolExecutor(130) as pool:
         rows = {}
@@ -54,6 +55,7 @@ def test_uploads_to_small_buffers(fleet: Any) -> None:
 
 def test_downloads_with_and_without_the_second_syn(fleet: Any) -> None:
     [listener] = take_port(fleet)
+    listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL + "; sysctl net.ipv4.tcp_no_metrics_save=1")
     phones = Radio(fleet, 16, 0.05).phones
     for syns in 2, 1:
@@ -61,5 +63,6 @@ def test_downloads_with_and_without_the_second_syn(fleet: Any) -> None:
             for size in 20_000, 20_000, 1_000_000, 1_000_000:
                 listener.setsockopt(socket.IPPROTO_TCP, 13, control)  # TCP_CONGESTION
                 [phone] = fleet.dial([phones.pop()])
-                print(syns, control.decode(), size, transfer(accept(listener, phone), phone, size))
+                server = next(one for one, peer in iter(listener.accept, None) if peer[1] == phone.getsockname()[1])
+                print(syns, control.decode(), size, transfer(server, phone, size))
         fleet.lab.sh("backend:0", SECOND_SYNS)

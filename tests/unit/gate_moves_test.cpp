@@ -1,4 +1,6 @@
 // Sockets that go away to be restored, and how the gate tells them from those that have ended.
+#include <unistd.h>
+
 #include "daemon/gate/living_flows.hpp"
 #include "os/socket.hpp"
 #include "unit/kernel_bench.hpp"
@@ -22,10 +24,10 @@ struct GateMoves : ::testing::TestWithParam<bool> {
     return list_keys(bench.programs.object().map_fd(GatePrograms::living_map)).size();
   }
 
-  // With a FIN. The bench keeps the descriptor, which then stands for the listener.
+  // With a FIN. The bench keeps the descriptor, which then stands for another file.
   void close_socket(const Phone& phone) const {
     set_option(bench.server_fd(phone.flow), SOL_SOCKET, SO_LINGER, linger{});
-    checked(dup2(bench.listener_fd(), bench.server_fd(phone.flow)), "close a socket");
+    checked(dup2(STDERR_FILENO, bench.server_fd(phone.flow)), "close a socket");
   }
 
   KernelBench bench;

@@ -116,7 +116,7 @@ TEST_F(GateSplice, APhoneWhoseSecondSynIsRejectedBeginsAgainWithOne) {
   lab::run_tool({"nft",
                  "table inet wall { chain in { type filter hook input priority 0; "
                  "tcp dport 5222 tcp flags syn ct state established reject with tcp reset; "
-                 "tcp dport 5222 tcp flags ack meta length > 100 ct expiration < 1h drop; }; }"});
+                 "tcp dport 5222 tcp flags ack meta length > 100 ct expiration < 1m drop; }; }"});
   for_each_phone([&](Phone& phone) {
     bench.programs.local().single_syns_until_ms.set(0);
     phone.dial();
