@@ -57,12 +57,13 @@ def test_downloads_with_and_without_the_second_syn(fleet: Any) -> None:
     [listener] = take_port(fleet)
     listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL + "; sysctl net.ipv4.tcp_no_metrics_save=1")
-    phones = Radio(fleet, 16, 0.05).phones
+    radio = Radio(fleet, 20)
     for syns in 2, 1:
         for control in b"cubic", b"bbr":
-            for size in 20_000, 20_000, 1_000_000, 1_000_000:
+            for round_trip_s, size in (0.1, 5000), (0.4, 5000), (0.4, 200_000), (0.1, 1_000_000), (0.1, 8_000_000):
+                radio.delay_s = round_trip_s / 2
                 listener.setsockopt(socket.IPPROTO_TCP, 13, control)  # TCP_CONGESTION
-                [phone] = fleet.dial([phones.pop()])
+                [phone] = fleet.dial([radio.phones.pop()])
                 server = next(one for one, peer in iter(listener.accept, None) if peer[1] == phone.getsockname()[1])
-                print(syns, control.decode(), size, transfer(server, phone, size))
+                print(syns, control.decode(), round_trip_s, size, transfer(server, phone, size))
         fleet.lab.sh("backend:0", SECOND_SYNS)
