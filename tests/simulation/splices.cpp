@@ -21,7 +21,7 @@ const Splice* Splices::follow(FlowHash hash, SocketView& socket) {
 
 Judgement Splices::judge(const SocketView& socket, const Splice* splice, Inbound& in, uint64_t now_us) {
   Judgement judgement;
-  if (go_on_splicing(splice, socket, in, judgement, /*repeats_syn=*/true)) return judgement;
+  if (go_on_splicing(splice, socket, in, judgement, /*repeats_syn=*/false)) return judgement;
   judgement = hover::judge(gate_, socket, in, now_us);
   if (judgement.action == hover::Action::open) begin(in, judgement);
   if (in.packet.opens() && socket.state == SocketState::open && judgement.action == hover::Action::deliver)

@@ -42,6 +42,7 @@ struct GateSplice : ::testing::Test {
 };
 
 TEST_F(GateSplice, TheKernelTakesNoRoundTripFromTheGate) {
+  bench.programs.local().plays_syns_twice = true;
   for_each_phone([&](Phone& phone) {
     phone.connect();
     EXPECT_THAT(phone.hear(), IsEmpty());
@@ -112,42 +113,35 @@ TEST_F(GateSplice, APhoneThatTheFirewallRejectsIsToldSo) {
   });
 }
 
-TEST_F(GateSplice, APhoneWhoseSecondSynIsRejectedBeginsAgainWithOne) {
+TEST_F(GateSplice, APhoneWhoseSecondSynIsRejectedGetsNoSocketThatTheFirewallHasForgotten) {
+  bench.programs.local().plays_syns_twice = true;
   lab::run_tool({"nft",
                  "table inet wall { chain in { type filter hook input priority 0; "
-                 "tcp dport 5222 tcp flags syn ct state established reject with tcp reset; "
-                 "tcp dport 5222 tcp flags ack meta length > 100 ct expiration < 1m drop; }; }"});
+                 "tcp dport 5222 tcp flags syn ct state established reject with tcp reset; }; }"});
   for_each_phone([&](Phone& phone) {
-    bench.programs.local().single_syns_until_ms.set(0);
     phone.dial();
-    EXPECT_EQ(phone.send(phone.next("hello")), dropped(Drop::not_opened));
-    EXPECT_THAT(phone.hear(), IsEmpty());
-    bench.pass(200ms);
-    ASSERT_EQ(phone.say("hello"), opened);
-    expect_answer(phone);
-    // The second rule drops this if conntrack takes the connection for closed, and so is about to forget it.
-    phone.say(std::string(100, 'x'));
-    EXPECT_EQ(bench.received(phone.flow).size(), 105);
+    const uint32_t next = phone.server_seq;
+    EXPECT_EQ(phone.say("hello"), dropped(Drop::not_opened));
+    const Packet refusal = phone.listen();
+    EXPECT_TRUE(refusal.has(tcp::rst));
+    EXPECT_EQ(refusal.seq, next);
   });
 }
 
-TEST_F(GateSplice, ALimitThatHasRefusedASecondSynAdmitsAsManyPhonesAsItSays) {
-  uint32_t number = 41'000;
-  for (const char* verdict : {"drop", "reject with tcp reset"}) {
-    const auto admit = [&](int syns) {
-      lab::run_tool({"nft", fmt::format("table inet wall; delete table inet wall; table inet wall {{ chain in {{ "
-                                        "type filter hook input priority 0; "
-                                        "tcp flags syn limit rate over 1/hour burst {} packets {}; }}; }}",
-                                        syns, verdict)});
-    };
-    bench.programs.local().single_syns_until_ms.set(0);
-    admit(1);
-    Phone first(bench, ++number);
-    first.dial();
-    first.say("");
-    admit(8);
-    for (int count = 0; count < 8; ++count) Phone(bench, ++number).connect();
-  }
+TEST_F(GateSplice, ALimitOnSynsAdmitsAsManyPhonesAsItSays) {
+  lab::run_tool({"nft",
+                 "table inet wall { chain in { type filter hook input priority 0; "
+                 "tcp flags syn limit rate over 1/hour burst 8 packets reject with tcp reset; }; }"});
+  for (uint32_t count = 0; count < 8; ++count) Phone(bench, 41'000 + count).connect();
+}
+
+TEST_F(GateSplice, WithNoFirewallTheKernelTakesNoRoundTripFromTheGate) {
+  lab::run_tool({"nft", "delete table inet host"});
+  bench.hold_packet_sockets(true);
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    EXPECT_EQ(info(phone).tcpi_rtt, 0);
+  });
 }
 
 TEST_F(GateSplice, TheKernelReadsSackBlocksWhereverTheyAre) {
@@ -277,6 +271,7 @@ TEST(SplicedWindow, HoldsASegmentIfTheHostsDoesAndIsOtherwiseRoundedDown) {
 
 // BBR paces by the least round trip, and TCP waits for a quarter of it before it takes a late segment for lost.
 TEST_F(GateSplice, TheLeastRoundTripIsThePhones) {
+  bench.programs.local().plays_syns_twice = true;
   for_each_phone([&](Phone& phone) {
     phone.connect();
     bench.write(phone.flow, "welcome");

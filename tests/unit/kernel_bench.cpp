@@ -99,7 +99,7 @@ KernelBench::KernelBench()
   begin();
   const int living = programs.object().map_fd(GatePrograms::living_map);
   for (const uint64_t hash : list_keys(living)) erase_key(living, hash);
-  programs.local().single_syns_until_ms.set(0);
+  programs.local().plays_syns_twice = false;
   if (const std::string fault = wiring_.mend(wiring_.plan({})).fault; !fault.empty()) throw Error("{}", fault);
 }
 

@@ -102,19 +102,25 @@ HOVER_INLINE bool takes_cookie(const net* host, const Offer& options) {
 
 }  // namespace detail
 
+HOVER_INLINE bool has_firewall(__sk_buff* buffer, bool ipv4) {
+  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  return detail::has_hooks(HOVER_FIELD(device->nd_net.net), ipv4);
+}
+
+// The same, but a hook on the frame's own device counts too.
+HOVER_INLINE bool passes_netfilter(__sk_buff* buffer, bool ipv4) {
+  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  return (HOVER_HAS(device->nf_hooks_ingress) && HOVER_FIELD(device->nf_hooks_ingress) != nullptr) ||
+         has_firewall(buffer, ipv4);
+}
+
 // Whether TCP would make a socket from a cookie's ACK, with no netfilter hook and no second receiver on the way.
 HOVER_INLINE bool needs_no_handshake(__sk_buff* buffer, bool ipv4, const Offer& options) {
   const uint16_t protocol = __builtin_bswap16(ipv4 ? ethertype_ipv4 : ethertype_ipv6);
   const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
-  if (HOVER_HAS(device->nf_hooks_ingress) && HOVER_FIELD(device->nf_hooks_ingress) != nullptr) return false;
   const net* host = HOVER_FIELD(device->nd_net.net);
-  return detail::takes_cookie(host, options) && !detail::has_hooks(host, ipv4) &&
+  return detail::takes_cookie(host, options) && !passes_netfilter(buffer, ipv4) &&
          !detail::has_packet_socket(host, protocol);
-}
-
-HOVER_INLINE bool has_firewall(__sk_buff* buffer, bool ipv4) {
-  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
-  return detail::has_hooks(HOVER_FIELD(device->nd_net.net), ipv4);
 }
 
 // A bridge may have shown netfilter the tunnel's datagram. The packet within would then pass for that one.

@@ -27,7 +27,7 @@ struct GateLocal {
   Shared<uint32_t> probe_isns[max_probes];  // Of the latest. The low bits of each are its index.
   Shared<ProbeAnswer> probe_answers[max_probes];
   SegmentLimits segment_limits;
-  Shared<uint64_t> single_syns_until_ms;  // Till then a splice plays its SYN only once.
+  bool plays_syns_twice;  // See NodeOptions.
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

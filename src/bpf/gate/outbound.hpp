@@ -33,14 +33,13 @@ HOVER_STEP(view_sender) {
 HOVER_STEP(take_late_answer) {
   const Splice* splice = recent_splice(work.in.hash);
   if (splice == nullptr) return TC_ACT_SHOT;
-  work.judgement.segment =
-      splice->after_late_answer(half_open_sender(buffer) != nullptr, repeats_syns(coarse_now_ms()));
+  work.judgement.segment = splice->after_late_answer(half_open_sender(buffer) != nullptr, plays_syns_twice());
   return TC_ACT_OK;
 }
 
 HOVER_STEP(stamp_segment) {
   const Packet& packet = work.in.packet;
-  const uint64_t now_ms = coarse_now_ms();
+  const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000;
   const Release leaving = release(gate, work.socket, packet, work.in.hash, now_ms);
   notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1});
   if (packet.timestamp_at == 0) return TC_ACT_OK;

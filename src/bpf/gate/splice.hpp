@@ -229,24 +229,14 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
 HOVER_STEP(open_by_either_way) { return choose_opening(buffer, *gate.tables, work, false), 0; }
 HOVER_STEP(open_by_splice) { return choose_opening(buffer, *gate.tables, work, true), 0; }
 
-// A firewall that admits a splice's first SYN and refuses its second is counting them. Splices then do without the
-// second for a while, so that the limit admits as many phones as it says.
-namespace single_syns {
-inline constexpr uint64_t after_reset_ms = 600'000;
-inline constexpr uint64_t after_silence_ms = 10'000;  // Short, since the answer may only have been on another core.
-}  // namespace single_syns
-
-HOVER_INLINE uint64_t coarse_now_ms() { return call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000; }
-
-HOVER_INLINE void play_single_syns(uint64_t for_ms) {
-  auto* local = only_value<GateLocal>(&local_map);
-  const uint64_t until_ms = coarse_now_ms() + for_ms;
-  if (local != nullptr && local->single_syns_until_ms.get() < until_ms) local->single_syns_until_ms.set(until_ms);
+HOVER_INLINE bool plays_syns_twice() {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && local->plays_syns_twice;
 }
 
-HOVER_INLINE bool repeats_syns(uint64_t now_ms) {
-  const auto* local = only_value<GateLocal>(&local_map);
-  return local == nullptr || now_ms >= local->single_syns_until_ms.get();
+// A firewall's limit on SYNs would count a second one too, and refuse phones that it should admit.
+HOVER_STEP(may_repeat_syn) {
+  return plays_syns_twice() || !passes_netfilter(buffer, work.in.packet.source.is_ipv4()) ? 1 : 0;
 }
 
 // Returns 0 if the segment is for judge().
@@ -256,9 +246,8 @@ HOVER_SPLICE_STEP(judge_splice) {
     if (begun != nullptr && begun->holds_back(work.in.packet, work.socket))
       return work.judgement.drop(Drop::not_opened), 1;
   }
-  if (splice != nullptr && work.in.step == splicing::repeated_syn && splice->has_only_one_prompt_answer())
-    play_single_syns(single_syns::after_silence_ms);
-  if (!go_on_splicing(splice, work.socket, work.in, work.judgement, repeats_syns(work.now_us / 1000))) return 0;
+  const bool repeats_syn = work.socket.state == SocketState::handshake && may_repeat_syn(buffer, work) == 1;
+  if (!go_on_splicing(splice, work.socket, work.in, work.judgement, repeats_syn)) return 0;
   if (work.in.step != splicing::sent_syn || work.judgement.action != Action::drop) return 1;
   if (Splice* unanswered = recent_splice(work.in.hash)) unanswered->is_awaited.set(1);
   return 1;
@@ -410,14 +399,12 @@ HOVER_STEP(splice_answer) {
     if (!is_opening) forget_splice(work.in.hash);
     return TC_ACT_OK;
   }
-  // The firewall refuses one of the SYNs, and tracks the connection no further. If it was the first, the phone is told
-  // so, as it would be with no gate. The second is the gate's own idea, so the phone's next segment begins again.
+  // The firewall refuses one of the SYNs, and tracks the connection no further. The phone is told so, as it would be
+  // with no gate.
   if (splice != nullptr && is_opening && packet.has(tcp::rst) && packet.has(tcp::ack) &&
       packet.ack == splice->phone_isn + 1) {
-    const bool was_second = splice->is_answered();
     splice->answers.set(0);
     splice->is_awaited.set(0);
-    if (was_second) return play_single_syns(single_syns::after_reset_ms), TC_ACT_SHOT;
     return splice_outbound(buffer, work, splice);
   }
   if (splice != nullptr && !splice->is_answered()) return TC_ACT_SHOT;

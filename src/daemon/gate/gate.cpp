@@ -58,6 +58,7 @@ class GateDaemon {
               {folder_.take_stored("standing"), folder_.take_stored("opened"), folder_.take_stored("seals")},
               keyed_alike(programs_.view(), keys.flow), host_, now()) {
     set_option(data_.fd(), IPPROTO_IP, IP_PKTINFO, 1);
+    programs_.local().plays_syns_twice = options.plays_syns_twice;
     if (!succeeds_a_gate_) refuse_unfit_host();
   }
 

@@ -82,9 +82,6 @@ struct Splice {
   }
 
   [[nodiscard]] HOVER_INLINE bool is_answered() const { return answers.get() != 0; }
-  [[nodiscard]] HOVER_INLINE bool has_only_one_prompt_answer() const {
-    return answers.get() == 1 && is_awaited.get() == 0;
-  }
 
   // Whether the segment's own half-open socket is there, and its answer still held up. That answer would be taken for
   // the next socket's, so this one must not be ended as a remnant.
@@ -207,7 +204,7 @@ HOVER_INLINE void start_splicing(const Splice& splice, Judgement& judgement) {
 }
 
 // The further steps. `splice` is the flow's, or null. Returns false if the segment is judge()'s.
-// `repeats_syn` says that the host's firewall is not known to limit SYNs. See journal/second-syn.md.
+// `repeats_syn` allows a second SYN, which keeps the kernel from timing this handshake, but which a firewall may count.
 //
 // Whoever has a half-open socket to give the segment to needs no turn, since the kernel makes one socket of it at most.
 HOVER_INLINE bool go_on_splicing(const Splice* splice, const SocketView& socket, Inbound& in, Judgement& judgement,

@@ -1,16 +1,12 @@
 """C1, C10. A backend's firewall limits the rate of SYNs. The gate plays each phone's SYN to the host twice, so the
 firewall admits half as many as it says. Phones that are within the limit connect, and then hang or are reset."""
 
-import contextlib
 import time
 
 import pytest
 
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
 from wire import Call
-
-pytestmark = known_issue("Backend hosts", at="under a limit of")
 
 LIMIT = """nft 'table inet host { chain in { type filter hook input priority 0;
     ip saddr != 203.0.113.0/24 tcp dport %d tcp flags & (syn | ack) == syn counter\
@@ -44,15 +40,11 @@ STRICT = """nft 'table inet host { chain in { type filter hook input priority 0;
 
 @TRIGGER
 def test_a_phone_whose_second_syn_was_rejected_outlasts_a_silence(fleet, trigger):  # noqa: F811
-    """A limit of three should serve two phones. The fourth SYN is rejected, after which conntrack forgets its
-    connection in 10 s. So the gate begins again, but the limit has no SYN left for that."""
+    """The phone is served, but conntrack has seen a RST, and forgets the connection in 10 s."""
     site = fleet()
     site.sh(STRICT % (3 if trigger else 4, site.port))
     time.sleep(1.5)
-    calls = site.calls(1)
-    with contextlib.suppress(ConnectionResetError):
-        calls += site.calls(1)
-    assert len(calls) == 2, "BROKEN: the second phone under a limit of 3 was reset"
+    calls = site.calls(1) + site.calls(1)
     time.sleep(12)
     found = fates(calls, patience_s=4)
     assert found == {"works": 2}, f"BROKEN: 2 connections that had been answered: {found}"
