@@ -51,6 +51,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [one-entry-one-handshake](one-entry-one-handshake.md) | The SYN cache holds the cookie, and is unsure by row |
 | [who-makes-the-socket](who-makes-the-socket.md) | On ordinary hosts the kernel makes the socket, and the gate shifts its numbers |
 | [kernel-answers-syns](kernel-answers-syns.md) | The gate answers every SYN, even in calm times |
+| [second-syn](second-syn.md) | Behind a firewall, a splice plays its SYN once |
+| [moved-sockets](moved-sockets.md) | List the connections that have given no sign of ending |
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |
 | [spent-cookies](spent-cookies.md) | A cookie opens one connection, in one boot |
@@ -148,6 +150,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [overload](overload.md) | `gate-churn.toml`, `late_handshake.py` |
 | [quick-hellos](quick-hellos.md) | `behind_bird.py`, `behind_bird_roles.py`, `flood_link.cpp` |
 | [safe-rejoin](safe-rejoin.md) | `control_soak.py` |
+| [second-syn](second-syn.md) | `adaptive-syn.patch`, `spliced_transfers.py` |
 | [set-delivery](set-delivery.md) | `set_delivery.cpp` |
 | [settings-in-the-set](settings-in-the-set.md) | `mixed_controllers.py` |
 | [shares-and-reuse](shares-and-reuse.md) | `share-accounts.patch`, `share-reuse.toml` |

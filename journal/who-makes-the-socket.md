@@ -53,7 +53,7 @@ Every packet of an unspliced socket costs one more lookup in a hash table, which
 
 ## What remains
 
-- A phone that the firewall bans has connected by then, as behind any SYN proxy. It is reset if the rule rejects with a RST, and otherwise hears nothing. A stateless limit on SYNs counts each phone twice.
+- A phone that the firewall bans has connected by then, as behind any SYN proxy. It is reset if the rule rejects with a RST, and otherwise hears nothing. A stateless limit on SYNs counted each phone twice, [until 0.6.0](second-syn.md).
 - A spliced socket has no round trip until its first bytes are acknowledged, so a first reply that is lost is repeated after 1 s.
 - A spliced socket needs the gate's maps, which go with the last of its filters. A segment that leaves round the gate has the host's numbers. A phone discards it unless they fall in its window, which for 64 KiB is one connection in 65,536.
 - A small segment size is remembered for 16,384 flows. A flood of such SYNs can push a phone's out, and it then gets the least that a cookie holds.

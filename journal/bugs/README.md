@@ -11,25 +11,20 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
 | [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
-| [declined_sack_stalls_upload](declined_sack_stalls_upload.md) | An upload crawls where the host declines the SACK that its gate agreed to |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
-| [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
-| [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
-| [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset |
+| [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if that socket was timing out |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
-| [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
 | [tcx_program_keeps_new_gate_out](tcx_program_keeps_new_gate_out.md) | A tcx program keeps a restarted gate out of service |
-| [widened_window_backs_off](widened_window_backs_off.md) | An upload to a small buffer backs off until it all but stops |
 
 ## Retired
 
@@ -81,6 +76,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [dead_reply_link_stays_healthy](dead_reply_link_stays_healthy.md) | A backend whose reply link had died stayed healthy |
 | [dead_xdp_link_stays_trusted](dead_xdp_link_stays_trusted.md) | A busy balancer kept XDP on a link that lost everything |
 | [deaf_pair_ignores_old_peer](deaf_pair_ignores_old_peer.md) | Two deaf balancers stay in service beside a sound one of 0.4.0 |
+| [declined_sack_stalls_upload](declined_sack_stalls_upload.md) | An upload crawls where the host declines the SACK that its gate agreed to |
 | [detour_collapses_the_lab](detour_collapses_the_lab.md) | One detour collapsed the lab |
 | [detours_starve_each_other](detours_starve_each_other.md) | Three balancers overran their one relay |
 | [device_does_not_forward](device_does_not_forward.md) | A device that did not forward went unnoticed |
@@ -154,6 +150,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [late_balancer_undoes_changes](late_balancer_undoes_changes.md) | A returning balancer undid later changes |
 | [late_first_try_undoes_undrain](late_first_try_undoes_undrain.md) | A drain's first try undid a later undrain |
 | [late_gate_passes_for_a_fork](late_gate_passes_for_a_fork.md) | A gate that fetched late passed for a lost history |
+| [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
 | [late_roll_withdraws_last](late_roll_withdraws_last.md) | A controller's late answer withdrew the last balancer |
 | [late_syn_breaks_phone_behind_nat](late_syn_breaks_phone_behind_nat.md) | A late SYN broke a connection on a draining backend |
 | [late_syn_read_twice](late_syn_read_twice.md) | Late copies of a SYN and a first segment were read again |
@@ -260,6 +257,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
 | [rotation_keeps_old_control_key](rotation_keeps_old_control_key.md) | An interrupted rotation keeps the old control key |
 | [rotation_without_new_signature](rotation_without_new_signature.md) | A rotation by restarts left the old signature |
+| [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [same_isn_locked_out](same_isn_locked_out.md) | A device with a fixed first number was locked out |
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
@@ -298,6 +296,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [syn_copy_loses_options](syn_copy_loses_options.md) | A SYN's copy got other options than the first |
 | [syn_copy_while_gate_is_down](syn_copy_while_gate_is_down.md) | A SYN's copy reaches a second backend while the first gate is down |
 | [syn_flood_grows_balancer](syn_flood_grows_balancer.md) | A SYN flood grew a balancer |
+| [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
 | [syn_row_shared_name](syn_row_shared_name.md) | Two handshakes could share one entry of the SYN cache |
 | [sysctl_resets_phones](sysctl_resets_phones.md) | A sysctl that changed in mid-handshake reset phones |
 | [tcx_program_hides_gate](tcx_program_hides_gate.md) | Another program on the fleet's device hides the gate's filter |
@@ -320,6 +319,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [wait_passes_with_no_balancer_heard](wait_passes_with_no_balancer_heard.md) | `--wait` passed while the controllers heard no balancer |
 | [waiting_drains_block_backup](waiting_drains_block_backup.md) | Waiting drains blocked a backup |
 | [way_back_reopens_a_port](way_back_reopens_a_port.md) | Going back to 0.3.0 and upgrading again opens a removed port |
+| [widened_window_backs_off](widened_window_backs_off.md) | An upload to a small buffer backs off until it all but stops |
 | [withdrawn_balancer_joins_island](withdrawn_balancer_joins_island.md) | A drain succeeded beside a balancer that had returned unheard |
 | [wrong_flow_key_hangs_phones](wrong_flow_key_hangs_phones.md) | A start with the wrong flow key hung phones for good |
 | [xdp_on_a_narrow_link](xdp_on_a_narrow_link.md) | XDP sent frames that its own link dropped |

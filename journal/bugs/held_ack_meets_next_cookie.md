@@ -7,5 +7,6 @@
 - **Fix:** When the host gives a splice a second number, the earlier answer goes into a table of 16,384, by its flow and number. A socket that opens with such a number gives the splice that answer back (`settle_answer`, `src/bpf/gate/splice.hpp`). A field in the splice would hold one answer only, and would change the layout of maps that the next process takes over.
 - **Checked:** With the same delay, all of 900 phones that dialled over a minute had an answer.
 - **Cost:** The table takes about 1.3 MB. A handshake with one answer never writes to it.
-- **What remains:** The next process does not take the table over, so a gate that restarts between the second answer and the held ACK forgets the first. A socket behind a SYN proxy has the number of no answer, so a queue in front of a proxy is as before. Both were reasoned, and not seen.
+- **Two twins,** each of which hung 2 of 2 phones on 0.5.0. A gate that restarted between the second answer and the held ACK forgot the first; the next process now takes the table over. And a socket behind a SYN proxy has the number of no answer;
+  the ACK that the proxy sends the phone now says which answer stands (`follow_proxy`).
 - **Test:** `tests/finds/clients/test_held_ack_meets_next_cookie.py`.

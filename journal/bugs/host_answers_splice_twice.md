@@ -7,5 +7,6 @@
 - **Fix:** A splice whose answer was awaited gives that up for a later one, if the flow's half-open socket has the later one's number (`weigh_second_answer`, `src/bpf/gate/splice.hpp`). A SYN proxy's answer never has, and nor has a dead socket's. The answer that was given up is kept, as in [held_ack_meets_next_cookie](held_ack_meets_next_cookie.md).
 - **Checked:** With the same backlog and delay, all of 480 phones had an answer, and the host sent 735 cookies.
 - **Cost:** One more lookup in a hash table for each SYN-ACK of the host's.
-- **What remains:** The socket is looked up from the device that the answer leaves by, so a listener that is bound to another device should be as before. This was reasoned, and not seen.
+- **Wrongly guessed:** That a listener which is bound to a device would still hang, since the socket was looked up from the device that the answer leaves by. Its test passes on 0.5.0: such an answer leaves by the bound device.
+  The lookup has gone all the same. The answer carries its half-open socket, and the gate reads from that whether it is still waiting. A VRF was not tried, for want of one in the test kernel.
 - **Test:** `tests/finds/clients/test_host_answers_splice_twice.py`.

@@ -3,5 +3,6 @@
 - **Found by:** Reading, as what the fix of [moved_socket_hangs](moved_socket_hangs.md) left.
 - **How it showed:** On a backend with a firewall, a connection was moved with `TCP_REPAIR` after 80,000 others had come and gone, and hung. After 800 it went on.
 - **Cause:** The socket's splice goes with the socket, and the flow's copy had been pushed out of its table of 65,536.
-- **Status:** Open, and no fix was built. Putting the copy back at each packet would save connections that speak, but on a backend with more live connections than the table holds it would push out the splices of handshakes that are under way, which every phone needs. The sound fix is a `sock_ops` program that writes the copy when a socket in repair mode closes. That needs a hook in the server's cgroup, which the gate does not have.
+- **Fix:** The list of living connections holds each one's splice until it ends. See [moved-sockets](../moved-sockets.md).
+- **A twin:** The same table lost the splice of a socket that its server had closed, so the phone's FIN was not acknowledged. That splice is now rebuilt from the FIN (`GateMoves.AFinIsAcknowledgedThoughLaterConnectionsHavePushedOutItsSplice`).
 - **Test:** `tests/finds/clients/test_late_move_loses_splice.py`.

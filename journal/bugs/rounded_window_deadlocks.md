@@ -9,3 +9,4 @@
 - **Twins:** That ACK stood at the socket's next number, so TCP could ignore its window for good, after a segment that began later. A bare ACK was replaced too, and lost its SACK blocks; it is now only moved. And a damaged segment's ACK was given a good checksum. Each has a `GateSplice` case.
 - **Test:** `tests/finds/clients/test_rounded_window_deadlocks.py`.
 - **Cost:** A phone may send under 1 KiB beyond a window of one segment, and have to send that again.
+- **The mark:** The case with a small buffer was marked after one busy run (2cdd84f), as one that could meet [widened_window_backs_off](widened_window_backs_off.md). That entry has the runs for which both marks went.

@@ -1,0 +1,39 @@
+# Whether a splice plays its SYN twice
+
+## The problem
+
+A [splice](who-makes-the-socket.md) plays a handshake to the kernel in microseconds, and the kernel takes that for the phone's round trip. 0.5.0 played the SYN twice, since Linux times no SYN-ACK that it has repeated.
+But a firewall's limit on SYNs counted both. Under a limit of 10, [3 of 8 phones connected and then hung or were reset](bugs/syn_limit_counts_twice.md).
+
+Linux skips the sample only if a second bare SYN reaches TCP, if its own timer of 1 s repeats the answer, or if it answered with a cookie (`tcp_synack_rtt_meas` and `tcp_check_req`, read in 6.12). Every SYN passes the firewall first.
+So a gate cannot have both the right count and no sample, and the question was what the false sample costs. Nobody had measured that.
+
+## What the false sample costs
+
+`experiments/spliced_transfers.py` times a download on a new connection, in seconds. Two runs, on Linux 7.3 and a busy machine:
+
+| Round trip, size | CUBIC, two SYNs | CUBIC, one | BBR, two SYNs | BBR, one |
+| --- | --- | --- | --- | --- |
+| 100 ms, 5 kB | 0.1, 0.1 | 0.1, 0.1 | 0.1, 0.1 | 0.1, 0.1 |
+| 400 ms, 5 kB | 0.2, 0.2 | 0.2, 0.2 | 0.2, 0.2 | 0.3, 0.2 |
+| 400 ms, 200 kB | 1.9, 2.3 | 1.9, 1.9 | 2.0, 2.1 | 1.5, 1.6 |
+| 100 ms, 1 MB | 1.0, 0.8 | 1.7, 0.7 | 0.9, 1.3 | 1.3, 1.1 |
+| 100 ms, 8 MB | 4.3, 5.7 | 4.2, 6.5 | 3.3, 3.9 | **12.9, 15.5** |
+
+With one SYN, a download repeated at most two segments. BBR sizes its window by the least round trip of the last 10 s, so only a download that outgrows that window in that time is slowed.
+TCP's allowance for reordering also goes by the least round trip, for five minutes, so a path that reorders will see more needless repeats. That was not measured.
+
+We had guessed that BBR would crawl from the first byte. The first trial stopped at 1 MB and showed no cost at all, which was as wrong.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Two SYNs, until the firewall refuses a second one | Built: `experiments/adaptive-syn.patch`, which is the commit "Play a splice's SYN once when the firewall counts them". After one refusal a limit of 8 admitted 8. But the first burst was still halved, so all three cases of the test still failed |
+| Two SYNs only for BBR | It leaves the wrong answer on those hosts |
+| Send the second SYN from a probe's address, tied to the phone's half-open socket | A limit that comes after the rule for established connections would begin to count it |
+| Hold the last ACK for the phone's real round trip | Every first message waits that long again |
+| **One SYN wherever netfilter could count it** | The test passes, and a handshake has two packets fewer |
+
+A refused phone is a broken connection, and a slow download is not. So one SYN is the default. With no netfilter hook nothing can count, and the SYN still goes twice.
+`hover gate --play-syns-twice` gives 0.5.0's behaviour to hosts that serve large downloads with BBR.
