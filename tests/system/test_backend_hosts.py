@@ -1,7 +1,6 @@
 """Backends whose kernels are set up in other ways: sysctls, listeners and firewalls."""
 
 import contextlib
-import socket
 import time
 
 import pytest
