@@ -54,3 +54,14 @@ exists only while its module is loaded.
 
 The process mends its wiring after any change to the host's devices or routes. That takes the kernel's one lock for all of them, in all namespaces. It first did so on the thread that answers polls, and an independent check found healthy gates
 silent for seconds while others made and deleted veth pairs. It now has a thread of its own, and the loop reads the last verdict.
+
+## Programs that hide the filters
+
+A tcx program runs before every filter, any verdict of its ends the list, and the kernel announces none. Always going first would take packets from a firewall that is attached that way, so the gate goes first only on evidence.
+
+| Hidden filter | Evidence |
+| --- | --- |
+| On the fleet's device | A client's packet reaches the process. Or probes go unanswered, and the filter has seen none for 1.5 s; a netfilter rule drops them only after it has |
+| On `hover0`, for the gate's own packets | The same probes |
+| On `hover0`, for replies | A packet lies in the device's queue, which the filter never lets happen. Probes would not do, since a server that has stopped listening gets none |
+| On `hover-merged` | None is needed. While uploads are merged the gate lists that device's programs once a second, and stops merging if there is one |

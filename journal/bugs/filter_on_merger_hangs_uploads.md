@@ -5,5 +5,5 @@
 - **How it showed:** With `tc filter add dev hover-merged ingress prio 1 u32 match u32 0 0 flowid :1`, 8 of 8 uploads of 400 kB hung. Short messages and new phones were served, so the backend stayed in service. At priority 49152 every upload ended.
 - **Cause:** `Merger::set_up` (`src/daemon/gate/merger.cpp`) checks only that its own filter is there, and `Merger::mend` goes on renewing the lease. A segment that the other filter has passed never returns to the fleet's device.
 - **Fix:** While another filter comes first, the gate logs that and lets the lease lapse, so within a second uploads pass unmerged.
-- **What is left:** A tcx program on that device is not looked for.
+- **See also:** [tcx_program_on_own_device](tcx_program_on_own_device.md).
 - **Test:** `tests/finds/gate/test_filter_on_merger_hangs_uploads.py`.

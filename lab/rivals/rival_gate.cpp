@@ -58,7 +58,7 @@ class RivalGate {
     device.bring_up(node_.config.mtu - tunnel_overhead, queue_length);
     for (const Address& address : {node_.config.service.ipv4, node_.config.service.ipv6}) {
       device.add_address(address);
-      device.capture_from(address, data_port);
+      device.capture_from({address}, data_port);
     }
   }
 

@@ -19,6 +19,7 @@ Link link_in(const nlmsghdr& answer) {
   Link link{static_cast<unsigned>(header.ifi_index), mnl_attr_get_str(find(IFLA_IFNAME)),
             header.ifi_type == ARPHRD_ETHER};
   link.mtu = mnl_attr_get_u32(find(IFLA_MTU));
+  link.group = mnl_attr_get_u32(find(IFLA_GROUP));
   link.has_carrier = mnl_attr_get_u8(find(IFLA_CARRIER)) != 0;
   const nlattr* kind = find_nested(find(IFLA_LINKINFO), IFLA_INFO_KIND);
   const nlattr* queues = find_nested(find_nested(find(IFLA_LINKINFO), IFLA_INFO_DATA), IFLA_TUN_NUM_QUEUES);

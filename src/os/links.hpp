@@ -14,6 +14,7 @@ struct Link {
   unsigned tun_queues = 0;  // That processes hold open, if it is a TUN device.
   uint32_t mtu = 0;
   bool has_carrier = false;
+  uint32_t group = 0;
 };
 
 [[nodiscard]] std::vector<Link> list_links();

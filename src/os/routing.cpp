@@ -9,6 +9,7 @@
 #include <array>
 
 #include "os/fd.hpp"
+#include "os/links.hpp"
 
 namespace hover {
 namespace {
@@ -56,7 +57,7 @@ std::vector<ListedRule> list_rules() {
                      number(FRA_TABLE),
                      number(FRA_PRIORITY),
                      {find(FRA_SRC) != nullptr ? address_in(find(FRA_SRC)) : Address{},
-                      find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless}});
+                      find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless, number(FRA_SUPPRESS_IFGROUP)}});
   });
 }
 
@@ -102,6 +103,26 @@ void DeviceRouting::bring_up(uint32_t mtu, uint32_t queue_length) {
   mnl_attr_put_u32(request, IFLA_MTU, mtu);
   mnl_attr_put_u32(request, IFLA_TXQLEN, queue_length);
   finish("bring up");
+}
+
+// The kernel announces a change of group even if it changes nothing, and a gate mends its host at each announcement.
+void DeviceRouting::join_group(uint32_t group) {
+  if (std::ranges::any_of(list_links(), [&](const Link& link) { return link.index == index_ && link.group == group; }))
+    return;
+  const ifinfomsg link{.ifi_index = static_cast<int>(index_)};
+  mnl_attr_put_u32(netlink_.begin(RTM_NEWLINK, NLM_F_ACK, link), IFLA_GROUP, group);
+  finish("set the group of");
+}
+
+void DeviceRouting::outrank_ipv4_default(uint32_t table) {
+  const rtmsg route{.rtm_family = AF_INET, .rtm_dst_len = 1, .rtm_protocol = RTPROT_STATIC, .rtm_type = RTN_UNICAST};
+  for (const Address& half : {Address::of({0}), Address::of({1U << 31})}) {
+    nlmsghdr* request = netlink_.begin(RTM_NEWROUTE, add_flags, route);
+    mnl_attr_put(request, RTA_DST, half.size(), half.data());
+    mnl_attr_put_u32(request, RTA_TABLE, table);
+    mnl_attr_put_u32(request, RTA_OIF, index_);
+    finish("add a route through");
+  }
 }
 
 void DeviceRouting::add_address(const Address& address) { edit_address(Edit::add, address); }
@@ -150,7 +171,8 @@ void DeviceRouting::capture_to(const Address& destination) {
   finish("route the service into");
 }
 
-void DeviceRouting::capture_from(const Address& source, uint32_t table, Capture capture) {
+void DeviceRouting::capture_from(const SourceRule& rule, uint32_t table) {
+  const Address& source = rule.source;
   const rtmsg route{.rtm_family = family_of(source), .rtm_protocol = RTPROT_STATIC, .rtm_type = RTN_UNICAST};
   nlmsghdr* request = netlink_.begin(RTM_NEWROUTE, add_flags, route);
   mnl_attr_put_u32(request, RTA_TABLE, table);
@@ -159,7 +181,7 @@ void DeviceRouting::capture_from(const Address& source, uint32_t table, Capture 
   constexpr std::array<uint8_t, 16> link_local{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   if (!source.is_ipv4()) mnl_attr_put(request, RTA_GATEWAY, link_local.size(), link_local.data());
   finish("add a route through");
-  edit_rule(Edit::add, {source, capture}, table, priority_for(source, table, list_rules()));
+  edit_rule(Edit::add, rule, table, priority_for(source, table, list_rules()));
 }
 
 // A rule goes after its address, and an older rule only once its successor is there.
@@ -182,7 +204,7 @@ void DeviceRouting::keep_only(std::span<const SourceRule> kept, uint32_t table) 
 }
 
 void DeviceRouting::edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority) {
-  const auto& [source, capture] = which;
+  const auto& [source, capture, skipped_group] = which;
   const bool adds = edit == Edit::add;
   const fib_rule_hdr rule{.family = family_of(source), .src_len = prefix_length(source), .action = FR_ACT_TO_TBL};
   nlmsghdr* request = netlink_.begin(adds ? RTM_NEWRULE : RTM_DELRULE, adds ? add_flags : NLM_F_ACK, rule);
@@ -190,6 +212,7 @@ void DeviceRouting::edit_rule(Edit edit, const SourceRule& which, uint32_t table
   constexpr fib_rule_port_range ports{1, 65'534};
   if (capture == Capture::by_port) mnl_attr_put(request, FRA_SPORT_RANGE, sizeof ports, &ports);
   if (capture == Capture::own) mnl_attr_put_strz(request, FRA_IIFNAME, "lo");
+  if (skipped_group != 0) mnl_attr_put_u32(request, FRA_SUPPRESS_IFGROUP, skipped_group);
   mnl_attr_put(request, FRA_SRC, source.size(), source.data());
   mnl_attr_put_u32(request, FRA_TABLE, table);
   mnl_attr_put_u32(request, FRA_PRIORITY, priority);

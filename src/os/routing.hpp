@@ -11,7 +11,6 @@ namespace hover {
 // Throws Error if there is no such device.
 [[nodiscard]] unsigned device_index(const std::string& device);
 
-// Configures one network device. Each call can be repeated without harm, and throws Error if the kernel refuses.
 // What a rule takes of all that comes from an address. Neither of the first two takes a program's question for a route,
 // which is asked in a device's name and with no source port.
 enum class Capture : uint8_t {
@@ -23,15 +22,22 @@ enum class Capture : uint8_t {
 struct SourceRule {
   Address source;
   Capture capture = Capture::own;
+  uint32_t skipped_group = 0;  // If set, a route by a device of this group passes the question on to the next rule.
 
   friend bool operator==(const SourceRule&, const SourceRule&) = default;
 };
 
+// Configures one network device. Each call can be repeated without harm, and throws Error if the kernel refuses.
 class DeviceRouting {
  public:
   explicit DeviceRouting(const std::string& device);
 
   void bring_up(uint32_t mtu, uint32_t queue_length);
+
+  void join_group(uint32_t group);
+
+  // Adds to `table` a route through the device for each half of IPv4, which a lookup prefers to a default route.
+  void outrank_ipv4_default(uint32_t table);
 
   // Makes `address` one of this host's own.
   void add_address(const Address& address);
@@ -39,9 +45,9 @@ class DeviceRouting {
   // Makes the device a point-to-point link from `own` to `peer`.
   void add_link(const Address& own, const Address& peer);
 
-  // Sends what comes from `source` through the device, by a rule and a routing table numbered `table`. The rule
+  // Sends what the rule takes through the device, by a routing table numbered `table`. The rule
   // goes before the host's others.
-  void capture_from(const Address& source, uint32_t table, Capture capture = Capture::own);
+  void capture_from(const SourceRule& rule, uint32_t table);
 
   // Undoes add_address() and capture_from() for all but these.
   void keep_only(std::span<const SourceRule> kept, uint32_t table);

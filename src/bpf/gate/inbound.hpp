@@ -101,9 +101,15 @@ extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
   return send(buffer, Address::of(balancer), {});
 }
 
+HOVER_INLINE void take_from_process(__sk_buff* buffer) {
+  call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
+  if (auto* local = only_value<GateLocal>(&local_map))
+    local->heard_process_ms.set(call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000);
+}
+
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
-  if (buffer->tc_index == from_process) call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
+  if (buffer->tc_index == from_process) take_from_process(buffer);
   if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
       buffer->vlan_present != 0 || buffer->gso_size != 0) {
     return not_ours;

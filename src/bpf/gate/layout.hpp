@@ -27,7 +27,8 @@ struct GateLocal {
   Shared<uint32_t> probe_isns[max_probes];  // Of the latest. The low bits of each are its index.
   Shared<ProbeAnswer> probe_answers[max_probes];
   SegmentLimits segment_limits;
-  bool plays_syns_twice;  // See NodeOptions.
+  bool plays_syns_twice;              // See NodeOptions.
+  Shared<uint64_t> heard_process_ms;  // When a packet of the gate's own last reached the fleet device's filter.
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

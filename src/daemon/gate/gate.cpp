@@ -138,7 +138,9 @@ class GateDaemon {
     gate_.set_wired(mender_->ask(wiring_.plan(gate_.carried())));
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     tick_at_ = gate_.tick(time);
-    health_alarm_.set(to_string(gate_.ailments()));
+    const std::vector<Ailment> ailments = gate_.ailments();
+    health_alarm_.set(to_string(ailments));
+    if (std::ranges::count(ailments, Ill::blocked, &Ailment::ill) != 0) wiring_.note_blocked(time);
     if (time >= check_host_at_) {
       check_host_at_ = time + host_check_interval;
       check_host_options();

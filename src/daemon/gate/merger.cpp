@@ -17,6 +17,8 @@ constexpr uint64_t lease_ms = 1000;
 constexpr uint16_t filter_priority =
     gate_filter_priority + 1;  // Wiring clears its own from devices that it does not know.
 
+FilterPlace filter_place() { return {device_index(Merger::exit), Side::ingress, filter_priority}; }
+
 }  // namespace
 
 // A pair that a crash left behind is taken over, so that it goes in the end.
@@ -33,7 +35,10 @@ void Merger::mend(uint64_t now_ms) {
   GateLocal& local = programs_.local();
   if (local.has_uploads.get() == 0) return;
   if (!changes_) changes_.emplace();
-  if (changes_->changed() || !whole_) {
+  // The kernel gives no notice of a tcx program.
+  const bool looks = now_ms >= look_at_ms_;
+  if (looks) look_at_ms_ = now_ms + lease_ms;
+  if (changes_->changed() || !whole_ || (looks && !programs_before_filters(filter_place()).empty())) {
     whole_ = false;
     set_up();
     whole_ = true;
@@ -45,13 +50,14 @@ void Merger::set_up() const {
   GateLocal& local = programs_.local();
   local.merger_queues = std::max(std::thread::hardware_concurrency(), 1U);
   make_merging_veth_pair(entrance, exit, local.merger_queues);
-  const FilterPlace place{device_index(exit), Side::ingress, filter_priority};
+  const FilterPlace place = filter_place();
   if (attached_filter(place) != programs_.object().program_id(GatePrograms::merged)) {
     attach_filter(place, programs_.object().program_fd(GatePrograms::merged));
   }
-  // The lease then lapses, and uploads pass unmerged.
-  if (has_filter_before(place))
+  if (has_filter_before(place) || !programs_before_filters(place).empty()) {
+    local.merges_until_ms.set(0);
     throw Error("uploads are not merged, since a filter on {} comes before the gate's", exit);
+  }
   local.merger_device = device_index(entrance);
 }
 

@@ -28,6 +28,7 @@ class Merger {
   const GatePrograms& programs_;
   std::optional<RouteWatch> changes_;  // From the first upload on.
   bool whole_ = false;
+  uint64_t look_at_ms_ = 0;
 };
 
 }  // namespace hover

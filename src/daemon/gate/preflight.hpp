@@ -11,6 +11,8 @@ namespace hover {
 
 // What a gate sets up is known by these.
 inline constexpr const char* gate_device = "hover0";
+inline constexpr const char* decoy_device = "hover-decoy";
+inline constexpr uint32_t decoy_group = 6080;
 inline constexpr uint32_t gate_routing_table = 6080;
 inline constexpr uint16_t gate_filter_priority = 6080;
 inline constexpr uint16_t guard_filter_priority = 6082;  // On the other devices that replies leave by.

@@ -15,9 +15,10 @@ constexpr uint32_t least_mtu = 1280;  // Below this a device loses IPv6.
 
 constexpr size_t most_ways_in = 16;
 constexpr Duration rest_between_looks = 5s;
+constexpr Duration longest_between_probes = 1500ms;
 
-void set_own(const char* family, const char* name, long value) {
-  const std::string setting = fmt::format("net/{}/conf/{}/{}", family, gate_device, name);
+void set_own(const char* family, const char* name, long value, const char* device = gate_device) {
+  const std::string setting = fmt::format("net/{}/conf/{}/{}", family, device, name);
   if (sysctl_value(setting) != value) set_sysctl(setting, value);
 }
 
@@ -67,6 +68,12 @@ void Wiring::note_missed(Instant now) {
   if (!missed_at_ || now - *missed_at_ >= rest_between_looks) missed_at_ = now;
 }
 
+// A firewall drops probes after the gate's filter has seen them. Another's BPF program does so before.
+void Wiring::note_blocked(Instant now) {
+  const Instant heard_at{static_cast<int64_t>(programs_.local().heard_process_ms.get()) * 1ms};
+  if (now - heard_at > longest_between_probes) note_missed(now);
+}
+
 Wiring::Plan Wiring::plan(const Service& carried) const {
   const GateTables& tables = *programs_.view().tables;
   Plan plan{tables.service.ipv4, tables.service.ipv6, tables.mtu, {ways_in_.begin(), ways_in_.end()}};
@@ -79,8 +86,11 @@ Wiring::Plan Wiring::plan(const Service& carried) const {
 
 Wiring::Outcome Wiring::mend(const Plan& plan) {
   try {
+    const bool misses_replies = take_stray_replies();
+    has_missed_replies_ = has_missed_replies_ || misses_replies;
     // The kernel gives no notice of a change to its cookies.
-    if (!changes_.changed() && plan == plan_ && outcome_.fault.empty() && sysctl_value("net/ipv4/tcp_syncookies") != 0)
+    if (!changes_.changed() && !misses_replies && plan == plan_ && outcome_.fault.empty() &&
+        sysctl_value("net/ipv4/tcp_syncookies") != 0)
       return outcome_;
     plan_ = plan;
     outcome_ = set_up();
@@ -108,10 +118,12 @@ Wiring::Outcome Wiring::set_up() {
     open_device();
     attach_filters(devices);
     overtake_filters(devices);
-    const std::array<SourceRule, 2> rules{{{plan_.ipv4, Capture::own}, {plan_.ipv6, plan_.ipv6_capture}}};
+    std::ignore = take_stray_replies();
+    const std::array<SourceRule, 2> rules{{{plan_.ipv4, Capture::own, decoy_group}, {plan_.ipv6, plan_.ipv6_capture}}};
     attempt(faults.ipv4, [&] { route_service(rules[0]); });
     attempt(faults.ipv6, [&] { route_service(rules[1]); });
     attempt(lesser, [&] { DeviceRouting(gate_device).keep_only(rules, gate_routing_table); });
+    if (plan_.ipv4) attempt(lesser, [&] { lay_decoy(); });
     attempt(lesser, [&] { tend_other_devices(devices); });
   });
   const bool whole = faults.general.empty();
@@ -193,26 +205,34 @@ void Wiring::attach_filters(std::span<const Link> devices) const {
 // Another's filter can come before the gate's, and end the list. The program then runs before all filters as well. That
 // ends with the process: if it stayed, `tc` could not remove it, and it would hide an older release's filter.
 void Wiring::overtake_filters(std::span<const Link> devices) {
-  std::set<unsigned> hidden;
-  const auto keep_first = [&](unsigned device, std::string_view name, Side side, const char* program) {
+  std::set<std::pair<unsigned, Side>> hidden;
+  const auto keep_first = [&](unsigned device, std::string_view name, Side side, const char* program, bool has_missed) {
     const FilterPlace place{device, side, gate_filter_priority};
     const uint32_t own = programs_.object().program_id(program);
     const std::vector<uint32_t> earlier = programs_before_filters(place);
     // Most of those leave the verdict to the filters, so they stay first until a packet is missed.
-    const bool is_suspect = plan_.missed_at && std::ranges::any_of(earlier, [&](uint32_t id) { return id != own; });
+    const bool is_suspect = has_missed && std::ranges::any_of(earlier, [&](uint32_t id) { return id != own; });
     if (!is_suspect && !has_filter_before(place)) return;
-    hidden.insert(device);
+    hidden.emplace(device, side);
     if (!earlier.empty() && earlier.front() == own) return;
-    overtakers_.erase(device);
-    overtakers_[device] = run_before_filters(place, programs_.object().program_fd(program));
+    overtakers_.erase({device, side});
+    overtakers_[{device, side}] = run_before_filters(place, programs_.object().program_fd(program));
     spdlog::warn(
         "a filter on {} comes before the gate's, so connections may wait whenever this process is down; give it a "
         "priority above {}, or if it is attached by tcx, have it return TCX_NEXT",
         name, gate_filter_priority);
   };
-  for (const Link& device : devices) keep_first(device.index, device.name, Side::ingress, GatePrograms::in);
-  keep_first(programs_.local().own_device, gate_device, Side::egress, GatePrograms::out);
+  const bool has_missed = plan_.missed_at.has_value();
+  for (const Link& device : devices) keep_first(device.index, device.name, Side::ingress, GatePrograms::in, has_missed);
+  keep_first(programs_.local().own_device, gate_device, Side::ingress, GatePrograms::own, has_missed);
+  keep_first(programs_.local().own_device, gate_device, Side::egress, GatePrograms::out, has_missed_replies_);
   std::erase_if(overtakers_, [&](const auto& overtaker) { return !hidden.contains(overtaker.first); });
+}
+
+// The gate's filter takes all that is routed into its device, so a packet in that device's queue has got past it.
+bool Wiring::take_stray_replies() const {
+  std::array<uint8_t, 1> start{};
+  return device_ && !device_->read(start).empty();  // The queue holds one.
 }
 
 // A reply that missed the gate's rule would leave by the device that the programs send it by, so that is guarded too.
@@ -247,8 +267,20 @@ void Wiring::route_service(const SourceRule& rule) const {
   }
   if (!address.is_ipv4() && options_.fleet.routers.empty()) allow_route_lookups("ipv6");
   DeviceRouting routing(gate_device);
-  routing.capture_from(address, gate_routing_table, rule.capture);
+  routing.capture_from(rule, gate_routing_table);
   routing.add_address(address);
+}
+
+// A firewall's reverse-path check asks for the route that a reply would take, and drops the phone's packet if that
+// leads into the gate's device. Only such a check sees routes whose link is down. So the gate's table has better routes
+// by a device that never has a carrier, and its rule passes whoever finds those on to the host's own tables.
+void Wiring::lay_decoy() const {
+  if (if_nametoindex(decoy_device) == 0) std::ignore = TunQueue(decoy_device, TunQueue::Lifetime::persistent);
+  set_own("ipv4", "ignore_routes_with_linkdown", 1, decoy_device);
+  DeviceRouting routing(decoy_device);
+  routing.join_group(decoy_group);
+  routing.bring_up(least_mtu, 1);
+  routing.outrank_ipv4_default(gate_routing_table);
 }
 
 void Wiring::write(ByteView packet) const {

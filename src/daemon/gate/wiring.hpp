@@ -47,9 +47,10 @@ class Wiring {
 
   Wiring(const NodeOptions& options, GatePrograms& programs);
 
-  // These three are only for the thread that writes the tables.
+  // These four are only for the thread that writes the tables.
   void note_way_in(unsigned device);
-  void note_missed(Instant now);  // A phone's packet has got past the filters.
+  void note_missed(Instant now);   // A phone's packet has got past the filters.
+  void note_blocked(Instant now);  // Probes go unanswered.
   // `carried` has the removed ports too, which the tables lack.
   [[nodiscard]] Plan plan(const Service& carried) const;
 
@@ -73,6 +74,8 @@ class Wiring {
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
   void tend_other_devices(std::span<const Link> devices) const;
+  void lay_decoy() const;
+  [[nodiscard]] bool take_stray_replies() const;
   void route_service(const SourceRule& rule) const;
 
   const NodeOptions& options_;
@@ -82,7 +85,8 @@ class Wiring {
   std::unique_ptr<TunQueue> device_;
   std::deque<unsigned> ways_in_;
   std::optional<Instant> missed_at_;
-  std::map<unsigned, Fd> overtakers_;  // By device.
+  bool has_missed_replies_ = false;
+  std::map<std::pair<unsigned, Side>, Fd> overtakers_;  // By device.
   std::atomic<uint32_t> device_mtu_ = UINT32_MAX;
   Outcome outcome_;
   Plan plan_;

@@ -6,7 +6,6 @@ import time
 import pytest
 
 from gate_kit import TRIGGER, fates, fleet, report  # noqa: F401
-from known import known_issue
 
 FIREWALL = "nft 'table inet host { chain in { type filter hook prerouting priority 10; %s drop; }; }'"
 RULES = {"firewalld": FIREWALL % "meta nfproto ipv6 fib saddr . mark . iif oif missing",
@@ -14,7 +13,7 @@ RULES = {"firewalld": FIREWALL % "meta nfproto ipv6 fib saddr . mark . iif oif m
 
 
 @TRIGGER
-@pytest.mark.parametrize("rule", ["firewalld", pytest.param("both-families", marks=known_issue("Backend hosts"))])
+@pytest.mark.parametrize("rule", RULES)
 def test_phones_pass_a_firewall_that_checks_the_way_back(fleet, rule, trigger):  # noqa: F811
     """The control's rule asks only for some way back. Either lets in a caller that passes no gate."""
     site = fleet()
