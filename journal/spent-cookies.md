@@ -72,3 +72,30 @@ In six runs a fake SYN took 0.88 to 1.08 times as long, and a connection 0.91 to
 | Each of its three out | 1,838 | 1,885 |
 
 That is 2% of a fake SYN's whole cost, and 1% of a connection's.
+
+## A disk that is lost
+
+The count of periods was only on the backend's disk. After a reboot with an empty one and a flood, [11 of 5,000 first messages were read twice](bugs/lost_folder_reads_twice.md).
+
+| Option | Verdict |
+| --- | --- |
+| Take the count from the wall clock | Two boots within 35 minutes share a period. A finer clock wraps ten bits, and is a chance again |
+| Take no cookie on its own for 70 minutes | Every new backend would refuse real phones in a flood |
+| Keep it in the backend set | A commit for each boot, and no reboot without a quorum |
+| **Hear it from the balancers, which keep it to check cookies** | |
+
+Each poll carries the sealing that its balancer last heard. A gate with no file goes on from the first that it is told, unless it has answered a SYN by then. If every balancer has restarted too, no node knows the old seals.
+Any choice of new ones then passes 2 of 1,024, and the test still shows that.
+
+## Cookies that are forgotten
+
+[A test](bugs/forgotten_cookie_read_twice.md) now overruns a small gate's table. We looked again for a way out of "What cannot be done", at least where a copy of the SYN comes too and there is no flood.
+
+| Option | Verdict |
+| --- | --- |
+| A new seal each time that the table has turned over, so that the SYN's copy gets another cookie | A flood may still come, so each of those seals must stay good for 35 minutes. With k of them a blind ACK passes k times as often |
+| The same, with only the last two good | Refuses a real phone that a flood pushed out and that was silent for two turns |
+| Open only for a segment that comes twice | The network that made one copy can make two |
+
+None was built. At the default size the chance is under one in a billion until 500,000 later connections. A backend that opens under 120 a second never gets that far in a cookie's 70 minutes, and one that opens 4,000 a second
+needs a copy older than TCP's two minutes.

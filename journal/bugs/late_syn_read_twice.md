@@ -5,3 +5,4 @@
 - **Cause:** The same SYN got the same cookie, and only a grave refused it. A row holds four graves.
 - **Fix:** A table of [spent cookies](../spent-cookies.md). That only moved the limit to [31 uses](port_pushes_out_spent_cookie.md), until its rows were chosen by the cookie too.
 - **Test:** `tests/finds/record/test_late_syn_read_twice.py`.
+- **What is left:** [forgotten_cookie_read_twice](forgotten_cookie_read_twice.md), which is open.

@@ -214,6 +214,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.serial = ++gate.serial;
   request.members = members_.size();
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
+  request.sealing = tables_.sealing(id);
   claims_.fill(id, request);
   if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
   if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);

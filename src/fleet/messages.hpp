@@ -82,6 +82,7 @@ struct Poll {
   DrainAge drain;
   bool wants_claims = false;
   ClaimCursor cursor;
+  Sealing sealing;  // The last that this gate told of, in case it has rebooted with an empty disk.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -91,6 +92,7 @@ struct Poll {
     field(5, self.drain);
     field(6, self.wants_claims);
     field(7, self.cursor);
+    field(8, self.sealing);
   }
 };
 

@@ -157,8 +157,9 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   // Or a new door would pass for one that is served.
   if (!health_.watches(tables_.service)) examine(now);
   take_notices(now);
+  seals_.hear_of(poll.sealing, host_.clock_ms());
   PollAnswer answer{poll.serial, member_.version(), status(now)};
-  answer.checkup = Checkup{release(), health_.ailments(), sealing_};
+  answer.checkup = Checkup{release(), health_.ailments(), sealing_at(tables_, host_.clock_ms())};
   if (poll.wants_claims) {
     lonely_at_ = now + lonely_after;
     unmet_.erase(message.from);
@@ -172,7 +173,10 @@ void Gate::take_notices(Instant now) {
   for (const Notice& notice : host_.take_notices()) {
     const bool is_new = notice.kind != Notice::Kind::answered && claims_.take(notice);
     if (is_new) ++stats_.status.opened;
-    if (notice.kind == Notice::Kind::answered) claims_.note_answered(notice.flow);
+    if (notice.kind == Notice::Kind::answered) {
+      claims_.note_answered(notice.flow);
+      seals_.note_answered_syn();
+    }
     has_sockets_ = has_sockets_ || is_new;
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
       reminders_.take(notice, now, is_new);
@@ -286,7 +290,6 @@ void Gate::examine(Instant now) {
   health_.examine(tables_.service, member_.is_active());
   const std::optional<Ill> unready = ready_ ? std::nullopt : std::optional(Ill::not_ready);
   health_.set_general(wired_.ipv4 ? unready : Ill::not_wired, wired_.ipv6 ? unready : Ill::not_wired);
-  sealing_ = sealing_at(tables_, host_.clock_ms());
 }
 
 void Gate::trust(Ipv4 balancer, Instant now) {

@@ -125,7 +125,6 @@ class Gate {
   Instant caught_up_at_;
   Instant last_tick_;
   Instant examine_at_;
-  Sealing sealing_;
   Instant store_opened_at_;
   Instant census_began_;
   std::optional<Instant> census_ended_;

@@ -32,15 +32,27 @@ uint16_t periods_skipped(uint64_t life) { return 16 + remix(life) % (Cookie::sea
 
 Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t clock_ms) : tables_(*gate.tables) {
   if (std::exchange(gate.tables->life, life) == life) return;
-  Sealing& origin = gate.tables->sealing = {life};
+  tables_.sealing = {life};
   StoredSeals earlier;
   Reader(stored).read(earlier);
-  if (earlier.format != StoredSeals::current_format || earlier.check != checked(earlier).check) return;
-  origin = earlier.origin;
+  is_a_guess_ = earlier.format != StoredSeals::current_format || earlier.check != checked(earlier).check;
+  if (is_a_guess_) return;
+  tables_.sealing = earlier.origin;
   lost_tables_ = earlier.life == life;
-  if (lost_tables_) return;
-  gate.tables->last_boot = {origin.life, static_cast<uint16_t>(earlier.period + 1)};
-  origin.period = earlier.period + periods_skipped(life) - clock_ms / cookie_lifetime_ms;
+  if (!lost_tables_) go_on_from({earlier.origin.life, earlier.period}, clock_ms);
+}
+
+void Seals::hear_of(const Sealing& former, uint64_t clock_ms) {
+  if (!is_a_guess_ || former == Sealing{} || former.life == tables_.sealing.life) return;
+  is_a_guess_ = false;
+  stored_period_.reset();
+  go_on_from(former, clock_ms);
+}
+
+void Seals::go_on_from(const Sealing& former, uint64_t clock_ms) {
+  tables_.last_boot = {former.life, static_cast<uint16_t>(former.period + 1)};
+  const auto period = former.period + periods_skipped(tables_.life) - clock_ms / cookie_lifetime_ms;
+  tables_.sealing = {former.life, static_cast<uint16_t>(period)};
 }
 
 std::optional<Bytes> Seals::take_to_store(uint64_t clock_ms) {

@@ -52,6 +52,20 @@ TEST_F(SealsOfAHost, EitherTheTablesOrTheFileKeepThem) {
   EXPECT_EQ(sealing(), before);
 }
 
+TEST_F(SealsOfAHost, WithoutTheFileTheFirstBalancerThatKnowsThemIsBelievedUnlessASynHasBeenAnswered) {
+  for (const bool has_answered : {false, true}) {
+    start();
+    const Sealing before = sealing();
+    host.reboot();
+    Seals seals(host.view(), host.life, {}, host.clock_ms());
+    const Sealing guess = sealing();
+    if (has_answered) seals.note_answered_syn();
+    for (const Sealing& told : {Sealing{}, guess, before, guess}) seals.hear_of(told, host.clock_ms());
+    EXPECT_EQ(sealing().life, has_answered ? guess.life : before.life);
+    EXPECT_TRUE(has_answered ? sealing() == guess : (sealing().period + 0U - before.period) % Cookie::seals >= 16);
+  }
+}
+
 TEST_F(SealsOfAHost, TheFileIsWrittenOnceAPeriodAndADamagedOneCountsAsNone) {
   Seals seals(host.view(), host.life, {}, 0);
   disk = seals.take_to_store(0).value();

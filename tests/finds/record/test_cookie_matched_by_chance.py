@@ -1,11 +1,15 @@
 """B10 and B21 (W8). A phone without timestamps is in mid-stream when its backend crashes and is removed. Its numbers
 happen to pass for another backend's cookie, as one segment's in millions do; the test picks its port and its answer's
-length so that they do. After a SYN flood that backend accepts it, reads its next message, and answers the phone."""
+length so that they do. After a SYN flood that backend accepts it, reads its next message, and answers the phone.
+A balancer that tracks the connection prevents that. One that has restarted since cannot."""
 
 import socket
 
+import pytest
 from scapy.layers.inet import TCP
 
+from conftest import eventually
+from known import known_issue
 from record_kit import TRIGGER, ask, bare_syn, change, phone_at, small_fleet, syn_flood  # noqa: F401
 from wire import decoded, packets_in
 
@@ -46,7 +50,8 @@ def port_with_near_cookies(wire):
 
 
 @TRIGGER
-def test_a_crashed_backends_phone_is_not_taken_over_in_mid_stream(small_fleet, trigger):  # noqa: F811
+@pytest.mark.parametrize("entry", ["kept", pytest.param("lost", marks=known_issue("Chance"))])
+def test_a_crashed_backends_phone_is_not_taken_over_in_mid_stream(small_fleet, entry, trigger):  # noqa: F811
     fleet = small_fleet
     with fleet.losing(sent="tcp flags & rst != 0"):  # Or the phone's kernel would call off the handshakes.
         port, cookie, other = port_with_near_cookies(fleet)
@@ -64,6 +69,11 @@ def test_a_crashed_backends_phone_is_not_taken_over_in_mid_stream(small_fleet, t
     syn_flood(fleet, 1, 200_000)
     fleet.lab.do("kill", "backend:0")
     change(fleet, op="remove", backends=["10.128.0.1"], force=True)
+    if entry == "lost":
+        fleet.lab.do("kill", "balancer:0-2")
+        eventually(lambda: not fleet.lab.ecmp())
+        fleet.lab.do("start", "balancer:0-2")
+        eventually(lambda: len(fleet.lab.ecmp()) == 3)
     with fleet.new_tap("phone-no-timestamps") as tap:
         answer = ask(phone, "hello", 6)
         sent = next(packet[TCP] for packet in map(decoded, packets_in(tap)) if b"hello" in bytes(packet))
