@@ -44,3 +44,22 @@ and not proof. More challenges would shrink the chance, and each doubles B's wai
 
 The simulation challenges a phone once in about 350 seeds. Its three runs were on successive builds: 100,000 seeds from 1,000,001 with [two reopened connections](spent-cookies.md), 120,000 from there with one
 removed backend that kept its half-closed sockets (since mended), and 150,000 from 1,200,001 with no failure. At the old rate they would have had about 5 hangs.
+
+## The rival must answer too
+
+A test of what was left, [a phone that loses its signal for 3 s](bugs/silent_phone_loses_contest.md), showed how little that took: the last phone's ACK and two retransmissions, which any TCP sends unasked.
+
+A phone sends a *bare* ACK only in answer to something. So now only a rival's bare ACK draws a challenge. Its data or keepalive draws a question at its own numbers, which a phone that holds the 5-tuple answers within a round trip.
+That answer stands after the rival's first bytes, where a cookie cannot be read, so the gate puts the handshake back in its cache as it asks. The simulation passed 5,000 seeds with that.
+
+A live phone can still lose, if it answers nothing while two bare ACKs of the last phone come late, over 0.7 s apart, and a third packet 1.3 s after. That phone sends one for each SYN-ACK that it heard,
+and the next is given the 5-tuple 4 s later or by calling the handshake off, so the network must hold two separate packets for seconds.
+
+**No rule ends that.** Record what a live rival sends until it wins against a dead socket, as it must or it hangs. The same packets, sent earlier and delayed, against a live phone with no signal, are the same to the gate.
+Only a number that the gate draws after the socket opened, and that the rival echoes, tells them apart. These were weighed and not built:
+
+| Echo | Why not |
+| --- | --- |
+| A timestamp | Nothing for phones without them, or whose middlebox rewrites them. And a phone then refuses any earlier stamp |
+| A duplicate SACK of a byte at a random place | Optional in TCP, so its absence proves nothing |
+| Never replacing a socket | Hangs the real rival, which the simulation saw in 20 of a million seeds |

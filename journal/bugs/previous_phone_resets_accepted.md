@@ -5,3 +5,4 @@
 - **Cause:** The latest SYN had a right to any socket that had had nothing acknowledged, and a late copy looks latest.
 - **Fix:** No one segment destroys a socket. Its phone is asked: see [the contest](../two-phones.md).
 - **Test:** `tests/finds/record/test_previous_phone_resets_accepted.py`.
+- **What is left:** [silent_phone_loses_contest](silent_phone_loses_contest.md), which is open.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <span>
 #include <utility>
 
 #include "packet/gate/handshake.hpp"
@@ -23,20 +25,37 @@ constexpr size_t most_overdue = 65'536;
 constexpr double unearned_notices_per_second = 2'000;
 constexpr double most_saved_notices = 2'000;
 
-// An offer is a flood's if so many of its SYNs came in the last second, or of its repeats are overdue. SYNs with any
-// other share some more notices, and the last of the budget.
+// A look is a flood's if so many of its SYNs came in the last second, or of its repeats are overdue. SYNs with any
+// other share the last of the budget. There are spare notices for those with other options, and as many for those from
+// familiar networks.
 constexpr size_t least_flood = 500;
-constexpr double rare_notices_per_second = 200;
+constexpr double spare_notices_per_second = 200;
 constexpr double repeats_kept_from_flood = 20;
+constexpr uint32_t least_crowd = 32;
 
 // At about 2 microseconds each, a tenth of a core.
 constexpr uint32_t waits_per_tick = 5'000;
 
+uint64_t sender_of(const Flow& flow) { return flow.phone.is_ipv4() ? flow.phone.tail : flow.phone.head; }
+
+constexpr auto length_of = [](const auto& backlog) { return backlog.second.size(); };
+
 }  // namespace
 
 Reminders::Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host) {
+  const uint64_t clock_ms = host.clock_ms();
+  absl::flat_hash_set<std::pair<Flow, uint32_t>> seated;
+  const auto resume = [&](const Seat& waiting, Seat* seat) {
+    const auto began_ms = static_cast<int64_t>(clock_ms - waiting.handshake.age_ms(clock_ms));
+    put_off(admit(waiting, seat, Instant{began_ms * 1ms}));
+    seated.emplace(waiting.flow, waiting.syn.isn);
+  };
+  for (Seat& seat : std::span(gate.room->seats(), WaitingRoom::seats_for(gate.layout.rows)))
+    seat.handshake ? resume(seat, &seat) : free_seats_.push_back(&seat);
+  // A gate of 0.5.0 has no waiting room, and leaves only these.
   for (const Notice& notice : gate.tables->recent_answers.notices) {
-    if (notice.kind == Notice::Kind::answered) expect(notice, Instant::min(), Instant::min());
+    if (notice.kind != Notice::Kind::answered || seated.contains({notice.flow, notice.syn.isn})) continue;
+    if (const Seat waiting = seat_for(notice); waiting.handshake) resume(waiting, take_seat(waiting));
   }
 }
 
@@ -44,18 +63,47 @@ void Reminders::take(const Notice& notice, Instant now, bool earns) {
   if (notice.kind == Notice::Kind::answered) {
     RecentAnswers& recent = gate_.tables->recent_answers;
     recent.notices[recent.next++ % RecentAnswers::size] = notice;
-    return expect(notice, now + first_wait, now);
+    const Seat waiting = seat_for(notice);
+    const Due due = admit(waiting, waiting.handshake ? take_seat(waiting) : nullptr, now);
+    ++fresh_[due.look];
+    return queue_.push(due);
   }
-  queue_.push({now + time_to_open, {}, notice.flow, notice.syn, earns});
+  gate_.room->familiar.add(gate_.tables->key, notice.flow.phone);
+  queue_.push(Due{.at = now + time_to_open, .flow = notice.flow, .syn = notice.syn, .has_earned = earns});
   if (earns) ++opened_since_tick_;
   if (asked_.erase({notice.flow, notice.syn.isn}) != 0) budget_ += 1;
 }
 
-void Reminders::expect(const Notice& notice, Instant at, Instant rank) {
+Seat Reminders::seat_for(const Notice& notice) {
   const FlowHash hash = hash_flow(gate_.tables->key, notice.flow);
-  const Handshake known = gate_.syns(hash).find(Handshake::named(hash, notice.syn.isn), host_.clock_ms());
-  queue_.push({at, 2 * first_wait, notice.flow, notice.syn, false, rank, known});
-  ++fresh_.at(notice.syn.offer);
+  return {notice.flow, notice.syn, find_handshake(gate_, hash, notice.syn, host_.clock_ms())};
+}
+
+// Each that is admitted is dismissed once, when it will be repeated no more.
+Reminders::Due Reminders::admit(const Seat& waiting, Seat* seat, Instant began) {
+  const bool is_familiar = gate_.room->familiar.include(gate_.tables->key, waiting.flow.phone);
+  Look look{waiting.syn.offer, is_familiar ? Source::familiar : Source::strange};
+  if (++unfinished_[sender_of(waiting.flow)] > least_crowd) look.source = Source::crowded;
+  return {began + first_wait, 2 * first_wait, waiting.flow, waiting.syn, false, look, began, waiting.handshake, seat};
+}
+
+void Reminders::dismiss(const Due& due) {
+  if (--unfinished_[sender_of(due.flow)] == 0) unfinished_.erase(sender_of(due.flow));
+  if (due.seat == nullptr) return;
+  due.seat->handshake = {};
+  free_seats_.push_back(due.seat);
+}
+
+// Null if every seat's handshake is being repeated on time. This one is then repeated only by this process.
+Seat* Reminders::take_seat(const Seat& waiting) {
+  while (free_seats_.empty() && !overdue_.empty()) drop_oldest_of_longest();
+  if (free_seats_.empty()) return nullptr;
+  Seat* seat = free_seats_.back();
+  free_seats_.pop_back();
+  *seat = {waiting.flow, waiting.syn};
+  std::atomic_signal_fence(std::memory_order_release);  // In case the process is killed half way.
+  seat->handshake = waiting.handshake;
+  return seat;
 }
 
 void Reminders::tick(Duration elapsed, Instant now) {
@@ -65,68 +113,95 @@ void Reminders::tick(Duration elapsed, Instant now) {
   const double earned = opened * earned_by_handshake;
   const double fresh = elapsed > longest_tick ? earned * (longest_tick / 1.0s) / seconds : earned;
   budget_ = std::min(budget_ + unearned_per_second * seconds + earned, most_saved + fresh);
+  find_floods();
   allow_notices(seconds, opened);
   gate_.tables->waits.set(waits_per_tick);
 
+  if (!floods_.empty() && budget_ < most_saved / 2) repeat_one_familiar(now);
   // A first repeat that is on time is the likeliest to reach a real phone, so the others leave it half of the budget.
   while (!queue_.empty() && queue_.top().at <= now) {
     const Due due = queue_.top();
     queue_.pop();
-    if (due.next_wait == 2 * first_wait) --fresh_.at(due.syn.offer);
-    if (due.next_wait != Duration{}) asked_.erase({due.flow, due.syn.isn});
     const Handshake cached = pending(due);
-    if (!cached) continue;
-    if (due.next_wait == 2 * first_wait &&
-        budget_ >= 1 + (gate_.tables->is_floods(due.syn) ? repeats_kept_from_flood : 0)) {
+    if (due.next_wait == Duration{}) continue;
+    const bool is_first = due.next_wait == 2 * first_wait;
+    if (is_first && --fresh_[due.look] == 0) fresh_.erase(due.look);
+    asked_.erase({due.flow, due.syn.isn});
+    if (!cached) {
+      dismiss(due);
+    } else if (is_first && budget_ >= 1 + (floods_.contains(due.look) ? repeats_kept_from_flood : 0)) {
       repeat(due, cached, now);
     } else {
       put_off(due);
     }
   }
-  while (!overdue_.empty() && budget_ >= most_saved / 2) {
-    Due due = take_overdue();
-    if (due.next_wait == 2 * first_wait) due.rank = Instant::min();
-    if (const Handshake cached = pending(due)) repeat(due, cached, now);
-  }
+  // By turns it is the youngest of all, so that a flood delays no phone that comes after it, and the youngest with the
+  // rarest look, so that a flood delays no phone that it does not imitate.
+  const auto youngest_in = [](const auto& backlog) { return backlog.second.rbegin()->first; };
+  while (!overdue_.empty() && budget_ >= most_saved / 2)
+    repeat_youngest(sent_ % 2 == 0 ? std::ranges::max_element(overdue_, {}, youngest_in) : shortest_backlog(), now);
 }
 
+// A flood's first repeats spend the budget as it comes, and no overdue repeat would go until 12 s after its end.
+void Reminders::repeat_one_familiar(Instant now) {
+  const auto length_if_familiar = [](const auto& backlog) {
+    return backlog.first.source == Source::familiar ? length_of(backlog) : least_flood;
+  };
+  const auto rarest = std::ranges::min_element(overdue_, {}, length_if_familiar);
+  if (rarest != overdue_.end() && length_if_familiar(*rarest) < least_flood && budget_ >= 1 + repeats_kept_from_flood)
+    repeat_youngest(rarest, now);
+}
+
+void Reminders::find_floods() {
+  floods_.clear();
+  for (const auto& [look, syns] : fresh_) {
+    if (syns >= least_flood) floods_.insert(look);
+  }
+  for (const auto& [look, backlog] : overdue_) {
+    if (backlog.size() >= least_flood) floods_.insert(look);
+  }
+  std::array<uint64_t, 4> offers{};
+  for (const Look look : floods_) offers.at(look.offer / 64) |= uint64_t{1} << look.offer % 64;
+  for (size_t word = 0; word < offers.size(); ++word) gate_.tables->flood_offers[word].set(offers.at(word));
+}
+
+// A finished handshake earns its notice back.
 void Reminders::allow_notices(double seconds, double opened) {
   GateTables& tables = *gate_.tables;
   tables.syn_notices.set(static_cast<uint32_t>(
       std::min(tables.syn_notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));
-
-  std::array<uint64_t, 4> floods{};
-  const auto weigh = [&](size_t offer, size_t syns) {
-    if (syns >= least_flood) floods.at(offer / 64) |= uint64_t{1} << offer % 64;
-  };
-  for (size_t offer = 0; offer < fresh_.size(); ++offer) weigh(offer, fresh_.at(offer));
-  for (const auto& [offer, backlog] : overdue_) weigh(offer, backlog.size());
-  for (size_t word = 0; word < floods.size(); ++word) tables.flood_offers[word].set(floods.at(word));
-  // A finished handshake earns its notice back.
-  const double rare = std::min(tables.rare_notices.left() + rare_notices_per_second * seconds, rare_notices_per_second);
-  tables.rare_notices.set(static_cast<uint32_t>(rare + opened));
+  for (Credit* spare : {&tables.rare_notices, &gate_.room->familiar_notices}) {
+    const double unearned = std::min(spare->left() + spare_notices_per_second * seconds, spare_notices_per_second);
+    spare->set(static_cast<uint32_t>(unearned + opened));
+  }
 }
 
 void Reminders::put_off(const Due& due) {
-  overdue_[due.syn.offer].emplace(due.rank, due);
-  if (++overdue_count_ <= most_overdue) return;
-  Backlog& longest = std::ranges::max_element(overdue_, {}, [](const auto& one) { return one.second.size(); })->second;
-  longest.erase(longest.begin());
-  --overdue_count_;
+  overdue_[due.look].emplace(due.rank, due);
+  if (++overdue_count_ > most_overdue) drop_oldest_of_longest();
 }
 
-// By turns it is the youngest of all, so that a flood delays no phone that comes after it, and the youngest with the
-// rarest offer, so that a flood delays no phone whose SYN it does not imitate.
-Reminders::Due Reminders::take_overdue() {
-  const auto chosen =
-      sent_ % 2 == 0
-          ? std::ranges::max_element(overdue_, {}, [](const auto& one) { return one.second.rbegin()->first; })
-          : std::ranges::min_element(overdue_, {}, [](const auto& one) { return one.second.size(); });
-  Backlog& backlog = chosen->second;
-  const Due due = backlog.extract(std::prev(backlog.end())).mapped();
-  if (backlog.empty()) overdue_.erase(chosen);
+void Reminders::drop_oldest_of_longest() {
+  const auto longest = std::ranges::max_element(overdue_, {}, length_of);
+  dismiss(take_overdue(longest, longest->second.begin()));
+}
+
+Reminders::Backlogs::iterator Reminders::shortest_backlog() {
+  return std::ranges::min_element(overdue_, {}, length_of);
+}
+
+Reminders::Due Reminders::take_overdue(Backlogs::iterator backlog, Backlog::iterator which) {
+  const Due due = backlog->second.extract(which).mapped();
+  if (backlog->second.empty()) overdue_.erase(backlog);
   --overdue_count_;
   return due;
+}
+
+void Reminders::repeat_youngest(Backlogs::iterator backlog, Instant now) {
+  Due due = take_overdue(backlog, std::prev(backlog->second.end()));
+  if (due.next_wait == 2 * first_wait) due.rank = Instant::min();
+  const Handshake cached = pending(due);
+  cached ? repeat(due, cached, now) : dismiss(due);
 }
 
 // The handshake, if its SYN-ACK is worth repeating.
@@ -158,7 +233,7 @@ bool Reminders::was_pushed_out(const Handshake& known, FlowHash hash, uint64_t c
          !gate_.is_spent(hash, known.cookie, clock_ms);
 }
 
-void Reminders::repeat(const Due& due, const Handshake& cached, Instant now) {
+void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
   const GateTables& tables = *gate_.tables;
   const FlowHash hash = hash_flow(tables.key, due.flow);
   if (cached.state() == Handshake::State::answered) {
@@ -178,7 +253,10 @@ void Reminders::repeat(const Due& due, const Handshake& cached, Instant now) {
   budget_ -= 1;
   ++sent_;
   asked_.emplace(due.flow, syn.isn);
-  queue_.push({now + due.next_wait, 2 * due.next_wait, due.flow, due.syn, false, due.rank, cached});
+  due.at = now + due.next_wait;
+  due.next_wait *= 2;
+  due.known = cached;
+  queue_.push(due);
 }
 
 }  // namespace hover

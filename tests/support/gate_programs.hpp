@@ -132,9 +132,14 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
 // Zeroed tables, as the programs' map starts.
 class GateMemory {
  public:
-  explicit GateMemory(GateLayout layout) : layout_(layout), lines_(layout.size() / sizeof(Line)) {}
+  explicit GateMemory(GateLayout layout)
+      : layout_(layout),
+        lines_(layout.size() / sizeof(Line)),
+        room_(WaitingRoom::size_for(layout.rows) / sizeof(Line) + 1) {}
 
-  [[nodiscard]] GateView view() { return {reinterpret_cast<GateTables*>(lines_.data()), layout_}; }
+  [[nodiscard]] GateView view() {
+    return {reinterpret_cast<GateTables*>(lines_.data()), layout_, reinterpret_cast<WaitingRoom*>(room_.data())};
+  }
 
  private:
   struct alignas(GateTables) Line {
@@ -143,6 +148,7 @@ class GateMemory {
 
   GateLayout layout_;
   std::vector<Line> lines_;
+  std::vector<Line> room_;
 };
 
 }  // namespace hover

@@ -50,6 +50,7 @@ class ModelHost final : public Host {
 
   void reboot() {
     std::memset(static_cast<void*>(&tables()), 0, view_.layout.size());
+    std::memset(static_cast<void*>(view_.room), 0, WaitingRoom::size_for(view_.layout.rows));
     tables().host = {};
     notices_.clear();
     sockets.clear();

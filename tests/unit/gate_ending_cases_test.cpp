@@ -122,12 +122,29 @@ const std::vector<Case> cases = {
   EXPECT_EQ(phone.say("late"), opened);
   const Segment first = next.next("first");
   for (const Duration wait : {700ms, 1300ms}) {
+    std::ignore = next.hear();
     EXPECT_EQ(next.send(first), answered);
+    const Packet question = next.hear().back();
+    EXPECT_EQ(std::tuple(question.flags, question.seq, question.ack), std::tuple(tcp::ack, first.ack - 1, first.seq));
+    EXPECT_EQ(next.send(next.shifted(5, 0)), answered);
     bench.pass(wait);
   }
   EXPECT_EQ(next.say("first"), opened);
   EXPECT_EQ(bench.received(next.flow), "first");
   EXPECT_FALSE(has_reset(next.hear()));
+  expect_conversation(next, bench);
+}},
+{"NoRetransmissionsOrKeepalivesOfTheLastPhoneTakeASilentPhonesSocket", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  phone.wait_out_answer();
+  Phone next = phone.successor();
+  next.connect();
+  EXPECT_EQ(phone.say(""), answered);
+  for (const Duration wait : {700ms, 1300ms}) {
+    bench.pass(wait);
+    EXPECT_EQ(phone.send(phone.next("late")), answered);
+    EXPECT_EQ(phone.send(phone.shifted(-1, 0)), answered);
+  }
   expect_conversation(next, bench);
 }},
 {"APhoneThatAnswersOneChallengeKeepsItsSocket", [](Phone& phone, Bench& bench) {

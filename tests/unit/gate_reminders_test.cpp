@@ -31,6 +31,21 @@ struct Reminding : GatePart {
     return seconds;
   }
 
+  void restart() {
+    std::destroy_at(&reminders);
+    std::construct_at(&reminders, bench.view(), bench.host);
+  }
+
+  // Each fake has an address of its own, far from the phones'.
+  void spoof(uint32_t syns) {
+    for (uint32_t i = 0; i < syns; ++i) {
+      Phone fake = next_phone();
+      fake.flow.phone = Address::of({0xc612'0000 + phones});
+      fake.send(fake.syn());
+    }
+    bench.host.sent.clear();
+  }
+
   Reminders reminders{bench.view(), bench.host};
 };
 
@@ -49,10 +64,58 @@ TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
   waiting.dial();
   connected.connect();
   tick();
-  std::destroy_at(&reminders);
-  std::construct_at(&reminders, bench.view(), bench.host);
+  restart();
   EXPECT_THAT(reminded_within(10s, waiting), ElementsAre(0, 2, 6));
   EXPECT_EQ(reminders.sent(), 3);
+}
+
+TEST_F(Reminding, TheNextProcessAsksAPhoneThoughMoreFakesFollowedThanThereAreSeats) {
+  Phone waiting = next_phone();
+  for (int kind = 0; kind < 4; ++kind) next_phone().connect();
+  waiting.dial();
+  for (int ticks = 0; ticks < 100; ++ticks, tick()) spoof(200);
+  ASSERT_GT(100U * 200, WaitingRoom::seats_for(bench.view().layout.rows));
+  std::ignore = waiting.hear();
+  restart();
+  EXPECT_THAT(reminded_within(1s, waiting), ElementsAre(0));
+}
+
+TEST_F(Reminding, TheProcessAfterOneWithNoWaitingRoomAsksTheLatestPhones) {
+  Phone waiting = next_phone();
+  waiting.dial();
+  tick();
+  std::fill_n(bench.view().room->seats(), WaitingRoom::seats_for(bench.view().layout.rows), Seat{});
+  restart();
+  EXPECT_THAT(reminded_within(10s, waiting), ElementsAre(0, 2, 6));
+}
+
+TEST_F(Reminding, APhoneFromAFamiliarNetworkIsAskedOnTimeInAFastFloodThatImitatesItsSyn) {
+  for (int kind = 0; kind < 4; ++kind) next_phone().connect();
+  Phone phone = next_phone();
+  std::vector<int> seconds;
+  for (int ticks = -20; ticks < 80; ++ticks) {
+    spoof(1000);
+    if (ticks == 0) phone.dial();
+    tick();
+    for (const Bytes& sent : bench.take_sent()) {
+      if (parsed(sent).outbound_flow() == phone.flow) seconds.push_back(ticks / 10);
+    }
+  }
+  EXPECT_THAT(seconds, ElementsAre(1, 3, 7));
+  EXPECT_LE(reminders.sent(), 500 + 20 * 10 + 1);
+}
+
+TEST(FamiliarNetworks, KeepTheLatestAndPassFewOthers) {
+  const auto networks = std::make_unique<FamiliarNetworks>();
+  const auto in_network = [](uint32_t number, uint32_t host) { return Address::of({number << 12 | host}); };
+  for (uint32_t number = 0; number < 100'000; ++number) {
+    networks->add({}, in_network(number, 1));
+    ASSERT_TRUE(networks->include({}, in_network(number - std::min(number, 8000U), 4095)));
+  }
+  uint32_t passed = 0;
+  for (uint32_t number = 100'000; number < 260'000; ++number)
+    passed += networks->include({}, in_network(number, 1)) ? 1 : 0;
+  EXPECT_LT(passed, 10'500U);
 }
 
 TEST_F(Reminding, APhoneThatMissedTheFirstAnswerConnectsByTheSecondWhichTimesNoRoundTrip) {

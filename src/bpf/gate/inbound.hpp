@@ -22,9 +22,16 @@ HOVER_STEP(parse_syn) {
   return TC_ACT_OK;
 }
 
-HOVER_STEP(judge_syn) { return answer_syn(gate, work.socket, work.in, work.now_us / 1000, work.judgement), 0; }
+HOVER_STEP(judge_syn) {
+  auto* room = only_value<WaitingRoom>(&hover_waiting_1);
+  if (room != nullptr)
+    answer_syn({gate.tables, gate.layout, room}, work.socket, work.in, work.now_us / 1000, work.judgement);
+  return 0;
+}
 HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
-HOVER_STEP(judge_rival) { return dispute(gate, work.socket, work.in, work.now_us / 1000, work.judgement), 0; }
+HOVER_STEP(judge_rival) {
+  return dispute(gate, work.socket, work.in, work.finish, work.now_us / 1000, work.judgement), 0;
+}
 HOVER_STEP(judge_opening) {
   return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.judgement), 0;
 }

@@ -12,6 +12,7 @@ extern "C" {
 
 // The next process takes over a map of the same name, so a name changes with its map's layout.
 [[gnu::section(".maps")]] MappedValue hover_tables_2;
+[[gnu::section(".maps")]] MappedValue hover_waiting_1;
 [[gnu::section(".maps")]] RingBuffer hover_notices_1;
 [[gnu::section(".maps")]] MappedValue local_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;

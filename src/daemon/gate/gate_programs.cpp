@@ -9,6 +9,7 @@ namespace hover {
 namespace {
 
 constexpr const char* tables_map = "hover_tables_2";
+constexpr const char* room_map = "hover_waiting_1";
 constexpr const char* notices_map = "hover_notices_1";
 constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1",
                                     "hover_sizes_1",  "answers_map",     GatePrograms::living_map};
@@ -28,6 +29,8 @@ BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
   } else {
     object.set_value_size(tables_map, layout.size());
   }
+  object.set_value_size(room_map, WaitingRoom::size_for(layout.rows));
+  if (const auto room = find_map(earlier, room_map)) object.reuse(room_map, *room);
   if (const auto notices = find_map(earlier, notices_map)) {
     object.reuse(notices_map, *notices);
   } else {
@@ -52,6 +55,7 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
     : layout_(GateLayout::for_connections(connections)),
       object_(load_programs(layout_, earlier)),
       tables_(object_.map_fd(tables_map), layout_.size()),
+      room_(object_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
       local_(object_.map_fd("local_map"), sizeof(GateLocal)),
       look_(object_.program_fd("hover_gate_look")),
       ring_(object_.map_fd(notices_map),

@@ -22,7 +22,10 @@ class GatePrograms {
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
   GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
 
-  [[nodiscard]] GateView view() const { return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_}; }
+  [[nodiscard]] GateView view() const {
+    return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_,
+            reinterpret_cast<WaitingRoom*>(room_.bytes().data())};
+  }
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] const BpfObject& object() const { return object_; }
 
@@ -36,6 +39,7 @@ class GatePrograms {
   GateLayout layout_;
   BpfObject object_;
   Mapping tables_;
+  Mapping room_;
   Mapping local_;
   int look_;
   mutable std::shared_mutex devices_mutex_;

@@ -10,6 +10,7 @@ namespace hover {
 
 enum class Contest : uint8_t {
   wait,       // For the answer to a challenge.
+  ask_rival,  // Send the rival something that it must answer.
   challenge,  // Send the socket's phone something that it must answer.
   won,        // The rival has outlasted two challenges that drew nothing.
 };
@@ -17,8 +18,11 @@ enum class Contest : uint8_t {
 // Takes a segment that answers `rival`, a cookie that is not the socket's.
 //
 // A contest's name holds the socket's count of segments, so any sign of life from its phone ends it.
+//
+// A phone repeats its bytes whether or not it can still be reached, but sends a bare ACK only in answer to the gate.
+// So only such an answer draws a challenge, and no retransmissions of a phone that has lost the 5-tuple can win.
 HOVER_INLINE Contest contest(const GateView& gate, const SocketView& socket, FlowHash hash, uint32_t rival,
-                             uint64_t now_ms) {
+                             bool is_answer, uint64_t now_ms) {
   using enum Handshake::State;
   // Linux answers one challenge in 500 ms, so of two that are further apart it answers at least one.
   constexpr uint32_t first_wait_ms = 700;
@@ -26,10 +30,12 @@ HOVER_INLINE Contest contest(const GateView& gate, const SocketView& socket, Flo
   SynRow& row = gate.tables->contests[bounded(hash.low() % GateTables::contest_rows, GateTables::contest_rows)];
   const Handshake named = Handshake::named({hash.bits ^ uint64_t{rival} << 32}, socket.own_isn() + socket.segments_in);
   const Handshake held = row.find(named, now_ms);
-  if (!held) return row.add(named.in(answered, now_ms), now_ms) ? Contest::challenge : Contest::wait;
   if (held.state() == repeated) return held.age_ms(now_ms) >= second_wait_ms ? Contest::won : Contest::wait;
-  const bool is_due = held.age_ms(now_ms) >= first_wait_ms && row.change(held, named.in(repeated, now_ms));
-  return is_due ? Contest::challenge : Contest::wait;
+  if (held && held.age_ms(now_ms) < first_wait_ms) return Contest::wait;
+  if (!is_answer) return Contest::ask_rival;
+  const bool is_noted =
+      held ? row.change(held, named.in(repeated, now_ms)) : row.add(named.in(answered, now_ms), now_ms);
+  return is_noted ? Contest::challenge : Contest::wait;
 }
 
 }  // namespace hover

@@ -159,6 +159,10 @@ struct Finish {
 
   // Otherwise it rests on the cookie alone, which one ACK in millions passes by chance.
   [[nodiscard]] HOVER_INLINE bool is_certain() const { return static_cast<bool>(cached); }
+
+  [[nodiscard]] HOVER_INLINE Handshake handshake(FlowHash hash, uint32_t cookie) const {
+    return is_certain() ? cached : Handshake::named(hash, phone_isn, cookie).offering(offer);
+  }
 };
 
 namespace detail {

@@ -129,7 +129,7 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   if (cached.state() != Handshake::State::opening && !detail::remember(gate, in.hash, cached, next, now_ms))
     return judgement.drop(Drop::out_of_order);
   tables.answered.add(in.hash);
-  if (!cached && tables.may_report(in.syn)) judgement.notice = Notice::Kind::answered;
+  if (!cached && gate.may_report(in.packet.source, in.syn)) judgement.notice = Notice::Kind::answered;
   Syn syn = in.syn;
   syn.offer = next.offer();
   judgement.replace(Action::answer, syn_ack_for(tables, in.hash, in.packet.source.is_ipv4(), syn, next.cookie));
@@ -142,9 +142,7 @@ namespace detail {
 HOVER_INLINE bool take_turn(const GateView& gate, FlowHash hash, const Finish& finish, uint32_t cookie,
                             uint64_t now_ms) {
   constexpr uint32_t turn_ms = 180;  // No phone retransmits sooner.
-  const Handshake known =
-      finish.is_certain() ? finish.cached : Handshake::named(hash, finish.phone_isn, cookie).offering(finish.offer);
-  const Handshake opening = known.in(Handshake::State::opening, now_ms);
+  const Handshake opening = finish.handshake(hash, cookie).in(Handshake::State::opening, now_ms);
   if (finish.cached.state() == opening.state() && finish.cached.age_ms(now_ms) < turn_ms) return false;
   return remember(gate, hash, finish.cached, opening, now_ms) &&
          (finish.is_certain() || !gate.is_spent(hash, cookie, now_ms));
@@ -181,16 +179,27 @@ HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Judgement& j
   reset_socket(remnant, step == Step::sent_syn ? Step::reset_again : Step::reset_remnant, judgement);
 }
 
+// The rival's answer will stand after its first bytes, and only the cache can tell whose that is.
+HOVER_INLINE void ask_rival(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
+                            Judgement& judgement) {
+  const Handshake rival = finish.handshake(in.hash, in.packet.ack - 1);
+  judgement.replace(Action::answer, question_about(*gate.tables, in.hash, rival));
+  if (!finish.is_certain()) (void)gate.syns(in.hash).add(rival.in(Handshake::State::repeated, now_ms), now_ms);
+}
+
 }  // namespace detail
 
 // For a segment that finishes one handshake while another's socket holds the 5-tuple. A connected phone answers a
 // repeat of its SYN-ACK (RFC 9293, 3.10.7.4).
-HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms,
-                          Judgement& judgement) {
+HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
+                          uint64_t now_ms, Judgement& judgement) {
+  const Packet& packet = in.packet;
   end_handshake(gate, socket, in.hash, now_ms);
-  const Contest state = contest(gate, socket, in.hash, in.packet.ack, now_ms);
+  const bool is_answer = packet.end_seq() == packet.seq && packet.seq != finish.phone_isn;  // Nor a keepalive.
+  const Contest state = contest(gate, socket, in.hash, packet.ack, is_answer, now_ms);
   if (state == Contest::wait || in.step == Step::reset_rival) return judgement.drop(Drop::out_of_order);
   if (state == Contest::won) return detail::reset_socket(socket, Step::reset_rival, judgement);
+  if (state == Contest::ask_rival) return detail::ask_rival(gate, in, finish, now_ms, judgement);
   const Syn syn{.isn = socket.phone_isn(), .offer = Cookie::read(socket.own_isn(), in.hash, socket.phone_isn()).offer};
   judgement.replace(Action::answer,
                     syn_ack_for(*gate.tables, in.hash, in.packet.source.is_ipv4(), syn, socket.own_isn()));
@@ -268,7 +277,7 @@ struct Directly {
 
   HOVER_INLINE void answer_syn() { hover::answer_syn(gate, socket, in, now_us / 1000, judgement); }
   HOVER_INLINE bool finishes() { return (finish = finish_in(gate, in, now_us / 1000)).valid; }
-  HOVER_INLINE void dispute() { hover::dispute(gate, socket, in, now_us / 1000, judgement); }
+  HOVER_INLINE void dispute() { hover::dispute(gate, socket, in, finish, now_us / 1000, judgement); }
   HOVER_INLINE void open_socket() { hover::open_socket(gate, socket, in, finish, now_us, judgement); }
   HOVER_INLINE void deliver() { hover::deliver(gate, socket, in, now_us, judgement); }
   HOVER_INLINE void refuse() { hover::refuse(gate, socket, in, finish, now_us / 1000, judgement); }

@@ -8,6 +8,7 @@
 #include "packet/gate/graves.hpp"
 #include "packet/gate/spent.hpp"
 #include "packet/gate/syn_cache.hpp"
+#include "packet/gate/waiting_room.hpp"
 #include "packet/offer.hpp"
 
 namespace hover {
@@ -39,14 +40,6 @@ struct AnsweredBuckets {
   }
 };
 
-// A SYN, as far as its answer depends on it.
-struct Syn {
-  uint32_t isn = 0;
-  uint32_t timestamp = 0;
-  uint8_t offer = 0;  // Packed, and less what the host would not agree to.
-  uint8_t traffic_class = 0;
-};
-
 // What the gate's programs tell its process. One that is lost is made up for by the next census of the sockets.
 struct Notice {
   enum class Kind : uint8_t {
@@ -62,7 +55,7 @@ struct Notice {
   Kind kind = Kind::none;
 };
 
-// The latest notices of answered SYNs. Only the process uses it, so that the next one can go on repeating SYN-ACKs.
+// The latest notices of answered SYNs. Only the process uses it, and saves their buckets for the next boot.
 struct RecentAnswers {
   static constexpr uint32_t size = 2048;
 
@@ -106,10 +99,6 @@ struct alignas(64) GateTables {
   RecentAnswers recent_answers;
   SynRow contests[contest_rows];  // See contest.hpp.
 
-  // Whether to send the process a notice of this SYN.
-  [[nodiscard]] HOVER_INLINE bool may_report(const Syn& syn) {
-    return syn_notices.spend() || (!is_floods(syn) && rare_notices.spend());
-  }
   [[nodiscard]] HOVER_INLINE bool is_floods(const Syn& syn) const {
     return (flood_offers[bounded(syn.offer / 64, 4)].get() >> syn.offer % 64 & 1) != 0;
   }
@@ -136,6 +125,13 @@ struct GateLayout {
 struct GateView {
   GateTables* tables = nullptr;
   GateLayout layout;
+  WaitingRoom* room = nullptr;  // The programs find it only to answer a SYN.
+
+  // Whether to send the process a notice of this SYN.
+  [[nodiscard]] HOVER_INLINE bool may_report(const Address& phone, const Syn& syn) const {
+    return tables->syn_notices.spend() || (!tables->is_floods(syn) && tables->rare_notices.spend()) ||
+           (room->familiar.include(tables->key, phone) && room->familiar_notices.spend());
+  }
 
   [[nodiscard]] HOVER_INLINE SynRow* syn_rows() const { return reinterpret_cast<SynRow*>(tables + 1); }
   [[nodiscard]] HOVER_INLINE SynRow& syns(FlowHash hash) const { return syn_rows()[row_of(hash, layout.rows)]; }

@@ -5,12 +5,9 @@ import time
 
 from scapy.layers.inet import IP, TCP
 
-from known import known_issue
 from line_server import GREETED_PORTS
 from record_kit import ALL_BUT_SYNS, TRIGGER, fleet, small_fleet, wait_for_all  # noqa: F401
 from wire import decoded, packets_in
-
-pytestmark = known_issue("Handshakes")
 
 
 def copies_of(syn, address):
