@@ -56,6 +56,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |
 | [spent-cookies](spent-cookies.md) | A cookie opens one connection, in one boot |
+| [who-is-asked-again](who-is-asked-again.md) | Repeats of a SYN-ACK outlive the process, and go first to SYNs unlike the flood's |
+| [reverse-path](reverse-path.md) | A decoy route lets a firewall's reverse-path check pass |
 | [gate-wiring](gate-wiring.md) | Where its programs sit |
 | [gate-races](gate-races.md) | Reading a socket with no lock |
 | [resetting-phones](resetting-phones.md) | Reset a phone only on proof |

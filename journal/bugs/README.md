@@ -10,21 +10,23 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | --- | --- |
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
 | [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
+| [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
-| [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
+| [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
+| [forgotten_cookie_read_twice](forgotten_cookie_read_twice.md) | After very many connections, late copies reopen a closed one |
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
+| [lost_folder_reads_twice](lost_folder_reads_twice.md) | After a reboot with an empty disk and a flood, first messages are read again |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
-| [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
+| [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if that socket was timing out |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
-| [tcx_program_keeps_new_gate_out](tcx_program_keeps_new_gate_out.md) | A tcx program keeps a restarted gate out of service |
 
 ## Retired
 
@@ -60,7 +62,6 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
-| [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [cookie_test_at_a_periods_start](cookie_test_at_a_periods_start.md) | A test of old cookies failed in the first 3 s of every 35 minutes |
 | [corrupt_rst_cancels_handshake](corrupt_rst_cancels_handshake.md) | One flipped bit called off a handshake |
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
@@ -105,6 +106,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [first_flight_outruns_firewall](first_flight_outruns_firewall.md) | A firewall reset phones whose first message outran the host's window |
 | [first_message_read_after_each_timeout](first_message_read_after_each_timeout.md) | A first message was read again after each timeout of its socket |
 | [flipped_bit_in_database](flipped_bit_in_database.md) | A member with a flipped bit served for ever |
+| [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
 | [flood_leaves_phones_unaccepted](flood_leaves_phones_unaccepted.md) | A small flood left connected phones unaccepted |
 | [flood_outlives_itself](flood_outlives_itself.md) | A starved balancer worked through a flood long after it |
 | [flood_reopens_closed](flood_reopens_closed.md) | After a flood a late segment reopened a closed connection |
@@ -230,6 +232,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [replaced_controller_evicts_successor](replaced_controller_evicts_successor.md) | A replaced controller evicted its successor |
 | [reply_link_with_smaller_mtu](reply_link_with_smaller_mtu.md) | Long replies were lost on a narrower way out |
 | [reset_for_keepalive_ignored](reset_for_keepalive_ignored.md) | A reset in answer to a keepalive was bounced |
+| [restart_after_flood_never_greets](restart_after_flood_never_greets.md) | A gate that restarts after a small flood never greets a waiting phone |
 | [restart_between_key_files](restart_between_key_files.md) | A controller that restarts between two key files refuses every later reload |
 | [restart_forgets_island](restart_forgets_island.md) | A restarted controller called a drain on an island a success |
 | [restart_forgets_unlisted_island](restart_forgets_unlisted_island.md) | A restarted controller forgot an unlisted balancer's island |
@@ -252,6 +255,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
 | [reused_port_sticks_to_ill_backend](reused_port_sticks_to_ill_backend.md) | A phone that dialled again from the same port never left an ill backend |
+| [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [revoked_token_comes_back](revoked_token_comes_back.md) | A revoked token comes back |
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
@@ -300,6 +304,8 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [syn_row_shared_name](syn_row_shared_name.md) | Two handshakes could share one entry of the SYN cache |
 | [sysctl_resets_phones](sysctl_resets_phones.md) | A sysctl that changed in mid-handshake reset phones |
 | [tcx_program_hides_gate](tcx_program_hides_gate.md) | Another program on the fleet's device hides the gate's filter |
+| [tcx_program_keeps_new_gate_out](tcx_program_keeps_new_gate_out.md) | A tcx program keeps a restarted gate out of service |
+| [tcx_program_on_own_device](tcx_program_on_own_device.md) | A tcx program on one of the gate's own devices hangs connections |
 | [timeout_leaves_no_grave](timeout_leaves_no_grave.md) | A short `TCP_USER_TIMEOUT` left no grave |
 | [two_backends_one_handshake](two_backends_one_handshake.md) | Two backends answered one handshake |
 | [two_cookies_one_handshake](two_cookies_one_handshake.md) | A SYN repeated without ECN got another number |
