@@ -5,7 +5,8 @@
   PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py WAY BACKENDS BALANCERS SECONDS
 
 WHAT is requests, failover, pauses or rate.
-set_delivery.cpp lists the ways. No gates run, so every drain waits out the time for a silent gate.
+set_delivery.cpp lists the ways, and `wide` is `real` beside 999 other services of 20 backends.
+No gates run, so every drain waits out the time for a silent gate.
 """
 
 import os
@@ -28,11 +29,27 @@ def cpu_seconds(pids: list[int]) -> float:
     return sum(int(stat[13]) + int(stat[14]) for stat in fields) / os.sysconf("SC_CLK_TCK")
 
 
+def offer_many_services(plane: ControlPlane) -> None:
+    plane.disk("balancer0").mkdir()
+    subprocess.run([HOVER.with_name("experiment-wide_set"), plane.folder / "fleet.toml",
+                    plane.disk("balancer0") / "backend-set"], check=True)
+    began = time.monotonic()
+    plane.start_balancers()
+    while plane.read("/v1/status")["version"]["epoch"] == 1:
+        assert time.monotonic() - began < 60
+        time.sleep(0.1)
+    print(f"the offer was committed in {time.monotonic() - began:.1f} s, "
+          f"and a backup has {len(plane.read('/v1/backup')['data'])} bytes")
+
+
 def delivery(plane: ControlPlane, way: str, seconds: str) -> None:
     controllers = [plane.processes[node].pid for node in range(3)]
     members = [int(child) for pid in controllers for task in Path(f"/proc/{pid}/task").iterdir()
                for child in (task / "children").read_text().split()]
-    if way == "real":
+    if way == "wide":
+        way = "real"
+        offer_many_services(plane)
+    elif way == "real":
         plane.start_balancers()
     before = cpu_seconds(controllers), cpu_seconds(members)
     subprocess.run([HOVER.with_name("experiment-set_delivery"), plane.folder / "fleet.toml", seconds, way], check=True)

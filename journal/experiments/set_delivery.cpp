@@ -1,4 +1,4 @@
-// Makes 90 changes a second, and times each from when it was due until the last of the fleet's balancers has it.
+// Makes 100 changes a second, and times each from when it was due until the last of the fleet's balancers has it.
 // control_speed.py runs it. Usage: experiment-set_delivery FLEET.TOML SECONDS WAY, where WAY is one of:
 //   none  nobody follows, as a baseline for bytes and CPU
 //   push  puppet balancers greet the controllers and are sent deltas: the design that ships
@@ -28,7 +28,7 @@ namespace {
 using namespace hover;
 using namespace hover::http_detail;
 
-constexpr int changes_per_s = 90;
+constexpr int changes_per_s = 100;
 constexpr int clients = 30;  // Spread over the controllers. Each waits for one answer before it asks again.
 
 // When each follower first held each counter.

@@ -6,6 +6,7 @@
 #include "fleet/drain.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
+#include "fleet/upgrade/former_set.hpp"
 #include "fleet/word.hpp"
 
 namespace hover {

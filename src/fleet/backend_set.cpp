@@ -3,24 +3,6 @@
 #include <algorithm>
 
 namespace hover {
-namespace {
-
-struct StoredSet {
-  static constexpr uint32_t current_format = 0x57485301;  // "WHS", then 1.
-
-  uint32_t format = current_format;
-  BackendSet set;
-  Signature signature{};
-};
-
-Version version_of(const BackendSet& set) { return {set.epoch, set.counter, digest(encode(set))}; }
-
-SharedSet make_set(BackendSet set, const Version& version, const Signature& signature) {
-  std::optional<ServiceSettings> service = settings_in(set);
-  return std::make_shared<SignedSet>(SignedSet{std::move(set), version, signature, std::move(service)});
-}
-
-}  // namespace
 
 const char* to_string(BackendState state) {
   constexpr std::array names = {"active", "draining", "leaving", "removed", "abandoned"};
@@ -41,25 +23,6 @@ const Backend* BackendSet::find(Ipv4 address) const {
     if (latest == nullptr || backend.changed_at > latest->changed_at) latest = &backend;
   }
   return latest;
-}
-
-SharedSet sign_set(BackendSet set, const SigningKey& key) {
-  const Version version = version_of(set);
-  return make_set(std::move(set), version, sign(key, encode(version)));
-}
-
-SharedSet verify_set(BackendSet set, const Signature& signature, std::span<const VerifyingKey> keys) {
-  const Version version = version_of(set);
-  if (!signed_by_any(keys, encode(version), signature)) return nullptr;
-  return make_set(std::move(set), version, signature);
-}
-
-Bytes store_set(const SignedSet& set) { return encode(StoredSet{.set = set.set, .signature = set.signature}); }
-
-SharedSet load_set(ByteView stored, std::span<const VerifyingKey> keys) {
-  auto decoded = decode<StoredSet>(stored);
-  if (!decoded || decoded->format != StoredSet::current_format) return nullptr;
-  return verify_set(std::move(decoded->set), decoded->signature, keys);
 }
 
 }  // namespace hover

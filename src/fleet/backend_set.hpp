@@ -40,7 +40,7 @@ struct Backend {
 
 // Names one backend set. Versions are ordered by epoch, then counter; the default is older than every real one.
 struct Version {
-  uint64_t epoch = 0;    // Rises when the control plane is restored from a backup.
+  uint64_t epoch = 0;    // Rises when the store takes in a backup or a lost copy.
   uint64_t counter = 0;  // Rises with every change.
   Digest content{};
 
@@ -64,9 +64,8 @@ struct FleetSettings {
   friend bool operator==(const FleetSettings&, const FleetSettings&) = default;
 };
 
-// The fleet's backends. `backends[i].id` is i, and an entry is replaced but never erased, so the difference between two
-// versions of an epoch is the entries with a later `changed_at`. An address has at most one entry that is a member.
-// A few entries are no backends, and spell the service's settings (fleet/service_settings.hpp).
+// One service's members and former members. `backends[i].id` is i, and an address has at most one entry that is a
+// member. An entry that no backend has had is no member, and has no address, or in format 1 is a note.
 struct BackendSet {
   uint64_t epoch = 1;
   uint64_t counter = 0;
@@ -90,14 +89,5 @@ struct SignedSet {
   std::shared_ptr<const SignedCopy> copy;  // What it was read from. Null in format 1.
 };
 using SharedSet = std::shared_ptr<const SignedSet>;
-
-[[nodiscard]] SharedSet sign_set(BackendSet set, const SigningKey& key);
-
-// Null unless one of `keys` signed exactly this set.
-[[nodiscard]] SharedSet verify_set(BackendSet set, const Signature& signature, std::span<const VerifyingKey> keys);
-
-// The stored form, which starts with a format number. load_set() gives null for anything damaged or not signed.
-[[nodiscard]] Bytes store_set(const SignedSet& set);
-[[nodiscard]] SharedSet load_set(ByteView stored, std::span<const VerifyingKey> keys);
 
 }  // namespace hover

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "fleet/records/assembly.hpp"
+#include "fleet/upgrade/former_set.hpp"
 
 namespace hover {
 namespace {

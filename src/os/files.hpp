@@ -23,8 +23,6 @@ void replace_file_lazily(const std::filesystem::path& path, ByteView bytes);
 
 // Adds to the end of a file that exists, without waiting for the disk.
 void append_to_file(const std::filesystem::path& path, ByteView bytes);
-// The same, and waits.
-void append_to_file_durably(const std::filesystem::path& path, ByteView bytes);
 
 // The same, and returns once the disk has them. After a power loss the file may end in part of them.
 void append_to_file_durably(const std::filesystem::path& path, ByteView bytes);

@@ -9,6 +9,7 @@
 #include "fleet/fleet_config.hpp"
 #include "fleet/message_body.hpp"
 #include "fleet/text.hpp"
+#include "fleet/upgrade/former_set.hpp"
 #include "fuzz/field_filler.hpp"
 #include "fuzz/input.hpp"
 

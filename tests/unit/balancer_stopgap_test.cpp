@@ -3,6 +3,7 @@
 
 #include "balancer/balancer.hpp"
 #include "fleet/text.hpp"
+#include "fleet/upgrade/former_set.hpp"
 #include "os/files.hpp"
 
 namespace hover {

@@ -4,6 +4,7 @@
 
 #include "daemon/controller/tokens.hpp"
 #include "fleet/backend_set.hpp"
+#include "fleet/upgrade/former_set.hpp"
 #include "os/certificates.hpp"
 #include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"

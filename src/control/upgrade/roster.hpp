@@ -3,6 +3,7 @@
 
 #include "control/change.hpp"
 #include "fleet/drain.hpp"
+#include "fleet/upgrade/former_set.hpp"
 
 namespace hover {
 

@@ -5,6 +5,7 @@
 
 #include "fleet/channel.hpp"
 #include "fleet/time.hpp"
+#include "fleet/upgrade/former_set.hpp"
 
 namespace hover {
 
