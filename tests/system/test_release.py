@@ -39,11 +39,21 @@ def assert_has_its_settings_and_its_drain(plane):
     assert shortens == [True, False], "the drain has lost its own deadline"
 
 
+def assert_finishing_changes_nothing(plane):
+    before = contents(plane)
+    plane.hover("upgrade", "finish", "--force", "--backup", plane.folder / "backup")
+    after = contents(plane)
+    assert plane.read("/v1/status")["format"] == 2 and after["log"].pop()["op"] == "upgrade"
+    assert after == before
+
+
 @RELEASES
 def test_its_records_in_etcd_open_whole_and_its_requests_are_remembered(tmp_path, release):
     with ControlPlane(tmp_path) as plane:
         upgrade_from_store(plane, release)
         assert contents(plane) == golden(release, "contents")
+        assert all(answer["replayed"] for answer in make_changes(plane))
+        assert_finishing_changes_nothing(plane)
         assert all(answer["replayed"] for answer in make_changes(plane))
 
 
@@ -52,6 +62,8 @@ def test_a_working_fleets_store_opens_whole(tmp_path, folder):
     with ControlPlane(tmp_path) as plane:
         upgrade_from_store(plane, folder)
         assert contents(plane) == golden(folder, "contents")
+        assert_has_its_settings_and_its_drain(plane)
+        assert_finishing_changes_nothing(plane)
         assert_has_its_settings_and_its_drain(plane)
 
 

@@ -61,7 +61,7 @@ def sockets_on(site, host):
     return set(site.sh(host, "ss -Htn state established '( sport = 1883 )' | awk '{ print $4 }'").split())
 
 
-def test_no_connection_notices_an_upgrade_the_way_back_and_another_upgrade(site, fleet):
+def test_no_connection_notices_an_upgrade_the_way_back_another_upgrade_and_its_finish(site, fleet):
     """A drain runs all the while, and each step meets handshakes in flight and connections that both releases made."""
     held = Phones(site)
     add_phones(site, held, 20)
@@ -87,6 +87,12 @@ def test_no_connection_notices_an_upgrade_the_way_back_and_another_upgrade(site,
             with unnoticed():
                 fleet.roll(host, role, release)
         site.sh(OPERATOR, f"dpkg --install {release}/windhover_*.deb")
+    with unnoticed():
+        site.type(f"cd {site.folder}\n" + hosts.manual()[f"Upgrade from {LAST}"][2])
+        assert site.hover("status")["format"] == 2
+    for host, role in (BACKENDS[0], "gate"), *steps(["balancer"])[:1], *steps(["controller"])[:1]:
+        with unnoticed():
+            fleet.roll(host, role, fleet.new)
     eventually(lambda: site.hover("backend list")["backends"][0]["connections"] == len(drained))
 
 

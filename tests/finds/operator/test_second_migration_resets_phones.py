@@ -5,16 +5,20 @@ finds that drain long overdue, and resets the old balancer's connections before 
 
 import time
 
+import pytest
+
 import hosts
+from conftest import eventually
 from hosts import BACKENDS, IPV4, IPV6, NEW_FLEET, manual
-from operator_kit import CASES, MqttPhones
+from operator_kit import MqttPhones
 from test_deploy import old_way_to
 site = hosts.site
 OTHER_GATES_TAKE_S = 6  # Three start in a moment, but a real fleet's loop takes longer than this.
 
 
-@CASES
-def test_a_second_migration_keeps_the_old_balancers_phones(site, trigger):
+@pytest.mark.parametrize("trigger, gates_first", [(False, False), (True, False), (True, True)],
+                         ids=["control", "trigger", "gates-before-add"])
+def test_a_second_migration_keeps_the_old_balancers_phones(site, trigger, gates_first):
     site.follow(*NEW_FLEET)
     stamps_off, drain_each, remove_gates = manual()["Take a gate away"]
     site.type(stamps_off)
@@ -26,7 +30,10 @@ def test_a_second_migration_keeps_the_old_balancers_phones(site, trigger):
 
     phones = MqttPhones(site, IPV4, IPV6)
     assert phones.failures("talk 20") == []
-    site.type(manual()["Migrate a running service"][0])
+    if gates_first:
+        eventually(lambda: site.hover("backend list")["backends"][0]["health"] == "silent")
+    else:
+        site.type(manual()["Migrate a running service"][0])
     for line in manual()["Start the gates"][0].splitlines():
         site.type(line)
         if "enable --now windhover-gate" in line:

@@ -1,14 +1,15 @@
 """B7, D1. A backend and one balancer are cut off from all other nodes, but not from the router. `hover backend drain`
-then exits 1. Trigger: the controllers have been restarted since the cut. It now succeeds, and the backend goes on
-taking new connections."""
+then exits 1. Trigger: the controllers have been restarted since the cut, with or without their disks. It now succeeds,
+and the backend goes on taking new connections."""
 
 import time
 
+import pytest
 from conftest import eventually
-from record_kit import TRIGGER, ask, small_fleet  # noqa: F401
+from record_kit import ask, small_fleet  # noqa: F401
 
 
-@TRIGGER
+@pytest.mark.parametrize("trigger", [None, "restart", "lost_disks"])
 def test_a_drain_does_not_succeed_beside_a_balancer_that_was_never_heard(small_fleet, trigger):  # noqa: F811
     wire = small_fleet
     wire.activate(0, 1, 2)
@@ -16,7 +17,7 @@ def test_a_drain_does_not_succeed_beside_a_balancer_that_was_never_heard(small_f
         wire.lab.do("partition", node, "from=control:0-2,balancer:1-2,backend:1-3", "for_s=90")
     if trigger:
         wire.lab.do("stop", "control:0-2")
-        wire.lab.do("start", "control:0-2")
+        wire.lab.do("start", "control:0-2", *["disk=empty"] * (trigger == "lost_disks"))
     eventually(lambda: wire.lab.exec("operator", "hover", "status", check=False).returncode == 0)
     time.sleep(5)
     drain = wire.lab.exec("operator", "hover", "backend", "drain", "10.128.0.1", check=False)
