@@ -58,6 +58,7 @@ class HttpServer {
     uint16_t port = 0;  // 0 takes any free port.
     std::optional<TlsFiles> tls;
     size_t max_body_bytes = 0;
+    std::map<std::string, size_t> larger_bodies;  // The paths that have a limit of their own.
     unsigned threads = 1;
     size_t max_connections = 512;
     // Sees each request before its body is read, and refuses it by returning a response.

@@ -198,7 +198,7 @@ class HttpServer::Listener {
     MeteredBuffer buffer(size_t{16} << 10);
     for (bool keep_alive = true; keep_alive;) {
       Exchange exchange;
-      exchange.parser.body_limit(options_.max_body_bytes);
+      exchange.parser.body_limit(UINT64_MAX);  // The limit depends on the path, so receive() sets it.
       std::optional<HttpResponse> refused = co_await receive(stream, buffer, connection, exchange);
       if (refused) co_return co_await refuse(stream, std::move(*refused));
       keep_alive = exchange.parser.keep_alive();
@@ -224,6 +224,11 @@ class HttpServer::Listener {
     if (error) co_return explain(error);
     auto head = read_head(parser.get());
     if (!head) co_return error_response(400, "the request's target is not a valid path");
+    const auto larger = options_.larger_bodies.find(head->path);
+    const size_t limit = larger != options_.larger_bodies.end() ? larger->second : options_.max_body_bytes;
+    const auto too_large = [&] { return error_response(413, fmt::format("the body must be {} bytes at most", limit)); };
+    if (parser.content_length().value_or(0) > limit) co_return too_large();
+    parser.body_limit(limit);
     if (auto refused = options_.screen ? options_.screen(*head) : std::nullopt) co_return refused;
     const std::optional<Instant> expires = expiry_of(parser.get(), connection.spoken_at);
     if (!expires) co_return error_response(400, fmt::format("{}: must be a number of milliseconds", patience_header));
@@ -241,9 +246,10 @@ class HttpServer::Listener {
       http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
       co_await http::async_write(stream, go_on, use_awaitable);
     }
-    buffer.allow_body(options_.max_body_bytes);
+    buffer.allow_body(limit);
     co_await http::async_read(stream, buffer, parser, asio::redirect_error(use_awaitable, error));
     if (error == http::error::buffer_overflow && buffer.is_used_up()) error = http::error::body_limit;
+    if (error == http::error::body_limit) co_return too_large();
     if (error) co_return explain(error);
     if (Instant::clock::now() > deadline)
       co_return error_response(408, "the request took too long to arrive; send it again");
@@ -263,10 +269,7 @@ class HttpServer::Listener {
     return parser.chunked() || parser.content_length().value_or(0) > small_body_bytes ? &large_bodies_ : nullptr;
   }
 
-  [[nodiscard]] HttpResponse explain(boost::system::error_code error) const {
-    if (error == http::error::body_limit) {
-      return error_response(413, fmt::format("the body must be {} bytes at most", options_.max_body_bytes));
-    }
+  [[nodiscard]] static HttpResponse explain(boost::system::error_code error) {
     if (error == http::error::header_limit) return error_response(431, "the headers must be 8 KiB at most");
     if (error == http::error::buffer_overflow) return error_response(400, "a chunk's header or trailer is too long");
     const bool malformed = error.category() == make_error_code(http::error::bad_target).category();

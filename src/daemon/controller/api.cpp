@@ -47,6 +47,7 @@ Api::Api(Options options, ControllerLoop& loop, StoreHost& member)
                .port = api_port,
                .tls = options_.tls,
                .max_body_bytes = max_body_bytes,
+               .larger_bodies = {{"/v1/restore", max_backup_mib << 20}},
                .threads = 3,
                .screen = [this](const HttpRequest& request) { return screen(request); },
                .is_urgent = [this](const HttpRequest& request) { return is_urgent(request); }},

@@ -8,6 +8,8 @@
 
 namespace hover {
 
+inline constexpr size_t max_backup_mib = 64;
+
 [[nodiscard]] Change parse_change(std::string_view body, const FleetConfig& fleet);
 
 // The body is a document from format_backup(). `fleet` is a name that no other fleet has.
