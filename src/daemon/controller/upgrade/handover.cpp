@@ -11,7 +11,7 @@
 namespace hover {
 namespace {
 
-constexpr bool new_fleets_use_format_2 = false;
+constexpr bool new_fleets_use_format_2 = true;
 
 constexpr Duration scout_interval = 200ms;
 constexpr Duration closing_grace = 600ms;  // The others need this member's vote to read the closing record too.
