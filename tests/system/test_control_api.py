@@ -52,7 +52,7 @@ def test_bad_requests_name_the_field_and_change_nothing(plane):
         ("/v1/changes", {"op": "drain", "backends": [A, B]}, 404, B),
         ("/v1/changes", {"op": "apply", "backends": [B]}, 409, "force"),
         ("/v1/changes", None, 405, "POST"),
-        ("/v1/restore", {"format": 2}, 400, "format"),
+        ("/v1/restore", {"format": 3}, 400, "format"),
         ("/v1/log?limit=-1", None, 400, "limit"),
         ("/v1/status?backend=false", None, 400, "backends"),
         ("/v1/explain?client=2001:db8::9:51724", None, 400, "client"),
@@ -125,10 +125,23 @@ def test_backup_brings_back_a_control_plane_that_lost_every_disk(plane):
         assert status == 400 and answer["error"].startswith(field)
 
     restored = plane.insist("/v1/restore", {**backup, "request_id": "once"})
-    assert restored["source"] == "backup" and restored["version"] == before  # The listed balancer is silent.
+    assert restored["source"] == "backup" and restored["version"]["epoch"] == before["epoch"] + 1
     assert plane.members()[A]["weight"] == 3
     assert [entry["op"] for entry in plane.read("/v1/log")["log"]] == ["restore", "add", "restore"]
     assert plane.change("add", [B])["version"]["epoch"] == before["epoch"] + 1
+
+
+def test_backup_of_a_large_set_with_many_former_members_is_restored(plane):
+    for turn in range(4):
+        addresses = [f"127.255.{64 * turn + number // 250}.{1 + number % 250}" for number in range(16_000)]
+        plane.change("add", addresses, force=True)
+        if turn < 3:
+            plane.change("remove", addresses, force=True)
+    plane.hover("backup", plane.folder / "backup")
+    assert (plane.folder / "backup").stat().st_size > 8 << 20
+    lose_every_disk(plane)
+    plane.insist("/v1/restore", {**json.loads((plane.folder / "backup").read_text()), "request_id": "once"})
+    assert set(plane.members()) == set(addresses)
 
 
 def test_old_backup_does_not_take_the_fleet_back(plane):

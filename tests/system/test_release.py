@@ -34,9 +34,7 @@ def assert_has_its_settings_and_its_drain(plane):
     expected = {"ports": [5222, 8883], "removed_ports": [443], "mtu": 1450, "drain_deadline_s": 700}
     settings = plane.read("/v1/settings")["settings"]
     assert {name: settings[name] for name in expected} == expected
-    drain = {"op": "drain", "backends": ["10.128.0.1"], "dry_run": True, "force": True}
-    shortens = [bool(plane.insist("/v1/changes", {**drain, "deadline_s": each})["changed"]) for each in (3599, 3600)]
-    assert shortens == [True, False], "the drain has lost its own deadline"
+    assert plane.members()["10.128.0.1"]["deadline_s"] == 3600, "the drain has lost its own deadline"
 
 
 def assert_finishing_changes_nothing(plane):
@@ -86,6 +84,7 @@ def test_its_backup_is_restored_whole(tmp_path, release):
         plane.bootstrap()
         plane.hover("restore", GOLDEN / release / "backup.json")
         restored = contents(plane)
-    founding, restoring = restored["log"].pop(1), restored["log"].pop()
-    assert founding["op"] == restoring["op"] == "restore"
+    founding, restoring = (entry for entry in restored["log"] if entry not in golden(release, "contents")["log"])
+    assert founding["op"] == restoring["op"] == "restore" and restored["log"].pop() == restoring
+    restored["log"].remove(founding)
     assert restored == golden(release, "contents")

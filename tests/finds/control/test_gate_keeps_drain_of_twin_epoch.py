@@ -5,9 +5,9 @@ refusing phones. In the control the gate is still ahead, so its set is merged.""
 
 import time
 
+import pytest
 from conftest import eventually
 from control_kit import LabPlane, balancers_hold_the_newest, patiently
-from operator_kit import CASES
 
 
 def is_accepting(fleet):
@@ -22,8 +22,9 @@ def recover_from_balancer(fleet):
     fleet.do("start", "control:all", "disk=empty")
 
 
-@CASES
-def test_a_gate_and_the_recovered_set_agree_on_its_drain(lab, trigger):
+@pytest.mark.parametrize("trigger, restart", [(False, False), (True, False), (True, True)],
+                         ids=["control", "trigger", "restarted-controllers"])
+def test_a_gate_and_the_recovered_set_agree_on_its_drain(lab, trigger, restart):
     fleet = lab(balancers=1, backends=2)
     drained, other = (fleet.address(f"backend:{index}") for index in (0, 1))
     with LabPlane(fleet) as plane:
@@ -47,8 +48,12 @@ def test_a_gate_and_the_recovered_set_agree_on_its_drain(lab, trigger):
         recovered = plane.read("/v1/status")["version"]
         assert recovered["epoch"] == lost["epoch"] and (recovered["counter"] > lost["counter"]) == trigger
 
+        if restart:
+            fleet.do("stop", "control:all")
+            fleet.do("start", "control:all")
         fleet.do("start", "gate:all")
         eventually(lambda: is_accepting(fleet) is not None)
         time.sleep(3)
         agree = patiently(lambda: is_accepting(fleet) == (plane.members()[drained]["state"] == "active"), 10)
         assert agree, f"BROKEN: the set says {plane.members()[drained]['state']}; accepting is {is_accepting(fleet)}"
+        assert plane.members()[drained]["state"] == "draining", "BROKEN: the drain is lost"

@@ -6,10 +6,7 @@ import time
 
 from conftest import eventually
 from control_kit import LabPlane, balancers_hold_the_newest, patiently
-from known import known_issue
 from operator_kit import CASES
-
-pytestmark = known_issue("Recovery")
 
 
 @CASES

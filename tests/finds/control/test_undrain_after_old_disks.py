@@ -72,3 +72,15 @@ def test_an_undrain_outlasts_a_power_cut_and_a_restore(tmp_path, trigger):
             reboot_controllers(plane)
         said = plane.hover("restore", tmp_path / "backup")
         assert plane.members()[address]["state"] == "active", f"BROKEN: it drains again after: {said}"
+
+
+def test_an_undrain_outlasts_a_power_cut_and_then_a_balancers_return(tmp_path):
+    """The second reboot hid the undrain's age from a merge by counters."""
+    with Plane(tmp_path) as plane:
+        address = drain_and_lose_it(plane)
+        plane.change("undrain", [address])
+        reboot_controllers(plane)
+        eventually(lambda: plane.read("/v1/status")["balancers"][0]["up"])
+        start_balancer(plane, 1)
+        eventually(lambda: len(plane.members()) == 6)
+        assert plane.members()[address]["state"] == "active", "BROKEN: an earlier drain has undone the undrain"
