@@ -17,6 +17,7 @@ def test_a_late_drain_is_named_and_resets_nothing_until_it_is_repeated(lab, tmp_
         phones = Phones(fleet.lab)
         assert served(phones.dial(PHONES)) == PHONES
         fleet.lab.do("stop", "balancer:0")
+        eventually(lambda: not plane.read("/v1/status")["balancers"][0]["up"])
         eventually(lambda: not plane.change("drain", [address], force=True, deadline_s=5)["unconfirmed"])
         overdue_at = time.monotonic() + 5
         for nodes in "control:all", "gate:0":

@@ -27,7 +27,8 @@ def test_a_commands_own_retry_says_how_long_it_has_waited(tmp_path, trigger):
         def do_POST(self):
             arrived = time.monotonic()
             tries.append({**json.loads(self.rfile.read(int(self.headers["Content-Length"]))), "arrived": arrived})
-            self.answer(503 if trigger and arrived - tries[0]["arrived"] < 2 else 200, b'{"error": "no quorum"}')
+            self.answer(503 if trigger and arrived - tries[0]["arrived"] < 2 else 200,
+                        b'{"error": "no quorum", "balancers_behind": []}')
 
     with Plane(tmp_path) as plane, ThreadingHTTPServer((plane.addresses[0], 6082), StandIn) as server:
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
