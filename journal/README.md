@@ -72,6 +72,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | --- | --- |
 | [etcd](etcd.md) | Why etcd, and how it is used |
 | [safe-rejoin](safe-rejoin.md) | A member that has forgotten does not vote |
+| [dated-requests](dated-requests.md) | Every request is a dated edit, even one that alters nothing |
 | [merging-histories](merging-histories.md) | Each backend and setting is as it was last asked to be |
 | [record-recoveries](record-recoveries.md) | The control plane's record through lost disks and restores |
 | [disposable-etcd](disposable-etcd.md) | Controllers keep their own copies, and etcd only orders changes |

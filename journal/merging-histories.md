@@ -1,5 +1,7 @@
 # Each backend and setting is as it was last asked to be
 
+This is format 1's merge, which a fleet runs until `hover upgrade finish`. [Records and their join](records-and-their-join.md) replaced it.
+
 After a loss of the store, its history can meet another: a backup's, or that of a balancer or a gate that was out of reach. Each may have
 acknowledged changes that the other lacks. Two earlier merges worked out where the histories had parted, first from the entries and then from the log.
 Testers broke each three times or more, since a recovery from a balancer has no log, and the log does not say what a request merely confirmed.

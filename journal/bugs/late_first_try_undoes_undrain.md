@@ -6,5 +6,6 @@
 - **Fix:** A request says how long its sender will still wait (`Hover-Patience-Ms`). The client takes that as it writes, after TLS's handshake, and the server counts it from before its own part of that handshake. So the server's expiry is never the later one, and no clocks need agree. The committer begins no call to etcd for it after that. A call that is already under way compares the log's head, so it comes before any later request or not at all. Every change and restore gets this. It is a header, since earlier controllers refuse unknown fields.
 - **Options that lost:** A fence on the version that the command has read. It needs no clock, but an `undrain` that finds nothing to undo makes no version, and each clash costs a retry.
 - **Cost:** The third controller that a command tries has 1 s to commit, and had 3 s that nobody waited for.
-- **What is left:** A command that is interrupted by a signal leaves its request good for the rest of its 5 s.
+- **What that left:** A command that is interrupted by a signal leaves its request good for the rest of its 5 s.
+- **Second fix:** In format 2 every request is dated, so the fence that had lost now works. A command sends the date that it read, and its request [cannot alter what was asked for since](../dated-requests.md#a-request-that-outlives-its-sender).
 - **Test:** `tests/finds/operator/test_late_first_try_undoes_undrain.py`.
