@@ -16,9 +16,6 @@ namespace {
 constexpr double most_syns_passed_up_per_second = 2'000;
 constexpr Duration longest_saving = 250ms;  // Of that allowance, while it is not used.
 
-// A SYN that shares its cell and tag with a recent one is offered to that one's gate, which bounces it.
-constexpr uint32_t syns_per_false_copy = 4'096;
-
 }  // namespace
 
 Contender::Contender(Kind kind, int program_fd, Workload& workload)
@@ -44,7 +41,6 @@ double Contender::time_packets(uint32_t packets) {
 
   const Instant began = now();
   uint32_t passed_up = 0;
-  uint32_t offered = 0;
   double total = 0;
   for (const Draw& draw : draws) {
     const Outcome outcome = run(frames.of(draw));
@@ -52,11 +48,10 @@ double Contender::time_packets(uint32_t packets) {
     ++timed_;
     ++by_action_.at(outcome.action);
     if (workload_.work() == Work::ack_flood) continue;
-    if (kind_ == Kind::windhover && workload_.work() == Work::syn_flood) {
-      const bool is_passed_up = outcome.action == XDP_PASS && workload_.looks_claimed(draw);
-      passed_up += is_passed_up ? 1 : 0;
-      offered += outcome.is_offer ? 1 : 0;
-      if (is_passed_up || outcome.is_offer) continue;
+    if (outcome.action == XDP_PASS && kind_ == Kind::windhover && workload_.work() == Work::syn_flood &&
+        workload_.looks_claimed(draw)) {
+      ++passed_up;
+      continue;
     }
     if (outcome.action != XDP_TX || (answer_is_known && outcome.destination != draw.backend)) {
       throw Error("a packet for {} got XDP action {} and the address {}", draw.backend, outcome.action,
@@ -66,7 +61,6 @@ double Contender::time_packets(uint32_t packets) {
   if (const Duration took = now() - began;
       passed_up > most_syns_passed_up_per_second * ((took + longest_saving) / 1.0s))
     throw Error("XDP passed {} fake SYNs to the process in {} ms", passed_up, took / 1ms);
-  if (offered > packets / syns_per_false_copy) throw Error("XDP took {} fake SYNs of {} for copies", offered, packets);
   return total / packets;
 }
 
@@ -78,10 +72,7 @@ Contender::Outcome Contender::run(const Bytes& frame) const {
                             .data_size_in = static_cast<uint32_t>(frame.size()),
                             .data_size_out = out.size()};
   checked(bpf_prog_test_run_opts(program_fd_, &options), "run an XDP program");
-  Label label;
-  const bool is_offer = read_label(&out[ethernet_size + outer_size], std::to_address(out.end()), label) == Drop::none &&
-                        label.evidence == Evidence::tracked;
-  return {options.retval, options.duration, {load32(&out[ethernet_size + 16])}, is_offer};
+  return {options.retval, options.duration, {load32(&out[ethernet_size + 16])}};
 }
 
 ShippedProgram::ShippedProgram(Workload& workload)

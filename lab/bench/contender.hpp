@@ -41,7 +41,6 @@ class Contender {
     uint32_t action;
     uint32_t nanoseconds;
     Ipv4 destination;
-    bool is_offer;  // Its label tells the gate to bounce a SYN that it does not know.
   };
 
   [[nodiscard]] Outcome run(const Bytes& frame) const;

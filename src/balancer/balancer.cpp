@@ -60,7 +60,8 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       peers_(identity.address, config.balancers),
       uplink_(identity.address, config.controllers, channel_, peers_),
       health_(view.tables()),
-      poller_(view.tables(), channel_, claim_sync_, peers_, health_, {identity.seed, identity.least_round}),
+      shares_(view.tables()),
+      poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, {identity.seed, identity.least_round}),
       lookups_(view, claims_, poller_, peers_, channel_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
@@ -234,7 +235,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   });
   for_each_recent_choice(view_, arrival.hash, view_.tables().door_of(arrival.packet.inbound_flow()), consider);
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
-  const Verdict verdict = offer.next_hop ? offer : note_placed(view_.tables(), arrival, placed);
+  const Verdict verdict = offer.next_hop ? offer : note_placed(view_, arrival, placed);
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);
 }
 
@@ -268,10 +269,14 @@ void Balancer::tick(Instant now) {
   relays_.earn(paid);
   if (exchange_.tick(now)) follow_set(now);
   offer_kept_copies(now);
-  uplink_.tick(now, lookups_.take_wants_vouch());
+  const bool gate_wants_vouch = poller_.take_wants_vouch();
+  uplink_.tick(now, lookups_.take_wants_vouch() || gate_wants_vouch);
+  poller_.note_vouched(uplink_.vouched_at(exchange_.version()), now);
   claim_sync_.make_way_for(lookups_.take_rescues());
   poller_.tick(paid, now);
   health_.tick(elapsed);
+  follow_moves(now);
+  if (exchange_.set()) shares_.tick(exchange_.set()->set.backends, poller_.interval(), now);
   claims_.tick();
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
@@ -300,6 +305,17 @@ void Balancer::tick(Instant now) {
   // So that no controller takes it for ready on an earlier process's fitness.
   if (std::exchange(was_ready_, ready()) != ready() || now >= report_at_) report(now);
   greet(now);
+}
+
+// A change in where SYNs go has spread once every balancer has had a round of polls to see it, none is on an older
+// table, and every gate has told this one of the SYNs that it answered before.
+void Balancer::follow_moves(Instant now) {
+  Moves& moves = view_.tables().moves;
+  if (std::exchange(moves_seen_, moves.count()) != moves.count()) moved_at_ = now;
+  if (moves.is_spreading() && now > moved_at_ + poller_.interval() && poller_.claims_heard_at() > moved_at_ &&
+      !peers_.any_table_before(table_version_.counter)) {
+    moves.note_spread();
+  }
 }
 
 // Outlines cannot tell a phone from a fake. So from the first news of a flood a balancer leaves the phones to its peers

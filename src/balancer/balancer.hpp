@@ -102,6 +102,7 @@ class Balancer {
   void offer_kept_copies(Instant now);
   [[nodiscard]] bool must_await_filter(Instant now) const;
   [[nodiscard]] bool has_caught_up(Instant now) const;
+  void follow_moves(Instant now);
   void notice_pause(Instant now);
   [[nodiscard]] bool is_deaf_for(uint32_t greetings) const;
   void note_solitude(Instant now);
@@ -137,6 +138,7 @@ class Balancer {
   RouterWatch router_watch_;
   Uplink uplink_;
   HealthBoard health_;
+  ShareKeeper shares_;
   Poller poller_;
   Lookups lookups_;
   Reassembler reassembler_;
@@ -145,6 +147,8 @@ class Balancer {
   Version table_version_;
   Version stopgap_version_;
   Digest table_digest_{};
+  uint32_t moves_seen_ = 0;
+  Instant moved_at_;
   PacketCounts engine_counts_;
   SharedBudget relays_;
   Duration far_behind_for_{};  // These two are counted in greetings, and so only while this balancer runs.

@@ -76,6 +76,14 @@ std::vector<Ipv4> HealthBoard::out_of_reach(size_t most) const {
   return gates;
 }
 
+// A backend that has booted from an old disk may lack the same drain as this balancer. But it has more likely only
+// rebooted, so it is left out only if that at most doubles the others' shares (journal/unconfirmed-boots.md).
+void HealthBoard::leave_out_unconfirmed(std::vector<Backend>& backends) const {
+  std::vector<Backend> confirmed = backends;
+  std::erase_if(confirmed, [&](const Backend& backend) { return of(backend.id).unconfirmed; });
+  if (2 * total_weight(confirmed) >= total_weight(backends)) backends = std::move(confirmed);
+}
+
 void HealthBoard::publish() {
   stale_ = false;
   const std::vector<Backend>& backends = set_->set.backends;
@@ -91,6 +99,7 @@ void HealthBoard::publish() {
       best_rank = std::min(best_rank, rank);
       if (rank == best_rank) best.push_back(backend);
     }
+    if (is_out_of_touch_) leave_out_unconfirmed(best);
     const DoorIndex index = tables_.door_at(door.port, door.ipv6);
     for (const Backend& backend : best) doors_open[index_of(backend.id)] |= index.bit();
     install_standby(tables_, index, best);

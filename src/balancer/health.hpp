@@ -19,6 +19,7 @@ struct Condition {
   bool heard = false;
   bool accepting = false;
   bool listening = true;
+  bool unconfirmed = false;  // No quorum has confirmed its entry since it booted, so its disk may be an old one.
   std::vector<Ailment> ailments;
 
   // What is wrong, for people. Empty if nothing is known to be.
@@ -42,6 +43,9 @@ class HealthBoard {
   // Every gate has had its chance to answer. Until then, that none is well only means that none has been heard.
   void note_informed();
 
+  // Whether no quorum has lately vouched for this balancer's set, so that it may lack a drain.
+  void set_out_of_touch(bool is_out) { stale_ = (std::exchange(is_out_of_touch_, is_out) != is_out && set_) || stale_; }
+
   // Up to `most` gates that answer on their control port only.
   [[nodiscard]] std::vector<Ipv4> out_of_reach(size_t most) const;
 
@@ -49,6 +53,7 @@ class HealthBoard {
   [[nodiscard]] std::vector<std::string> take_news() { return std::exchange(news_, {}); }
 
  private:
+  void leave_out_unconfirmed(std::vector<Backend>& backends) const;
   void publish();
 
   Tables& tables_;
@@ -59,6 +64,7 @@ class HealthBoard {
   uint64_t untold_ = 0;
   bool stale_ = false;
   bool is_informed_ = false;
+  bool is_out_of_touch_ = true;
 };
 
 }  // namespace hover

@@ -16,7 +16,13 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
 
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
+  presumed_.reset();
   if (const Tracked entry = find_tracked(view, hash_, Numbers::of(packet))) {
+    if (view.tables().route(entry.backend()).silent && !entry.is_evidence_for(Numbers::of(packet)) &&
+        !arrival.bounced) {
+      presumed_ = entry.backend();
+      widen();
+    }
     recall(view, entry.backend());
     if (entry.is_foreign()) foreign_to_ = entry.backend();
   }
@@ -25,8 +31,11 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
     // A RST may be for the loser of a race between a SYN and its copy.
     consider(view, placed.label.backend, ends_handshake_ || packet.has(tcp::rst) ? nullptr : &Candidate::long_odds);
   }
+  const RecentSyns::Memory syn = view.tables().recent_syns.find(hash_, packet.seq - 1);
   for (const BackendId gate : named_) {
-    if (has_or_had_slot(view.tables(), hash_, gate) && consider(view, gate) != nullptr) ends_handshake_ = true;
+    const bool was_sent_syn = syn.is_known && syn.gate == gate;
+    if ((was_sent_syn || has_or_had_slot(view.tables(), hash_, gate)) && consider(view, gate) != nullptr)
+      ends_handshake_ = true;
   }
   reopen(serial);
 }
@@ -97,6 +106,15 @@ std::optional<BackendId> Inquiry::weak_owner() const {
   });
   if (owner == candidates_.end()) owner = std::ranges::find_if(candidates_, &Candidate::remnant);
   return owner == candidates_.end() ? std::nullopt : std::optional(owner->gate);
+}
+
+// Another silent gate counts against it only if there is evidence for that one too.
+std::optional<BackendId> Inquiry::silent_owner(const TableView& view) const {
+  const auto speaks_against = [&](const Candidate& one) {
+    if (one.gate == presumed_) return one.answered;
+    return one.answered ? one.remnant : one.has_evidence() || !view.tables().route(one.gate).silent;
+  };
+  return !presumed_ || unsure_ || any(speaks_against) ? std::nullopt : presumed_;
 }
 
 std::optional<Tracked> Inquiry::entry_for(BackendId owner) const {

@@ -124,7 +124,8 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
     for (const Held& packet : release(former)) keep(fresh, packet.bytes, packet.came_at);
   }
   timers_.push_back({now + round_time, key, fresh.number});
-  ask(pending_.emplace(key, std::move(fresh)).first->second);
+  const auto placed = pending_.emplace(key, std::move(fresh)).first;
+  if (!finish_if_settled(placed, now)) ask(placed->second);
   return Drop::none;
 }
 
@@ -241,8 +242,15 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer, Instant now) {
   Pending& pending = found->second;
   pending.inquiry.note(gate, answer);
   if (pending.rounds == 0 || pending.inquiry.heaviest_unasked() != nullptr) ask(pending);
-  if (!pending.inquiry.all_answered()) return;
-  if (const auto owner = pending.inquiry.weak_owner()) finish(found, owner, now);
+  finish_if_settled(found, now);
+}
+
+// Finishes a lookup that has an owner and no answer left to wait for. Returns whether it did.
+bool Lookups::finish_if_settled(PendingMap::iterator found, Instant now) {
+  const Inquiry& inquiry = found->second.inquiry;
+  const auto owner = inquiry.all_answered() ? inquiry.weak_owner() : inquiry.silent_owner(view_);
+  if (owner) finish(found, owner, now);
+  return owner.has_value();
 }
 
 void Lookups::take(const Recalled& memory) {
@@ -284,6 +292,7 @@ bool Lookups::play_round(Pending& pending) {
   if (!inquiry.is_wide() && !inquiry.weak_owner()) widen(pending);
   inquiry.gather(view_, claims_);
   if (pending.rounds >= weak_owner_rounds && inquiry.weak_owner()) return false;
+  if (inquiry.silent_owner(view_)) return false;
   if (pending.rounds > rounds_until_long_shot && !pending.has_asked_peers) seek_evidence(pending);
   ask(pending, true);
 
@@ -345,7 +354,8 @@ void Lookups::widen(Pending& pending) {
 // A gate that missed every question may have been back for the packets that joined later. They share one more lookup.
 void Lookups::expire(PendingMap::iterator found, Instant now) {
   Pending& pending = found->second;
-  const auto owner = pending.inquiry.weak_owner();
+  auto owner = pending.inquiry.weak_owner();
+  if (!owner) owner = pending.inquiry.silent_owner(view_);
   if (owner || pending.inquiry.all_answered() || !pending.latecomer) return finish(found, owner, now);
   const uint64_t key = found->first;
   const auto [errand, arrival, place] = *pending.latecomer;
@@ -367,9 +377,13 @@ void Lookups::finish(PendingMap::iterator found, std::optional<BackendId> owner,
   const Route route = owner ? view_.tables().route(*owner) : Route{};
   if (const auto entry = owner ? inquiry.entry_for(*owner) : std::nullopt)
     track(view_, claims_, inquiry.hash(), *entry);
+  // A silent gate has not said that the packets are its own, so it must be free to bounce them.
+  const Evidence evidence = owner == inquiry.silent_owner(view_) ? Evidence::tracked : Evidence::lookup;
+  if (owner && evidence == Evidence::lookup && inquiry.question().proof == Proof::seq)
+    outdate_tracked(view_, inquiry.hash(), inquiry.question().seq);
   for (const auto& [bytes, came_at] : release(found)) {
     if (owner && route.next_hop && now - came_at <= longest_hold) {
-      outbox_.send(forward(view_.tables(), *owner, route, Evidence::lookup), bytes);
+      outbox_.send(forward(view_.tables(), *owner, route, evidence), bytes);
     } else {
       outbox_.drops.count(Drop::no_owner);
     }

@@ -96,6 +96,7 @@ class Lookups {
   void widen(Pending& pending);
   void seek_evidence(Pending& pending);
   [[nodiscard]] bool play_round(Pending& pending);
+  bool finish_if_settled(PendingMap::iterator found, Instant now);
   void expire(PendingMap::iterator found, Instant now);
   void finish(PendingMap::iterator found, std::optional<BackendId> owner, Instant now);
   [[nodiscard]] uint64_t next_serial(uint64_t key);

@@ -31,6 +31,7 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.heard_until = now + greeting_lifetime;
+  known.table_counter = greeting.ready ? greeting.table_counter : UINT64_MAX;
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
   const Fitness* fitness = known.fitness.at(now);
   known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
@@ -108,6 +109,10 @@ std::vector<Ipv4> Peers::addresses() const {
   addresses.reserve(peers_.size());
   for (const auto& [address, peer] : peers_) addresses.push_back(address);
   return addresses;
+}
+
+bool Peers::any_table_before(uint64_t counter) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) { return entry.second.table_counter < counter; });
 }
 
 bool Peers::most_are_out(Instant now) const {

@@ -35,6 +35,9 @@ class Peers {
   // Whether one of them has lately been dropping packets as in a flood. Routers spread a flood over all balancers.
   [[nodiscard]] bool are_flooded(Instant now) const { return now < flooded_until_; }
 
+  // Whether one of them, when last heard, placed SYNs by the table of an earlier set than this.
+  [[nodiscard]] bool any_table_before(uint64_t counter) const;
+
   struct Faults {
     size_t sound = 0;   // And getting traffic.
     size_t faulty = 0;  // And running.
@@ -73,6 +76,7 @@ class Peers {
     HeardFitness fitness;
     Instant hinted_at = Instant::min();
     bool has_fault = false;
+    uint64_t table_counter = UINT64_MAX;
     uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
     Instant counted_at;
     Bytes reach = Bytes(max_backends / 8);

@@ -32,6 +32,9 @@ constexpr Duration proof_grace = 1500ms;
 // A gate that is told of a change needs a round trip to fetch it.
 constexpr Duration fetch_time = 20ms;
 
+// A change reaches a balancer that is in touch within this time.
+constexpr Duration out_of_touch_after = 3s;
+
 // As long as a gate claims a connection that it has aborted.
 constexpr Duration time_to_tell_departed = 1h;
 
@@ -215,6 +218,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.members = members_.size();
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   request.sealing = tables_.sealing(id);
+  if (is_confirmed(gate) && gate.lacks_confirmation) request.confirmed_life = gate.life;
   claims_.fill(id, request);
   if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
   if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);
@@ -288,6 +292,8 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
     tables_.set_sealing(*id, answer.checkup->sealing);
   }
   if (status.id) note_kept_id(*id, status.id);
+  note_life(gate, status, now);
+  shares_.note_opened(*id, status.opened, now);
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   claims_.take(*id, answer, sent ? std::optional(sent->at) : std::nullopt);
@@ -310,11 +316,27 @@ void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   gate.proven_until = std::max(gate.rests_until, now + rota_.round()) + proof_grace;
 }
 
+void Poller::note_vouched(Instant time, Instant now) {
+  vouched_at_ = std::max(vouched_at_, time);
+  health_.set_out_of_touch(vouched_at_ < now - out_of_touch_after);
+}
+
+// The gate and its balancers each remember a confirmation, so it outlasts a restart of either's process.
+void Poller::note_life(Watched& gate, const GateStatus& status, Instant now) {
+  if (std::exchange(gate.life, status.life) != status.life) gate.confirmed_after = Instant::max();
+  // The gate's clock may run a little fast.
+  const Instant began = status.unconfirmed_ms ? now - *status.unconfirmed_ms * 998us : Instant::min();
+  gate.confirmed_after = std::min(gate.confirmed_after, began);
+  gate.lacks_confirmation = status.unconfirmed_ms.has_value();
+  wants_vouch_ = wants_vouch_ || (!is_confirmed(gate) && vouched_at_ >= now - out_of_touch_after);
+}
+
 void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_way) {
   const Watched& gate = gates_[index_of(id)];
   const Condition told{.heard = true,
                        .accepting = status.accepting && gate.was_reached,
                        .listening = status.listening,
+                       .unconfirmed = !is_confirmed(gate),
                        .ailments = gate.ailments};
   if (by_phones_way && gate.was_reached) hearsay_.see(id, told);
   note_contact(id, told);

@@ -7,6 +7,7 @@
 #include "balancer/hearsay.hpp"
 #include "balancer/peers.hpp"
 #include "balancer/rota.hpp"
+#include "balancer/shares.hpp"
 #include "balancer/syn_throttle.hpp"
 #include "fleet/channel.hpp"
 
@@ -23,8 +24,15 @@ namespace hover {
 // busy does not take its own absence for the gates'.
 class Poller {
  public:
-  Poller(Tables& tables, Channel& channel, ClaimSync& claims, const Peers& peers, HealthBoard& health, Rota rota)
-      : tables_(tables), channel_(channel), claims_(claims), peers_(peers), health_(health), rota_(rota) {}
+  Poller(Tables& tables, Channel& channel, ClaimSync& claims, const Peers& peers, HealthBoard& health,
+         ShareKeeper& shares, Rota rota)
+      : tables_(tables),
+        channel_(channel),
+        claims_(claims),
+        peers_(peers),
+        health_(health),
+        shares_(shares),
+        rota_(rota) {}
 
   void follow(SharedSet set, Instant now);
   void take(const Received& message, const PollAnswer& answer, Instant now);
@@ -49,6 +57,11 @@ class Poller {
   // Polls the gate at `address`, if there is one, as the spare budget allows: at once if it was thought lost, and
   // otherwise a step after its last poll.
   void prompt(Ipv4 address);
+
+  // No set was newer than this balancer's at `time`. That confirms each gate whose boot it had heard of by then.
+  void note_vouched(Instant time, Instant now);
+  // Whether a gate has waited for that since the last call, while a quorum was in reach.
+  [[nodiscard]] bool take_wants_vouch() { return std::exchange(wants_vouch_, false); }
 
   // Forgets that the claims were up to date.
   void start_over();
@@ -126,6 +139,9 @@ class Poller {
     uint32_t direct_misses = 0;
     uint64_t drain = 0;
     Instant drain_began;
+    uint64_t life = 0;
+    Instant confirmed_after = Instant::max();  // A quorum's word from after this time confirms that life.
+    bool lacks_confirmation = false;           // By its own last answer.
     std::vector<Ailment> ailments;
     bool said_hello = false;      // And the poll in flight follows that.
     bool was_reached = false;     // Ever, by the way of phones' packets.
@@ -162,6 +178,8 @@ class Poller {
   void poll(BackendId id, Ways ways, Instant now);
   void knock(Watched& gate);
   void note_reached(BackendId id, const GateStatus& status, Instant now);
+  void note_life(Watched& gate, const GateStatus& status, Instant now);
+  [[nodiscard]] bool is_confirmed(const Watched& gate) const { return vouched_at_ >= gate.confirmed_after; }
   void note_status(BackendId id, const GateStatus& status, bool by_phones_way);
   void note_contact(BackendId id, Condition condition);
   void note_way(Watched& gate, Ipv4 via);
@@ -175,6 +193,7 @@ class Poller {
   ClaimSync& claims_;
   const Peers& peers_;
   HealthBoard& health_;
+  ShareKeeper& shares_;
   Rota rota_;
   Hearsay hearsay_;
   SharedSet set_;
@@ -190,11 +209,13 @@ class Poller {
   SharedBudget relayed_{10'000};  // Enough for 16 peers that are cut off from all the gates of Kestrel's fleet.
   Budget knocks_{100};
   PollTally tally_;
+  Instant vouched_at_ = Instant::min();
   Version members_since_;
   uint64_t regained_ = 0;
   size_t last_turn_ = 0;
   size_t routes_published_ = 0;  // A kept id may be beyond every member's.
   bool any_silent_ = false;
+  bool wants_vouch_ = false;
   bool routes_stale_ = false;
 };
 

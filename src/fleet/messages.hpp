@@ -82,7 +82,8 @@ struct Poll {
   DrainAge drain;
   bool wants_claims = false;
   ClaimCursor cursor;
-  Sealing sealing;  // The last that this gate told of, in case it has rebooted with an empty disk.
+  Sealing sealing;              // The last that this gate told of, in case it has rebooted with an empty disk.
+  uint64_t confirmed_life = 0;  // A quorum has vouched for the sender's set since this life of the gate's began.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -93,6 +94,7 @@ struct Poll {
     field(6, self.wants_claims);
     field(7, self.cursor);
     field(8, self.sealing);
+    field.fixed(9, self.confirmed_life);
   }
 };
 
@@ -106,6 +108,8 @@ struct GateStatus {
   uint32_t opened = 0;          // Handshakes that this process has seen finish. It wraps.
   uint64_t life = 0;            // Changes when the host restarts or the gate loses its state.
   std::optional<BackendId> id;  // The one that it stamps with.
+  // Until a poll has confirmed this life: how long it is known to have lasted.
+  std::optional<uint32_t> unconfirmed_ms;
 
   static void fields(auto& self, auto& field) {
     field(1, self.accepting);
@@ -117,6 +121,7 @@ struct GateStatus {
     field(7, self.opened);
     field.fixed(8, self.life);
     field(9, self.id);
+    field(12, self.unconfirmed_ms);
   }
 };
 

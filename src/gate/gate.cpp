@@ -282,7 +282,8 @@ GateStatus Gate::status(Instant now) const {
           .handshakes = drain_.handshakes(),
           .opened = stats_.status.opened,
           .life = tables_.life,
-          .id = tables_.has_id ? std::optional(tables_.id) : std::nullopt};
+          .id = tables_.has_id ? std::optional(tables_.id) : std::nullopt,
+          .unconfirmed_ms = member_.unconfirmed_ms(now)};
 }
 
 void Gate::examine(Instant now) {

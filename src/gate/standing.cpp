@@ -42,6 +42,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
       life_(life),
       exchange_(channel, keys.set, self),
       in_force_(in_force(nullptr, config)),
+      started_at_(now),
       polled_at_(now),
       watched_at_(now),
       seeker_(self, config, channel, seed) {
@@ -126,6 +127,7 @@ void Member::hear(const Received& message, const Poll& poll, Instant now) {
   fetch_for_straggler(message, poll, now);
   seeker_.hear_from(message.via ? message.via : message.from, now);
   polled_at_ = now;
+  is_confirmed_ = is_confirmed_ || (poll.confirmed_life == life_ && !is_behind(poll));
   if (std::ranges::find(config_.controllers, message.from) != config_.controllers.end()) watched_at_ = now;
   if (poll.wants_claims) last_balancer_ = message.via ? message.via : message.from;
   hear_of(poll.drain, now);
@@ -167,6 +169,11 @@ bool Member::must_close(Instant now) const { return due_drain(now) != 0 && seeke
 
 uint64_t Member::drain(Instant now) const {
   return !is_draining() && must_close(now) ? departure : standing_.entry.drain;
+}
+
+std::optional<uint32_t> Member::unconfirmed_ms(Instant now) const {
+  if (is_confirmed_) return std::nullopt;
+  return std::clamp<int64_t>((now - started_at_) / 1ms, 0, UINT32_MAX);
 }
 
 DrainAge Member::drain_age(Instant now) const { return DrainAge::since(standing_.entry.drain, drain_began_, now); }

@@ -53,6 +53,8 @@ class Member {
   // Of the drain, or of the fleet if there is none.
   [[nodiscard]] Duration drain_deadline() const { return deadline_of(standing_.entry.drain, in_force_.drain_deadline); }
 
+  // This process's age, until its entry is known to have been current at some time since the host booted.
+  [[nodiscard]] std::optional<uint32_t> unconfirmed_ms(Instant now) const;
   [[nodiscard]] bool is_active() const { return standing_.entry.state == BackendState::active; }
   [[nodiscard]] bool is_draining() const { return standing_.entry.drain != 0; }
   // Only on a quorum's fresh word: the drain may have been called off without its knowing.
@@ -93,6 +95,7 @@ class Member {
   Enrolment standing_;
   Instant drain_began_;
   Instant stored_began_;
+  Instant started_at_;
   Instant polled_at_;
   Instant watched_at_;  // By a controller.
   Instant wonder_at_;
@@ -102,6 +105,7 @@ class Member {
   bool is_disputed_ = false;  // A copy that it offers has another state or drain for it.
   bool unstored_ = false;
   bool storing_ = false;
+  bool is_confirmed_ = false;
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.
   uint64_t earlier_drain_ = 0;  // On disk before that.
   WordSeeker seeker_;

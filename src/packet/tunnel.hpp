@@ -27,6 +27,9 @@ enum class Evidence : uint8_t {
   tracked,  // A tracking entry. For a SYN: the gate may know it already, and is to bounce it otherwise.
   stamp,    // The timestamp's echo.
   lookup,   // The gate has just said that it owns the connection. Such a packet is never bounced.
+  // No SYN has a stamp, so for a SYN that value means: the table chose this gate, but it is over its share. It is to
+  // bounce the SYN unless it knows it already.
+  surplus = stamp,
 };
 
 struct Label {

@@ -30,7 +30,12 @@ void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
   const Splice* splice = splices_.follow(hash_flow(gate_.tables->key, in.inbound_flow()), socket);
   const bool splices = world_.plan.firewalls && world_.plan.sabotage != Sabotage::unspliced;
   Admission admission = take_in(gate_, source, datagram, [&](Inbound& inbound) {
-    return splices ? splices_.judge(socket, splice, inbound, now_us) : judge(gate_, socket, inbound, now_us);
+    const SynSender sender{source, inbound.evidence};
+    if (in.opens()) passed_syns_->screen(inbound, sender, now_us / 1000);
+    Judgement judgement =
+        splices ? splices_.judge(socket, splice, inbound, now_us) : judge(gate_, socket, inbound, now_us);
+    if (in.opens()) passed_syns_->witness(inbound, sender, now_us / 1000, judgement);
+    return judgement;
   });
   if (splice != nullptr && admission.judgement.action == Act::deliver && !admission.judgement.replaced)
     Splices::translate_inbound(*splice, socket, admission, clock_ms());

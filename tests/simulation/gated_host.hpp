@@ -1,5 +1,6 @@
 #pragma once
 
+#include "packet/gate/passed_syns.hpp"
 #include "simulation/firewall.hpp"
 #include "simulation/server_kernel.hpp"
 #include "simulation/splices.hpp"
@@ -45,6 +46,7 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
   const Clock& clock_;
   GateMemory memory_;
   GateView gate_ = memory_.view();
+  std::unique_ptr<PassedSyns> passed_syns_ = std::make_unique<PassedSyns>();
   std::vector<Notice> notices_;
   Splices splices_{gate_};
   Firewall firewall_;

@@ -15,6 +15,23 @@ struct ReusedPort : ::testing::Test, BalancerRig {
   void delay(size_t gate, Duration by) {
     network = [=](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(gate) ? by : Duration{}; };
   }
+  // Leaves the balancer with an entry for segment(0), whose gate then falls silent.
+  void track_and_silence(size_t gate) {
+    own(gate, segment(0));
+    run_for(500ms);
+    send(segment(0));
+    gates[gate].up = false;
+    run_for(1s);
+  }
+  // The gates that get it with no wait.
+  std::vector<size_t> receivers_of(const Segment& packet) {
+    for (ScriptedGate& gate : gates) gate.packets.clear();
+    send(packet);
+    std::vector<size_t> receivers;
+    for (size_t gate = 0; gate < gates.size(); ++gate)
+      receivers.insert(receivers.end(), gates[gate].packets.size(), gate);
+    return receivers;
+  }
 
   size_t former = other_gate(segment(0));
   size_t live = other_gate(segment(0), 2);
@@ -64,29 +81,62 @@ TEST_F(ReusedPort, AnEntryFollowsBothNumbersAndFitsNoOtherAck) {
 }
 
 TEST_F(ReusedPort, AnAckThatLeapsStillReachesAGateWhoseProcessIsDown) {
-  own(live, segment(0));
-  run_for(500ms);
+  track_and_silence(live);
   Segment next = segment(0);
-  send(next);
-  gates[live].up = false;
-  run_for(1s);
   next.ack += 4 << 20;
-  EXPECT_EQ(send(next).next_hop, gate_at(live));
+  EXPECT_EQ(receivers_of(next), std::vector{live});
+
+  for (ScriptedGate& gate : gates) gate.up = false;
+  run_for(3s);
+  next.ack += 4 << 20;
+  EXPECT_EQ(receivers_of(next), std::vector{live}) << "with nobody left to ask";
 }
 
 TEST_F(ReusedPort, AnEntryFollowsLeapAfterLeapButNoAckThatIsBeyondAnyWindow) {
-  own(live, segment(0));
-  run_for(500ms);
+  track_and_silence(live);
   Segment next = segment(0);
-  send(next);
-  gates[live].up = false;
-  run_for(1s);
   for (int leap = 0; leap < 10; ++leap) {
     next.ack += 15 << 20;
+    EXPECT_EQ(receivers_of(next), std::vector{live});
     EXPECT_EQ(send(next).next_hop, gate_at(live));
   }
   next.ack += 64 << 20;
-  EXPECT_FALSE(send(next).next_hop);
+  EXPECT_TRUE(receivers_of(next).empty());
+}
+
+TEST_F(ReusedPort, AnAckWithinAWindowOfASilentGatesEntryGoesToAGateThatOwnsIt) {
+  track_and_silence(former);
+  gates[live].claims.hold(claim_of(segment(0)).whole_bucket());
+  gates[live].judge = [](const Lookup&) { return LookupAnswer{0, Ownership::established}; };
+  run_for(500ms);
+  Segment next = segment(0);
+  next.ack += 4 << 20;
+  EXPECT_EQ(receivers_of(next), std::vector{live});
+}
+
+TEST_F(ReusedPort, AnAckThatLeapsWaitsWhileTwoSilentGatesClaimItsFlow) {
+  gates[live].claims.hold(claim_of(segment(0)));
+  track_and_silence(former);
+  gates[live].up = false;
+  run_for(2s);
+  Segment next = segment(0);
+  next.ack += 4 << 20;
+  EXPECT_TRUE(receivers_of(next).empty());
+  run_for(3s);
+  EXPECT_EQ(total(&ScriptedGate::packets), 0);
+}
+
+TEST_F(ReusedPort, AfterANewSynEvenBothNumbersOfTheOldEntryNeedALookup) {
+  track_and_silence(former);
+  const size_t fresh = tables_choice(segment(0));
+  send(segment(0, tcp::syn));
+  EXPECT_EQ(receivers_of(segment(0)), std::vector{former}) << "the SYN was a fake";
+  EXPECT_EQ(send(segment(0)).next_hop, gate_at(former));
+
+  run_for(5s);
+  send(segment(0, tcp::syn));
+  gates[fresh].judge = [](const Lookup&) { return LookupAnswer{0, Ownership::established}; };
+  EXPECT_EQ(receivers_of(segment(0)), std::vector{fresh});
 }
 
 TEST_F(ReusedPort, ASynThatAClaimantKeepsForSecondsGoesByTheTable) {
@@ -180,6 +230,17 @@ TEST_F(ReusedPort, AfterAChangeASynIsOfferedToTheGateThatWouldHaveAnsweredItsFir
   EXPECT_FALSE(is_offered(syns[1])) << "it has answered no SYN in that bucket";
   run_for(6s);
   EXPECT_FALSE(is_offered(syns[2]));
+}
+
+// That gate may have answered a first copy since it was last polled.
+TEST_F(ReusedPort, JustAfterAChangeASynIsOfferedEvenToAGateThatClaimsNothing) {
+  const Segment syn = segment(0, tcp::syn);
+  const size_t first = tables_choice(syn);
+  run_for(10s);
+  set_state(first, BackendState::draining);
+  for (int tick = 0; tick < 100 && tables_choice(syn) == first; ++tick) run_for(10ms);
+  ASSERT_NE(tables_choice(syn), first);
+  EXPECT_EQ(receivers_of(syn), std::vector{first});
 }
 
 TEST_F(ReusedPort, ASegmentThatFitsAnEntryEndsNoOtherGatesHandshakeOnTheCookieAlone) {

@@ -13,20 +13,28 @@ constexpr Door chat{5222, true};
 constexpr Door mqtt{1883, true};
 
 struct HealthTest : ::testing::Test, BalancerRig {
-  HealthTest() : BalancerRig(3, 100) {}
+  HealthTest() : BalancerRig(3, 100) {
+    for (ScriptedGate& gate : gates) gate.bounces_offers = true;
+  }
 
   // How many SYNs each gate gets, for those that get any.
   std::map<size_t, size_t> spread(Door door, uint32_t syns = 5'000) {
-    std::map<size_t, size_t> got;
+    for (ScriptedGate& gate : gates) gate.placed = 0;
     ++calls;  // A copy of a SYN would follow the first, and so would one whose 5-tuple a gate claims, as phone 0's.
     for (uint32_t phone = 1; phone <= syns; ++phone) {
       Segment syn = segment(phone, tcp::syn);
       syn.seq += calls;
       syn.destination_port = door.port;
-      const Verdict verdict = offer(syn);
-      EXPECT_TRUE(verdict.next_hop);
-      ++got[index_of(verdict.label.backend)];
+      send(syn);
     }
+    std::map<size_t, size_t> got;
+    size_t placed = 0;
+    for (size_t gate = 0; gate < gates.size(); ++gate) {
+      if (gates[gate].placed != 0) got[gate] = gates[gate].placed;
+      placed += gates[gate].placed;
+      gates[gate].packets.clear();
+    }
+    EXPECT_EQ(placed, syns);
     return got;
   }
   void afflict(size_t first, Ailment ailment) {

@@ -65,8 +65,11 @@ TEST_F(LookupTest, AReusedTupleDoesNotFollowTheOldEntry) {
   set_state(old.backend, BackendState::draining);
   Call fresh(2);
   fresh.flow = old.flow;
+  backends[old.backend].host.sockets.erase(old.flow);  // Or it would challenge the SYN.
+  fresh = dial(fresh);
+  EXPECT_NE(fresh.backend, old.backend);
   backends[old.backend].arrivals = 0;
-  EXPECT_NE(connect(fresh).backend, old.backend);
+  EXPECT_EQ(send(0, fresh.from_phone()), fresh.backend);
   EXPECT_EQ(backends[old.backend].arrivals, 0);
 }
 

@@ -29,11 +29,15 @@ class BalancerRig {
     std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
     bool up = true;
     bool bounces = false;
+    bool bounces_offers = false;  // As a real gate does that has not seen the SYN.
     bool answers_knocks = false;  // Even if it is not up.
     uint16_t blocked_port = 0;
     Duration data_port_delay{};
     std::vector<Ailment> ailments;
+    uint64_t life = 0;
+    uint64_t confirmed_life = 0;
     size_t polls = 0;
+    size_t placed = 0;  // SYNs that it was free to answer.
     std::vector<Lookup> asked;
     std::vector<Orphan> orphans;
     std::vector<Bytes> packets;
@@ -167,7 +171,11 @@ class BalancerRig {
     ASSERT_EQ(read_label(datagram.bytes.data(), std::to_address(datagram.bytes.end()), label), Drop::none);
     ScriptedGate& gate = gates.at(index_of(label.backend));
     gate.packets.emplace_back(datagram.bytes.begin() + label_size, datagram.bytes.end());
-    if (!gate.up || !gate.bounces || label.evidence == Evidence::lookup) return;
+    gate.placed += label.evidence == Evidence::table ? 1 : 0;
+    Packet packet;
+    ASSERT_EQ(parse(&datagram.bytes[label_size], std::to_address(datagram.bytes.end()), packet), Drop::none);
+    const bool is_offer = packet.opens() && label.evidence != Evidence::table;
+    if (!gate.up || !(gate.bounces || (gate.bounces_offers && is_offer)) || label.evidence == Evidence::lookup) return;
     label.leg = Leg::bounce;
     write_label(datagram.bytes.data(), label, false);
     decide(datagram.to, datagram.bytes);
@@ -240,7 +248,13 @@ class BalancerRig {
   static void play(ScriptedGate& gate, const Received& received) {
     std::visit(Match{[&](const Poll& poll) {
                        ++gate.polls;
-                       const GateStatus status{.accepting = true, .listening = true, .applied = poll.concerns};
+                       if (poll.confirmed_life != 0) gate.confirmed_life = poll.confirmed_life;
+                       const GateStatus status{
+                           .accepting = true,
+                           .listening = true,
+                           .applied = poll.concerns,
+                           .life = gate.life,
+                           .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt};
                        gate.channel.reply(received, PollAnswer{poll.serial,
                                                                {},
                                                                status,

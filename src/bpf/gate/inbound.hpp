@@ -40,6 +40,20 @@ HOVER_STEP(judge_stranger) {
   return refuse(gate, work.socket, work.in, work.finish, work.now_us / 1000, work.judgement), 0;
 }
 
+HOVER_STEP(screen_syn) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  uint32_t source = 0;
+  if (local == nullptr || !read_bytes(buffer, ethernet_size + 12, &source, sizeof source)) return 0;
+  work.syn_sender = {{__builtin_bswap32(source)}, work.in.evidence};
+  local->passed_syns.screen(work.in, work.syn_sender, work.now_us / 1000);
+  return 0;
+}
+HOVER_STEP(witness_syn) {
+  if (auto* local = only_value<GateLocal>(&local_map))
+    local->passed_syns.witness(work.in, work.syn_sender, work.now_us / 1000, work.judgement);
+  return 0;
+}
+
 HOVER_STEP(judge_echo) {
   return static_cast<int>(shift_past_echo(work.socket, work.in.packet, gate.tables->id, work.in.hash, work.now_us));
 }
@@ -79,7 +93,11 @@ struct ByStep {
   __sk_buff* buffer;
   Work& work;
 
-  HOVER_INLINE void answer_syn() const { judge_syn(buffer, work); }
+  HOVER_INLINE void answer_syn() const {
+    screen_syn(buffer, work);
+    judge_syn(buffer, work);
+    witness_syn(buffer, work);
+  }
   [[nodiscard]] HOVER_INLINE bool finishes() const { return judge_cookie(buffer, work), work.finish.valid; }
   HOVER_INLINE void dispute() const { judge_rival(buffer, work); }
   HOVER_INLINE void open_socket() const { judge_opening(buffer, work); }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "packet/gate/examination.hpp"
+#include "packet/gate/passed_syns.hpp"
 #include "packet/gate/tables.hpp"
 
 namespace hover {
@@ -29,6 +30,7 @@ struct GateLocal {
   SegmentLimits segment_limits;
   bool plays_syns_twice;              // See NodeOptions.
   Shared<uint64_t> heard_process_ms;  // When a packet of the gate's own last reached the fleet device's filter.
+  PassedSyns passed_syns;
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

@@ -39,6 +39,7 @@ struct Work {
   SocketView socket;
   Finish finish;
   Judgement judgement;
+  SynSender syn_sender;
   uint64_t now_us = 0;
   uint16_t room = 0;          // On the way out, for a packet that is too long.
   uint16_t segment_size = 0;  // On the way out, that of the phone's full segments.

@@ -95,13 +95,8 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, const Arrival& arrival, con
   return place_syn(tables, arrival.hash, tables.door_of(arrival.packet.inbound_flow()), bounce);
 }
 
-// The entry for a segment, which it moves along as the connection does. A 5-tuple's next connection often begins near
-// the last one's sequence number, so only the two numbers together tell them apart. But an ACK can leap by a whole
-// window, so a gate that can answer no lookup is given that much slack.
-template <typename View>
-HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers& numbers) {
-  if (numbers.proof > Proof::seq) return {};
-  TrackingBucket& bucket = bucket_of(view, hash);
+// The way that holds this flow's entry, if any does.
+HOVER_INLINE uint64_t way_of(const TrackingBucket& bucket, FlowHash hash) {
   uint64_t place = 0;
   // No branch: a mispredicted one would wait for the cache miss before anything else could start.
   // If racing writers have left two entries, the first is the one that a lookup corrects.
@@ -110,17 +105,38 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers
     asm("" : "+r"(matches));  // Or the compiler sees a mask, and makes it a branch again.
     place ^= (place ^ way) & matches;
   }
-  place = bounded(place, TrackingBucket::ways);
+  return bounded(place, TrackingBucket::ways);
+}
+
+// The entry for a segment, which it moves along as the connection does. A 5-tuple's next connection often begins near
+// the last one's sequence number, so only the two numbers together tell them apart.
+//
+// An ACK can leap by a whole window, and a silent gate cannot confirm that in a lookup. So its entry is found with that
+// much slack. Check Tracked::is_evidence_for() before following what this returns.
+template <typename View>
+HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers& numbers) {
+  if (numbers.proof > Proof::seq) return {};
+  TrackingBucket& bucket = bucket_of(view, hash);
+  const uint64_t place = way_of(bucket, hash);
   const Tracked found = bucket.get(place);
   if (!found || found.hash_high() != hash.high() || !found.fits_seq(numbers.seq)) return {};
   if (numbers.proof == Proof::seq || !found.fits_ack(numbers.ack)) [[unlikely]] {
     if (!view.tables().route(found.backend()).silent) return {};
-    if (numbers.proof == Proof::seq) return found;
-    if (!found.may_leap_to(numbers.ack)) return {};
+    return (numbers.proof == Proof::seq ? found.is_current() : found.may_leap_to(numbers.ack)) ? found : Tracked{};
   }
-  if (found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) [[unlikely]]
+  if ((found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) && found.is_current()) [[unlikely]]
     bucket.replace(place, found, Tracked::make(hash, numbers, found.backend(), found.is_foreign()));
   return found;
+}
+
+// For a sign that the flow's connection near `seq` has ended. The sign may be a fake or a late copy, so the entry
+// stays, and a live connection pays one lookup.
+template <typename View>
+HOVER_INLINE void outdate_tracked(const View& view, FlowHash hash, uint32_t seq) {
+  TrackingBucket& bucket = bucket_of(view, hash);
+  const uint64_t place = way_of(bucket, hash);
+  const Tracked found = bucket.get(place);
+  if (found.hash_high() == hash.high() && found.fits_seq(seq)) bucket.replace(place, found, found.outdated());
 }
 
 template <typename View>
@@ -141,7 +157,7 @@ HOVER_INLINE bool has_or_had_slot(const Tables& tables, FlowHash hash, BackendId
 }
 
 // Whether the cookie that a segment answers names a recent choice of the table's, or a gate that has answered SYNs in
-// its bucket.
+// its bucket, or whether its SYN may have been passed on to another gate.
 template <typename View>
 HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   bool member = false;
@@ -157,7 +173,8 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   bool is_placed = false;
   for_each_cookie_owner(arrival.hash, arrival.packet,
                         [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
-  return is_placed;
+  if (is_placed || view.tables().surplus[bounded(index_of(placed), max_backends)].get() == 0) return is_placed;
+  return view.tables().recent_syns.find(arrival.hash, arrival.packet.seq - 1).is_known;
 }
 
 // In a flood, most of the packets that look worth a lookup are fakes that do so by chance.
@@ -248,9 +265,10 @@ HOVER_INLINE bool carries_stamp(const Tables& tables, const Arrival& arrival) {
 // A backend that a packet points to.
 struct Lead {
   BackendId backend = {};
-  Evidence evidence = Evidence::table;  // Which stands for none.
+  Evidence evidence = Evidence::table;  // Which stands for none. With `lookup`, only that can tell if it is right.
 
   HOVER_INLINE explicit operator bool() const { return evidence != Evidence::table; }
+  [[nodiscard]] HOVER_INLINE bool needs_lookup() const { return evidence == Evidence::lookup; }
 };
 
 // Ranks a mid-stream packet's evidence. A foreign timestamp passes for a given member's stamp once in 2^24 values, so
@@ -265,7 +283,8 @@ HOVER_INLINE Lead best_lead(const View& view, FlowHash hash, uint32_t echo, cons
   if (is_stamped && !tables.foreign_flows.may_hold(hash)) [[likely]]
     return stamp;
   const Tracked entry = find_tracked(view, hash, numbers);
-  if (entry && (entry.is_foreign() || !is_stamped)) return {entry.backend(), Evidence::tracked};
+  if (entry && (entry.is_foreign() || !is_stamped))
+    return {entry.backend(), entry.is_evidence_for(numbers) ? Evidence::tracked : Evidence::lookup};
   return is_stamped ? stamp : Lead{};
 }
 
@@ -274,7 +293,7 @@ HOVER_INLINE Lead best_lead(const View& view, FlowHash hash, uint32_t echo, cons
 template <typename View>
 HOVER_INLINE Verdict follow_plain_evidence(const View& view, FlowHash hash, uint32_t echo, const Numbers& numbers) {
   const Lead lead = best_lead(view, hash, echo, numbers);
-  if (!lead) return {};
+  if (!lead || lead.needs_lookup()) return {};
   const Route route = view.tables().route(lead.backend);
   return route.silent || route.detour ? Verdict{}
                                       : forward(view.tables(), lead.backend, {route.next_hop}, lead.evidence);
@@ -289,8 +308,10 @@ HOVER_INLINE Lead lead_after_bounce(const View& view, const Arrival& arrival, co
   const BackendId named = Stamp::read(arrival.packet.timestamp_echo, arrival.hash).backend;
   if (carries_stamp(tables, arrival) && tables.route(named).silent)
     return label.evidence == Evidence::tracked && label.backend != named ? Lead{named, Evidence::stamp} : Lead{};
-  const Tracked entry = find_tracked(view, arrival.hash, Numbers::of(arrival.packet));
-  if (!entry || entry.backend() == label.backend || tables.route(entry.backend()).detour) return {};
+  const Numbers numbers = Numbers::of(arrival.packet);
+  const Tracked entry = find_tracked(view, arrival.hash, numbers);
+  if (!entry.is_evidence_for(numbers) || entry.backend() == label.backend || tables.route(entry.backend()).detour)
+    return {};
   return {entry.backend(), Evidence::tracked};
 }
 
@@ -299,8 +320,10 @@ HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival,
   const Packet& packet = arrival.packet;
   const Lead lead = arrival.bounced ? lead_after_bounce(view, arrival, label)
                                     : best_lead(view, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
+  // A fake would have to guess the entry's hash and sequence number, so a flood cannot come this way.
+  if (lead.needs_lookup()) return {.errand = Errand::reserved_lookup};
   const Route route = lead ? view.tables().route(lead.backend) : Route{};
-  // A silent gate's entry fits loosely, and may be of the 5-tuple's last connection.
+  // The entry may be of the 5-tuple's last connection, and a silent gate might not bounce the new one's segment.
   const bool may_be_new = !lead || (route.silent && lead.evidence == Evidence::tracked);
   const Verdict choice = may_be_new && !arrival.bounced ? answered_choice(view.tables(), arrival) : Verdict{};
   if (route.next_hop && (!choice.next_hop || choice.label.backend == lead.backend))
@@ -319,13 +342,29 @@ HOVER_INLINE Verdict offer_syn(const Tables& tables, BackendId gate) {
   return route.silent ? Verdict{} : forward(tables, gate, route, Evidence::tracked);
 }
 
-HOVER_INLINE Verdict note_placed(Tables& tables, const Arrival& arrival, const Verdict& placed) {
-  if (placed.next_hop) tables.recent_syns.add(arrival.hash, arrival.packet.seq, placed.label.backend);
+// The table's first choice may be asked to pass a SYN on, if it is over its share. It gets the SYN all the same, since
+// it may have answered a copy. That is extra work, which an overloaded balancer does without.
+template <typename View>
+HOVER_INLINE Verdict mark_surplus(const View& view, const Arrival& arrival, Verdict placed) {
+  const auto draw = static_cast<uint8_t>(RecentSyns::name_of(arrival.hash, arrival.packet.seq).low());
+  if (draw < view.tables().surplus[bounded(index_of(placed.label.backend), max_backends)].get() &&
+      placed.label.attempt < attempts_per_round && !view.tables().syn_sieve.is_shedding() &&
+      view.credits().surplus_syns.spend()) [[unlikely]] {
+    placed.label.evidence = Evidence::surplus;
+  }
   return placed;
 }
 
+template <typename View>
+HOVER_INLINE Verdict note_placed(const View& view, const Arrival& arrival, const Verdict& placed) {
+  if (!placed.next_hop) return placed;
+  view.tables().recent_syns.add(arrival.hash, arrival.packet.seq, placed.label.backend);
+  return mark_surplus(view, arrival, placed);
+}
+
 // Calls `visit(gate)` for those that may have been sent this flow's SYN in the last seconds, when the table or their
-// health was different. Only those that claim its bucket count, as one that answered it does from the next poll on.
+// health was different. Once the change has spread, only those that claim its bucket count, as one that answered it
+// does.
 template <typename View, typename Visit>
 HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIndex door, Visit visit) {
   constexpr uint32_t attempts = 3;
@@ -333,16 +372,18 @@ HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIn
   if (!tables.moves.any()) return;
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
   const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
-    if (filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate))) visit(gate);
+    if (tables.moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate))) visit(gate);
   };
 #pragma GCC unroll 1
   for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
     const uint32_t slot = scale(bits_for_attempt(hash, attempt), live.size) % Tables::max_slots;
     const BackendId gate = tables.maglev[live.buffer][slot].get();
-    const Moves::Former former = tables.moves.of_slot(slot);
+    const Moves::Former former = tables.moves.of_slot(slot, 0);
+    const Moves::Former earlier = tables.moves.of_slot(slot, 1);
     const bool has_changed = tables.moves.has_changed_doors(gate);
     const bool is_open = (tables.open_doors[index_of(gate)].get() & door.bit()) != 0;
     if (former.is_recent) consider(former.gate);
+    if (earlier.is_recent) consider(earlier.gate);
     if (is_open || has_changed) consider(gate);
     if (is_open && !has_changed && !former.is_recent) return;
   }
@@ -365,26 +406,27 @@ template <typename View>
 HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label label) {
   Tables& tables = view.tables();
   const bool is_fresh = label.leg != Leg::bounce;
-  if (label.evidence != Evidence::table) label.leg = Leg::to_gate;  // An offer uses up no round.
+  if (label.evidence == Evidence::tracked) label.leg = Leg::to_gate;  // An offer uses up no round.
   const Verdict placed = place_syn(tables, arrival, label);
   if (placed.reason == Drop::not_service) return placed;
   const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
   if (is_fresh && last.is_recent) {
-    if (placed.next_hop && last.gate == placed.label.backend) return placed;
+    if (placed.next_hop && last.gate == placed.label.backend) return mark_surplus(view, arrival, placed);
     const Route route = tables.route(last.gate);
     // A silent gate gets no SYNs, but its programs may have answered this one.
     if (route.programs_run) return Verdict::drop(Drop::out_of_order);
     if (route.next_hop && !route.silent) return forward(tables, last.gate, route, Evidence::tracked);
   }
+  const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
+  if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
   if (label.leg != Leg::bounce && !insists &&
-      (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
-       ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
+      (is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
       view.credits().claimed_syns.spend()) {
     return {.errand = Errand::claimed_syn};
   }
-  return note_placed(tables, arrival, placed);
+  return note_placed(view, arrival, placed);
 }
 
 // Decides a parsed packet that came by `label`'s leg. One from a router has the default label.

@@ -19,16 +19,25 @@ class Moves {
   };
 
   [[nodiscard]] HOVER_INLINE bool any() const { return is_recent(latest_.get()); }
-  [[nodiscard]] HOVER_INLINE Former of_slot(uint32_t slot) const {
-    const uint32_t mark = slots_[bounded(slot, max_slots)].get();
+  // Whether some balancer may not know of the latest change yet, or this one of the SYNs answered before it.
+  [[nodiscard]] HOVER_INLINE bool is_spreading() const { return is_spreading_.get(); }
+  // Of a slot's last move, or with `moves_ago` 1 of the move before.
+  [[nodiscard]] HOVER_INLINE Former of_slot(uint32_t slot, uint32_t moves_ago) const {
+    const uint32_t mark = slots_[bounded(slot, max_slots)].get() >> 32 * moves_ago;
     return {backend_id(mark), is_recent(mark)};
   }
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
 
-  void note_slot(uint32_t slot, BackendId former) { slots_[slot].set(note() | index_of(former)); }
+  void note_slot(uint32_t slot, BackendId former) {
+    slots_[slot].set(slots_[slot].get() << 32 | note() | index_of(former));
+  }
   void note_doors(BackendId gate) { doors_[index_of(gate)].set(note()); }
+
+  // How many changes have been noted.
+  [[nodiscard]] uint32_t count() const { return count_; }
+  void note_spread() { is_spreading_.set(false); }
 
   void set_second(uint32_t second) {
     second_.set(second);
@@ -44,14 +53,18 @@ class Moves {
     return mark != 0 && (mark - second_.get() * max_backends) / max_backends <= recent_seconds;
   }
   uint32_t note() {
+    ++count_;
+    is_spreading_.set(true);
     latest_.set((second_.get() + recent_seconds) * max_backends);
     return latest_.get();
   }
 
   Shared<uint32_t> second_;
   Shared<uint32_t> latest_;
+  Shared<bool> is_spreading_;
+  uint32_t count_;
   Shared<uint32_t> doors_[max_backends];
-  Shared<uint32_t> slots_[max_slots];
+  Shared<uint64_t> slots_[max_slots];  // Two marks, the later in the low half.
 };
 
 }  // namespace hover

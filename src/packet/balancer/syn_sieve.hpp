@@ -28,6 +28,7 @@ class SynSieve {
   // About how many SYNs it has been shown. Cores would contend for an exact count.
   [[nodiscard]] uint64_t shown() const { return sampled_.get() * sampled_one_in; }
 
+  [[nodiscard]] HOVER_INLINE bool is_shedding() const { return shed_part_.get() != 0; }
   void set_shed_part(uint32_t of_whole) { shed_part_.set(of_whole); }
 
  private:

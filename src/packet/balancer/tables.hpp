@@ -4,6 +4,7 @@
 #pragma once
 
 #include "packet/balancer/moves.hpp"
+#include "packet/balancer/recent_syns.hpp"
 #include "packet/balancer/syn_sieve.hpp"
 #include "packet/claim.hpp"
 #include "packet/cookie.hpp"
@@ -63,6 +64,7 @@ struct alignas(64) Credits {
   Credit handshakes;    // Lookups for an ACK that answers a likely gate's cookie.
   Credit doubts;        // Second looks at packets that were sent to a silent gate.
   Credit claimed_syns;  // SYNs whose 5-tuple some gate may hold.
+  Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
   Credit fragments;
   Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
   Credit second_tries;  // Lookups for the flows that come again in a flood.
@@ -106,7 +108,7 @@ struct Tracked {
   static constexpr int max_steps = 4;
   static constexpr int longest_leap = 256;  // Of an ACK: a window of 16 MiB.
 
-  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | 1 |
+  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | current: 1 |
   uint64_t word = 0;
   uint16_t ack = 0;  // The acknowledgement number / 65,536.
 
@@ -120,6 +122,10 @@ struct Tracked {
   [[nodiscard]] HOVER_INLINE uint32_t hash_high() const { return word >> 32; }
   [[nodiscard]] HOVER_INLINE BackendId backend() const { return backend_id(word >> 2); }
   [[nodiscard]] HOVER_INLINE bool is_foreign() const { return (word & 2) != 0; }
+
+  // An entry stops being current at a sign that its connection has ended. A lookup can make it so again.
+  [[nodiscard]] HOVER_INLINE bool is_current() const { return (word & 1) != 0; }
+  [[nodiscard]] HOVER_INLINE Tracked outdated() const { return {word & ~uint64_t{1}, ack}; }
 
   // How far a number is past the entry's, in steps of 64 KiB.
   [[nodiscard]] HOVER_INLINE int seq_steps_to(uint32_t number) const {
@@ -137,6 +143,11 @@ struct Tracked {
   }
   [[nodiscard]] HOVER_INLINE bool may_leap_to(uint32_t number) const {
     return ack_steps_to(number) >= -longest_leap && ack_steps_to(number) <= longest_leap;
+  }
+
+  // Whether a segment that fits its sequence number may follow it with no lookup.
+  [[nodiscard]] HOVER_INLINE bool is_evidence_for(const Numbers& numbers) const {
+    return numbers.proof == Proof::seq_and_ack && fits_ack(numbers.ack) && is_current();
   }
 };
 
@@ -173,40 +184,6 @@ class ForeignFlows {
   static constexpr uint32_t size = 4096;
 
   Shared<uint64_t> words_[size];
-};
-
-// Where the SYNs of the last three seconds went, so that their copies can follow. A phone that is still unanswered
-// after that is better off elsewhere. Each SYN pushes out whatever was in its cell.
-class RecentSyns {
- public:
-  struct Memory {
-    BackendId gate = {};
-    bool is_known = false;
-    bool is_recent = false;
-    bool was_offered = false;  // To a claimant, and not placed by the table.
-  };
-
-  [[nodiscard]] HOVER_INLINE Memory find(FlowHash hash, uint32_t seq) const {
-    const FlowHash syn{remix(hash.bits ^ seq)};
-    const uint32_t held = cells_[bounded(syn.high() % size, size)].get();
-    if (held >> 19 != tag_of(syn)) return {};
-    return {backend_id(held), true, (second_.get() - (held >> 14)) % 16 <= 3, (held >> 18 & 1) != 0};
-  }
-  HOVER_INLINE void add(FlowHash hash, uint32_t seq, BackendId gate, bool offered = false) {
-    const FlowHash syn{remix(hash.bits ^ seq)};
-    cells_[bounded(syn.high() % size, size)].set(tag_of(syn) << 19 | (offered ? 1U << 18 : 0) |
-                                                 second_.get() % 16 << 14 | index_of(gate));
-  }
-
-  void set_second(uint32_t second) { second_.set(second); }
-
- private:
-  static constexpr uint32_t size = 1U << 20;
-
-  HOVER_INLINE static uint32_t tag_of(FlowHash syn) { return syn.low() >> 19 | 1; }
-
-  Shared<uint32_t> second_;
-  Shared<uint32_t> cells_[size];  // | the SYN's tag: 13 | offered: 1 | second: 4 | backend: 14 |
 };
 
 // What the filter holds of a claim. The leading 18 bits of `place` are its bucket, so a word serves one bucket alone.
@@ -255,7 +232,8 @@ struct Tables {
   TrustedHosts trusted;
   Shared<uint64_t> routes[max_backends];
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
-  // Those backends by weight, for when most of the table is not among them.
+  Shared<uint8_t> surplus[max_backends];      // How many of every 256 SYNs a backend is to pass on. See ShareKeeper.
+  // The open backends by weight, for when most of the table is not among them.
   Shared<BackendId> standby[DoorIndex::count][standby_slots];
   Shared<BackendId> maglev[2][max_slots];
   Shared<uint64_t> lives[max_backends];  // With the next, the Sealing that each gate last told of.

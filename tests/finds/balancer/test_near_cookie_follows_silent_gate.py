@@ -5,9 +5,6 @@ backend's host."""
 
 from balancer_kit import TRIGGER, balancer_metric, own_fleet, tunnelled_to  # noqa: F401
 from conftest import eventually
-from known import known_issue
-
-pytestmark = known_issue("Chance")
 
 MIB = 1 << 20
 

@@ -2,9 +2,6 @@
 reach any node that has heard of the drain, so it opens new connections. In the control it has its own disk."""
 
 from gate_kit import TRIGGER, fleet, report  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Drains")
 
 
 @TRIGGER

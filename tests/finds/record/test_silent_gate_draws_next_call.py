@@ -28,5 +28,4 @@ def test_a_ports_next_connection_does_not_follow_the_entry_of_a_silent_gate(smal
         assert ask(phone, f"private {port}").startswith("backend:1")
     seen = b"".join(packets_in(tap))
     strays = sum(f"private {port}".encode() in seen for port in PORTS)
-    # An ACK number can leap by a window, so a few may fit the entry by chance.
-    assert strays < len(PORTS) // 4, f"BROKEN: the bytes of {strays} of {len(PORTS)} connections reached backend 0"
+    assert strays == 0, f"BROKEN: the bytes of {strays} of {len(PORTS)} connections reached backend 0"

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "fleet/backend_set.hpp"
+#include "fleet/time.hpp"
+#include "packet/balancer/tables.hpp"
+
+namespace hover {
+
+// Keeps each backend near its weighted share of new connections when the hash alone does not, as when a few thousand
+// 5-tuples are used again and again (journal/shares-and-reuse.md).
+//
+// It counts the handshakes that gates have finished, so fake SYNs have no effect on it. While those counts differ by
+// no more than chance explains, it does nothing. Otherwise it has the gates that are ahead pass on some of their SYNs.
+class ShareKeeper {
+ public:
+  explicit ShareKeeper(Tables& tables) : tables_(tables) {}
+
+  // `opened` is a gate's own running count, from its answer to a poll.
+  void note_opened(BackendId gate, uint32_t opened, Instant now);
+
+  // `round` is the longest time between two polls of a gate.
+  void tick(std::span<const Backend> backends, Duration round, Instant now);
+
+ private:
+  struct Account {
+    uint32_t opened = 0;
+    Instant heard_at = Instant::min();
+    double unbooked = 0;  // Handshakes that have been reported, and not yet put down to a period.
+    Instant unbooked_since;
+    uint32_t weight = 0;
+    uint32_t steady_periods = 0;  // For which it has been open at every door, with that weight.
+    double latest = 0;            // Its handshakes in the last period.
+    double landed = 0;            // These two fade together.
+    double due = 0;
+    double variance = 0;  // Of `landed`, if the hash is fair.
+
+    [[nodiscard]] double lead() const { return landed - due; }
+    [[nodiscard]] bool is_steady() const;
+    [[nodiscard]] bool is_failing() const;
+  };
+
+  void close_period(std::span<const Backend> backends, Instant end);
+  // Returns the most that any backend was due in the period.
+  double book(std::span<Account* const> pool);
+  [[nodiscard]] static bool is_uneven(std::span<Account* const> pool);
+  void publish(std::span<Account* const> pool, double most_due);
+
+  Tables& tables_;
+  std::vector<Account> accounts_;  // By id.
+  Instant booked_until_;
+  Instant closed_at_;
+  uint32_t uneven_periods_ = 0;
+  Instant corrects_until_ = Instant::min();
+};
+
+}  // namespace hover
