@@ -20,7 +20,7 @@ Among a lookup's answers a socket comes first, then a handshake, and last a grav
   An entry fits 6 of the ACK's 65,536 steps, so a connection that repeats the last one's sequence number follows its entry once in 11,000, and not always.
 - **A RST with no ACK follows no entry.** Its one number cannot tell two connections apart. It costs a lookup.
 - **For a silent gate the sequence number alone must do.** The first version always asked for both, and stalled downloads without timestamps while their gate's process was down: an ACK can leap by a whole window,
-  and nobody could answer the lookup. So a crashed backend's packet can still follow an old entry if that entry's gate is silent too.
+  and nobody could answer the lookup. That slack let reused ports stray, and [is no longer evidence by itself](loose-entries.md).
 - **Reading the entry of every stamped packet** would cost each a cache miss. A bitmap of 32 KiB names the flows that may have a foreign entry, and only those pay.
   It is never cleared, so a balancer that has seen very many such flows pays for most packets until it restarts.
 - **A grave's answer** is `half_open` with the spare bit set. A new value would not decode in 0.4.0, whose balancers rank `half_open` last already.
@@ -39,7 +39,7 @@ evidence set to `tracked`. The gate takes it only if it has that handshake or an
 - A SYN that this balancer has not seen also goes to the gates that would have had it before a change of the table or of health in the last 8 s. The former table alone would not do: it knows nothing of health, and a deploy
   replaces it twice. Only a gate that claims the SYN's bucket is tried, as one that has answered it does.
 
-Each case that is left needs the SYN's backend to have changed between the copies, and the connection not to be claimed yet:
+That was 0.5.0. [Copies of a SYN](syn-copies.md) ends most of the cases that it left. Each needs the SYN's backend to have changed between the copies, and the connection not to be claimed yet:
 
 - the copy comes by another balancer, and that lacks the change, or the first was bounced by a full queue, or its slot has moved twice;
 - it comes by another balancer within a round of polls of the first, and the gate had not answered a SYN in that bucket for 35 minutes;

@@ -3,6 +3,6 @@
 - **Found by:** The model that made the fix beside it, as that fix's limit.
 - **How it showed:** It opened 20 of 40 connections. With its own disk, none.
 - **Cause:** [No node in reach had heard of the drain](old_disk_forgets_drain.md), and a disk cannot show from inside that it is old.
-- **Fix to try:** Open nothing after a boot until a controller has vouched for the set. A backend that reboots while the control plane is down would then take no phones.
+- **Fix:** A balancer that is out of touch with the quorum leaves out backends that no quorum has confirmed since they booted, if at least half of the weight remains. See [Unconfirmed boots](../unconfirmed-boots.md).
 - **Test:** `tests/finds/gate/test_old_disk_on_an_island.py`.
-- **Status:** Open.
+- **Cost:** While the controllers are down, a rebooted backend gets no new connections, and the others up to twice their shares.

@@ -1,0 +1,40 @@
+# Backends that boot while no quorum is in reach
+
+## The problem
+
+A backend is drained, and then boots from a snapshot of its disk. If neither it nor a balancer reaches any node that has heard of the drain, it takes phones: 20 of 40 in [the test](bugs/old_disk_on_an_island.md).
+
+From inside, that is exactly a backend that was never drained and has rebooted while the controllers are down. Any rule treats the two alike, so the choice is what a reboot should cost then.
+
+## Options
+
+With a share *u* of the weight rebooted while the controllers are down:
+
+| Rule | The old disk takes phones | Load on each of the others |
+| --- | --- | --- |
+| 0.5.0: trust the disk | Always | 1 |
+| No SYNs until a quorum confirms it | Never | 1 / (1 − *u*), and after a power cut nobody connects |
+| Only if no confirmed backend serves | If all have rebooted | 1 / (1 − *u*). If one of 1,800 survives a power cut, it gets every phone |
+| Only if the confirmed have under half of the weight | If over half have rebooted | 1 / (1 − *u*), and at most 2 |
+
+The last is chosen. The figures are calculated, and `tests/unit/balancer_boots_test.cpp` holds the rule. While the controllers are down, promise 5 is given up for promise 2:
+
+| *u* | A rebooted backend's share | Each other's |
+| --- | --- | --- |
+| 1% | 0 | +1% |
+| 9% | 0 | +10% |
+| A third | 0 | +50% |
+| A half | 0 | +100% |
+| Over a half | Its own | Its own |
+
+A restart of the server or of the gate's process is no boot, so a deploy costs nothing.
+
+## How a boot is confirmed
+
+A balancer already asks the controllers twice a second when a quorum last knew of no newer set. If that is later than a gate's start, the boot is confirmed, and the balancer says so in its polls. The controllers do nothing new.
+
+- **The gate keeps the word, and tells every balancer.** If each balancer judged alone, one that was cut off by itself would send its phones to ever fewer backends as hosts were patched, and one that restarted would know nothing.
+  A balancer tells a restarted process again. Only if both restart is the word lost.
+- **A balancer that a quorum has vouched for in the last 3 s ignores all this.** It has any drain itself, within promise 4's time. So in a sound fleet no boot waits, and no balancer disagrees with another.
+- **The gate says how long it has run.** The first version counted from when the balancer first heard of the boot. The test cut the balancer off 0.1 s after it started, so the sound backend was unconfirmed too, and the old disk opened 14 of 40 connections.
+- A gate of 0.5.0 counts as confirmed.
