@@ -14,13 +14,16 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [claim-index](claim-index.md) | How a balancer holds nine million claims; revised by [claims-at-scale](claims-at-scale.md) |
 | [whom-to-ask](whom-to-ask.md) | Which gates a lookup asks, and why a cookie is weak evidence |
 | [ranking-evidence](ranking-evidence.md) | A grave or an old entry never beats a live socket |
+| [loose-entries](loose-entries.md) | A silent gate's entry is followed only once the others deny the packet; the odds of a stray |
+| [syn-copies](syn-copies.md) | A slot's former gate keeps two backends from answering one SYN |
+| [unconfirmed-boots](unconfirmed-boots.md) | What a backend gets that boots while no quorum is in reach |
 | [no-evidence](no-evidence.md) | Telling new phones from an ACK flood |
 | [lookup-speed](lookup-speed.md) | Lookups use every thread |
 | [stamps-against-lookups](stamps-against-lookups.md) | Stamps are on by default |
 | [stamp-layout](stamp-layout.md) | A stamp counts timeouts, and carries a check |
 | [stamps-that-heal](stamps-that-heal.md) | A stamp catches up with a phone that is ahead of it |
 | [id-reuse](id-reuse.md) | Which id a new backend gets |
-| [shares-and-reuse](shares-and-reuse.md) | Why reused 5-tuples skew the shares |
+| [shares-and-reuse](shares-and-reuse.md) | Why reused 5-tuples skew the shares, and how gates make up for it |
 | [ten-times](ten-times.md) | What grows with the fleet |
 
 ## The balancer
