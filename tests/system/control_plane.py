@@ -101,7 +101,10 @@ class ControlPlane:
         copy_folder(self.disk(node), self.folder / f"saved-{node}")
 
     def change_disk(self, node, disk):
-        """`disk` is kept, rebooted (kept, but with its seal void), empty or old."""
+        """`disk` is kept, rebooted (kept, but with its seal void), cut short, empty or old."""
+        if disk == "cut short":
+            os.truncate(self.disk(node) / "etcd/data/member/snap/db", 8192)
+            os.truncate(copy := self.disk(node) / "copy", copy.stat().st_size // 2)
         if disk == "rebooted":
             (self.disk(node) / "etcd/seal").unlink(missing_ok=True)
         if disk in ("empty", "old"):

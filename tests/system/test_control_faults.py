@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import shutil
 import signal
 import socket
 import time
@@ -135,7 +136,7 @@ def test_controller_is_replaced_by_one_at_a_new_address(plane):
 
 
 def test_old_history_is_dropped(plane):
-    """Each change rewrites 4,000 entries, so a few dozen pass the size at which a whole record is written."""
+    """Each change rewrites 4,000 entries, so a few dozen pass the size at which etcd is told to forget."""
     addresses = [backend(number) for number in range(4000)]
     for weight in range(1, 50):
         plane.change("add", addresses, weight=weight)
@@ -163,13 +164,40 @@ def test_nothing_is_acknowledged_from_one_disk(plane):
     assert_all_hold(plane, [backend(0), backend(1)])
 
 
+def clusters(plane):
+    return {plane.etcd(node, "maintenance/status").get("header", {}).get("cluster_id") for node in range(3)}
+
+
+def test_restart_keeps_the_cluster_and_reboot_founds_one_of_voters(plane):
+    first = clusters(plane)
+    for disk in ("kept", "rebooted"):
+        plane.kill(1)
+        plane.change_disk(1, disk)
+        plane.start(1)
+        plane.wait_for_voters()
+        assert (clusters(plane) == first) == (disk == "kept")
+    assert [one.get("isLearner") for one in plane.etcd(1, "cluster/member/list")["members"]] == [None] * 3
+
+
+def test_nothing_is_lost_with_all_of_etcds_files(plane):
+    plane.change("add", [backend(0)])
+    log = plane.read("/v1/log")["log"]
+    plane.kill(0, 1, 2)
+    for node in range(3):
+        shutil.rmtree(plane.disk(node) / "etcd")
+    plane.start(0, 1, 2)
+    assert_all_hold(plane, [backend(0)])
+    assert plane.read("/v1/log")["log"] == log
+
+
 def take_port(address, port):
     with suppress(OSError):
         return socket.create_server((address, port))
 
 
-def test_chain_is_read_from_a_database_that_came_as_a_snapshot(plane):
+def test_chain_is_read_from_a_database_that_came_as_a_snapshot(unfinished):
     """The last disk's log begins after most of the changes, and its database has many pages and deleted records."""
+    plane = unfinished
     addresses = [backend(number) for number in range(4000)]
     for weight in range(1, 40):
         plane.change("add", addresses, weight=weight)
@@ -210,6 +238,14 @@ def old_plane(tmp_path, old):
         plane.program = old
         plane.bootstrap()
         yield plane
+
+
+@pytest.fixture
+def unfinished(old_plane):
+    """On this release, and still in format 1."""
+    for node in range(3):
+        restart(old_plane, node, HOVER)
+    return old_plane
 
 
 def start_as(plane, node, program):
@@ -261,8 +297,9 @@ def test_power_cut_and_lost_disks_in_the_middle_of_an_upgrade(old_plane, old, up
     assert_all_hold(plane, acknowledged)
 
 
-def test_member_whose_data_differs_is_replaced(plane):
+def test_member_whose_data_differs_is_replaced(unfinished):
     """Its chain is sound, but not the others'."""
+    plane = unfinished
     plane.change("add", [backend(0)], nodes=[0])
     time.sleep(1)
     plane.processes[0].terminate()

@@ -17,13 +17,6 @@ SEED = int(os.environ.get("RECOVERY_SEED", 1))
 ROUNDS = int(os.environ.get("RECOVERY_ROUNDS", 5))
 
 
-def spoil(plane, node, disk):
-    if disk == "cut short":
-        os.truncate(plane.disk(node) / "etcd/data/member/snap/db", 8192)
-    else:
-        plane.change_disk(node, disk)
-
-
 def start_unsteadily(plane, draw, nodes, bootstrap=False):
     for node in draw.sample(nodes, len(nodes)):
         plane.start(node, bootstrap=bootstrap)
@@ -40,7 +33,7 @@ def start_unsteadily(plane, draw, nodes, bootstrap=False):
 def lose_disks(plane, draw, disks):
     plane.kill(0, 1, 2)
     for node, disk in zip(draw.sample(range(3), 3), disks):
-        spoil(plane, node, disk)
+        plane.change_disk(node, disk)
     start_unsteadily(plane, draw, [0, 1, 2])
 
 
@@ -100,7 +93,7 @@ class Plane(ControlPlane):
         self.excused |= {address for address, version in self.versions.copy().items() if version > held}
 
     def change_disk(self, node, disk):
-        if disk in ("empty", "old"):
+        if disk in ("empty", "old", "cut short"):
             self.note_what_the_balancer_lacks()
         super().change_disk(node, disk)
 

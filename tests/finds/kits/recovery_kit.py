@@ -1,7 +1,9 @@
 """Clients change backends and settings while the store is lost again and again, and comes back from a disk, a balancer
 or nothing, any of which may lag. A backup is taken just before each loss. Once it is restored, among older ones and
-with the clients at work, everything must be as it was last asked to be."""
+with the clients at work, everything must be as it was last asked to be. A second loss may come before the first has been
+made good, lost disks may come back as old ones, and one controller's clock is years ahead and another's years behind."""
 
+import os
 import random
 import threading
 import time
@@ -9,6 +11,8 @@ import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from unittest import mock
 
 from conftest import eventually
 from control_kit import balancers_hold_the_newest
@@ -16,6 +20,19 @@ from operator_kit import Plane
 
 # Each belongs to one client, and has a place in a request and in the answer to a read.
 SETTINGS = [("mtu", range(1400, 1500)), ("drain_deadline_s", range(600, 700)), ("stamps", [True, False])]
+
+
+class SkewedPlane(Plane):
+    """Only the controllers' processes see the wrong dates."""
+
+    years = (0, 0, 0)
+
+    def start(self, *nodes, bootstrap=False):
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        for node in nodes:
+            clock = {"LD_PRELOAD": str(library), "FAKETIME": f"{self.years[node]:+}y", "DONT_FAKE_MONOTONIC": "1"}
+            with mock.patch.dict(os.environ, clock):
+                super().start(node, bootstrap=bootstrap)
 
 
 class Writer:
@@ -100,28 +117,48 @@ def lose_and_recover(plane, draw, writers, backups):
     if balancer == "lagging":
         plane.start_balancers()
     afresh = last_disk == "apart" or (last_disk == "lost" and balancer == "silent")
+    for node in others if not afresh else ():
+        if draw.random() < 0.3:
+            plane.disk(node).mkdir()
+            plane.change_disk(node, "old")
     plane.start(*others, *([survivor] if last_disk in ("lagging", "lost") else []), bootstrap=afresh)
     plane.read("/v1/log", others)
 
     def restore(backup):
         return lambda: plane.insist("/v1/restore", {**backup, "request_id": uuid.uuid4().hex})
 
-    steps = [restore(backups[-1]), *map(restore, draw.choices(backups, k=draw.randint(0, 2)))]
+    steps = [restore(backups[-1])]
+    again = draw.choice([0, 0, 2, 3]) if last_disk != "apart" else 0
+    if again:
+        time.sleep(draw.random() * 2)
+        victims = draw.sample(range(3), again)
+        with held(writers):
+            backups.append(plane.read("/v1/backup"))
+            plane.lose_disks(*victims)
+        plane.start(*victims, bootstrap=balancer == "silent")
+        plane.read("/v1/log", victims)
+        steps.append(restore(backups[-1]))
+    steps += map(restore, draw.choices(backups, k=draw.randint(0, 2)))
     steps += [plane.start_balancers] if balancer == "silent" else []
     steps += [lambda: plane.start(survivor)] if last_disk == "apart" else []
     for step in draw.sample(steps, len(steps)):
         time.sleep(draw.random() * 2)
         step()
     plane.wait_for_voters()
-    return f"balancer {balancer}, last disk {last_disk}"
+    return f"balancer {balancer}, last disk {last_disk}, then {again} more"
 
 
 def record_recoveries(folder, seed, seconds):
     """Returns a line for each change that was undone."""
     draw, done, backups, rounds, wrong = random.Random(seed), threading.Event(), [], Counter(), []
-    with Plane(folder) as plane, ThreadPoolExecutor() as pool:
+    with SkewedPlane(folder) as plane, ThreadPoolExecutor() as pool:
         plane.start_balancers()
+        plane.years = draw.sample([0, draw.choice([0, 7, 7]), draw.choice([0, -7, -7])], 3)
         plane.bootstrap()
+        plane.kill(0, 1, 2)
+        for node in range(3):
+            plane.save_disk(node)
+        plane.start(0, 1, 2)
         writers = [Writer(plane, seed, index) for index in range(len(SETTINGS))]
         jobs = [pool.submit(writer.write, done) for writer in writers]
         try:
@@ -138,5 +175,6 @@ def record_recoveries(folder, seed, seconds):
             job.result()
         if wrong:
             print(*(entry for entry in plane.read("/v1/log?limit=10000")["log"] if entry["op"] == "restore"), sep="\n")
-    print("RECORD", sum(writer.acknowledged for writer in writers), "acknowledged;", rounds.total(), "losses:", rounds)
+    print("RECORD", sum(writer.acknowledged for writer in writers), "acknowledged;", len(backups), "losses; clocks",
+          plane.years, rounds)
     return wrong
