@@ -209,6 +209,15 @@ TEST(Store, OneWrongClockDoesNotMoveTheTime) {
   }
 }
 
+TEST(Store, OfTwoClocksTheEarlierPlausibleOneCounts) {
+  for (const uint64_t wrong : {uint64_t{0}, uint64_t{4'000'000'000'000}}) {
+    Plane plane(2);
+    plane.host(0).clock_ms = wrong;
+    plane.run(1s);
+    EXPECT_EQ(plane.replica(0)->unix_ms(plane.now), plane.host(1).clock_ms + plane.now.time_since_epoch() / 1ms);
+  }
+}
+
 TEST(Store, ChangeCostsItsOwnSize) {
   Plane plane;
   Numbers many;

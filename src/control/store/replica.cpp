@@ -13,6 +13,7 @@ constexpr Duration current_for = 1s;
 constexpr Duration commit_patience = 5s;
 constexpr Duration heard_for = 2s;
 constexpr Duration gathering_patience = 2s;
+constexpr uint64_t earliest_unix_ms = 1'767'225'600'000;  // 2026. A clock from before this program is surely wrong.
 constexpr size_t max_asked = 64;
 constexpr size_t trim_bytes = size_t{1} << 20;
 
@@ -59,7 +60,9 @@ uint64_t Replica::unix_ms(Instant now) const {
     if (peer.unix_ms) clocks.push_back(*peer.unix_ms + std::max(now - peer.heard_at, Duration{}) / 1ms);
   }
   std::ranges::sort(clocks);
-  return clocks.empty() ? 0 : clocks[(clocks.size() - 1) / 2];
+  if (clocks.empty()) return 0;
+  const uint64_t earlier = clocks[(clocks.size() - 1) / 2];
+  return earlier >= earliest_unix_ms ? earlier : clocks[clocks.size() / 2];
 }
 
 Bytes Replica::salvage() const {

@@ -51,7 +51,8 @@ class Replica {
   // The contents hold all that was acknowledged before this.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
   [[nodiscard]] bool has_quorum(Instant now) const;
-  // The median of the controllers' clocks. Of two it is the earlier, since a date in the future cannot be taken back.
+  // The median of the controllers' clocks. Of two it is the earlier if that is plausible, since a date in the future
+  // cannot be taken back.
   [[nodiscard]] uint64_t unix_ms(Instant now) const;
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.

@@ -103,6 +103,9 @@ def lose_and_recover(plane, draw, writers, backups):
     """One round. Returns what it did."""
     balancer, last_disk = draw.choice(["up", "lagging", "silent"]), draw.choice(["current", "lagging", "lost", "apart"])
     survivor, *others = draw.sample(range(3), 3)
+    # Only clocks can order two histories that never heard of each other, so one of the two that go on must be right.
+    if last_disk == "apart" and all(plane.years[node] for node in others):
+        survivor, others[0] = others[0], survivor
     if balancer != "up":
         plane.stop("balancer0")
     time.sleep(draw.random() * 2)
