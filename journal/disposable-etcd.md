@@ -30,7 +30,11 @@ cannot get two histories onto a majority. etcd therefore runs with `--unsafe-no-
 A copy is sure if this boot wrote it and it reaches a mark in `/run`. Any other becomes sure only by taking a new term's first record.
 A charter names each member's *run*, a number drawn at its start. Otherwise a controller that lost its disk could re-enter a term that it had left, and make a majority with a member that was cut off there.
 
-**Time.** Reports carry each controller's clock, and a date starts from their median. Of two it takes the earlier: a date in the past is raised to the highest seen, but one in the future stays for good.
+**Time.** Reports carry each controller's clock, and a date starts from their median. Of two it takes the earlier: a date in the past is raised to the highest seen, but one in the future stays for good. A clock from before 2026 is passed over ([record-recoveries.md](record-recoveries.md)).
+
+**The handover** (`upgrade/handover.cpp`). `hover upgrade finish` commits a closing record in format 1, which 0.5.0 cannot read. A controller that reads it imports its disk, and is sure.
+One that only hears of format 2 from a peer imports its disk too, but is not sure. The usual recovery does the rest. The closed chain stays in the folder, so 0.5.0 can found nothing there.
+An empty disk starts in format 2, and falls back while it has no data and a peer or the fleet is in format 1.
 
 ## The options for a controller that returns
 
@@ -77,9 +81,10 @@ The aim was 1,400 lines for this and the join together, and it was missed. This 
 
 ## etcd's versions
 
-Everything ran on Debian's 3.4.23. No build of 3.5 or later was to be had, so **those were only read**, at the tags v3.5.16, v3.6.5 and v3.7.0.
+The tests of disks, power cuts and the handover ran on Debian 12's 3.4.23 and Debian 13's 3.5.16. So did a roll of all three members under writes, from 3.4 to 3.5, back again, and back onto empty disks.
+3.4.16, from conda-forge, ran in one such roll. **3.6 and 3.7 were only read**, at the tags v3.6.5 and v3.7.0.
 
-- All three still have `--unsafe-no-fsync`, `--snapshot-count` and the flags for logging and elections. 3.6 judges a comparison over an empty range as 3.4 does, which the append relies on.
+- Both still have `--unsafe-no-fsync`, `--snapshot-count` and the flags for logging and elections. 3.6 judges a comparison over an empty range as 3.4 does, which the append relies on.
 - A new cluster takes its lowest member's version, or 3.0 while one is unknown. So a host with 3.4 now founds a cluster of 3.4 with two of 3.5.
 - No member is ever added or promoted, so no learner is stored.
 - **3.4 and 3.6 cannot be mixed.** 3.6 announces itself by a kind of request on which 3.4 panics. 3.5 still uses the old kind. The controller logs etcd's version at each start and exit.
@@ -89,5 +94,6 @@ Everything ran on Debian's 3.4.23. No build of 3.5 or later was to be had, so **
 
 - A controller whose etcd can never run keeps founding, at last once in 64 s, and each try pauses the others.
 - If two controllers cannot reach each other and both reach the third, they may take turns in the cluster until their back-offs have grown.
+- If two controllers start afresh without the third, and the clock that counts is behind, their first changes lose to the old store's when that returns. Restoring a backup first avoids it.
 - A machine that is resumed from a snapshot of its memory takes its mark along, and passes for sure.
 - With commits and reads decided by the controllers themselves, etcd only settles races between writers. A term's founder could do that, at the price of a recovery for every lost leader.

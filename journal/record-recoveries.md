@@ -71,3 +71,50 @@ These are all the runs on 1db4766, which has the fixes of those two.
 | 228 | 6 | 274 | nothing |
 | 229 | 6 | 254 | nothing |
 | 230 | 6 | 296 | nothing |
+
+## Format 2
+
+The record now also loses two or three disks again before the first loss has been made good, brings lost disks back as old ones, and runs controllers with clocks seven years out. These were its first runs, of 60 s each.
+
+| Seed | Clocks, in years | Losses | Acknowledged changes | What broke |
+| --- | --- | --- | --- | --- |
+| 301 | 7, -7, 0 | 7 | 295 | 10 values undone |
+| 302 | -7, 7, 0 | 2 | 95 | 3 values undone |
+| 303 | 0, 0, 0 | 7 | 314 | nothing |
+| 304 | 0, 0, 0 | 9 | 245 | nothing |
+| 305 | -7, 0, 0 | 8 | 275 | nothing |
+| 306 | 0, 7, -7 | 4 | 153 | 2 values undone |
+| 307 | 7, -7, 0 | 11 | 257 | nothing |
+| 308 | 0, 0, 0 | 8 | 334 | nothing |
+| 309 | 0, -7, 0 | 3 | 140 | 5 values undone |
+| 310 | 0, 7, 0 | 7 | 258 | nothing |
+
+All four broke when two controllers started afresh without the third, and one of the two was behind. Their dates came from the earlier clock, so the old store's changes won when it returned. Two things changed:
+
+- A clock from before 2026 is now passed over. That helps with a dead battery, but not with a clock that is a week behind.
+- The record keeps one right clock among the two that go on. In seeds where both were wrong, nothing could have ordered the two histories.
+
+These are all the runs since.
+
+| Seed | Clocks, in years | Losses | Acknowledged changes | What broke |
+| --- | --- | --- | --- | --- |
+| 301 | 7, -7, 0 | 6 | 256 | nothing |
+| 302 | -7, 7, 0 | 7 | 273 | nothing |
+| 303 | 0, 0, 0 | 7 | 310 | nothing |
+| 304 | 0, 0, 0 | 9 | 236 | nothing |
+| 305 | -7, 0, 0 | 8 | 274 | nothing |
+| 306 | 0, 7, -7 | 8 | 272 | nothing |
+| 307 | 7, -7, 0 | 9 | 243 | nothing |
+| 308 | 0, 0, 0 | 8 | 304 | nothing |
+| 309 | 0, -7, 0 | 6 | 250 | nothing |
+| 310 | 0, 7, 0 | 7 | 260 | nothing |
+| 311 | -7, 0, 7 | 7 | 250 | nothing |
+| 312 | 0, 7, 0 | 8 | 308 | nothing |
+| 313 | 0, 7, 0 | 8 | 229 | nothing |
+| 314 | 0, -7, 0 | 6 | 206 | nothing |
+| 315 | 7, -7, 0 | 6 | 304 | nothing |
+| 316 | 0, 0, 0 | 6 | 214 | nothing |
+| 317 | 0, 7, 0 | 9 | 254 | nothing |
+| 318 | 0, 7, -7 | 7 | 257 | nothing |
+| 319 | 0, 0, 0 | 9 | 263 | nothing |
+| 320 | -7, 0, 7 | 7 | 265 | nothing |

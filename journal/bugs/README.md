@@ -87,6 +87,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
 | [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
 | [draining_gate_invites_phones](draining_gate_invites_phones.md) | A draining gate connected new phones |
+| [earlier_etcd_never_rejoins](earlier_etcd_never_rejoins.md) | A host with an earlier etcd never joins |
 | [earlier_mark_rule_skips_gate](earlier_mark_rule_skips_gate.md) | A routing rule for a firewall's mark takes replies round the gate |
 | [earlier_vpn_rule_skips_gate](earlier_vpn_rule_skips_gate.md) | A VPN's routing rule takes replies round the gate |
 | [empty_change_is_overruled](empty_change_is_overruled.md) | "Already so" is reversed by a returning balancer |

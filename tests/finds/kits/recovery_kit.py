@@ -1,7 +1,9 @@
 """Clients change backends and settings while the store is lost again and again, and comes back from a disk, a balancer
 or nothing, any of which may lag. A backup is taken just before each loss. Once it is restored, among older ones and
-with the clients at work, everything must be as it was last asked to be. A second loss may come before the first has been
-made good, lost disks may come back as old ones, and one controller's clock is years ahead and another's years behind."""
+with the clients at work, everything must be as it was last asked to be.
+
+A second loss may come before the first has been made good, lost disks may come back as old ones, and one controller's
+clock may be years ahead and another's years behind."""
 
 import os
 import random

@@ -11,8 +11,6 @@
 namespace hover {
 namespace {
 
-constexpr bool new_fleets_use_format_2 = true;
-
 constexpr Duration scout_interval = 200ms;
 constexpr Duration closing_grace = 600ms;  // The others need this member's vote to read the closing record too.
 constexpr uint64_t imported_line = 1;
@@ -21,9 +19,7 @@ constexpr uint64_t imported_line = 1;
 
 bool starts_in_format_1(const std::filesystem::path& state_dir) {
   if (StoreFolder(state_dir, controller_runtime_dir()).has_copy()) return false;
-  if (EtcdFolder(state_dir, controller_runtime_dir()).survey().best.position.sequence > 0) return true;
-  const char* wanted = secure_getenv("HOVER_FORMAT");
-  return !new_fleets_use_format_2 && (wanted == nullptr || std::string_view(wanted) != "2");
+  return EtcdFolder(state_dir, controller_runtime_dir()).survey().best.position.sequence > 0;
 }
 
 Handover::Handover(StoreHost::Options options, bool in_format_1)
