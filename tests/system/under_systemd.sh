@@ -105,6 +105,7 @@ ping_server() { exchange '\xc0\x00' d000; }
 hear_the_end() { for phone in 4 6; do timeout 60 cat <&$phone || [ $? != 124 ]; done; }
 restarted() { [ "$(systemctl show --value -p NRestarts "$1")" = 1 ] && systemctl is-active "$1"; }
 has_logged() { journalctl -u "$1" | grep -i "$2"; }
+refuses_to_replace() { ! /var/lib/dpkg/info/windhover.preinst upgrade "$1"; }
 lacks_sys_admin() {
   local held
   held=$(awk '/^CapPrm/ { print $2 }' "/proc/$(systemctl show --value -p MainPID "$1")"/task/*/status | sort -u)
@@ -140,6 +141,7 @@ exercise() {
   for role in balancer gate; do eventually lacks_sys_admin "windhover-$role"; done
   [ "$(ip netns exec gate sysctl -n net.ipv4.conf.all.arp_announce)" = 2 ]
   ip netns exec gate hover doctor --address 10.1.0.1 | grep '^ok *filters'
+  refuses_to_replace 0.4.0
 
   eventually hover backend drain 10.1.0.1 --deadline-s 1 --force
   hear_the_end
