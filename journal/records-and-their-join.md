@@ -41,7 +41,6 @@ That also covers one backend with two ids, and needs no memory in any controller
 
 - Two histories that never heard of each other are ordered by wall clocks.
 - Until a lost member's gate returns, its phones' stamps may name another backend, which bounces them.
-- In a flood, the first ACK of a new connection to a gate with a kept id gets only a best-effort lookup.
 - A gate's process that is down when a balancer starts cannot name its kept id, so that balancer sends its stamped packets to the id's other bearer.
 - A copy from after the horizon, of a history that parted before it, can bring back a member whose tombstone is gone.
 - Flow keys by address and protocol are defined (`flow_key.hpp`). The packet path carries only the default service, which keeps the fleet's key.

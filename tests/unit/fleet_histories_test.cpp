@@ -42,6 +42,8 @@ TEST_F(Recovered, ALiveGateKeepsAContestedIdAndNoPacketStrays) {
   announce(store);
   for (const bool timestamps : {true, false})
     std::ranges::copy(connect_many(30, timestamps), std::back_inserter(calls));
+  balancers[0].view.credits().best_effort.set(0);  // As in a flood.
+  std::ranges::copy(connect_many(30), std::back_inserter(calls));
   start_balancer(1, false);
   run_for(3s);
 

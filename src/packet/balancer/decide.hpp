@@ -163,7 +163,9 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   bool member = false;
   bool is_likely = false;
   for_each_cookie_owner(arrival.hash, arrival.packet, [&](BackendId gate) __attribute__((always_inline)) {
-    if (!view.tables().route(gate).next_hop) return;
+    const Route route = view.tables().route(gate);
+    is_likely |= route.contested;  // Only the control thread knows which gates bear that id.
+    if (!route.next_hop) return;
     member = true;
     is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
                  has_or_had_slot(view.tables(), arrival.hash, gate);
