@@ -166,7 +166,7 @@ void Reminders::find_floods() {
 }
 
 // A finished handshake earns its notice back.
-void Reminders::allow_notices(double seconds, double opened) {
+void Reminders::allow_notices(double seconds, double opened) const {
   GateTables& tables = *gate_.tables;
   tables.syn_notices.set(static_cast<uint32_t>(
       std::min(tables.syn_notices.left() + unearned_notices_per_second * seconds, most_saved_notices) + 2 * opened));

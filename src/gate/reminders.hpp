@@ -77,7 +77,7 @@ class Reminders {
   void repeat_one_familiar(Instant now);
 
   void find_floods();
-  void allow_notices(double seconds, double opened);
+  void allow_notices(double seconds, double opened) const;
   [[nodiscard]] Handshake pending(const Due& due);
   [[nodiscard]] bool was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const;
   void repeat(Due due, const Handshake& cached, Instant now);

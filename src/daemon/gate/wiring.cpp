@@ -26,6 +26,18 @@ void set_own(const char* family, const char* name, long value, const char* devic
 // forwarded, since its filter takes every packet.
 void allow_route_lookups(const char* family) { set_own(family, "forwarding", 1); }
 
+// A firewall's reverse-path check asks for the route that a reply would take, and drops the phone's packet if that
+// leads into the gate's device. Only such a check sees routes whose link is down. So the gate's table has better routes
+// by a device that never has a carrier, and its rule passes whoever finds those on to the host's own tables.
+void lay_decoy() {
+  if (if_nametoindex(decoy_device) == 0) std::ignore = TunQueue(decoy_device, TunQueue::Lifetime::persistent);
+  set_own("ipv4", "ignore_routes_with_linkdown", 1, decoy_device);
+  DeviceRouting routing(decoy_device);
+  routing.join_group(decoy_group);
+  routing.bring_up(least_mtu, 1);
+  routing.outrank_ipv4_default(gate_routing_table);
+}
+
 bool is_among(std::span<const Link> links, const Link& link) {
   return std::ranges::find(links, link.index, &Link::index) != links.end();
 }
@@ -123,7 +135,7 @@ Wiring::Outcome Wiring::set_up() {
     attempt(faults.ipv4, [&] { route_service(rules[0]); });
     attempt(faults.ipv6, [&] { route_service(rules[1]); });
     attempt(lesser, [&] { DeviceRouting(gate_device).keep_only(rules, gate_routing_table); });
-    if (plan_.ipv4) attempt(lesser, [&] { lay_decoy(); });
+    if (plan_.ipv4) attempt(lesser, lay_decoy);
     attempt(lesser, [&] { tend_other_devices(devices); });
   });
   const bool whole = faults.general.empty();
@@ -269,18 +281,6 @@ void Wiring::route_service(const SourceRule& rule) const {
   DeviceRouting routing(gate_device);
   routing.capture_from(rule, gate_routing_table);
   routing.add_address(address);
-}
-
-// A firewall's reverse-path check asks for the route that a reply would take, and drops the phone's packet if that
-// leads into the gate's device. Only such a check sees routes whose link is down. So the gate's table has better routes
-// by a device that never has a carrier, and its rule passes whoever finds those on to the host's own tables.
-void Wiring::lay_decoy() const {
-  if (if_nametoindex(decoy_device) == 0) std::ignore = TunQueue(decoy_device, TunQueue::Lifetime::persistent);
-  set_own("ipv4", "ignore_routes_with_linkdown", 1, decoy_device);
-  DeviceRouting routing(decoy_device);
-  routing.join_group(decoy_group);
-  routing.bring_up(least_mtu, 1);
-  routing.outrank_ipv4_default(gate_routing_table);
 }
 
 void Wiring::write(ByteView packet) const {

@@ -74,7 +74,6 @@ class Wiring {
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
   void tend_other_devices(std::span<const Link> devices) const;
-  void lay_decoy() const;
   [[nodiscard]] bool take_stray_replies() const;
   void route_service(const SourceRule& rule) const;
 
