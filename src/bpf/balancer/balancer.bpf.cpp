@@ -195,6 +195,17 @@ extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
   return 0;
 }
 
+// Parses any packet in full, and returns a Drop. It is global too, or it would be checked for each way of reaching it.
+extern "C" [[gnu::noinline]] int hover_parse(xdp_md* context, CaseWords* words, uint32_t packet_at) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return static_cast<int>(Drop::truncated);
+  const Frame frame(context);
+  const uint8_t* packet = frame.begin + bounded(packet_at, ethernet_size + tunnel_overhead + 1);
+  return static_cast<int>(
+      parse_inbound(tables->service, packet, frame.end, reinterpret_cast<Case*>(words->words)->arrival.packet));
+}
+
 namespace hover {
 namespace {
 
@@ -240,7 +251,7 @@ HOVER_INLINE int balance_frame(Job job) {
   if (const Drop fault = job.open_tunnel(one.label); fault != Drop::none) return job.drop(fault);
   if (job.holds_message()) return XDP_PASS;
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
-  one.verdict.reason = parse_inbound(job.tables.service, job.packet(), job.frame.end, one.arrival.packet);
+  one.verdict.reason = static_cast<Drop>(hover_parse(job.context, reinterpret_cast<CaseWords*>(&one), job.packet_at));
   if (one.verdict.reason == Drop::none) {
     one.arrival.complete(job.tables.key, one.label);
     hover_decide(reinterpret_cast<CaseWords*>(&one));
