@@ -75,6 +75,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | --- | --- |
 | [etcd](etcd.md) | Why etcd, and how it is used |
 | [safe-rejoin](safe-rejoin.md) | A member that has forgotten does not vote |
+| [records-and-their-join](records-and-their-join.md) | Each field keeps its date, and a merge is a join |
+| [records-in-a-tree](records-in-a-tree.md) | The records live in one Merkle tree, and travel as its pages |
 | [dated-requests](dated-requests.md) | Every request is a dated edit, even one that alters nothing |
 | [merging-histories](merging-histories.md) | Each backend and setting is as it was last asked to be |
 | [record-recoveries](record-recoveries.md) | The control plane's record through lost disks and restores |
@@ -155,6 +157,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [lost-tails](lost-tails.md) | `lost_tails.py` |
 | [overload](overload.md) | `gate-churn.toml`, `late_handshake.py` |
 | [quick-hellos](quick-hellos.md) | `behind_bird.py`, `behind_bird_roles.py`, `flood_link.cpp` |
+| [records-in-a-tree](records-in-a-tree.md) | `record_costs.cpp`, `wide_set.cpp`, `control_speed.py` |
 | [safe-rejoin](safe-rejoin.md) | `control_soak.py` |
 | [second-syn](second-syn.md) | `adaptive-syn.patch`, `spliced_transfers.py` |
 | [set-delivery](set-delivery.md) | `set_delivery.cpp` |
