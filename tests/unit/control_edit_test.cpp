@@ -49,7 +49,7 @@ class Edits : public testing::Test {
   Effect ask(Op op, Ipv4 address) { return ask({.op = op, .targets = {{address}}}); }
   Effect restore(const Bytes& backup) { return ask({.op = Op::restore, .backup = backup, .backup_is_ours = true}); }
 
-  Membership member(Ipv4 address, std::string_view service = default_name) {
+  [[nodiscard]] Membership member(Ipv4 address, std::string_view service = default_name) const {
     return membership_of(archive.records, service, address).value_or(Membership{});
   }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "control/upgrade/import_store.hpp"
+
 namespace hover {
 namespace {
 
@@ -98,6 +100,9 @@ Outcome Batch::add(const Change& change) {
   LogEntry entry = entry_for(change, unix_seconds_);
   if (change.op == Op::settings) entry.op = Op::stamps;  // As 0.5.0 logs it, with a `reason`.
   if (const LogEntry* earlier = find(entry.request)) return earlier->answer_to(entry);
+  if (!change.backup.empty() && !is_format_1(change.backup)) {
+    return {.effect = {Ruling::conflict, "format: this backup has format 2; run `hover upgrade finish` first"}};
+  }
   if (change.dry_run) {
     Roster scratch = roster_;
     return {.effect = apply_change(scratch, change, counter_)};
@@ -224,9 +229,6 @@ void Batch::Restoring::put_last(uint64_t since, uint64_t first) {
 // Going back to a backup's own set would cut off every backend added since, so whatever is on offer is merged.
 Effect Batch::restore(const Change& change) {
   const std::optional<Record> decoded = decode<Record>(change.backup);
-  if (!decoded && !change.backup.empty()) {
-    return {Ruling::conflict, "format: this backup has format 2; run `hover upgrade finish` first"};
-  }
   const Record* backup = decoded ? &*decoded : nullptr;
   if (backup != nullptr && !change.backup_is_ours && is_stranger(*backup)) {
     return {Ruling::conflict,

@@ -14,14 +14,7 @@ constexpr Duration current_for = 1s;
 
 std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant now, uint64_t unix_seconds) {
   if (in_flight_ || now < not_before_) return std::nullopt;
-  // Only old disks can leave the chain open under a fleet that has moved to format 2.
-  if (ledger_.closed() || (fleet.set && fleet.set->copy)) {
-    Batch closing(ledger_, nullptr, unix_seconds);
-    if (founded() && !ledger_.closed())
-      closing.add({.op = Op::upgrade, .request_id = new_request_id(), .who = "controller"});
-    not_before_ = now + retry_pause;
-    return in_flight_ = closing.call();
-  }
+  if (ledger_.closed() || (fleet.set && fleet.set->copy)) return in_flight_ = closing_call(now, unix_seconds);
   const auto ready = [&](const Request& request) {
     return now < request.deadline && (!request.change || may_commit(*request.change, fleet));
   };
@@ -52,6 +45,15 @@ std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant
   asked_about_ = fleet.newest;
   called_at_ = now;
   return in_flight_ = batch.call();
+}
+
+// A closed chain is only read. Old disks can leave it open under a fleet in format 2, and then this closes it.
+StoreCall Committer::closing_call(Instant now, uint64_t unix_seconds) {
+  Batch batch(ledger_, nullptr, unix_seconds);
+  if (founded() && !ledger_.closed())
+    batch.add({.op = Op::upgrade, .request_id = new_request_id(), .who = "controller"});
+  not_before_ = now + retry_pause;
+  return batch.call();
 }
 
 bool Committer::needs_new_epoch(const FleetWitness& fleet) const {

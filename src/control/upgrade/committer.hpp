@@ -44,6 +44,7 @@ class Committer : public Keeper {
 
  private:
   [[nodiscard]] bool founded() const { return ledger_.head().sequence > 0; }
+  [[nodiscard]] StoreCall closing_call(Instant now, uint64_t unix_seconds);
   [[nodiscard]] bool needs_new_epoch(const FleetWitness& fleet) const;
   [[nodiscard]] bool needs_fleets_set(const FleetWitness& fleet) const;
   [[nodiscard]] bool is_witnessed(const FleetWitness& fleet) const;
