@@ -15,8 +15,8 @@ bool must_hold(const Backend& old, const Backend& now) {
 // The findings about one service of a join.
 class Findings {
  public:
-  Findings(const Records& ours, const Records& joined, std::string_view service, const Date& date)
-      : ours_(ours), records_(joined), service_(service), date_(date) {}
+  Findings(const Records& ours, Records joined, std::string_view service, const Date& date)
+      : ours_(ours), records_(std::move(joined)), service_(service), date_(date) {}
 
   Records make() && {
     hold_late_drains();
