@@ -245,6 +245,25 @@ TEST(Store, DamagedCopyIsAnOlderOne) {
 }
 
 // etcd even forgets and garbles records here. One disk at a time is lost: the next only once all are sure again.
+void make_trouble(Plane& plane, std::mt19937_64& random, std::vector<Bytes>& old, size_t& last_lost) {
+  const size_t size = old.size();
+  const size_t node = random() % size;
+  MemoryReplicas::Host& host = plane.host(node);
+  std::map<uint64_t, Bytes>& records = plane.rig.clusters.rbegin()->second.records;
+  const uint64_t fault = random() % 100;
+  if (fault == 0) plane.stop(node);
+  if (fault == 1) plane.boot(node, host.disk.file);
+  if (fault == 2) old[node] = host.disk.file;
+  if (fault == 3 && plane.host(last_lost).disk.sure) plane.boot(last_lost = node, old[random() % size]);
+  if (fault == 4) host.cut_off = true;
+  if (fault == 5) host.disk_fails = true;
+  if (fault == 6) host.clock_ms = random() % 4'000'000'000'000;
+  if (fault == 7 && !records.empty()) records.rbegin()->second.front() ^= 1;
+  if (fault >= 8 && fault < 12 && !records.empty()) records.erase(std::prev(records.end()));
+  if (fault >= 90) host.cut_off = host.disk_fails = false;
+  if (fault >= 90 && host.replica == nullptr) plane.start(node);
+}
+
 TEST(Store, NoFaultLosesACommittedChangeOrGivesAStaleRead) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
@@ -254,21 +273,7 @@ TEST(Store, NoFaultLosesACommittedChangeOrGivesAStaleRead) {
     std::vector<Bytes> old(size);
     size_t last_lost = 0;
     for (int step = 0; step < 1500 && !HasFailure(); ++step) {
-      const size_t node = random() % size;
-      MemoryReplicas::Host& host = plane.host(node);
-      std::map<uint64_t, Bytes>& records = plane.rig.clusters.rbegin()->second.records;
-      const uint64_t fault = random() % 100;
-      if (fault == 0) plane.stop(node);
-      if (fault == 1) plane.boot(node, host.disk.file);
-      if (fault == 2) old[node] = host.disk.file;
-      if (fault == 3 && plane.host(last_lost).disk.sure) plane.boot(last_lost = node, old[random() % size]);
-      if (fault == 4) host.cut_off = true;
-      if (fault == 5) host.disk_fails = true;
-      if (fault == 6) host.clock_ms = random() % 4'000'000'000'000;
-      if (fault == 7 && !records.empty()) records.rbegin()->second.front() ^= 1;
-      if (fault >= 8 && fault < 12 && !records.empty()) records.erase(std::prev(records.end()));
-      if (fault >= 90) host.cut_off = host.disk_fails = false;
-      if (fault >= 90 && host.replica == nullptr) plane.start(node);
+      make_trouble(plane, random, old, last_lost);
       plane.propose(random() % size);
       plane.run(random() % 50 == 0 ? 1s : 10ms);
     }

@@ -112,6 +112,7 @@ void ReplicaHost::launch(const Replica::Launch& launch) {
   etcd_term_ = launch.charter.term;
   const std::string name = fmt::format("windhover-{}-{:016x}", etcd_term_.generation, etcd_term_.token);
   std::vector<std::string> peer_urls;
+  peer_urls.reserve(launch.charter.members.size());
   for (const Ipv4 member : launch.charter.members) peer_urls.push_back(etcd_url(member, etcd_peer_port));
   try {
     if (!launch.resumes) {
