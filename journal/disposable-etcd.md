@@ -59,12 +59,15 @@ An empty disk starts in format 2, and falls back while it has no data and a peer
 | One client, p50 | 3.9 ms | 7.3 ms |
 | Changes a second from 24 clients | 870 | 711 |
 
+With 10,000 backends the longest pause was 1.23 s, and 24 clients made 451 changes a second.
+Losing etcd's leader costs what it did: with 3 backends, `failover` gave a median of 1.13 s and at most 2.96 s, against 1.23 and 2.81 s.
+
 A change may wait 3 s, so the pause fails none. A read waits 0.5 s, and may come back marked stale.
 
 The first version paused for up to 2.3 s. A new member of etcd asks each peer for its list of members before it serves its own, so members that start in the same instant wait a second for each other.
 Starting them 80 ms apart was the whole fix.
 
-The aim was 1,400 lines for this and the join together, and it was missed. This alone has 1,757: 1,050 in `control/store/`, 508 for the file, the process and the threads, and 199 in etcd's client.
+The aim was 1,400 lines for this and the join together, and it was missed. This alone has about 1,760: 1,055 in `control/store/`, 508 for the file, the process and the threads, and 199 in etcd's client.
 0.5.0's 1,483 left out its client and its committer, which this count includes.
 
 ## Wrong turns

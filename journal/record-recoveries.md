@@ -118,3 +118,13 @@ These are all the runs since.
 | 318 | 0, 7, -7 | 7 | 257 | nothing |
 | 319 | 0, 0, 0 | 9 | 263 | nothing |
 | 320 | -7, 0, 7 | 7 | 265 | nothing |
+| 321 | 0, 7, -7 | 6 | 226 | nothing |
+| 322 | 0, -7, 7 | 6 | 251 | nothing |
+| 323 | 0, -7, 7 | 8 | 209 | nothing |
+| 324 | 0, 7, 0 | 5 | 208 | nothing |
+| 325 | 0, 0, 7 | 7 | 212 | nothing |
+| 326 | 0, 0, -7 | 6 | 206 | nothing |
+| 327 | 0, -7, 0 | 6 | 211 | nothing |
+| 328 | 7, -7, 0 | 7 | 188 | nothing |
+| 329 | -7, 7, 0 | 9 | 205 | nothing |
+| 330 | 0, 7, 0 | 5 | 210 | nothing |
