@@ -19,13 +19,13 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [lost_folder_reads_twice](lost_folder_reads_twice.md) | After a reboot with an empty disk and a flood, first messages are read again |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
-| [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet follows a silent gate's entry by chance |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if that socket was timing out |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
+| [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
 
 ## Retired
 
@@ -174,6 +174,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [muted_balancer_stays_after_restart](muted_balancer_stays_after_restart.md) | A balancer that cannot send to control ports stays in service after a restart |
 | [narrow_link_needs_icmp](narrow_link_needs_icmp.md) | Long answers hang on a narrow link if the firewall drops ICMP |
 | [nat_table_resets_every_phone](nat_table_resets_every_phone.md) | A NAT chain on a backend reset every phone |
+| [near_cookie_follows_silent_gate](near_cookie_follows_silent_gate.md) | A reused port's packet followed a silent gate's entry by chance |
 | [new_backend_unknown_for_minutes](new_backend_unknown_for_minutes.md) | A cut-off balancer did not learn of a new backend |
 | [new_balancer_dead_gate](new_balancer_dead_gate.md) | A gate whose process is down drops a new balancer's packets |
 | [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
@@ -256,6 +257,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
 | [reused_port_sticks_to_ill_backend](reused_port_sticks_to_ill_backend.md) | A phone that dialled again from the same port never left an ill backend |
+| [reused_ports_skew_shares](reused_ports_skew_shares.md) | Reused ports put a share over 10% off |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [revoked_token_comes_back](revoked_token_comes_back.md) | A revoked token comes back |
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
@@ -268,6 +270,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
 | [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
 | [second_offer_is_passed_over](second_offer_is_passed_over.md) | While a balancer is down, only the first returning gate's set is merged |
+| [second_segment_follows_silent_gate](second_segment_follows_silent_gate.md) | A reused port's first flight followed a silent gate's entry |
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
@@ -300,6 +303,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [syn_copy_by_another_balancer](syn_copy_by_another_balancer.md) | A SYN's copy by another balancer reached a second backend |
 | [syn_copy_loses_options](syn_copy_loses_options.md) | A SYN's copy got other options than the first |
 | [syn_copy_while_gate_is_down](syn_copy_while_gate_is_down.md) | A SYN's copy reaches a second backend while the first gate is down |
+| [syn_flood_benchmark_aborts](syn_flood_benchmark_aborts.md) | The SYN flood benchmark stopped at its own check |
 | [syn_flood_grows_balancer](syn_flood_grows_balancer.md) | A SYN flood grew a balancer |
 | [syn_limit_counts_twice](syn_limit_counts_twice.md) | A firewall's limit on SYNs admits half as many phones as it says |
 | [syn_row_shared_name](syn_row_shared_name.md) | Two handshakes could share one entry of the SYN cache |
