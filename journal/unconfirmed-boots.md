@@ -38,3 +38,4 @@ A balancer already asks the controllers twice a second when a quorum last knew o
 - **A balancer that a quorum has vouched for in the last 3 s ignores all this.** It has any drain itself, within promise 4's time. So in a sound fleet no boot waits, and no balancer disagrees with another.
 - **The gate says how long it has run.** The first version counted from when the balancer first heard of the boot. The test cut the balancer off 0.1 s after it started, so the sound backend was unconfirmed too, and the old disk opened 14 of 40 connections.
 - A gate of 0.5.0 counts as confirmed.
+- **A balancer asks a controller as soon as their link is up.** Its first question only brought the link up, and the next came 0.5 s later. A balancer that was cut off in between confirmed nobody, and the test failed one run in two.

@@ -23,6 +23,9 @@ Uplink::Uplink(Ipv4 self, const std::vector<Ipv4>& controllers, Channel& channel
 }
 
 void Uplink::handle(const Received& message, Instant now) {
+  // The link has only just come up, so that controller did not take the last probe.
+  if (std::holds_alternative<Hello>(message.message) && controllers_.contains(message.from))
+    channel_.send(message.from, Quorum{.seek = SeekQuorum{milliseconds_of(now)}});
   const Greeting* greeting = part_of(message.message, &Status::greeting);
   if (greeting != nullptr && greeting->role == Role::controller) {
     Instant& forget_at = controllers_[message.from];

@@ -23,10 +23,10 @@ enum class Leg : uint8_t {
 
 // Why the balancer chose the backend.
 enum class Evidence : uint8_t {
-  table,    // A SYN, placed by the Maglev table.
-  tracked,  // A tracking entry. For a SYN: the gate may know it already, and is to bounce it otherwise.
-  stamp,    // The timestamp's echo.
-  lookup,   // The gate has just said that it owns the connection. Such a packet is never bounced.
+  table = 0,    // A SYN, placed by the Maglev table.
+  tracked = 1,  // A tracking entry. For a SYN: the gate may know it already, and is to bounce it otherwise.
+  stamp = 2,    // The timestamp's echo.
+  lookup = 3,   // The gate has just said that it owns the connection. Such a packet is never bounced.
   // No SYN has a stamp, so for a SYN that value means: the table chose this gate, but it is over its share. It is to
   // bounce the SYN unless it knows it already.
   surplus = stamp,
