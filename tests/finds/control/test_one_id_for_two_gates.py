@@ -39,3 +39,4 @@ def test_both_gates_keep_their_phones(lab, tmp_path, trigger):
         dial_once_it_serves(first)
         answers = phones.ask()
         assert served(answers) == (3 if trigger else 2) * PHONES, f"BROKEN: the phones got {answers}"
+        eventually(lambda: plane.read("/v1/status")["joined"]["contested_ids"] == [first] * trigger)
