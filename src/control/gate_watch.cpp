@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/edit.hpp"
+#include "control/upgrade/finish.hpp"
 #include "fleet/drain.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
@@ -52,11 +53,14 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   if (gate.silent()) return {GateHealth::silent};
   if (!gate.status) return {GateHealth::unknown};
   HealthSurvey::Entry found{gate.doors.has_fault() ? GateHealth::ailing : GateHealth::up, gate.doors.ailments()};
-  const bool is_blocked = blocked_.contains(gate.backend.address);
-  if (is_blocked || (gate.cut_off && reach_is_told_)) {
+  std::optional<Ill> ill;  // One that the gate cannot know of.
+  if (gate.cut_off && reach_is_told_) ill = Ill::cut_off;
+  if (blocked_.contains(gate.backend.address)) ill = Ill::data_path;
+  if (set_->copy && !gate.status->accepting && lacks_format_2(gate.doors.release())) ill = Ill::outdated;
+  if (ill) {
     found.health = GateHealth::ailing;
     for (const Door door : doors_) {
-      if (!ails(found.ailments, door)) found.ailments.push_back({door, is_blocked ? Ill::data_path : Ill::cut_off});
+      if (!ails(found.ailments, door)) found.ailments.push_back({door, *ill});
     }
   }
   if (!gate.status->listening) found.health = GateHealth::not_listening;

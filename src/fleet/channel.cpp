@@ -83,7 +83,8 @@ void Channel::send(Ipv4 to, const Message& message, Ipv4 via, Aim aim) {
     post(type_of(message), session_, rest.first(share));
     rest = rest.subspan(share);
   } while (!rest.empty());
-  if (link.dialect.must_knock_after(message, bool{way.relay})) post(Knock::type, session_, encode(Knock{}));
+  if (nodes_may_go_back_ && link.dialect.must_knock_after(message, bool{way.relay}))
+    post(Knock::type, session_, encode(Knock{}));
 }
 
 std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hello_aim) {

@@ -83,6 +83,9 @@ class Channel {
   using PathFinder = std::function<KnownPath(Ipv4)>;
   void set_path_finder(PathFinder finder) { path_to_ = std::move(finder); }
 
+  // Call this once the fleet is in format 2. No node can then go back to 0.5.0, so silent ones get no more knocks.
+  void note_upgrade_finished() { nodes_may_go_back_ = false; }
+
   // A divisible message that is too long goes in several datagrams. Any other must fit in one.
   void send(Ipv4 to, const Message& message, Ipv4 via = {}, Aim aim = Aim::arrive);
   void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
@@ -125,6 +128,7 @@ class Channel {
   std::vector<ControlKey> keys_;
   uint64_t nonce_;
   uint64_t session_;
+  bool nodes_may_go_back_ = true;
   absl::flat_hash_map<Ipv4, Link> links_;
   RelayRule may_relay_ = [](const Envelope& /*envelope*/) { return true; };
   PathFinder path_to_ = [](Ipv4 /*node*/) { return KnownPath{}; };

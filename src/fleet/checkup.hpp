@@ -19,8 +19,11 @@ enum class Ill : uint8_t {
   not_wired,      // The gate cannot set the host up.
   data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
   cut_off,        // Only a controller finds this: it hears the gate, and no balancer does.
+  outdated,       // Only a controller finds this: the gate's release cannot read the set, and it takes no phones.
+  unknown,        // Any reason that a later release has added.
 };
-constexpr Ill last_of(Ill /*tag*/) { return Ill::cut_off; }
+constexpr Ill last_of(Ill /*tag*/) { return Ill::unknown; }
+constexpr Ill stand_in_for(Ill /*tag*/) { return Ill::unknown; }
 
 // A word for metrics and JSON, and a phrase for people.
 [[nodiscard]] const char* to_string(Ill ill);

@@ -12,6 +12,7 @@ namespace hover {
 // What has lately shown a balancer that a router sends to it.
 enum class RouterSign : uint8_t { none, bfd, packets, bgp };
 constexpr RouterSign last_of(RouterSign /*tag*/) { return RouterSign::bgp; }
+constexpr RouterSign stand_in_for(RouterSign /*tag*/) { return RouterSign::none; }
 
 // A router may hold a BFD session with a host whose BIRD is down. So that is enough only in a fleet without BGP.
 class RouterTest {

@@ -39,6 +39,7 @@ enum class Ownership : uint8_t {
   remnant,  // Only what a connection has left fits: its grave or TIME_WAIT.
 };
 constexpr Ownership last_of(Ownership /*tag*/) { return Ownership::remnant; }
+constexpr Ownership stand_in_for(Ownership /*tag*/) { return Ownership::unsure; }
 
 struct LookupAnswer {
   uint64_t serial = 0;

@@ -15,7 +15,8 @@ constexpr int offers_of_a_refused_copy = 10;
 }  // namespace
 
 SetExchange::SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 gate)
-    : keys_(std::move(keys)),
+    : channel_(channel),
+      keys_(std::move(keys)),
       shelf_(!gate),
       server_(channel, shelf_),
       fetcher_(channel, shelf_, gate),
@@ -38,6 +39,7 @@ bool SetExchange::follow() {
   if (shelf_.version() > version()) {
     set_ = view_of(shelf_.newest(), default_name, set_);
     server_.follow();
+    channel_.note_upgrade_finished();
     if (!former()) former_.forget();
   } else if (former_.version() > version() && !(set_ && set_->copy)) {
     set_ = former();

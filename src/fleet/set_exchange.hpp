@@ -61,6 +61,7 @@ class SetExchange {
  private:
   bool follow();
 
+  Channel& channel_;
   std::vector<VerifyingKey> keys_;
   Shelf shelf_;
   CopyServer server_;

@@ -14,7 +14,8 @@
 //   };
 //
 // A field is an unsigned integer, bool, enum, Ipv4, Address, string, array or vector of bytes, another such struct, or
-// an optional or vector of any of those. Each enum declares its greatest value by an overload of last_of().
+// an optional or vector of any of those. Each enum declares its greatest value by an overload of last_of(). A
+// greater one is a fault, unless an overload of stand_in_for() says what a later release's values are to be read as.
 //
 // A field that is zero or empty is not written, and a missing field reads as zero, whatever its initializer says. Use
 // std::optional to tell the two apart. A reader skips tags that it does not know, so a release may add fields, but must
@@ -219,7 +220,9 @@ class Reader {
 
   template <Number T>
   T narrowed() {
-    if constexpr (std::is_enum_v<T>) {
+    if constexpr (requires { stand_in_for(T{}); }) {
+      if (number_ > static_cast<uint64_t>(last_of(T{}))) return stand_in_for(T{});
+    } else if constexpr (std::is_enum_v<T>) {
       require(number_ <= static_cast<uint64_t>(last_of(T{})));
     } else {
       require(number_ <= uint64_t{std::numeric_limits<T>::max()});

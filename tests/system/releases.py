@@ -9,8 +9,9 @@ import tomllib
 
 import pytest
 
+import conftest
 import hosts
-from conftest import ROOT, eventually, release_package
+from conftest import BIN, ROOT, eventually, release_package
 from hosts import BACKENDS, BALANCERS, CONTROLLERS
 
 LAST = "0.5.0"
@@ -23,6 +24,29 @@ def last_program(folder):
     """Unpacks the last release's package in `folder`, and returns its `hover`."""
     subprocess.run(["dpkg", "--extract", release_package(LAST), folder / "old"], check=True)
     return folder / "old/usr/bin/hover"
+
+
+class LabReleases:
+    """Chooses the release that each node of a lab runs when it next starts. All begin on `release`."""
+
+    def __init__(self, folder, monkeypatch, release):
+        self.folder = folder
+        self.programs = {"old": last_program(folder), "new": BIN / "hover"}
+        # The lab runs the `hover` that lies beside it.
+        (folder / "hover").write_text(f"""#!/bin/sh
+            address=$(echo "$*" | grep -Po -- '--address \\K[0-9.]+')
+            for program in {folder}/runs-$address {folder}/runs-$1 {BIN}/hover; do
+              [ ! -e $program ] || exec $program "$@"
+            done""")
+        (folder / "hover").chmod(0o755)
+        monkeypatch.setitem(conftest.hover_lab.__kwdefaults__, "program", shutil.copy(BIN / "hover-lab", folder))
+        self.choose(release, *NODES)
+
+    def choose(self, release, *nodes):
+        """`release` is old or new. A node is a role, or an address, which overrules its role."""
+        for node in nodes:
+            (link := self.folder / f"runs-{node}").unlink(missing_ok=True)
+            link.symlink_to(self.programs[release])
 
 
 def golden(folder, name):

@@ -87,7 +87,7 @@ TEST_F(HealthTest, EvenThenABackendWithNoListenerIsPassedOver) {
   EXPECT_THAT(spread(mqtt), ElementsAre(std::pair(0, 5'000)));
 }
 
-TEST_F(HealthTest, AnAilingBackendKeepsItsConnectionsAndComesBackThoughItsLastCheckupsAreLost) {
+TEST_F(HealthTest, AnAilingBackendKeepsItsConnectionsAndComesBack) {
   own(99, segment(0));
   afflict(99, {chat, Ill::not_accepting});
   EXPECT_THAT(news(), ElementsAre(HasSubstr(to_string(gates[99].ailments[0]))));
@@ -116,7 +116,7 @@ TEST_F(HealthTest, ABlockedDataPortIsLeftOutInTwoSecondsAndStaysOutWhileItsClaim
   EXPECT_TRUE(spread(chat).contains(5));
 }
 
-TEST_F(HealthTest, AilmentsLapseThoughTheAnswerAfterTheLastCheckupWasLost) {
+TEST_F(HealthTest, AilmentsEndThoughTheFirstAnswerWithoutThemIsLost) {
   gates[5].ailments = {{chat, Ill::not_ready}};
   bool checkup_has_passed = false;
   network = [&](Ipv4 from, Ipv4 to) -> std::optional<Duration> {

@@ -68,6 +68,17 @@ TEST_F(Messages, UnknownFieldsAreSkippedAtEveryDepth) {
   EXPECT_EQ(tagged::encode(std::get<Query>(carry_raw(Query::type, body).value().message)), tagged::encode(known));
 }
 
+TEST_F(Messages, AValueThatALaterReleaseAddsIsReadAsItsStandIn) {
+  const auto later = []<typename Enum>(Enum tag) { return Enum(static_cast<uint8_t>(last_of(tag)) + 1); };
+  const PollAnswer ailing{.checkup = Checkup{.ailments = {{{443}, later(Ill{})}}}};
+  EXPECT_EQ(std::get<PollAnswer>(carry(ailing).at(0)).checkup.value().ailments.at(0), Ailment({443}, Ill::unknown));
+  const Answers answers{.lookups = {{1, later(Ownership{})}}};
+  EXPECT_EQ(std::get<Answers>(carry(answers).at(0)).lookups.at(0).ownership, Ownership::unsure);
+  const Status status{.fitness = Fitness{later(RouterSign{})}};
+  EXPECT_EQ(std::get<Status>(carry(status).at(0)).fitness.value().router, RouterSign::none);
+  EXPECT_TRUE(carry(Query{.lookups = {{.proof = later(Proof{})}}}).empty()) << "any guess could give a wrong owner";
+}
+
 TEST_F(Messages, AnUnknownTypeIsCountedAndStillDrawsAHelloFromAStranger) {
   EXPECT_FALSE(carry_raw(200, Bytes{8, 1}));
   EXPECT_EQ(receiver.drops()[Drop::bad_message], 1);

@@ -5,6 +5,7 @@
 
 #include "fleet/channel.hpp"
 #include "fleet/message_body.hpp"
+#include "fleet/set_exchange.hpp"
 #include "os/files.hpp"
 
 namespace hover::upgrade {
@@ -189,7 +190,8 @@ TEST_F(MixedLink, ANodeThatGoesBackAndSaysNothingIsFoundByTheThirdPoll) {
   send(Poll{});
   upgraded.reset();
   for (uint32_t serial = 1; serial <= 4; ++serial) send(Poll{serial});
-  EXPECT_EQ(std::get<Poll>(old.received.at(0)).serial, 4);
+  ASSERT_EQ(old.received.size(), 2) << "the first asks for a checkup";
+  EXPECT_EQ(std::get<Poll>(old.received[1]).serial, 4);
 }
 
 TEST_F(MixedLink, AReplayFromBeforeTheUpgradeChangesNothing) {
@@ -221,7 +223,7 @@ TEST_F(MixedLink, ATaggedMessageThatParsesAsAnOldOneIsNotAcceptedAsThat) {
 }
 
 TEST_F(MixedLink, AnOldGateIsAskedForACheckupUntilItGivesOne) {
-  const Poll poll{.serial = 5, .wants_claims = true};
+  const Poll poll{.serial = 5, .wants_claims = true, .cursor = {.log = 1}};
   send(poll);
   send(poll);
   ASSERT_EQ(old.received.size(), 2);
@@ -232,6 +234,30 @@ TEST_F(MixedLink, AnOldGateIsAskedForACheckupUntilItGivesOne) {
   EXPECT_EQ(checkup_in({.serial = 5}).value().sealing, Sealing(8, 9));
   send(poll);
   EXPECT_EQ(old.received.size(), 3);
+}
+
+// Or `hover upgrade finish --force` would pass over it, as a gate whose release is not known.
+TEST_F(MixedLink, AControllerAsksAnOldGateForACheckupAtOnce) {
+  send(Poll{5});
+  send(Poll{6});
+  EXPECT_EQ(std::get<Poll>(old.received.at(0)).serial % 16, 1);
+}
+
+TEST_F(MixedLink, AnOldGateThatReturnsToTheSetIsAskedForANewCheckup) {
+  send(Poll{});
+  send(Poll{});
+  checkup_in({.checkup = Checkup{}});
+  old.received.clear();
+  send(Poll{.serial = 5, .wants_claims = true});
+  EXPECT_EQ(old.received.size(), 2);
+}
+
+TEST_F(MixedLink, ASilentNodeGetsNoKnocksOnceTheFleetIsInFormat2) {
+  upgraded.emplace(there, std::vector{key}, 2);
+  send(Poll{});
+  SetExchange(channel, {}).adopt(sign_copy({}, 1, 1, SigningKey{}));
+  for (uint32_t serial = 1; serial <= 20; ++serial) channel.send(there, Poll{serial});
+  EXPECT_EQ(channel.take_outgoing().size(), 20);
 }
 
 TEST_F(MixedLink, AnOldGatesAilmentsOutlastTwoLostCheckupsAndNoMore) {

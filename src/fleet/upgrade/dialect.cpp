@@ -28,9 +28,11 @@ std::optional<std::vector<OldMessage>> Dialect::translate(const Message& message
   std::vector<OldMessage> messages = write_old(message);
   if (release_ == Release::unknown && messages.empty()) return std::nullopt;
 
-  // A balancer needs one checkup, for the gate's sealing.
+  // A controller needs a checkup for the gate's release, and a balancer for its sealing. A balancer that has none of
+  // the gate's claims has not been polling it, and may have missed a change.
   const auto* poll = std::get_if<Poll>(&message);
-  if (poll != nullptr && poll->wants_claims && release_ == Release::old && !checkup_) {
+  if (poll == nullptr || release_ != Release::old) return messages;
+  if (!checkup_ || (poll->wants_claims && poll->cursor.log == 0)) {
     Poll extra = *poll;
     extra.serial = checkup_serial;
     extra.wants_claims = false;
