@@ -12,6 +12,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
+| [deaf_balancers_make_no_lookups](deaf_balancers_make_no_lookups.md) | With UDP 6081 shut on every balancer, phones without stamps hang |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
@@ -192,6 +193,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [old_disk_forgets_drain](old_disk_forgets_drain.md) | A drained backend that booted from an old disk took phones |
 | [old_disks_undo_requests](old_disks_undo_requests.md) | After a boot from old disks, a restore gets the order of requests wrong |
 | [old_drain_cut_short](old_drain_cut_short.md) | A new deadline cut short a drain that 0.3.0 began |
+| [old_gate_after_finish](old_gate_after_finish.md) | A 0.5.0 gate that joined a fleet in format 2 read as healthy |
 | [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 split the store in mid-upgrade |
 | [old_removal_spoils_a_drain](old_removal_spoils_a_drain.md) | A removal that was called off in a lost history spoils a later drain or apply |
 | [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
