@@ -12,7 +12,7 @@ FIRST_BALANCER = "10.0.16.1"
 
 @pytest.mark.parametrize("relays", ["old", "new"])
 def test_a_detour_outlasts_its_gates_way_back_and_its_upgrade(tmp_path, monkeypatch, relays):
-    releases = LabReleases(tmp_path, monkeypatch, "old")  # Old controllers keep the set in a format that old gates read.
+    releases = LabReleases(tmp_path, monkeypatch, "old")  # Old controllers keep a set that old gates can read.
     releases.choose(relays, "balancer")
     releases.choose("new", "gate", FIRST_BALANCER)
     with wired(tmp_path / "lab") as fleet:
