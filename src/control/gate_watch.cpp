@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/edit.hpp"
-#include "control/upgrade/finish.hpp"
 #include "fleet/drain.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
@@ -26,6 +25,7 @@ constexpr Duration closing_time = 15s;  // For a live gate to close what is left
 constexpr Duration trial_time = 3s;
 constexpr Duration reach_interval = 1s;  // Between a balancer's reports.
 constexpr Duration shunned_until_cut_off = 2s;
+constexpr Duration behind_until_outdated = 4s;  // Two of the longest rounds: a gate fetches the set after a poll.
 constexpr Duration first_survey_time = 1s;
 constexpr Duration word_lapse = word_life + 50ms;  // For a gate's slow clock, and the resets that it is just sending.
 constexpr Duration id_rest = 3h;  // Longer than TCP retransmits, or by default stays silent before its keepalives fail.
@@ -56,7 +56,9 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   std::optional<Ill> ill;  // One that the gate cannot know of.
   if (gate.cut_off && reach_is_told_) ill = Ill::cut_off;
   if (blocked_.contains(gate.backend.address)) ill = Ill::data_path;
-  if (set_->copy && !gate.status->accepting && lacks_format_2(gate.doors.release())) ill = Ill::outdated;
+  const bool lacks_its_entry = gate.backend.state == BackendState::active && !gate.status->accepting &&
+                               gate.status->applied < gate.backend.changed_at;
+  if (lacks_its_entry && gate.status_at - gate.entry_seen >= behind_until_outdated) ill = Ill::outdated;
   if (ill) {
     found.health = GateHealth::ailing;
     for (const Door door : doors_) {

@@ -23,7 +23,7 @@ constexpr std::array<Words, static_cast<size_t>(last_of(Ill{})) + 1> words{{
     {"not_wired", "the gate cannot set up its host; see its log, or run `hover doctor` there"},
     {"data_path", "the gate answers on UDP port 6081, but packets to port 6080 do not reach it"},
     {"cut_off", "no balancer reaches the gate"},
-    {"outdated", "the gate's release cannot read the backend set; upgrade the gate"},
+    {"outdated", "the gate does not take the backend set; upgrade the gate, or check its keys"},
     {"unknown", "the gate gives a reason that this release does not know; run `hover doctor` there"},
 }};
 

@@ -19,7 +19,7 @@ enum class Ill : uint8_t {
   not_wired,      // The gate cannot set the host up.
   data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
   cut_off,        // Only a controller finds this: it hears the gate, and no balancer does.
-  outdated,       // Only a controller finds this: the gate's release cannot read the set, and it takes no phones.
+  outdated,       // Only a controller finds this: the gate has not taken the set that makes it active.
   unknown,        // Any reason that a later release has added.
 };
 constexpr Ill last_of(Ill /*tag*/) { return Ill::unknown; }

@@ -9,6 +9,4 @@ namespace hover {
 // node may be one, so it is passed over only with `force`.
 [[nodiscard]] std::optional<std::string> obstacle_to_finishing(const FleetView& fleet, bool force);
 
-[[nodiscard]] inline bool lacks_format_2(std::string_view release) { return release.starts_with("0.5."); }
-
 }  // namespace hover
