@@ -15,7 +15,6 @@ struct NodeFlags {
   unsigned threads = 1;
   std::string interface;
   std::string ready_check;
-  bool plays_syns_twice = false;
   bool bootstrap = false;
 
   [[nodiscard]] NodeOptions options() const {
@@ -25,8 +24,7 @@ struct NodeFlags {
             .state_dir = state_dir,
             .threads = threads,
             .interface = interface,
-            .ready_check = ready_check,
-            .plays_syns_twice = plays_syns_twice};
+            .ready_check = ready_check};
   }
 };
 
@@ -61,9 +59,6 @@ void add_node_commands(CLI::App& app) {
           "--ready-check", gate_flags->ready_check,
           "Get no new phones unless this answers: http://ADDRESS:PORT/PATH with 2xx or 3xx, or tcp://ADDRESS:PORT")
       ->type_name("URL");
-  gate.add_flag(
-      "--play-syns-twice", gate_flags->plays_syns_twice,
-      "Speed up early downloads with BBR behind a firewall, whose limits on SYNs then count each phone twice");
   gate.callback([gate_flags] { run_gate(gate_flags->options()); });
 
   const auto flags = std::make_shared<NodeFlags>();

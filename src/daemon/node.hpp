@@ -18,11 +18,6 @@ struct NodeOptions {
   unsigned threads = 1;
   std::string interface;    // Where the fleet's packets arrive. If it is empty, that is found from the address.
   std::string ready_check;  // For a gate: a URL, or nothing.
-  // For a gate: splices play each SYN twice even behind a firewall, so that TCP does not time the gate's handshake.
-  // With BBR that makes a download of megabytes up to four times as fast in a connection's first 10 s. It is off
-  // because a firewall's limit on SYNs would count both. Turn it on for BBR with no such limit. See
-  // journal/second-syn.md.
-  bool plays_syns_twice = false;
 };
 
 // The default number of packet threads. A balancer has its host to itself, and leaves one core for its control thread.

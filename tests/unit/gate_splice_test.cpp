@@ -42,7 +42,7 @@ struct GateSplice : ::testing::Test {
 };
 
 TEST_F(GateSplice, TheKernelTakesNoRoundTripFromTheGate) {
-  bench.programs.local().plays_syns_twice = true;
+  bench.programs.local().has_no_syn_limit.set(true);
   for_each_phone([&](Phone& phone) {
     phone.connect();
     EXPECT_THAT(phone.hear(), IsEmpty());
@@ -114,7 +114,7 @@ TEST_F(GateSplice, APhoneThatTheFirewallRejectsIsToldSo) {
 }
 
 TEST_F(GateSplice, APhoneWhoseSecondSynIsRejectedGetsNoSocketThatTheFirewallHasForgotten) {
-  bench.programs.local().plays_syns_twice = true;
+  bench.programs.local().has_no_syn_limit.set(true);
   lab::run_tool({"nft",
                  "table inet wall { chain in { type filter hook input priority 0; "
                  "tcp dport 5222 tcp flags syn ct state established reject with tcp reset; }; }"});
@@ -271,7 +271,7 @@ TEST(SplicedWindow, HoldsASegmentIfTheHostsDoesAndIsOtherwiseRoundedDown) {
 
 // BBR paces by the least round trip, and TCP waits for a quarter of it before it takes a late segment for lost.
 TEST_F(GateSplice, TheLeastRoundTripIsThePhones) {
-  bench.programs.local().plays_syns_twice = true;
+  bench.programs.local().has_no_syn_limit.set(true);
   for_each_phone([&](Phone& phone) {
     phone.connect();
     bench.write(phone.flow, "welcome");

@@ -99,7 +99,7 @@ KernelBench::KernelBench()
   begin();
   const int living = programs.object().map_fd(GatePrograms::living_map);
   for (const uint64_t hash : list_keys(living)) erase_key(living, hash);
-  programs.local().plays_syns_twice = false;
+  programs.local().has_no_syn_limit.set(false);
   if (const std::string fault = wiring_.mend(wiring_.plan({})).fault; !fault.empty()) throw Error("{}", fault);
 }
 

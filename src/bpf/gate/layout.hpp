@@ -28,7 +28,7 @@ struct GateLocal {
   Shared<uint32_t> probe_isns[max_probes];  // Of the latest. The low bits of each are its index.
   Shared<ProbeAnswer> probe_answers[max_probes];
   SegmentLimits segment_limits;
-  bool plays_syns_twice;              // See NodeOptions.
+  Shared<bool> has_no_syn_limit;      // The process has read the firewall's rules, and found none.
   Shared<uint64_t> heard_process_ms;  // When a packet of the gate's own last reached the fleet device's filter.
   PassedSyns passed_syns;
 

@@ -33,7 +33,7 @@ HOVER_STEP(view_sender) {
 HOVER_STEP(take_late_answer) {
   const Splice* splice = recent_splice(work.in.hash);
   if (splice == nullptr) return TC_ACT_SHOT;
-  work.judgement.segment = splice->after_late_answer(half_open_sender(buffer) != nullptr, plays_syns_twice());
+  work.judgement.segment = splice->after_late_answer(half_open_sender(buffer) != nullptr);
   return TC_ACT_OK;
 }
 

@@ -229,14 +229,11 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
 HOVER_STEP(open_by_either_way) { return choose_opening(buffer, *gate.tables, work, false), 0; }
 HOVER_STEP(open_by_splice) { return choose_opening(buffer, *gate.tables, work, true), 0; }
 
-HOVER_INLINE bool plays_syns_twice() {
-  const auto* local = only_value<GateLocal>(&local_map);
-  return local != nullptr && local->plays_syns_twice;
-}
-
 // A firewall's limit on SYNs would count a second one too, and refuse phones that it should admit.
 HOVER_STEP(may_repeat_syn) {
-  return plays_syns_twice() || !passes_netfilter(buffer, work.in.packet.source.is_ipv4()) ? 1 : 0;
+  const auto* local = only_value<GateLocal>(&local_map);
+  if (local != nullptr && local->has_no_syn_limit.get()) return 1;
+  return passes_netfilter(buffer, work.in.packet.source.is_ipv4()) ? 0 : 1;
 }
 
 // Returns 0 if the segment is for judge().

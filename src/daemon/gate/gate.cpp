@@ -17,6 +17,7 @@
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/capabilities.hpp"
+#include "os/firewall_watch.hpp"
 #include "os/socket.hpp"
 #include "os/tcp_sockets.hpp"
 
@@ -58,13 +59,13 @@ class GateDaemon {
               {folder_.take_stored("standing"), folder_.take_stored("opened"), folder_.take_stored("seals")},
               keyed_alike(programs_.view(), keys.flow), host_, now()) {
     set_option(data_.fd(), IPPROTO_IP, IP_PKTINFO, 1);
-    programs_.local().plays_syns_twice = options.plays_syns_twice;
     if (!succeeds_a_gate_) refuse_unfit_host();
   }
 
   void run(const std::optional<ReadyTarget>& ready_target) {
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();
+    check_firewall();
     const auto [wired, fault] = wiring_.mend(wiring_.plan(gate_.carried()));
     if (!wired.any() && !succeeds_a_gate_) throw Error("{}", fault);
     wiring_alarm_.set(fault);
@@ -122,10 +123,15 @@ class GateDaemon {
 
   // On the mender's thread.
   Families mend(const Wiring::Plan& plan) {
+    check_firewall();
     const auto [wired, fault] = wiring_.mend(plan);
     wiring_alarm_.set(fault);
     merger_alarm_.attempt([&] { merger_.mend(host_.clock_ms()); });
     return wired;
+  }
+
+  void check_firewall() {
+    programs_.local().has_no_syn_limit.set(!firewall_.may_limit_syns(programs_.view().tables->service, now()));
   }
 
   // While they cannot be read, the last that could hold.
@@ -211,6 +217,7 @@ class GateDaemon {
   MetricsServer metrics_;
   Wiring wiring_;
   Merger merger_{programs_};
+  FirewallWatch firewall_;
   LinuxHost host_;
   Gate gate_;
   Alarm wiring_alarm_{"the host is set up for the gate again"};

@@ -165,8 +165,8 @@ struct Splice {
 
   // What follows an answer that is awaited, as behind a firewall that asks a program in user space. The phone may have
   // nothing more to send. `is_kept` says that the answer came from a half-open socket.
-  [[nodiscard]] HOVER_INLINE BareSegment after_late_answer(bool is_kept, bool repeats_syn) const {
-    return is_kept && repeats_syn && answers.get() == 1 ? syn() : last_ack(phone_window, !is_kept);
+  [[nodiscard]] HOVER_INLINE BareSegment after_late_answer(bool is_kept) const {
+    return last_ack(phone_window, !is_kept);
   }
 
  private:

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "fleet/time.hpp"
+#include "os/netlink.hpp"
+#include "packet/address.hpp"
+
+namespace hover {
+
+// Reads the host's firewall, to tell whether a splice may play its SYN twice. See journal/second-syn.md.
+// Not thread-safe.
+class FirewallWatch {
+ public:
+  // Whether a rule could count a phone's SYNs towards a limit. True also if the rules cannot be read.
+  // It is quick while they stay the same.
+  [[nodiscard]] bool may_limit_syns(const Service& service, Instant now);
+
+ private:
+  // Returns false if the rules changed while they were read. Throws Error.
+  bool read_rules();
+
+  std::optional<Netlink> netlink_;
+  Instant retry_at_;
+  std::optional<uint32_t> generation_;   // The kernel's count of changes, when the rules were last read.
+  std::vector<uint16_t> limited_ports_;  // Zero stands for every port.
+};
+
+}  // namespace hover
