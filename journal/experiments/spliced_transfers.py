@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import itertools
 import socket
 import struct
 import time
@@ -13,7 +14,7 @@ from typing import Any
 from clients_kit import Radio, own_wire, take_port  # noqa: F401
 from move_kit import FIREWALL, accept
 
-SECOND_SYNS = "nft insert rule inet host in tcp flags syn ct state established drop"
+SYN_LIMIT = "nft insert rule inet host in tcp flags syn limit rate over 9999/second drop; sleep 1"
 
 
 def repeats_of(connection: socket.socket) -> int:
@@ -66,4 +67,25 @@ def test_downloads_with_and_without_the_second_syn(fleet: Any) -> None:
                 [phone] = fleet.dial([radio.phones.pop()])
                 server = next(one for one, peer in iter(listener.accept, None) if peer[1] == phone.getsockname()[1])
                 print(syns, control.decode(), round_trip_s, size, transfer(server, phone, size))
-        fleet.lab.sh("backend:0", SECOND_SYNS)
+        fleet.lab.sh("backend:0", SYN_LIMIT)
+
+
+def test_downloads_behind_a_firewall_with_no_limit(fleet: Any) -> None:
+    """In the later rows one segment in 50 is 8 ms late, so that others overtake it."""
+    [listener] = take_port(fleet)
+    listener.settimeout(20)
+    fleet.lab.sh("backend:0", FIREWALL + "; sysctl net.ipv4.tcp_no_metrics_save=1")
+    radio = Radio(fleet, 20)
+    turns = itertools.count(1)
+
+    def delay(_packet: bytes, upward: bool) -> bool:
+        radio.delay_s = 0.05 + (late_s if not upward and next(turns) % 50 == 0 else 0)
+        return False
+
+    late_s = 0.0
+    radio.loses = delay
+    for control, late_s, size in 2 * [(b"bbr", 0.0, 8_000_000)] + 2 * [(b"cubic", 0.008, 2_000_000)]:
+        listener.setsockopt(socket.IPPROTO_TCP, 13, control)  # TCP_CONGESTION
+        [phone] = fleet.dial([radio.phones.pop()])
+        server = next(one for one, peer in iter(listener.accept, None) if peer[1] == phone.getsockname()[1])
+        print(control.decode(), late_s, size, transfer(server, phone, size))

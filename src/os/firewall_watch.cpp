@@ -1,85 +1,68 @@
 #include "os/firewall_watch.hpp"
 
 #include <linux/netfilter/nf_tables.h>
-#include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
-#include <netinet/in.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "os/files.hpp"
+#include "os/firewall_rule.hpp"
 
 namespace hover {
 namespace {
 
-constexpr uint16_t every_port = 0;
-
 // A kernel that lacks nftables runs modprobe each time that it is asked.
 constexpr Duration rest_after_fault = 1min;
 
-// One step of a rule. An iptables extension goes by its own name.
-struct Expression {
-  std::string_view name;
-  const nlattr* data = nullptr;
+// Follows a second SYN down every way that it could take through the rules, and notes the limits that it meets.
+class Walk {
+ public:
+  explicit Walk(const std::vector<FirewallRule>& rules) {
+    for (const FirewallRule& rule : rules) {
+      chains_[rule.chain].rules.push_back(&rule);
+      chains_[rule.next_chain].is_jumped_to = true;
+    }
+    for (auto& [name, chain] : chains_) {
+      if (!chain.is_jumped_to) is_accepted_by(chain);
+    }
+    if (is_lost_) std::ranges::for_each(rules, [this](const FirewallRule& rule) { meet(rule); });
+  }
 
-  [[nodiscard]] bool is_any(std::initializer_list<std::string_view> names) const {
-    return std::ranges::find(names, name) != names.end();
-  }
-  [[nodiscard]] bool has(uint16_t type, uint32_t number) const {
-    const nlattr* found = find_nested(data, type);
-    return found != nullptr && ntohl(mnl_attr_get_u32(found)) == number;
-  }
-  [[nodiscard]] bool loads(uint32_t header, uint32_t offset, uint32_t size) const {
-    return name == "payload" && has(NFTA_PAYLOAD_BASE, header) && has(NFTA_PAYLOAD_OFFSET, offset) &&
-           has(NFTA_PAYLOAD_LEN, size);
-  }
-  // What the value that was loaded must equal for the rule to go on. Null if this is no such test.
-  [[nodiscard]] const nlattr* required_value() const {
-    if (name != "cmp" || !has(NFTA_CMP_OP, NFT_CMP_EQ)) return nullptr;
-    return find_nested(find_nested(data, NFTA_CMP_DATA), NFTA_DATA_VALUE);
-  }
-};
+  [[nodiscard]] const std::set<uint16_t>& limited_ports() const { return limited_ports_; }
 
-std::vector<Expression> expressions_of(const nlmsghdr& rule) {
-  const mnl_attr_cb_t add = [](const nlattr* element, void* all) {
-    Expression one{mnl_attr_get_str(find_nested(element, NFTA_EXPR_NAME)), find_nested(element, NFTA_EXPR_DATA)};
-    if (one.name == "match") one.name = mnl_attr_get_str(find_nested(one.data, NFTA_MATCH_NAME));
-    if (one.name == "target") one.name = mnl_attr_get_str(find_nested(one.data, NFTA_TARGET_NAME));
-    static_cast<std::vector<Expression>*>(all)->push_back(one);
-    return MNL_CB_OK;
+ private:
+  struct Chain {
+    std::vector<const FirewallRule*> rules;
+    bool is_jumped_to = false;
+    bool is_walked = false;
+    bool always_accepts = false;
   };
-  std::vector<Expression> all;
-  if (const nlattr* list = find_attribute<nfgenmsg>(rule, NFTA_RULE_EXPRESSIONS))
-    mnl_attr_parse_nested(list, add, &all);
-  return all;
-}
 
-// Whether it remembers the packets that it has seen, or hands them to a program that could.
-bool keeps_count(const Expression& step) {
-  return step.is_any({"limit", "quota", "dynset", "objref", "numgen", "queue",  //
-                      "hashlimit", "recent", "statistic", "rateest", "nfacct", "bpf", "SET", "NFQUEUE"});
-}
-
-bool only_logs(const Expression& step) { return step.is_any({"limit", "counter", "log", "LOG", "NFLOG"}); }
-
-// The TCP port whose packets the rule may limit. What leads to its chain is not looked at, which errs on the safe side.
-std::optional<uint16_t> port_limited_by(const nlmsghdr& rule) {
-  const std::vector<Expression> steps = expressions_of(rule);
-  const auto limit = std::ranges::find_if(steps, keeps_count);
-  if (std::all_of(limit, steps.end(), only_logs)) return std::nullopt;
-
-  uint16_t port = every_port;
-  for (auto step = steps.begin(); step != limit; ++step) {
-    const nlattr* value = step[1].required_value();
-    if (value == nullptr) continue;
-    const bool is_protocol = (step->name == "meta" && step->has(NFTA_META_KEY, NFT_META_L4PROTO)) ||
-                             step->loads(NFT_PAYLOAD_NETWORK_HEADER, 9, 1);
-    if (is_protocol && mnl_attr_get_u8(value) != IPPROTO_TCP) return std::nullopt;
-    if (step->loads(NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2)) port = ntohs(mnl_attr_get_u16(value));
+  void meet(const FirewallRule& rule) {
+    if (rule.limited_port) limited_ports_.insert(*rule.limited_port);
+    if (rule.has_verdict_map || rule.stops_tracking) is_lost_ = true;
   }
-  return port;
-}
+
+  bool is_accepted_by(Chain& chain) {  // NOLINT(misc-no-recursion): the kernel allows 16 levels.
+    if (std::exchange(chain.is_walked, true)) return chain.always_accepts;
+    bool may_have_left = false;
+    for (const FirewallRule* rule : chain.rules) {
+      meet(*rule);
+      if ((rule->accepts || is_accepted_by(chains_.at(rule->next_chain))) && rule->always_matches) {
+        chain.always_accepts = !may_have_left;
+        break;
+      }
+      if (rule->leaves_chain) may_have_left = true;
+    }
+    return chain.always_accepts;
+  }
+
+  std::map<std::string_view, Chain> chains_;
+  std::set<uint16_t> limited_ports_;
+  bool is_lost_ = false;  // The SYN could reach any rule.
+};
 
 // The rules of iptables-legacy cannot be read with a gate's rights. Only root may even list its tables, so others go by
 // whether their modules are loaded.
@@ -97,7 +80,8 @@ bool FirewallWatch::may_limit_syns(const Service& service, Instant now) {
   try {
     return now < retry_at_ || has_legacy_tables("ip") || has_legacy_tables("ip6") || !read_rules() ||
            std::ranges::any_of(
-               limited_ports_, [&](uint16_t port) { return port == every_port || service.has_port(port); });
+               limited_ports_,
+               [&](uint16_t port) { return port == FirewallRule::every_port || service.has_port(port); });
   } catch (const Error&) {
     netlink_.reset();
     retry_at_ = now + rest_after_fault;
@@ -114,17 +98,15 @@ bool FirewallWatch::read_rules() {
   if (error != 0) fail("ask whether the firewall has changed", error);
   if (generation == generation_) return true;
 
-  std::vector<uint16_t> ports;
+  std::vector<FirewallRule> rules;
   netlink_->begin(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETRULE, NLM_F_DUMP, nfgenmsg{});
-  error = netlink_->finish([&](const nlmsghdr& rule) {
-    if (const auto port = port_limited_by(rule)) ports.push_back(*port);
-  });
+  error = netlink_->finish([&](const nlmsghdr& rule) { rules.push_back(FirewallRule::read(rule)); });
   if (error == EINTR) {
     netlink_.reset();  // It holds the rest of the listing.
     return false;
   }
   if (error != 0) fail("list the firewall's rules", error);
-  limited_ports_ = std::move(ports);
+  limited_ports_ = Walk(rules).limited_ports();
   generation_ = generation;
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "fleet/time.hpp"
 #include "os/netlink.hpp"
@@ -12,7 +13,7 @@ namespace hover {
 // Not thread-safe.
 class FirewallWatch {
  public:
-  // Whether a rule could count a phone's SYNs towards a limit. True also if the rules cannot be read.
+  // Whether a rule could count the second SYN towards a limit. True also if the rules cannot be read.
   // It is quick while they stay the same.
   [[nodiscard]] bool may_limit_syns(const Service& service, Instant now);
 
@@ -22,8 +23,8 @@ class FirewallWatch {
 
   std::optional<Netlink> netlink_;
   Instant retry_at_;
-  std::optional<uint32_t> generation_;   // The kernel's count of changes, when the rules were last read.
-  std::vector<uint16_t> limited_ports_;  // Zero stands for every port.
+  std::optional<uint32_t> generation_;  // The kernel's count of changes, when the rules were last read.
+  std::set<uint16_t> limited_ports_;
 };
 
 }  // namespace hover

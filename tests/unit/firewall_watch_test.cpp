@@ -15,7 +15,7 @@ struct FirewallRules : ::testing::Test {
     return may_limit();
   }
   bool may_limit_with_iptables(const std::string& rule) {
-    lab::run_tool({"sh", "-c", "iptables-nft -F; iptables-nft -A INPUT " + rule});
+    lab::run_tool({"sh", "-ec", "iptables-nft -F; iptables-nft -A INPUT " + rule});
     return may_limit();
   }
 
@@ -44,6 +44,29 @@ TEST_F(FirewallRules, ALimitIsSeenForAsLongAsItStands) {
   for (const char* rule : {"-p tcp --syn -m limit -j ACCEPT", "-m recent --set", "-j NFQUEUE --queue-bypass",
                            "-m hashlimit --hashlimit-above 5/s --hashlimit-name each -j DROP"})
     EXPECT_TRUE(may_limit_with_iptables(rule)) << rule;
+}
+
+TEST_F(FirewallRules, ALimitCountsOnlyIfAnEstablishedConnectionCanReachIt) {
+  const auto may_limit_after = [&](const char* first, const char* called) {
+    return may_limit_with(fmt::format("{}; limit rate over 5/second drop; }}; chain called {{ {}", first, called));
+  };
+  EXPECT_FALSE(may_limit_after("ct state established,related counter accept", "counter"));
+  EXPECT_FALSE(may_limit_after("ct state established accept; jump called", "limit rate 5/second accept"));
+  EXPECT_FALSE(may_limit_after("jump called", "ct state established accept"));
+  EXPECT_TRUE(may_limit_after("iifname lo jump called", "ct state established accept"));
+  EXPECT_TRUE(may_limit_after("jump called", "tcp flags syn return; ct state established accept"));
+  EXPECT_TRUE(may_limit_after("jump called; ct state established accept", "limit rate over 5/second drop"));
+  EXPECT_TRUE(
+      may_limit_after("tcp dport vmap { 5222 : jump called }; accept; jump called", "quota over 1 mbytes drop"));
+  for (const char* first : {"ct state related accept", "ct state != established accept",
+                            "ct state established tcp dport 22 accept", "notrack; ct state established accept"})
+    EXPECT_TRUE(may_limit_after(first, "counter")) << first;
+
+  const std::string then_a_limit = " -j ACCEPT; iptables-nft -A INPUT -m limit -j ACCEPT";
+  EXPECT_FALSE(may_limit_with_iptables("-m conntrack --ctstate RELATED,ESTABLISHED" + then_a_limit));
+  EXPECT_FALSE(may_limit_with_iptables("-m state --state ESTABLISHED" + then_a_limit));
+  EXPECT_TRUE(may_limit_with_iptables("-m conntrack ! --ctstate ESTABLISHED" + then_a_limit));
+  EXPECT_TRUE(may_limit_with_iptables("-m conntrack --ctstate ESTABLISHED --ctdir REPLY" + then_a_limit));
 }
 
 TEST_F(FirewallRules, ThoseThatCannotBeReadAreTakenForALimit) {

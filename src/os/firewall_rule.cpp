@@ -1,0 +1,126 @@
+#include "os/firewall_rule.hpp"
+
+#include <netinet/in.h>
+// The kernel's headers must come after that one.
+#include <linux/netfilter/nf_conntrack_common.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/xt_conntrack.h>
+
+#include <algorithm>
+#include <span>
+
+namespace hover {
+namespace {
+
+// One step of a rule. An iptables extension goes by its own name.
+struct Expression {
+  std::string_view name;
+  const nlattr* data = nullptr;
+
+  [[nodiscard]] bool is_any(std::initializer_list<std::string_view> names) const {
+    return std::ranges::find(names, name) != names.end();
+  }
+  [[nodiscard]] bool has(uint16_t type, uint32_t number) const {
+    const nlattr* found = find_nested(data, type);
+    return found != nullptr && ntohl(mnl_attr_get_u32(found)) == number;
+  }
+  [[nodiscard]] bool loads(uint32_t header, uint32_t offset, uint32_t size) const {
+    return name == "payload" && has(NFTA_PAYLOAD_BASE, header) && has(NFTA_PAYLOAD_OFFSET, offset) &&
+           has(NFTA_PAYLOAD_LEN, size);
+  }
+  [[nodiscard]] const nlattr* value(uint16_t type) const {
+    return find_nested(find_nested(data, type), NFTA_DATA_VALUE);
+  }
+  // What the value that was loaded must equal for the rule to go on. Null if this is no such test.
+  [[nodiscard]] const nlattr* required_value() const {
+    return name == "cmp" && has(NFTA_CMP_OP, NFT_CMP_EQ) ? value(NFTA_CMP_DATA) : nullptr;
+  }
+};
+
+std::vector<Expression> expressions_of(const nlmsghdr& rule) {
+  const mnl_attr_cb_t add = [](const nlattr* element, void* all) {
+    Expression one{mnl_attr_get_str(find_nested(element, NFTA_EXPR_NAME)), find_nested(element, NFTA_EXPR_DATA)};
+    if (one.name == "match") one.name = mnl_attr_get_str(find_nested(one.data, NFTA_MATCH_NAME));
+    if (one.name == "target") one.name = mnl_attr_get_str(find_nested(one.data, NFTA_TARGET_NAME));
+    static_cast<std::vector<Expression>*>(all)->push_back(one);
+    return MNL_CB_OK;
+  };
+  std::vector<Expression> all;
+  if (const nlattr* list = find_attribute<nfgenmsg>(rule, NFTA_RULE_EXPRESSIONS))
+    mnl_attr_parse_nested(list, add, &all);
+  return all;
+}
+
+// Whether it remembers the packets that it has seen, or hands them to a program that could.
+bool keeps_count(const Expression& step) {
+  return step.is_any({"limit", "quota", "dynset", "objref", "numgen", "queue",  //
+                      "hashlimit", "recent", "statistic", "rateest", "nfacct", "bpf", "SET", "NFQUEUE"});
+}
+
+bool only_logs(const Expression& step) { return step.is_any({"limit", "counter", "log", "LOG", "NFLOG"}); }
+
+std::optional<uint16_t> port_limited_by(std::span<const Expression> steps) {
+  const auto limit = std::ranges::find_if(steps, keeps_count);
+  if (std::all_of(limit, steps.end(), only_logs)) return std::nullopt;
+
+  uint16_t port = FirewallRule::every_port;
+  for (auto step = steps.begin(); step != limit; ++step) {
+    const nlattr* value = step[1].required_value();
+    if (value == nullptr) continue;
+    const bool is_protocol = (step->name == "meta" && step->has(NFTA_META_KEY, NFT_META_L4PROTO)) ||
+                             step->loads(NFT_PAYLOAD_NETWORK_HEADER, 9, 1);
+    if (is_protocol && mnl_attr_get_u8(value) != IPPROTO_TCP) return std::nullopt;
+    if (step->loads(NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2)) port = ntohs(mnl_attr_get_u16(value));
+  }
+  return port;
+}
+
+// How many of the first steps make up a test that every established connection passes.
+size_t established_test_in(std::span<const Expression> steps) {
+  constexpr uint32_t established = NF_CT_STATE_BIT(IP_CT_ESTABLISHED);
+  if (!steps.empty() && steps[0].name == "conntrack" && steps[0].has(NFTA_MATCH_REV, 3)) {
+    const auto& test =
+        *static_cast<const xt_conntrack_mtinfo3*>(mnl_attr_get_payload(find_nested(steps[0].data, NFTA_MATCH_INFO)));
+    const bool is_of_state = (test.match_flags & ~XT_CONNTRACK_STATE_ALIAS) == XT_CONNTRACK_STATE;
+    return is_of_state && test.invert_flags == 0 && (test.state_mask & established) != 0 ? 1 : 0;
+  }
+  // nft loads the state, masks it, and asks that the result is not zero.
+  if (steps.size() < 3 || steps[0].name != "ct" || !steps[0].has(NFTA_CT_KEY, NFT_CT_STATE) ||
+      steps[1].name != "bitwise" || steps[2].name != "cmp" || !steps[2].has(NFTA_CMP_OP, NFT_CMP_NEQ)) {
+    return 0;
+  }
+  const nlattr* mask = steps[1].value(NFTA_BITWISE_MASK);
+  return mask != nullptr && (mnl_attr_get_u32(mask) & established) != 0 &&
+                 mnl_attr_get_u32(steps[2].value(NFTA_CMP_DATA)) == 0
+             ? 3
+             : 0;
+}
+
+}  // namespace
+
+FirewallRule FirewallRule::read(const nlmsghdr& message) {
+  const auto full_name = [&](const nlattr* chain) {
+    return fmt::format("{} {} {}", header_of<nfgenmsg>(message).nfgen_family,
+                       mnl_attr_get_str(find_attribute<nfgenmsg>(message, NFTA_RULE_TABLE)), mnl_attr_get_str(chain));
+  };
+  const std::vector<Expression> steps = expressions_of(message);
+  FirewallRule rule;
+  rule.chain = full_name(find_attribute<nfgenmsg>(message, NFTA_RULE_CHAIN));
+  rule.limited_port = port_limited_by(steps);
+  rule.always_matches = true;
+  for (const Expression& step : std::span(steps).subspan(established_test_in(steps))) {
+    if (!step.is_any({"counter", "comment", "immediate"})) rule.always_matches = false;
+    if (step.is_any({"notrack", "NOTRACK", "CT"})) rule.stops_tracking = true;
+    if (step.name == "lookup" && step.has(NFTA_LOOKUP_DREG, NFT_REG_VERDICT)) rule.has_verdict_map = true;
+    if (step.name != "immediate") continue;
+    const Expression verdict{{}, find_nested(find_nested(step.data, NFTA_IMMEDIATE_DATA), NFTA_DATA_VERDICT)};
+    rule.accepts = verdict.has(NFTA_VERDICT_CODE, NF_ACCEPT);
+    rule.leaves_chain = verdict.has(NFTA_VERDICT_CODE, NFT_RETURN) || verdict.has(NFTA_VERDICT_CODE, NFT_GOTO);
+    if (const nlattr* next = find_nested(verdict.data, NFTA_VERDICT_CHAIN)) rule.next_chain = full_name(next);
+  }
+  return rule;
+}
+
+}  // namespace hover

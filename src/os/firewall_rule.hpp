@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "os/netlink.hpp"
+
+namespace hover {
+
+// What a rule of nftables could do to the second SYN of a splice. The host has answered the first by then, so conntrack
+// takes the second for a packet of an established connection.
+struct FirewallRule {
+  static constexpr uint16_t every_port = 0;
+
+  // From the kernel's listing.
+  [[nodiscard]] static FirewallRule read(const nlmsghdr& message);
+
+  std::string chain;                     // With its family and table.
+  std::string next_chain;                // The one that it jumps or goes to, if any.
+  std::optional<uint16_t> limited_port;  // The TCP port whose packets it may count towards a limit.
+  bool always_matches = false;           // It has no condition, or only that the connection is established.
+  bool accepts = false;
+  bool leaves_chain = false;  // By `return` or `goto`.
+  bool has_verdict_map = false;
+  bool stops_tracking = false;
+};
+
+}  // namespace hover
