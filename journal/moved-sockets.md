@@ -42,5 +42,5 @@ Calculated, not measured: 32 MB of buckets at the default size, 128 bytes for ea
 ## What is left
 
 - A socket that is moved while it is timing out [cannot be told](bugs/slow_move_resets_phone.md) from one that gave up.
-- A socket whose every sign of ending is dropped before the gate, as by a firewall's rule on the way out, passes for away. Its phone is reset five minutes and up to two censuses late.
+- A socket whose every sign of ending is dropped before the gate, as by a firewall's rule on the way out, [passes for away](bugs/unseen_end_passes_for_move.md). Its phone is reset five minutes and up to two censuses late.
 - Beyond twice the configured number of connections the list is full, and further ones are as in 0.5.0, but that a firewall's RST reaches only recent ones.

@@ -21,7 +21,7 @@ So a gate cannot have both the right count and no sample, and the question was w
 | 100 ms, 8 MB | 4.3, 5.7 | 4.2, 6.5 | 3.3, 3.9 | **12.9, 15.5** |
 
 With one SYN, a download repeated at most two segments. BBR sizes its window by the least round trip of the last 10 s, so only a download that outgrows that window in that time is slowed.
-TCP's allowance for reordering also goes by the least round trip, for five minutes, so a path that reorders will see more needless repeats. That was not measured.
+TCP's allowance for reordering also goes by the least round trip, for five minutes, so a path that reorders will see more needless repeats. That cost is [the larger one](#reading-the-rules).
 
 We had guessed that BBR would crawl from the first byte. The first trial stopped at 1 MB and showed no cost at all, which was as wrong.
 
@@ -30,10 +30,25 @@ We had guessed that BBR would crawl from the first byte. The first trial stopped
 | Option | Result |
 | --- | --- |
 | Two SYNs, until the firewall refuses a second one | Built: `experiments/adaptive-syn.patch`, which is the commit "Play a splice's SYN once when the firewall counts them". After one refusal a limit of 8 admitted 8. But the first burst was still halved, so all three cases of the test still failed |
-| Two SYNs only for BBR | It leaves the wrong answer on those hosts |
+| Two SYNs only for BBR | It leaves the wrong answer on those hosts, and CUBIC slow on a path that reorders |
 | Send the second SYN from a probe's address, tied to the phone's half-open socket | A limit that comes after the rule for established connections would begin to count it |
 | Hold the last ACK for the phone's real round trip | Every first message waits that long again |
-| **One SYN wherever netfilter could count it** | The test passes, and a handshake has two packets fewer |
+| Have the second SYN arrive in a private namespace, which has no firewall | Not built. The kernel refuses to tie a packet to another namespace's socket, and the gate's unit may make no namespace |
+| Give the second SYN a FIN too, which TCP ignores | Not built. Conntrack calls it invalid, and most limits still match it |
+| One SYN wherever netfilter could count it, and a switch for two | Built first. The count is right, but every host with a firewall or Docker was slower than on 0.5.0 |
+| **Two SYNs, unless the second could reach a limit in the firewall's rules** | The count is right, and only such hosts pay |
 
-A refused phone is a broken connection, and a slow download is not. So one SYN is the default. With no netfilter hook nothing can count, and the SYN still goes twice.
-`hover gate --play-syns-twice` gives 0.5.0's behaviour to hosts that serve large downloads with BBR.
+## Reading the rules
+
+Behind a stateful firewall with no limit, at a round trip of 100 ms. Seconds and repeated segments, for two downloads each:
+
+| | 0.5.0 | One SYN | By the rules |
+| --- | --- | --- | --- |
+| BBR, 8 MB | 1.8/383, 1.1/1 | 13.2/0, 12.9/0 | NEWBBR |
+| CUBIC, 2 MB, one segment in 50 late by 8 ms | 1.1/2, 0.9/2 | 17.2/244, 16.5/204 | NEWCUBIC |
+
+Ten times a second the gate asks nftables whether its rules have changed, and if so lists them (`src/os/firewall_watch.cpp`). That covers `iptables-nft`. To conntrack the second SYN belongs to an established connection,
+so the walk ends at the rule that accepts those. A limit for another protocol or port, or on logging alone, does not count.
+
+A refused phone is a broken connection, and a slow download is not. So every doubt means one SYN: tables of `iptables-legacy`, a queue to user space, or any limit at all if the SYN meets a verdict map or a rule that stops tracking.
+The gate does not look into sets, so `ct state { established, related }` does not end the walk. For a tenth of a second after a limit is added, it can still count a phone twice.

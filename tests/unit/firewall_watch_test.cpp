@@ -15,7 +15,7 @@ struct FirewallRules : ::testing::Test {
     return may_limit();
   }
   bool may_limit_with_iptables(const std::string& rule) {
-    lab::run_tool({"sh", "-ec", "iptables-nft -F; iptables-nft -A INPUT " + rule});
+    lab::run_tool({"sh", "-ec", "nft flush ruleset; iptables-nft -A INPUT " + rule});
     return may_limit();
   }
 

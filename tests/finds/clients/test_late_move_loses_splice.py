@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
-from move_kit import FIREWALL, accept, moved, talk
+from move_kit import FIREWALL, Attended, accept, moved, talk
 from wire import KINDS, PHONES
 
 CALLERS = """
@@ -36,7 +36,7 @@ def let_others_call(fleet, listener, each):
 
 @TRIGGER
 def test_an_old_connection_outlives_its_move_to_another_socket(fleet, trigger):
-    [listener] = take_port(fleet)
+    listener = Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL)
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)

@@ -5,13 +5,13 @@ import socket
 
 from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
-from move_kit import FIREWALL, accept, moved, talk
+from move_kit import FIREWALL, Attended, accept, moved, talk
 
 
 @TRIGGER
 def test_a_connection_outlives_its_move_to_another_socket(fleet, trigger):
     """The control's backend has no firewall."""
-    [listener] = take_port(fleet)
+    listener = Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     if trigger:
         fleet.lab.sh("backend:0", FIREWALL)

@@ -1,4 +1,4 @@
-"""C1, C10. Behind any firewall a splice played its SYN once, so TCP took the gate's microseconds for the phone's round
+"""C10. Behind any firewall a splice played its SYN once, so TCP took the gate's microseconds for the phone's round
 trip, and BBR kept its window small for 10 s. Only a firewall with a limit needs that."""
 
 import socket
@@ -7,14 +7,14 @@ import struct
 from clients_kit import own_wire, take_port  # noqa: F401
 from conftest import eventually
 from known import known_issue
-from move_kit import FIREWALL, accept
+from move_kit import FIREWALL, Attended, accept
 
 LIMIT = "nft 'table inet limits { chain in { type filter hook input priority 0; limit rate over 9999/second drop; }; }'"
 
 
 def behind_a_firewall(fleet):
     """Returns a function that says whether the kernel takes a round trip from a new phone's handshake."""
-    [listener] = take_port(fleet)
+    listener = Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL)
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)

@@ -16,7 +16,7 @@ LOCK = "nft 'table inet lock { chain in { type filter hook input priority 0; tcp
 
 @TRIGGER
 def test_a_phone_that_speaks_while_its_socket_is_moved_is_not_reset(fleet, monkeypatch, trigger):
-    [listener] = take_port(fleet)
+    listener = move_kit.Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)
     phones = fleet.mixed_phones(1) if trigger else fleet.sockets("operator", 4, socket.AF_INET, socket.SOCK_STREAM)
@@ -44,7 +44,7 @@ def test_a_phone_that_speaks_while_its_socket_is_moved_is_not_reset(fleet, monke
 
 
 def spliced_connection(fleet):
-    [listener] = take_port(fleet)
+    listener = move_kit.Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     fleet.lab.sh("backend:0", move_kit.FIREWALL)
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)

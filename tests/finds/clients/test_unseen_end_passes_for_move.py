@@ -1,4 +1,4 @@
-"""C1. A server aborts a connection that its firewall has forgotten, and the firewall drops the RST as invalid. The gate
+"""C4. A server aborts a connection that its firewall has forgotten, and the firewall drops the RST as invalid. The gate
 saw no sign of the end, so it takes the socket for one that is being moved, and does not reset the phone for five
 minutes. In the control the RST is lost after the gate."""
 
@@ -10,7 +10,7 @@ import time
 from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
 from known import known_issue
-from move_kit import FIREWALL, accept, talk
+from move_kit import FIREWALL, Attended, accept, talk
 
 pytestmark = known_issue("Phones that are never told")
 
@@ -20,7 +20,7 @@ STRICT = """nft 'table inet strict { chain out { type filter hook output priorit
 
 @TRIGGER
 def test_a_phone_is_reset_though_the_firewall_dropped_its_servers_reset(fleet, trigger):
-    [listener] = take_port(fleet)
+    listener = Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL + "; sysctl net.netfilter.nf_conntrack_tcp_timeout_established=1")
     eventually(lambda: fleet.gate_metric(0, "accepting") == 1)

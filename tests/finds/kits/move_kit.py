@@ -1,7 +1,10 @@
 """Moves a connection to a new socket with TCP_REPAIR, as CRIU does."""
 
+import contextlib
+import queue
 import socket
 import struct
+import threading
 
 from clients_kit import TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, vanish
 from conftest import eventually
@@ -36,6 +39,31 @@ def moved(old, new):
     put(new, TCP_REPAIR_WINDOW, window)
     put(new, TCP_REPAIR, 0)
     return new
+
+
+class Attended:
+    """Stands for a listener, and accepts in a thread of its own. The gate takes a server that leaves a caller waiting
+    for a second for frozen, so a test that accepted only when it was ready would fail on a busy machine."""
+
+    def __init__(self, wire, listener):
+        self.accepted, self.patience_s = queue.Queue(64), None
+        threading.Thread(target=self.attend, args=[listener], daemon=True).start()
+        wire.to_close.callback(listener.shutdown, socket.SHUT_RDWR)
+
+    def attend(self, listener):
+        listener.settimeout(None)
+        with contextlib.suppress(OSError):
+            while True:
+                self.accepted.put(listener.accept())
+
+    def settimeout(self, seconds):
+        self.patience_s = seconds
+
+    def accept(self):
+        try:
+            return self.accepted.get(timeout=self.patience_s)
+        except queue.Empty:
+            raise TimeoutError from None
 
 
 def accept(listener, phone):

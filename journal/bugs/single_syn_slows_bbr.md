@@ -1,0 +1,9 @@
+# Behind a firewall, TCP takes the gate's handshake for the phone's round trip
+
+- **Found by:** The author of the fix for [syn_limit_counts_twice](syn_limit_counts_twice.md), for BBR. A model tester found the cost on a path that reorders.
+- **Promise:** C10.
+- **How it showed:** At a round trip of 100 ms, 8 MB took 13 s with BBR, and under 2 s on 0.5.0. With CUBIC and one segment in 50 a little late, 2 MB took 17 s, and 1 s on 0.5.0.
+- **Cause:** A splice played its SYN once behind any firewall, so the kernel timed that handshake.
+- **Fix:** The gate reads the firewall's rules, and plays the SYN twice unless the second could reach a limit. See [second-syn](../second-syn.md).
+- **Test:** `tests/finds/clients/test_single_syn_slows_bbr.py`.
+- **Status:** Open where a limit comes before the rule for established connections, or the gate cannot tell that none does. Linux skips the sample only for a second SYN, which that limit would count.

@@ -1,0 +1,9 @@
+# A connection whose end the gate did not see passes for a moved one
+
+- **Found by:** A model tester, by ending sockets in 13 ways while their phones had no signal, on four kinds of host.
+- **Promise:** C4.
+- **How it showed:** The firewall had forgotten the connections, and dropped invalid packets on the way out. 15 of 23 phones whose sockets had ended were not reset when they spoke. On 0.5.0 all were.
+  On the other three hosts 1 of 69 was not: its server had set `TCP_USER_TIMEOUT` only after the window had shut, so it can give up without another probe.
+- **Cause:** The [list of living connections](../moved-sockets.md) goes by the packets that pass the gate. A socket that goes with none looks the same as one that is closed with `TCP_REPAIR`.
+- **Test:** `tests/finds/clients/test_unseen_end_passes_for_move.py`.
+- **Status:** Open. The phone can be reset once five minutes have passed. Only a hook inside TCP could tell the two apart.
