@@ -54,7 +54,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [one-entry-one-handshake](one-entry-one-handshake.md) | The SYN cache holds the cookie, and is unsure by row |
 | [who-makes-the-socket](who-makes-the-socket.md) | On ordinary hosts the kernel makes the socket, and the gate shifts its numbers |
 | [kernel-answers-syns](kernel-answers-syns.md) | The gate answers every SYN, even in calm times |
-| [second-syn](second-syn.md) | Behind a firewall, a splice plays its SYN once |
+| [second-syn](second-syn.md) | A splice plays its SYN twice, unless the firewall's rules could count it |
 | [moved-sockets](moved-sockets.md) | List the connections that have given no sign of ending |
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |

@@ -44,8 +44,8 @@ Behind a stateful firewall with no limit, at a round trip of 100 ms. Seconds and
 
 | | 0.5.0 | One SYN | By the rules |
 | --- | --- | --- | --- |
-| BBR, 8 MB | 1.8/383, 1.1/1 | 13.2/0, 12.9/0 | NEWBBR |
-| CUBIC, 2 MB, one segment in 50 late by 8 ms | 1.1/2, 0.9/2 | 17.2/244, 16.5/204 | NEWCUBIC |
+| BBR, 8 MB | 1.8/383, 1.1/1 | 13.2/0, 12.9/0 | 1.1/1, 1.1/1 |
+| CUBIC, 2 MB, one segment in 50 late by 8 ms | 1.1/2, 0.9/2 | 17.2/244, 16.5/204 | 0.9/2, 0.9/2 |
 
 Ten times a second the gate asks nftables whether its rules have changed, and if so lists them (`src/os/firewall_watch.cpp`). That covers `iptables-nft`. To conntrack the second SYN belongs to an established connection,
 so the walk ends at the rule that accepts those. A limit for another protocol or port, or on logging alone, does not count.
