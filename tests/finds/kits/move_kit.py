@@ -1,10 +1,10 @@
 """Moves a connection to a new socket with TCP_REPAIR, as CRIU does."""
 
 import contextlib
-import queue
 import socket
 import struct
 import threading
+from queue import Empty, Queue
 
 from clients_kit import TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, vanish
 from conftest import eventually
@@ -46,7 +46,7 @@ class Attended:
     for a second for frozen, so a test that accepted only when it was ready would fail on a busy machine."""
 
     def __init__(self, wire, listener):
-        self.accepted, self.patience_s = queue.Queue(64), None
+        self.accepted, self.patience_s = Queue(64), None
         threading.Thread(target=self.attend, args=[listener], daemon=True).start()
         wire.to_close.callback(listener.shutdown, socket.SHUT_RDWR)
 
@@ -62,7 +62,7 @@ class Attended:
     def accept(self):
         try:
             return self.accepted.get(timeout=self.patience_s)
-        except queue.Empty:
+        except Empty:
             raise TimeoutError from None
 
 
