@@ -3,19 +3,46 @@
 
 #include <string>
 
+#include "control/draft.hpp"
+#include "control/upgrade/ledger.hpp"
 #include "fuzz/input.hpp"
+
+namespace hover {
+namespace {
+
+const Change first_add{.op = Op::add, .targets = {{Ipv4{0x01010101}}}, .request_id = "first"};
+
+void apply_in_format_1(const Change& change) {
+  Roster roster{BackendSet{}};
+  apply_change(roster, first_add, 1);
+  apply_change(roster, change, 2);
+  Roster replayed;
+  replay(read_record(encode(record_between({}, roster))), replayed);
+  fuzz::require(replayed == roster);
+}
+
+void apply_in_format_2(const Change& change) {
+  Archive archive;
+  Viewer viewer;
+  Draft draft(archive, viewer, 1'800'000'000'000, 1);
+  draft.open_epoch();
+  draft.add(first_add);
+  draft.add(change);
+  archive.apply(read_commit(write_commit(draft.commit().value())));
+  fuzz::require(Archive::from(archive.whole()).version() == archive.version());
+}
+
+}  // namespace
+}  // namespace hover
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace hover;
   const std::string text(data, data + size);
   const FleetConfig fleet{.service = {.ports = {443}}};
   const auto apply = [&](const std::string& body) {
-    Roster roster{BackendSet{}};
-    apply_change(roster, {.op = Op::add, .targets = {{Ipv4{0x01010101}}}}, 1);
-    apply_change(roster, parse_change(body, fleet), 2);
-    Roster replayed;
-    replay(read_record(encode(record_between({}, roster))), replayed);
-    fuzz::require(replayed == roster);
+    const Change change = parse_change(body, fleet);
+    apply_in_format_1(change);
+    apply_in_format_2(change);
   };
   using fuzz::attempt;
   attempt([&] { apply(text); });

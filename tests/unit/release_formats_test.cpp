@@ -20,7 +20,6 @@ struct Release : ::testing::TestWithParam<const char*> {
 INSTANTIATE_TEST_SUITE_P(Each, Release, ::testing::Values("0.1.0", "0.3.0", "0.4.0", "0.5.0"));
 
 // No two neighbouring fields of a sample are equal, so that a change of their order shows.
-constexpr Version version{2, 300, {1, 2, 3}};
 const Flow flow4{*parse_address("198.51.100.7"), 1, 5222};
 const Flow flow6{*parse_address("2001:db8:1::7"), 2, 5222};
 const SigningKey signing{{6}};
