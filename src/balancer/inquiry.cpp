@@ -17,6 +17,12 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
   presumed_.reset();
+  // A stamp leads to its gate even while the gate's process is down. For a contested id, that takes a lookup.
+  if (!arrival.bounced && view.tables().route(Stamp::read(echo_, hash_).backend).contested) {
+    for (const Candidate& one : candidates_) {
+      if (one.stamped && view.tables().route(one.gate).silent) presumed_ = one.gate;
+    }
+  }
   if (const Tracked entry = find_tracked(view, hash_, Numbers::of(packet))) {
     if (view.tables().route(entry.backend()).silent && !entry.is_evidence_for(Numbers::of(packet)) &&
         !arrival.bounced) {

@@ -64,7 +64,8 @@ class Inquiry {
   // with better evidence may still own the connection.
   [[nodiscard]] std::optional<BackendId> weak_owner() const;
 
-  // The silent gate whose entry is within a window of the question, once the other candidates have denied it.
+  // The silent gate whose entry is within a window of the question, or that bears its contested stamp, once the other
+  // candidates have denied it.
   [[nodiscard]] std::optional<BackendId> silent_owner(const TableView& view) const;
 
   // None if nothing more is to come for `owner`.
@@ -102,7 +103,7 @@ class Inquiry {
   absl::InlinedVector<BackendId, 4> named_;  // By the cookie that the question would answer.
   absl::InlinedVector<Candidate, 2> candidates_;
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.
-  std::optional<BackendId> presumed_;    // That backend, if it is silent and its entry alone is not evidence.
+  std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.
   std::optional<uint16_t> gathered_;     // The edition of the claims that the candidates are from.
   bool has_outlined_ = false;
   bool has_timestamp_ = false;

@@ -67,26 +67,20 @@ void Poller::follow(SharedSet set, Instant now) {
   const auto& backends = set_->set.backends;
   gates_.resize(std::max(gates_.size(), backends.size()));
   pending_.resize(gates_.size());
-  absl::flat_hash_map<Ipv4, BackendId> former_ids;
-  for (const Backend& entry : backends) {
-    if (!entry.is_member() || gates_[index_of(entry.id)].address == entry.address) continue;
-    if (const auto former = member_at(entry.address)) former_ids[entry.address] = *former;
-  }
   for (uint32_t index = 0; index < gates_.size(); ++index) {
     Watched& gate = gates_[index];
     const Backend entry = index < backends.size() ? backends[index] : Backend{.state = BackendState::removed};
     const Ipv4 address = entry.is_member() ? entry.address : Ipv4{};
-    if (address != gate.address) {
-      reassign(backend_id(index), address, now);
-      // Until its gate says otherwise, a member whose id has changed is taken to stamp with the old one.
-      const auto was = former_ids.find(address);
-      note_kept_id(backend_id(index), was != former_ids.end() ? std::optional(was->second) : std::nullopt);
-    }
+    const BackendId id = backend_id(index);
+    // The set says which id a gate stamps with, in case the gate is down. The gate's own answers overrule that.
+    if (address != gate.address || (before && before->stamped_id(id) != set_->stamped_id(id)))
+      note_kept_id(id, set_->stamped_id(id));
+    if (address != gate.address) reassign(id, address, now);
     if (entry.drain != gate.drain) {
       gate.drain = entry.drain;
       gate.drain_began = now;
     }
-    if (address && (!before || entry.changed_at > before->version.counter)) claims_.ask_soon(backend_id(index));
+    if (address && (!before || entry.changed_at > before->version.counter)) claims_.ask_soon(id);
   }
   publish_routes();
 }

@@ -30,15 +30,16 @@ enum class Op : uint8_t {
   rekey,    // A controller's own: makes a new version, so that every node gets a signature by the new key.
   settings,
   upgrade,  // Moves the store to the current format.
+  keep_id,  // A controller's own: a gate has begun or ceased to stamp with an id that is not its entry's.
 };
-constexpr Op last_of(Op /*tag*/) { return Op::upgrade; }
+constexpr Op last_of(Op /*tag*/) { return Op::keep_id; }
 
 // Every controller reports these, and a repeat does no harm.
-[[nodiscard]] constexpr bool is_finding(Op op) { return op == Op::finish || op == Op::crashed; }
+[[nodiscard]] constexpr bool is_finding(Op op) { return op == Op::finish || op == Op::crashed || op == Op::keep_id; }
 
 [[nodiscard]] inline const char* to_string(Op op) {
-  constexpr std::array names = {"add",     "drain",  "undrain", "weight", "remove",   "apply",  "stamps",
-                                "restore", "finish", "crashed", "rekey",  "settings", "upgrade"};
+  constexpr std::array names = {"add",     "drain",  "undrain", "weight", "remove",   "apply",   "stamps",
+                                "restore", "finish", "crashed", "rekey",  "settings", "upgrade", "keep_id"};
   return names.at(static_cast<size_t>(op));
 }
 
@@ -57,6 +58,7 @@ struct Target {
   std::optional<uint16_t> weight;
   std::optional<BackendState> state;  // For `apply` and `finish`.
   uint64_t drain = 0;                 // For `finish`: the drain that has ended. Any other is left alone.
+  BackendId stamped_id = {};          // For `keep_id`.
 };
 
 struct HealthSurvey;

@@ -34,6 +34,11 @@ bool needs_survey(const Change& change) {
   return !change.force && (change.op == Op::drain || change.op == Op::remove || change.op == Op::apply);
 }
 
+// Whether the gate holds a change to its own entry that this set lacks.
+bool knows_better(const AskDrain& ask, const SignedSet& set) {
+  return set.copy && ask.drain_date > member_key(default_name, ask.question.gate).in(set.copy->records).drain.date;
+}
+
 bool same_table(const Greeting& left, const Greeting& right) {
   return left.version == right.version && left.table_digest == right.table_digest;
 }
@@ -178,7 +183,11 @@ void Controller::handle_status(const Received& message, const Status& status, In
 }
 
 void Controller::handle_quorum(const Received& message, const Quorum& quorum, Instant now) {
-  if (quorum.ask_drain) notary_.ask(message, *quorum.ask_drain);
+  if (const std::optional<AskDrain>& ask = quorum.ask_drain) {
+    notary_.ask(message, *ask);
+    // A gate that is no member has no turn. A poll shows each side the other's version, and so brings its copy here.
+    if (set() && knows_better(*ask, *set())) gates_.hurry(ask->question.gate);
+  }
   if (quorum.seek && has_quorum(now)) channel_.reply(message, Quorum{.path = path_for(*quorum.seek, now)});
 }
 
@@ -197,6 +206,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
   } else {
     channel_.reply(message, Status{.greeting = greeting(now)});
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
+    if (theirs.role == Role::gate) exchange_.heard_stranger(message, theirs.version);
   }
   exchange_.heard(message, theirs.version, now);
 }
@@ -313,9 +323,10 @@ void Controller::begin_notary_read(Instant now) {
 void Controller::end_notary_read(const Outcome& outcome) {
   const bool confirmed =
       outcome.effect.ruling == Ruling::done && !keeper_->behind(notary_needs_) && !keeper_->has_offers();
-  notary_.end_read(confirmed && stored_ ? &stored_->set : nullptr, settings_.drain_deadline, [&](const Backend& entry) {
-    return stored_->held.contains(entry.id) || has_spent_drain(*stored_, entry.address);
-  });
+  const auto is_spared = [&](const Backend& entry, const AskDrain& ask) {
+    return stored_->held.contains(entry.id) || has_spent_drain(*stored_, entry.address) || knows_better(ask, *stored_);
+  };
+  notary_.end_read(confirmed && stored_ ? &stored_->set : nullptr, settings_.drain_deadline, is_spared);
 }
 
 void Controller::collect_finished(Instant now) {

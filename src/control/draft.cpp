@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <bit>
+
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/text.hpp"
@@ -9,8 +11,10 @@
 namespace hover {
 namespace {
 
-// Looking for old tombstones reads every record, so only one version in so many does.
-constexpr uint64_t versions_per_collection = 4096;
+// Looking for old tombstones reads every record, so it is done about once for every 4,096 rows that change.
+bool is_time_to_collect(uint64_t counter, uint64_t rows) {
+  return rows > 0 && counter * std::bit_floor(rows) % 4096 == 0;
+}
 
 Effect too_old() {
   return {Ruling::conflict,
@@ -150,7 +154,7 @@ void Draft::log_own_restore(Effect effect) {
 
 std::optional<Commit> Draft::commit() const {
   if (log_.empty() && records_ == base_.records) return std::nullopt;
-  const bool collects = version().counter / versions_per_collection != base_.counter / versions_per_collection;
+  const bool collects = is_time_to_collect(counter_, delta_between(base_.records, records_).rows.size());
   const Records kept = collects ? without_old_tombstones(records_, next_date()) : records_;
   return Commit{epoch_, version().counter, delta_between(base_.records, with_counter(base_.records, kept, counter_)),
                 recovered_log_, log_};

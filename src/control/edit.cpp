@@ -70,6 +70,9 @@ class Edit {
         return finished(old.backend, target);
       case Op::crashed:
         return old.has_crashed ? MemberRecord{} : MemberRecord{.crashed = {true, date_}};
+      case Op::keep_id:
+        if (old.stamped_id == target.stamped_id) return {};
+        return {.stamped_id = {target.stamped_id, date_}};
       default:
         return {};
     }

@@ -179,6 +179,9 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
     gate->crashed = true;
     crashed_[from] = {from};
   }
+  const BackendId stamped = set_->stamped_id(gate->backend.id);
+  if (set_->copy && gate->backend.is_member() && answer.status.id && answer.status.id != stamped)
+    kept_ids_[from] = {.address = from, .stamped_id = *answer.status.id};
   check_history(*gate, answer, now);
   gate->status = answer.status;
   gate->status_at = now;
@@ -317,7 +320,8 @@ void GateWatch::judge(const Gate& gate, Instant now) {
 
 std::vector<Change> GateWatch::take_changes() {
   std::vector<Change> changes;
-  for (auto [op, targets] : {std::pair{Op::crashed, &crashed_}, std::pair{Op::finish, &finished_}}) {
+  for (auto [op, targets] :
+       {std::pair{Op::crashed, &crashed_}, std::pair{Op::keep_id, &kept_ids_}, std::pair{Op::finish, &finished_}}) {
     if (targets->empty()) continue;
     Change& change = changes.emplace_back(Change{.op = op, .who = "controller"});
     for (const auto& [address, target] : std::exchange(*targets, {})) change.targets.push_back(target);

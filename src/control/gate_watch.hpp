@@ -55,7 +55,7 @@ class GateWatch {
   // that deadline, or else the fleet's. Any other is another request's.
   void backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t> deadline_s, Instant requested);
 
-  // The hosts that have crashed, then the removals that are complete. A removal is given at each turn until it is made.
+  // Crashes, kept ids, and then the removals that are complete. A removal is given at each turn until it is made.
   [[nodiscard]] std::vector<Change> take_changes();
 
   // The members, in the order of their ids.
@@ -133,6 +133,7 @@ class GateWatch {
   Instant hurry_at_;
   Instant ask_for_set_at_;
   absl::btree_map<Ipv4, Target> crashed_;
+  absl::btree_map<Ipv4, Target> kept_ids_;
   absl::btree_map<Ipv4, Target> finished_;
 };
 

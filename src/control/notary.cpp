@@ -33,14 +33,16 @@ bool Notary::begin_read(Instant now) {
 }
 
 void Notary::end_read(const BackendSet* confirmed, Duration fleet_deadline,
-                      const std::function<bool(const Backend&)>& is_spared) {
+                      const std::function<bool(const Backend&, const AskDrain&)>& is_spared) {
   reading_ = false;
   Questions asked = std::exchange(round_, {});
   if (confirmed == nullptr) return;
   for (const Backend& entry : confirmed->backends) {
     const auto found = asked.find(entry.address);
-    if (found == asked.end() || (is_spared && is_spared(entry))) continue;
-    std::erase_if(found->second, [&](const Copy& copy) { return !stands(entry, copy.ask.question, fleet_deadline); });
+    if (found == asked.end()) continue;
+    std::erase_if(found->second, [&](const Copy& copy) {
+      return !stands(entry, copy.ask.question, fleet_deadline) || (is_spared && is_spared(entry, copy.ask));
+    });
     round_.insert(asked.extract(found));
   }
 }

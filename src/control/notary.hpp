@@ -22,7 +22,7 @@ class Notary {
   // `confirmed` holds every change that was acknowledged before the read began. It is null if the read failed.
   // A backend that `is_spared` gets no word, whatever its entry says.
   void end_read(const BackendSet* confirmed, Duration fleet_deadline,
-                const std::function<bool(const Backend&)>& is_spared = nullptr);
+                const std::function<bool(const Backend&, const AskDrain&)>& is_spared = nullptr);
 
   void tick(const SigningKey& key);
 

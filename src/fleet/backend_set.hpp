@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <memory>
 #include <set>
 #include <tuple>
@@ -85,8 +86,14 @@ struct SignedSet {
   Version version;
   Signature signature{};  // Only in format 1.
   std::optional<ServiceSettings> service;
-  std::set<BackendId> held;                // Members whose drains turned up late, and reset nothing.
-  std::shared_ptr<const SignedCopy> copy;  // What it was read from. Null in format 1.
+  std::set<BackendId> held;                 // Members whose drains turned up late, and reset nothing.
+  std::map<BackendId, BackendId> kept_ids;  // By member: the id that its gate stamps with, if that is not its own.
+  std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
+
+  [[nodiscard]] BackendId stamped_id(BackendId member) const {
+    const auto kept = kept_ids.find(member);
+    return kept != kept_ids.end() ? kept->second : member;
+  }
 };
 using SharedSet = std::shared_ptr<const SignedSet>;
 

@@ -154,10 +154,14 @@ struct PollAnswer {
 struct AskDrain {
   DrainQuestion question;
   std::vector<Ipv4> way_back;
+  // When the backend was last added, drained or undrained, by the gate's copies. A store with an earlier date has lost
+  // that change, and gives no word.
+  Date drain_date;
 
   static void fields(auto& self, auto& field) {
     field(1, self.question);
     field(2, self.way_back);
+    field(3, self.drain_date);
   }
 };
 

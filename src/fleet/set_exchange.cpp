@@ -1,6 +1,7 @@
 #include "fleet/set_exchange.hpp"
 
 #include "fleet/records/view.hpp"
+#include "fleet/upgrade/former_set.hpp"
 #include "fleet/upgrade/receipt.hpp"
 
 namespace hover {
@@ -21,6 +22,12 @@ SetExchange::SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 
       server_(channel, shelf_),
       fetcher_(channel, shelf_, gate),
       former_(channel, keys_) {}
+
+void SetExchange::set_keys(std::vector<VerifyingKey> keys) {
+  keys_ = std::move(keys);
+  shelf_.set_keys(keys_);
+  retired_former_ = former() && !verify_set(former()->set, former()->signature, keys_) ? former() : nullptr;
+}
 
 bool SetExchange::adopt(const Holdings& holdings) {
   for (const SharedCopy& copy : holdings.copies) shelf_.add(copy);
@@ -45,7 +52,9 @@ bool SetExchange::follow() {
     set_ = former();
     fetcher_.skip_to(version());
   }
-  if (former() && former() != set_ && has_imported(shelf_.records(), former_.version())) former_.forget();
+  if (former() && former() != set_ &&
+      (former() == retired_former_ || has_imported(shelf_.records(), former_.version())))
+    former_.forget();
   return set_ != before;
 }
 

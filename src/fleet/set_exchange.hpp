@@ -19,7 +19,7 @@ class SetExchange {
   SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 gate = {});
   SetExchange(const SetExchange&) = delete;
 
-  void set_keys(std::vector<VerifyingKey> keys) { keys_ = std::move(keys); }
+  void set_keys(std::vector<VerifyingKey> keys);
   [[nodiscard]] std::span<const VerifyingKey> keys() const { return keys_; }
 
   // The default service. Null until there is a set.
@@ -68,6 +68,7 @@ class SetExchange {
   CopyFetcher fetcher_;
   FormerExchange former_;
   SharedSet set_;
+  SharedSet retired_former_;  // A set of format 1 whose key has been retired. No controller would take it.
   Holdings stored_;
   Instant offer_at_;
   int offers_made_ = 0;

@@ -1,5 +1,6 @@
 #include "gate/standing.hpp"
 
+#include "fleet/records/schema.hpp"
 #include "packet/hash.hpp"
 
 namespace hover {
@@ -31,6 +32,13 @@ StoredHeader checked(StoredHeader header) {
   header.check = {};
   header.check = digest(encode(header));
   return header;
+}
+
+Date latest_drain_date(const std::vector<SharedCopy>& copies, Ipv4 member) {
+  Date latest;
+  for (const SharedCopy& copy : copies)
+    latest = std::max(latest, member_key(default_name, member).in(copy->records).drain.date);
+  return latest;
 }
 
 }  // namespace
@@ -110,6 +118,7 @@ void Member::follow_set(Instant now) {
   }
   if (entry.drain != standing_.entry.drain) drain_began_ = now;
   standing_ = {set.version, entry, set.set.settings.stamps, poll_for(set, entry).concerns};
+  seeker_.set_drain_date(latest_drain_date(exchange_.copies(), self_));
   in_force_ = in_force(&set, config_);
   unstored_ = true;
 }

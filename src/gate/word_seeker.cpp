@@ -28,7 +28,9 @@ void WordSeeker::seek(uint64_t drain, Duration deadline, Instant now, Way way) {
   const AskDrain ask{{.gate = self_,
                       .drain = drain,
                       .deadline_s = static_cast<uint32_t>(deadline / 1s),
-                      .nonce = digest(encode(std::array{secret_, ++asked_}))}};
+                      .nonce = digest(encode(std::array{secret_, ++asked_}))},
+                     {},
+                     drain_date_};
   unanswered_.push_back({ask.question, now});
   if (!controllers_.empty())
     channel_.send(controllers_[(self_.value + asked_) % controllers_.size()], Quorum{.ask_drain = ask});
@@ -38,7 +40,8 @@ void WordSeeker::seek(uint64_t drain, Duration deadline, Instant now, Way way) {
 }
 
 void WordSeeker::repeat(Ipv4 node) {
-  if (!unanswered_.empty()) channel_.send(node, Quorum{.ask_drain = AskDrain{unanswered_.back().question}});
+  if (!unanswered_.empty())
+    channel_.send(node, Quorum{.ask_drain = AskDrain{unanswered_.back().question, {}, drain_date_}});
 }
 
 void WordSeeker::take(const DrainStands& word, std::span<const VerifyingKey> keys, Instant now) {

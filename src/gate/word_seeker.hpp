@@ -18,6 +18,7 @@ class WordSeeker {
   WordSeeker(Ipv4 self, const FleetConfig& config, Channel& channel, uint64_t secret);
 
   void hear_from(Ipv4 neighbour, Instant now) { heard_at_[neighbour] = now; }
+  void set_drain_date(const Date& date) { drain_date_ = date; }
 
   // Call it at each tick for as long as the word is wanted.
   void seek(uint64_t drain, Duration deadline, Instant now, Way way = Way::any);
@@ -43,6 +44,7 @@ class WordSeeker {
   uint64_t secret_;
   std::map<Ipv4, Instant> heard_at_;
   std::deque<Asked> unanswered_;  // Oldest first.
+  Date drain_date_;
   uint64_t asked_ = 0;
   size_t turn_;
   Instant ask_at_;

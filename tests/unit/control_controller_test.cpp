@@ -86,10 +86,10 @@ TEST_P(AnyControllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
   EXPECT_LT(time_of(change(Op::add, second)), 100ms) << "a newcomer has no word";
 }
 
-TEST_F(Controllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
+TEST_P(AnyControllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
   Change fill{.op = Op::add};
-  // The first backend and the founding's note have an id each.
-  for (uint32_t index = 2; index < max_backends; ++index) fill.targets.push_back({{1000 + index}});
+  // The first backend has an id, and in format 1 so has the founding's note.
+  for (uint32_t index = format == 1 ? 2 : 1; index < max_backends; ++index) fill.targets.push_back({{1000 + index}});
   ASSERT_EQ(commit(fill).effect.ruling, Ruling::done);
   commit({.op = Op::remove, .targets = {{first}}, .force = true});
   now += 2h;
@@ -187,10 +187,12 @@ TEST_P(AnyControllers, ReadSeesWhatAnotherControllerAcknowledged) {
   EXPECT_EQ(entry(second, 2).state, active);
 }
 
-TEST_F(Controllers, DryRunShowsTheChangeAndWritesNothing) {
+TEST_P(AnyControllers, DryRunShowsTheChangeAndWritesNothing) {
+  const Bytes contents = controller().store().back_up(true)();
   const Head before = store.head();
   EXPECT_EQ(commit({.op = Op::drain, .targets = {{first}}, .dry_run = true}).effect.count, 1);
   EXPECT_EQ(store.head(), before);
+  EXPECT_EQ(controller().store().back_up(true)(), contents);
 }
 
 TEST_F(Controllers, StoreStaysSmallAndANewControllerCanReadIt) {

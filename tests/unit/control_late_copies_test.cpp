@@ -44,5 +44,18 @@ TEST(LateCopies, OneFromBeforeTheHorizonIsRefusedAndNamed) {
   EXPECT_THAT(rig.controller().view(rig.now).refused_copies, testing::ElementsAre(testing::HasSubstr("1.2")));
 }
 
+TEST(LateCopies, TheSetFollowsTheIdThatAGateStampsWith) {
+  ControlRig rig(2);
+  rig.commit({.targets = {{first}}});
+  const BackendId own = rig.entry(first).id;
+  for (const BackendId stamped : {backend_id(9), own}) {
+    const uint64_t counter = rig.balancer().version().counter;
+    rig.gate(first).status.id = stamped;
+    rig.run(5s);
+    EXPECT_EQ(rig.balancer().set()->stamped_id(own), stamped);
+    EXPECT_EQ(rig.balancer().version().counter, counter + 1);
+  }
+}
+
 }  // namespace
 }  // namespace hover

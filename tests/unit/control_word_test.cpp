@@ -12,7 +12,7 @@ constexpr Ipv4 backend{1000};
 const std::vector<Ipv4> controllers = {{1}, {2}, {3}};
 const std::vector<Ipv4> relays = {{31}, {32}, {33}};
 
-class Word : public testing::Test, public ControlRig {
+class Word : public testing::TestWithParam<unsigned>, public ControlRig {
  protected:
   struct Host {
     Host(Word& rig, Ipv4 address, ByteView stored, uint64_t life)
@@ -37,7 +37,7 @@ class Word : public testing::Test, public ControlRig {
     Uplink uplink;
   };
 
-  Word() {
+  Word() : ControlRig(GetParam()) {
     intercept = [this](Ipv4 from, const Datagram& datagram) { return carry(from, datagram); };
     each_step = [this] { step_nodes(); };
     for (const Ipv4 address : relays) relay_nodes.try_emplace(address, *this, address);
@@ -58,6 +58,11 @@ class Word : public testing::Test, public ControlRig {
     for (const auto& [address, one] : hosts) change.targets.push_back({address});
     ASSERT_EQ(commit(change).effect.ruling, Ruling::done);
     run(1s);
+  }
+
+  void set_quorum(bool stands) {
+    link = stands ? StoreLink() : [](size_t, const StoreCall&) { return StoreReply{}; };
+    for (auto& [address, one] : replicas.hosts) one.cut_off = !stands;
   }
 
   void separate(Ipv4 node, const std::vector<Ipv4>& others) {
@@ -126,7 +131,35 @@ class Word : public testing::Test, public ControlRig {
   std::multimap<Instant, std::pair<Ipv4, Datagram>> in_flight_;
 };
 
-TEST_F(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
+INSTANTIATE_TEST_SUITE_P(Format, Word, testing::Values(1, 2), testing::PrintToStringParamName());
+
+class DatedWord : public Word {};
+INSTANTIATE_TEST_SUITE_P(Format, DatedWord, testing::Values(2), testing::PrintToStringParamName());
+
+TEST_P(DatedWord, StoreThatHasLostABackendsReturnGivesNoneAndFetchesTheGatesCopy) {
+  commit({.op = Op::remove, .targets = {{backend}}, .force = true});
+  run(1s);
+  const auto earlier = replicas.hosts;
+  change(Op::add);
+
+  bool copies_travel = false;
+  intercept = [&, carry = intercept](Ipv4 from, const Datagram& datagram) {
+    const auto seen = peek(datagram.bytes);
+    return (!copies_travel && seen && std::holds_alternative<CopyPart>(seen->message)) || carry(from, datagram);
+  };
+  cut = {balancer_address};
+  for (auto& [address, one] : replicas.hosts) one.disk = earlier.at(address).disk;
+  restart_all();
+  run(word_life);
+  host().closed = false;  // Any word for the forced removal has lapsed.
+  run(60s);
+  EXPECT_FALSE(host().closed);
+  copies_travel = true;
+  run(15s);
+  EXPECT_EQ(entry(backend).state, BackendState::active);
+}
+
+TEST_P(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
   change(Op::drain);
   run(drain_deadline - 2s);
   EXPECT_FALSE(host().closed);
@@ -135,7 +168,7 @@ TEST_F(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
   for (const Instant end = now + 10s; now < end; step()) ASSERT_TRUE(host().member.must_close(now));
 }
 
-TEST_F(Word, UndrainAcrossAPartitionEndsNoConnection) {
+TEST_P(Word, UndrainAcrossAPartitionEndsNoConnection) {
   change(Op::drain, 10);
   for (const Ipv4 node : {backend, relays[0]}) separate(node, {{1}, {2}, {3}, relays[1], relays[2]});
   change(Op::undrain);
@@ -144,7 +177,7 @@ TEST_F(Word, UndrainAcrossAPartitionEndsNoConnection) {
   EXPECT_FALSE(host().closed);
 }
 
-TEST_F(Word, GateThatOnlyStaleBalancersPollAsksSeldomAndLearnsOfItsRemoval) {
+TEST_P(Word, GateThatOnlyStaleBalancersPollAsksSeldomAndLearnsOfItsRemoval) {
   separate(backend, controllers);
   run(35s);
   EXPECT_FALSE(host().closed);
@@ -156,7 +189,7 @@ TEST_F(Word, GateThatOnlyStaleBalancersPollAsksSeldomAndLearnsOfItsRemoval) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_F(Word, OldDiskRevivesADrainButEndsNoConnection) {
+TEST_P(Word, OldDiskRevivesADrainButEndsNoConnection) {
   change(Op::drain, 5);
   const Bytes old = host().disk;
   change(Op::undrain);
@@ -168,18 +201,18 @@ TEST_F(Word, OldDiskRevivesADrainButEndsNoConnection) {
   EXPECT_FALSE(host().closed);
 }
 
-TEST_F(Word, ControllerWithoutAQuorumGivesNone) {
+TEST_P(Word, ControllerWithoutAQuorumGivesNone) {
   change(Op::drain, 5);
   run(3900ms);
-  link = [](size_t, const StoreCall&) { return StoreReply{}; };
+  set_quorum(false);
   run(20s);
   EXPECT_FALSE(host().closed);
-  link = nullptr;
+  set_quorum(true);
   run(2s);
   EXPECT_TRUE(host().closed);
 }
 
-TEST_F(Word, ItComesThroughAChainOfBalancers) {
+TEST_P(Word, ItComesThroughAChainOfBalancers) {
   change(Op::drain, 5);
   separate(backend, {{1}, {2}, {3}, relays[1], relays[2]});
   separate(relays[0], {{1}, {2}, {3}, relays[2]});
@@ -188,7 +221,7 @@ TEST_F(Word, ItComesThroughAChainOfBalancers) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_F(Word, ItGoesRoundEveryLaggedNode) {
+TEST_P(Word, ItGoesRoundEveryLaggedNode) {
   change(Op::drain, 5);
   separate(backend, {relays[1], relays[2]});
   lag = {{backend, 5s}, {relays[0], 5s}, {relays[1], 5s}};
@@ -196,7 +229,7 @@ TEST_F(Word, ItGoesRoundEveryLaggedNode) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_F(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
+TEST_P(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
   change(Op::drain, 5);
   separate(backend, relays);
   lag[backend] = word_life;
@@ -208,11 +241,11 @@ TEST_F(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_F(Word, RelayCanNeitherForgeNorReplayIt) {
+TEST_P(Word, RelayCanNeitherForgeNorReplayIt) {
   change(Op::drain, 5);
   run(6s);
   const DrainStands genuine = words.at(0);
-  link = [](size_t, const StoreCall&) { return StoreReply{}; };
+  set_quorum(false);
   boot(backend, host().disk);
   run(5s);
 
@@ -227,7 +260,7 @@ TEST_F(Word, RelayCanNeitherForgeNorReplayIt) {
   EXPECT_TRUE(host().closed) << "the same way, with the key";
 }
 
-TEST_F(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
+TEST_P(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
   fleet.drain_deadline = 5s;
   boot(backend);
   change(Op::drain);
@@ -235,14 +268,18 @@ TEST_F(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
   EXPECT_FALSE(host().closed);
 }
 
-TEST_F(Word, GateThatHoldsNothingDoesNotAsk) {
+TEST_P(Word, GateThatHoldsNothingDoesNotAsk) {
   host().has_connections = false;
   change(Op::drain, 1);
   run(5s);
   EXPECT_THAT(questions, testing::IsEmpty());
 }
 
-TEST_F(Word, EighteenHundredGatesShareAFewReads) {
+// Only format 1's store lets a test count its reads.
+class CountedWord : public Word {};
+INSTANTIATE_TEST_SUITE_P(Format, CountedWord, testing::Values(1), testing::PrintToStringParamName());
+
+TEST_P(CountedWord, EighteenHundredGatesShareAFewReads) {
   for (uint32_t index = 1; index < 1800; ++index) boot({backend.value + index});
   change(Op::add);
   change(Op::drain, 4);
@@ -254,7 +291,7 @@ TEST_F(Word, EighteenHundredGatesShareAFewReads) {
   EXPECT_LE(reads, controllers.size() * 2 * 11);
 }
 
-TEST_F(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
+TEST_P(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
   const SharedSet older = controller().set();
   change(Op::drain);
   separate(backend, controllers);
@@ -267,7 +304,7 @@ TEST_F(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
   EXPECT_EQ(host().member.version(), controller().set()->version);
 }
 
-TEST_F(Word, DrainsAgeOutlastsTheProcessButOnlyHearsayBringsItAcrossAReboot) {
+TEST_P(Word, DrainsAgeOutlastsTheProcessButOnlyHearsayBringsItAcrossAReboot) {
   change(Op::drain);
   run(20s);
   EXPECT_NEAR(boot(backend, host().disk).member.drain_age(now).milliseconds, 21'000, 500);
@@ -276,7 +313,7 @@ TEST_F(Word, DrainsAgeOutlastsTheProcessButOnlyHearsayBringsItAcrossAReboot) {
   EXPECT_NEAR(boot(backend, host().disk, 2).member.drain_age(now).milliseconds, 22'000, 500);
 }
 
-TEST_F(Word, DamagedFileCountsAsNone) {
+TEST_P(Word, DamagedFileCountsAsNone) {
   change(Op::drain);
   const Bytes intact = host().disk;
   for (size_t at = 0; at < intact.size(); ++at) {
@@ -286,7 +323,7 @@ TEST_F(Word, DamagedFileCountsAsNone) {
   }
 }
 
-TEST_F(Word, BalancerLearnsOfAControllerThatGreetsIt) {
+TEST_P(Word, BalancerLearnsOfAControllerThatGreetsIt) {
   Uplink& uplink = relay_nodes.at(relays[0]).uplink;
   uplink.handle({.from = {4}, .message = Status{.greeting = Greeting{.role = Role::controller}}}, now);
   EXPECT_THAT(uplink.controllers(), testing::ElementsAre(Ipv4{1}, Ipv4{2}, Ipv4{3}, Ipv4{4}));

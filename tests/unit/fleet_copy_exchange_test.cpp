@@ -203,6 +203,24 @@ TEST_F(CopyExchange, ACopyFromBeyondTheHorizonIsRefusedAloud) {
   }
 }
 
+TEST_F(CopyExchange, ACopyThatNoControllerCanVerifyAnyMoreIsGivenUpAloud) {
+  const SigningKey next{{10}};
+  store.add(gate_address, 2);
+  Requests lost = store;
+  lost.drain(gate_address);
+  store = store.recovered();
+  // One retires the old key before it hears of the recovered store, and one after.
+  for (Station* one : {&gate, &balancer}) {
+    one->exchange.adopt(lost.copy());
+    if (one == &gate) one->exchange.set_keys({verifying_key(next)});
+    one->exchange.adopt(store.copy(next));
+    if (one == &balancer) one->exchange.set_keys({verifying_key(next)});
+    EXPECT_FALSE(one->exchange.has_offers());
+    EXPECT_FALSE(one->exchange.offered_entry(gate_address));
+    EXPECT_EQ(one->exchange.take_news().size(), 1U);
+  }
+}
+
 TEST_F(CopyExchange, AnUnsignedCopyIsNotTaken) {
   store.add(gate_address);
   controller.exchange.adopt(store.copy(SigningKey{{10}}));

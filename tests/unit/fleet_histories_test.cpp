@@ -65,6 +65,18 @@ TEST_F(Recovered, ALiveGateKeepsAContestedIdAndNoPacketStrays) {
   EXPECT_EQ(status(0).id, backend_id(7)) << "an empty gate takes its entry's id";
 }
 
+TEST_F(Recovered, ABalancerLearnsAKeptIdWhileItsGatesProcessIsDown) {
+  announce(lost);
+  const std::vector<Call> calls = connect_many(30);
+  backends[0].is_deaf = true;
+  store = lost.recovered();
+  store.absorb(store.records.with({member_key(default_name, backend_address(0)).row({{backend_id(7), store.date()}})}));
+  announce(store);
+  start_balancer(1, false);
+  run_for(5s);
+  for (const Call& call : calls) EXPECT_EQ(send(1, call.from_phone()), call.backend);
+}
+
 Roster roster_after(const std::vector<Change>& changes) {
   Roster roster{{.epoch = 1}};
   for (const Change& change : changes) {

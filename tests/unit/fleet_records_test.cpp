@@ -138,6 +138,29 @@ TEST_F(TwoHistories, ALateDrainIsHeldUntilItIsAskedForAgain) {
   EXPECT_FALSE(store.member(first).is_held);
 }
 
+TEST_F(TwoHistories, ALostRepeatOfAHeldDrainLeavesItHeld) {
+  lost.unix_ms += 3'600'000;  // Its clock was ahead.
+  lost.drain(first);
+  store.absorb(lost.records);
+  lost.edit(first, {.drain = {member_key(default_name, first).in(lost.records).drain.value, lost.date()}});
+  lost.edit(first, {.drain = {member_key(default_name, first).in(lost.records).drain.value, lost.date()}});
+  store.absorb(lost.records);
+  EXPECT_TRUE(store.member(first).is_held);
+}
+
+TEST_F(TwoHistories, ARemovalThatFoundNoMemberOnlyDrainsOneThatALostRequestHadAdded) {
+  const Records before_it_left = lost.records;
+  lost.force_out(first);
+  store = lost.recovered();
+  lost.undrain(first);
+  store.edit(first, {.presence = {Presence::leaving, store.date()}, .ended = {true, store.date()}});
+  store.absorb(before_it_left);
+  EXPECT_FALSE(store.member(first).backend.is_member());
+  store.absorb(lost.records);
+  EXPECT_EQ(store.member(first).backend.state, BackendState::leaving);
+  EXPECT_TRUE(store.member(first).is_held);
+}
+
 TEST_F(TwoHistories, ARequestThatAltersNothingStillOverrulesALostOne) {
   lost.drain(first);
   const uint64_t changed_at = store.member(first).backend.changed_at;
@@ -213,6 +236,15 @@ TEST(Tombstones, OnlyOldOnesGoAndCopiesFromBeforeThemAreBeyondTheHorizon) {
   EXPECT_TRUE(covers(after, before));
   EXPECT_FALSE(is_beyond_horizon(after, before));
   EXPECT_TRUE(is_beyond_horizon(after, oldest));
+}
+
+TEST(Tombstones, TheirNumberIsBoundedHoweverYoungTheyAre) {
+  Requests store;
+  store.add(first, 20);
+  for (uint32_t address = 1; address <= 20; ++address) store.force_out({address});
+  const Records after = without_old_tombstones(store.records, store.date(), 1);
+  EXPECT_EQ(after.rows(service_document(default_name)).size(), most_tombstones_per_kept);
+  EXPECT_TRUE(covers(after, store.records));
 }
 
 TEST(RecordKeys, ServicesAreListedWithoutReadingTheirMembers) {

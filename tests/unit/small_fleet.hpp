@@ -35,7 +35,8 @@ class SmallFleet {
 
     ModelHost host;
     std::optional<Gate> machine;
-    Bytes standing;  // Its files.
+    bool is_deaf = false;  // Its programs run, but it answers no message, as when its process is down.
+    Bytes standing;        // Its files.
     Bytes opened;
     Bytes seals;
     std::vector<Bytes>& delivered = host.delivered;  // To the kernel.
@@ -249,7 +250,7 @@ class SmallFleet {
         control_.reply(*got, Quorum{.path = QuorumPath{.sent_at = probe->sent_at, .newest = control_set_.version()}});
       }
     }
-    if (auto* node = running(backends, backend_address(0), datagram.to)) {
+    if (auto* node = running(backends, backend_address(0), datagram.to); node != nullptr && !node->is_deaf) {
       ++node->messages;
       node->machine->handle_message(from, datagram.bytes, now);
     }

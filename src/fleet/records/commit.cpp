@@ -6,21 +6,24 @@ namespace hover {
 namespace {
 
 // Whether acting on `now` could end connections that `old` would not.
-bool must_hold(const Backend& old, const Backend& now) {
-  if (now.is_member()) return now.drain != 0 && now.drain != old.drain;
-  const bool has_emptied = old.state == BackendState::leaving && now.state == BackendState::removed;
-  return old.is_member() && !has_emptied;
+bool must_hold(const Membership& old, const Membership& now) {
+  if (now.backend.is_member()) {
+    return now.backend.drain != 0 && (now.backend.drain != old.backend.drain || (old.is_held && !now.is_held));
+  }
+  const bool has_emptied = old.backend.state == BackendState::leaving && now.backend.state == BackendState::removed;
+  return old.backend.is_member() && !has_emptied;
 }
 
 // The findings about one service of a join.
 class Findings {
  public:
-  Findings(const Records& ours, Records joined, std::string_view service, const Date& date)
-      : ours_(ours), records_(std::move(joined)), service_(service), date_(date) {}
+  Findings(const Records& ours, const Records& theirs, Records joined, std::string_view service, const Date& date)
+      : ours_(ours), theirs_(theirs), records_(std::move(joined)), service_(service), date_(date) {}
 
   Records make() && {
     hold_late_drains();
     part_twin_ids();
+    keep_stamped_ids();
     keep_a_door();
     return std::move(records_);
   }
@@ -30,12 +33,28 @@ class Findings {
     return records_.rows(keys_of(service_document(service_), RecordKind::member));
   }
 
+  [[nodiscard]] Membership member_of(const Records& records, Ipv4 address) const {
+    return membership_of(records, service_, address).value_or(Membership{});
+  }
+
+  // A `remove` of a backend that has gone ends at once, and dates no drain. If the other history had added it again
+  // since it went, it may have connections that nobody has drained.
+  [[nodiscard]] bool was_removed_unseen(const Row& joined) const {
+    const Ipv4 address = member_in(joined.key);
+    const auto member = record_in<MemberRecord>(joined);
+    if (member.presence.value != Presence::leaving || member.ended.date < member.presence.date) return false;
+    const MemberRecord ours = member_key(service_, address).in(ours_);
+    return member.drain.date > std::max(ours.drain.date, ours.crashed.date) &&
+           member_of(theirs_, address).backend.state < BackendState::leaving;
+  }
+
   void hold_late_drains() {
     std::vector<Row> rows;
     for (const Row& row : members()) {
-      const Backend now = membership_of(records_, row).backend;
-      const Backend old = membership_of(ours_, service_, now.address).value_or(Membership{}).backend;
-      if (must_hold(old, now)) rows.push_back(member_key(service_, now.address).row({.held = {true, date_}}));
+      const Ipv4 address = member_in(row.key);
+      if (must_hold(member_of(ours_, address), membership_of(records_, row)) || was_removed_unseen(row)) {
+        rows.push_back(member_key(service_, address).row({.held = {true, date_}}));
+      }
     }
     records_ = records_.with(std::move(rows));
   }
@@ -62,6 +81,20 @@ class Findings {
     records_ = records_.with(std::move(rows));
   }
 
+  // A gate keeps the id that its connections carry. If this is not the one, the controllers hear so from the gate.
+  void keep_stamped_ids() {
+    std::vector<Row> rows;
+    for (const Row& row : members()) {
+      const Membership now = membership_of(records_, row);
+      if (!now.backend.is_member()) continue;
+      Membership old = member_of(ours_, now.backend.address);
+      if (!old.backend.is_member()) old = member_of(theirs_, now.backend.address);
+      if (!old.backend.is_member() || old.stamped_id == now.stamped_id) continue;
+      rows.push_back(member_key(service_, now.backend.address).row({.stamped_id = {old.stamped_id, date_}}));
+    }
+    records_ = records_.with(std::move(rows));
+  }
+
   void keep_a_door() {
     const std::optional<ServiceSettings> old = settings_of(ours_, service_);
     const std::optional<ServiceSettings> now = settings_of(records_, service_);
@@ -76,6 +109,7 @@ class Findings {
   }
 
   const Records& ours_;
+  const Records& theirs_;
   Records records_;
   std::string_view service_;
   Date date_;
@@ -87,7 +121,7 @@ Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uin
   Records records = join(ours, theirs);
   const Date date = records.latest().next(unix_ms, founding);
   for (const std::string& service : changed_services(ours, records)) {
-    records = Findings(ours, records, service, date).make();
+    records = Findings(ours, theirs, records, service, date).make();
   }
   return records.with({fleet_key().row({.touched = {true, date}})});
 }

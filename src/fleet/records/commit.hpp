@@ -9,7 +9,7 @@ namespace hover {
 //
 // - A drain or removal that `ours` did not know of is held, since the request that called it off may have been lost.
 // - Of two members with one id, the one that got it earlier gets another. Its gate keeps the old one while it has
-//   connections (gate/gate.cpp).
+//   connections (gate/gate.cpp), and its record says so.
 // - A service that would be left with no address or no port keeps those that it has in `ours`.
 //
 // Only those findings are dated, and the fleet's `touched`. Ask is_beyond_horizon() first.

@@ -52,6 +52,7 @@ Membership membership_of(const Records& records, const Row& row) {
   Membership membership{.backend = {member.id.value, member_in(row.key),
                                     std::clamp<uint16_t>(member.weight.value, 1, max_weight), state, 0, row.changed_at},
                         .has_crashed = member.crashed.value || state == BackendState::abandoned,
+                        .stamped_id = (member.stamped_id.date >= member.id.date ? member.stamped_id : member.id).value,
                         .pool = std::move(pool),
                         .endpoint = member.endpoint.value,
                         .max_connections = member.max_connections.value};

@@ -12,6 +12,7 @@ struct Membership {
   // Its drain or removal turned up late. It gets no new connections, but none is reset until someone asks again.
   bool is_held = false;
   bool has_crashed = false;
+  BackendId stamped_id = {};  // Its own, unless a join has changed that while its gate had connections.
   std::string pool;
   MemberEndpoint endpoint;
   uint32_t max_connections = 0;

@@ -167,9 +167,10 @@ struct MemberRecord {
   Dated<uint32_t> max_connections;  // Zero means no cap.
 
   // The rest are the controllers' own findings, and never overrule a request.
-  Dated<bool> crashed;  // Phones may carry its id for connections that were lost without a word.
-  Dated<bool> ended;    // Any removal that was asked for up to this date has finished.
-  Dated<bool> held;     // Any drain or removal from before this date turned up late, and resets nothing.
+  Dated<bool> crashed;          // Phones may carry its id for connections that were lost without a word.
+  Dated<bool> ended;            // Any removal that was asked for up to this date has finished.
+  Dated<bool> held;             // Any drain or removal from before this date turned up late, and resets nothing.
+  Dated<BackendId> stamped_id;  // The id that its gate stamps with, unless `id` has a later date.
 
   static void fields(auto& self, auto& field) {
     field(1, self.id);
@@ -182,6 +183,7 @@ struct MemberRecord {
     field(8, self.crashed);
     field(9, self.ended);
     field(10, self.held);
+    field(11, self.stamped_id);
   }
 };
 

@@ -21,9 +21,28 @@ void Shelf::add(SharedCopy copy) {
   const bool is_usable = (copy->records.is_whole() || !needs_whole_) && !is_beyond_horizon(records(), copy->records);
   if (copy->version <= version() || !is_usable) return keep_if_needed(std::move(copy));
   std::vector<SharedCopy> others = std::exchange(kept_, {});
-  if (newest_) others.push_back(newest_);
+  if (std::exchange(is_key_retired_, false)) {
+    if (!supersedes(*copy, *newest_)) give_up(*newest_);
+  } else if (newest_) {
+    others.push_back(newest_);
+  }
   newest_ = std::move(copy);
   for (SharedCopy& other : others) keep_if_needed(std::move(other));
+}
+
+void Shelf::set_keys(std::span<const VerifyingKey> keys) {
+  is_key_retired_ = newest_ && !newest_->head.open(keys);
+  std::erase_if(kept_, [&](const SharedCopy& copy) {
+    if (copy->head.open(keys)) return false;
+    give_up(*copy);
+    return true;
+  });
+}
+
+void Shelf::give_up(const SignedCopy& retired) {
+  news_.push_back(fmt::format(
+      "backend set {}.{} is refused: its key is retired, so any change that only it holds must be asked for again",
+      retired.version.epoch, retired.version.counter));
 }
 
 void Shelf::keep_if_needed(SharedCopy copy) {

@@ -15,6 +15,8 @@ class Shelf {
   explicit Shelf(bool needs_whole) : needs_whole_(needs_whole) {}
 
   void add(SharedCopy copy);
+  // No controller would take a copy that none of these keys has signed. So such a copy is not kept for offering.
+  void set_keys(std::span<const VerifyingKey> keys);
 
   [[nodiscard]] const SharedCopy& newest() const { return newest_; }  // Null until there is one.
   [[nodiscard]] Version version() const { return newest_ ? newest_->version : Version{}; }
@@ -35,10 +37,12 @@ class Shelf {
 
  private:
   void keep_if_needed(SharedCopy copy);
+  void give_up(const SignedCopy& retired);
   [[nodiscard]] bool refuse_if_too_old(const SharedCopy& copy);
 
   bool needs_whole_;
   SharedCopy newest_;
+  bool is_key_retired_ = false;  // That of the newest.
   std::vector<SharedCopy> kept_;
   std::vector<SharedCopy> refused_;
   std::deque<std::pair<Version, Scope>> dropped_;

@@ -37,12 +37,13 @@ Records without_old_tombstones(const Records& records, const Date& now, size_t k
   }
   if (tombstones.size() <= kept) return records;
   std::ranges::sort(tombstones);
+  const size_t excess = tombstones.size() - std::min(tombstones.size(), most_tombstones_per_kept * kept);
   tombstones.resize(tombstones.size() - kept);
 
   RecordsDelta delta;
   uint64_t horizon = horizon_of(records);
   for (auto& [clock, key] : tombstones) {
-    if (clock + tombstone_life_us > now.clock) break;
+    if (delta.erased.size() >= excess && clock + tombstone_life_us > now.clock) break;
     horizon = std::max(horizon, clock + 1);
     delta.erased.push_back(std::move(key));
   }

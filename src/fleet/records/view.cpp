@@ -14,6 +14,8 @@ void put(SignedSet& view, const Membership& member) {
   backends[index_of(id)] = member.backend;
   view.held.erase(id);
   if (member.is_held) view.held.insert(id);
+  view.kept_ids.erase(id);
+  if (member.backend.is_member() && member.stamped_id != id) view.kept_ids[id] = member.stamped_id;
 }
 
 // A former member's record keeps its id after another has been given it. The entry is the member's, or else the latest
@@ -21,6 +23,7 @@ void put(SignedSet& view, const Membership& member) {
 void read_members(SignedSet& view, const Records& records, std::string_view service) {
   view.set.backends.clear();
   view.held.clear();
+  view.kept_ids.clear();
   absl::flat_hash_map<BackendId, std::pair<bool, Date>> best;
   for (const Row& row : records.rows(keys_of(service_document(service), RecordKind::member))) {
     const Membership member = membership_of(records, row);
