@@ -75,6 +75,25 @@ def test_controller_that_slept_through_it_follows(plane):
     assert formats(plane) == {2}
 
 
+@pytest.mark.parametrize("had_finished", [False, True])
+def test_last_disk_is_joined_with_a_store_that_went_on_without_it(plane, had_finished):
+    if had_finished:
+        finish(plane)
+    plane.kill(0, 1, 2)
+    for node in (1, 2):
+        plane.change_disk(node, "empty")
+    plane.program = plane.old
+    plane.start(1, 2, bootstrap=True)
+    plane.change("add", [backend(0)], nodes=(1, 2))
+    plane.kill(1, 2)
+    plane.program = HOVER
+    plane.start(1, 2, *([0] if had_finished else []))
+    finish(plane, (1, 2))
+    if not had_finished:
+        plane.start(0)
+    assert_all_hold(plane, [backend(0)])
+
+
 def test_last_release_commits_nothing_afterwards(plane):
     finish(plane)
     plane.change("add", [backend(0)])

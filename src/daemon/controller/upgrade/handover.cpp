@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration scout_interval = 200ms;
 constexpr Duration closing_grace = 600ms;  // The others need this member's vote to read the closing record too.
-constexpr uint64_t imported_line = 1;
 
 }  // namespace
 
@@ -77,7 +76,9 @@ void Handover::convert(const ControlKey& key) const {
   replication::Copy copy;
   if (salvage.position.sequence > 0) {
     const replication::Term order{0, salvage.position.cluster.generation << 32 | salvage.position.sequence};
-    copy.pending = {.at = {order, 1, random_seed(), imported_line}, .body = import_store(salvage.record.bytes)};
+    // A store that was begun afresh has another line, so a recovery joins it and does not take it for a failed change.
+    const uint64_t line = salvage.position.cluster.line | 1;
+    copy.pending = {.at = {order, 1, random_seed(), line}, .body = import_store(salvage.record.bytes)};
   }
   const replication::Charter charter{.controllers = static_cast<uint32_t>(options_.controllers.size())};
   replication::DiskWrite write{.replaces = true, .promise = {charter, copy.held(), closed_at_ && salvage.intact}};
