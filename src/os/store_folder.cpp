@@ -33,17 +33,36 @@ StoreFolder::StoreFolder(const fs::path& state_dir, const fs::path& runtime_dir)
 replication::SavedCopy StoreFolder::load(const ControlKey& key) {
   const Bytes file = read_or_nothing(copy_, max_copy_bytes);
   replication::SavedCopy saved = replication::read_copy(file, key);
-  if (saved.damaged || (file.empty() && has_copy())) {
-    const fs::path aside = fs::path(copy_) += ".damaged";
-    spdlog::warn("{} is cut short, damaged or another fleet's; its sound part is used, and all of it is kept as {}",
-                 copy_.string(), aside.string());
-    fs::remove(aside);
-    fs::create_hard_link(copy_, aside);  // The first write replaces the file.
+  if (saved.foreign) {
+    // It may be the only good copy, so it gets a name that no later start overwrites.
+    set_aside(fmt::format(".foreign-{:016x}", hover::load<uint64_t>(digest(file).data())));
+    return best_set_aside(key);
   }
+  if (saved.damaged || (file.empty() && has_copy())) set_aside(".damaged");
   const std::optional<CopyMark> mark = decode<CopyMark>(read_or_nothing(mark_, max_mark_bytes));
   sealed_ = saved.sure = read_or_nothing(etcd_ / "seal", max_mark_bytes) == encode(boot_id()) && mark &&
                          saved.charter.term >= mark->entered && saved.copy.held() >= mark->held;
   return saved;
+}
+
+void StoreFolder::set_aside(const std::string& suffix) const {
+  const fs::path aside = fs::path(copy_) += suffix;
+  spdlog::warn(
+      "{} is cut short, damaged or signed with another flow key; its sound part is used, and all of it is kept as {}",
+      copy_.string(), aside.string());
+  fs::remove(aside);
+  fs::create_hard_link(copy_, aside);  // The first write replaces the file.
+}
+
+// Finds the copy again once a start with the wrong keys has been put right.
+replication::SavedCopy StoreFolder::best_set_aside(const ControlKey& key) const {
+  replication::SavedCopy best;
+  for (const fs::directory_entry& file : fs::directory_iterator(copy_.parent_path())) {
+    if (!file.path().filename().string().starts_with("copy.foreign-")) continue;
+    replication::SavedCopy saved = replication::read_copy(read_or_nothing(file, max_copy_bytes), key);
+    if (saved.copy.held() > best.copy.held()) best = std::move(saved);
+  }
+  return best;
 }
 
 void StoreFolder::write(const replication::DiskWrite& write) {

@@ -19,15 +19,18 @@ class StoreFolder {
   StoreFolder(const std::filesystem::path& state_dir, const std::filesystem::path& runtime_dir);
 
   [[nodiscard]] bool has_copy() const { return std::filesystem::exists(copy_); }
-  // Keeps a damaged file as copy.damaged. Throws Error if the host is short of something.
+  // Keeps a damaged file under another name. Throws Error if the host is short of something.
   [[nodiscard]] replication::SavedCopy load(const ControlKey& key);
   // Returns once it is synced, or throws.
   void write(const replication::DiskWrite& write);
   void erase() const;
 
   [[nodiscard]] std::filesystem::path etcd_data() const { return etcd_ / "data"; }
+  [[nodiscard]] std::filesystem::path etcd_trial() const { return etcd_ / "trial"; }
 
  private:
+  void set_aside(const std::string& suffix) const;
+  [[nodiscard]] replication::SavedCopy best_set_aside(const ControlKey& key) const;
   void leave_mark(const replication::Promise& promise);
 
   std::filesystem::path copy_;

@@ -10,12 +10,13 @@ void append_entry(Bytes& file, const CopyEntry& entry, const ControlKey& key) {
 
 SavedCopy read_copy(ByteView file, const ControlKey& key) {
   SavedCopy saved;
-  while (!file.empty()) {
+  for (bool first = true; !file.empty(); first = false) {
     Reader reader(file);
     uint32_t size = 0;
     reader.read(size);
     if (size > reader.rest().size()) break;
     std::optional<CopyEntry> entry = decode_signed<CopyEntry>(reader.rest().first(size), key);
+    saved.foreign = first && !entry;
     if (!entry) break;
     // There is a gap if an old copy was put back while the controller ran.
     if (entry->pending && !entry->pending->is_origin() && entry->pending->follows != saved.copy.committed.id) break;

@@ -27,6 +27,7 @@ struct SavedCopy {
   Copy copy;
   bool sure = false;     // It is known not to be an old copy. No file can show that by itself.
   bool damaged = false;  // The file went on beyond its last sound entry.
+  bool foreign = false;  // Even its first entry has the wrong signature, so the fault may be in the key.
 };
 
 struct CopyEntry {
