@@ -51,8 +51,10 @@ class MemoryReplicas {
     MemoryDisk disk;
     Charter etcd;  // Of the member that runs, if any.
     bool cut_off = false;
+    Ipv4 cut_from;  // One host that it cannot reach, nor be reached by.
     bool disk_fails = false;
     bool etcd_fails = false;
+    bool etcd_cut_off = false;
     uint64_t clock_ms = 1'800'000'000'000;  // At Instant{}.
     size_t bytes_written = 0;
   };
@@ -88,6 +90,7 @@ class MemoryReplicas {
 
   [[nodiscard]] bool joins(Ipv4 from, Ipv4 to) const {
     if (!hosts.contains(to) || hosts.at(to).replica == nullptr) return false;
+    if (hosts.at(from).cut_from == to || hosts.at(to).cut_from == from) return false;
     return from == to || (!hosts.at(from).cut_off && !hosts.at(to).cut_off);
   }
 
@@ -102,7 +105,8 @@ class MemoryReplicas {
     if (host.etcd_fails) host.replica->handle_exit(std::exchange(host.etcd, {}).term);
     if (work.call) {
       const auto votes = [&](Ipv4 member) {
-        return joins(address, member) && hosts[member].etcd.term == work.call->term;
+        return joins(address, member) && hosts[member].etcd.term == work.call->term && !host.etcd_cut_off &&
+               !hosts[member].etcd_cut_off;
       };
       const size_t voters = std::ranges::count_if(host.etcd.members, votes);
       SequencerReply reply;

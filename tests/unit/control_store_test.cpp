@@ -14,6 +14,7 @@ using Numbers = std::set<uint32_t>;
 struct NumberContents : Contents {
   Numbers numbers;
   Numbers acknowledged;
+  static inline Numbers last_taken_for_latest;  // By any controller's join.
 
   static void add(Numbers& to, ByteView bytes) {
     for (const uint32_t number : decode<std::vector<uint32_t>>(bytes).value_or(std::vector<uint32_t>{}))
@@ -36,6 +37,7 @@ struct NumberContents : Contents {
     Numbers all;
     for (const CopyParts& parts : copies) {
       for (const Bytes& part : parts) add(all, part);
+      if (&parts == &copies.front()) last_taken_for_latest = all;
     }
     return bytes_of(all);
   }
@@ -190,13 +192,58 @@ TEST(Store, ControllerThatWasGivenUpBringsItsChangesBack) {
   for (size_t node = 0; node < 3; ++node) EXPECT_EQ(plane.numbers(node), (Numbers{1, 2}));
 }
 
-TEST(Store, MemberThatCannotRunSeldomInterruptsTheOthers) {
+// Only a late copy's drains are held back from resetting clients.
+TEST(Store, ControllerThatWasGivenUpIsLateWhateverTheClocksSay) {
+  Plane plane;
+  ASSERT_TRUE(plane.add(0));
+  plane.host(0).cut_off = true;
+  plane.shown.clear();
+  plane.host(1).clock_ms -= 24h / 1ms;
+  plane.boot(1, {}, true);
+  plane.boot(2, {}, true);
+  plane.run(2s);
+  ASSERT_TRUE(plane.add(1));
+  plane.host(0).cut_off = false;
+  plane.run(3s);
+  EXPECT_EQ(plane.numbers(1), (Numbers{1, 2}));
+  EXPECT_EQ(NumberContents::last_taken_for_latest, Numbers{2});
+}
+
+TEST(Store, MemberThatCannotRunLeavesTheOthersAloneUntilItCan) {
   Plane plane;
   plane.host(2).etcd_fails = true;
+  plane.run(5s);
+  const uint64_t token = plane.replica(0)->token();
   plane.run(300s);
-  EXPECT_LE(plane.rig.clusters.size(), 10);
+  EXPECT_EQ(plane.replica(0)->token(), token);
+  EXPECT_LE(plane.rig.clusters.size(), 2);
   EXPECT_TRUE(plane.add(0));
   EXPECT_FALSE(plane.serves(2));
+  plane.host(2).etcd_fails = false;
+  plane.run(6s);
+  EXPECT_TRUE(plane.add(2));
+}
+
+TEST(Store, MemberBehindAFirewallInterruptsEverLessOften) {
+  Plane plane;
+  plane.host(2).etcd_cut_off = true;
+  plane.run(900s);
+  EXPECT_LE(plane.rig.clusters.size(), 10);
+  plane.host(2).etcd_cut_off = false;
+  plane.run(1s);
+  EXPECT_TRUE(plane.add(2));
+}
+
+TEST(Store, TwoThatReachOnlyTheThirdDoNotTakeTurns) {
+  Plane plane;
+  plane.host(0).cut_from = Plane::address(1);
+  plane.replica(1)->handle_exit(std::exchange(plane.host(1).etcd, {}).term);
+  plane.run(300s);
+  EXPECT_EQ(plane.rig.clusters.size(), 1);
+  EXPECT_TRUE(plane.add(0));
+  plane.stop(0);
+  plane.run(2s);
+  EXPECT_TRUE(plane.add(1));
 }
 
 TEST(Store, OneWrongClockDoesNotMoveTheTime) {
@@ -264,8 +311,16 @@ void make_trouble(Plane& plane, std::mt19937_64& random, std::vector<Bytes>& old
   if (fault >= 90 && host.replica == nullptr) plane.start(node);
 }
 
+void break_a_link_or_an_etcd(Plane& plane, std::mt19937_64& random, size_t size) {
+  MemoryReplicas::Host& host = plane.host(random() % size);
+  if (random() % 20 != 0) return;
+  host.etcd_fails = random() % 5 == 0;
+  const size_t other = random() % size;
+  host.cut_from = &plane.host(other) != &host && random() % 2 == 0 ? Plane::address(other) : Ipv4{};
+}
+
 TEST(Store, NoFaultLosesACommittedChangeOrGivesAStaleRead) {
-  for (uint64_t seed = 1; seed <= 60; ++seed) {
+  for (uint64_t seed = 1; seed <= 90; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const uint32_t size = seed % 3 == 0 ? 5 : 3;
@@ -274,11 +329,13 @@ TEST(Store, NoFaultLosesACommittedChangeOrGivesAStaleRead) {
     size_t last_lost = 0;
     for (int step = 0; step < 1500 && !HasFailure(); ++step) {
       make_trouble(plane, random, old, last_lost);
+      if (seed > 60) break_a_link_or_an_etcd(plane, random, size);
       plane.propose(random() % size);
       plane.run(random() % 50 == 0 ? 1s : 10ms);
     }
     for (size_t node = 0; node < size; ++node) {
-      plane.host(node).cut_off = plane.host(node).disk_fails = false;
+      plane.host(node).cut_off = plane.host(node).disk_fails = plane.host(node).etcd_fails = false;
+      plane.host(node).cut_from = {};
       if (plane.replica(node) == nullptr) plane.start(node);
     }
     plane.run(70s);

@@ -127,7 +127,7 @@ struct Report {
   Promise promise;
   std::vector<Ipv4> controllers;  // Its fleet.toml's, sorted.
   bool bootstrap = false;
-  bool serving = false;
+  uint32_t serving = 0;  // If it is in a quorum: how many controllers it knows to be, itself included.
   uint64_t unix_ms = 0;
   std::optional<Copy> copy;  // If it was wanted in this term, and the asker's does not cover it.
 

@@ -39,6 +39,11 @@ Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
   }
   if (copies.empty()) return origin;
   std::ranges::sort(copies, std::greater{}, &Copy::held);
+  // A sure majority that lacks a committed record has started afresh without it. So theirs is the later store, even if
+  // a wrong clock gave it the lesser term.
+  std::ranges::stable_partition(copies, [&](const Copy& copy) {
+    return !is_majority(reports, [&](const Report& one) { return is_sure(one) && one.promise.held < copy.committed; });
+  });
   const Position latest = copies.front().held();
 
   std::vector<CopyParts> parts;
@@ -72,7 +77,8 @@ std::optional<Charter> Founder::choose(const Reports& reports, const Charter& en
     stuck_since_.reset();
     failed_terms_ = 0;
     if (now - founded_at_ > founding_lasted) foundings_ = 0;
-  } else if (is_due(reports, prospect == Prospect::hopeless || std::ranges::any_of(reports, is_outside), now)) {
+  } else if (prospect != Prospect::unfit &&
+             is_due(reports, prospect == Prospect::hopeless || std::ranges::any_of(reports, is_outside), now)) {
     // The clock orders only terms that never heard of each other.
     chosen = {.term = {std::max(std::max(latest.term, term).generation + 1, self.unix_ms), token},
               .controllers = static_cast<uint32_t>(self.controllers.size())};
@@ -91,14 +97,17 @@ std::optional<Charter> Founder::choose(const Reports& reports, const Charter& en
 }
 
 bool Founder::is_due(const Reports& reports, bool hopeless, Instant now) {
-  if (!are_enough(reports)) {
+  // Two controllers that reach only the third would otherwise keep taking it from each other.
+  const auto serves_with_as_many = [&](const Report& one) { return one.serving >= reports.size(); };
+  if (!are_enough(reports) || std::ranges::any_of(reports, serves_with_as_many)) {
     stuck_since_.reset();
     return false;
   }
   if (!stuck_since_) stuck_since_ = now;
 
-  // A controller whose etcd cannot run must not keep interrupting the others, so it tries ever less often.
-  const int most_doublings = std::ranges::any_of(reports, &Report::serving) ? 6 : 3;
+  // A controller must not keep interrupting others that serve, so it tries ever less often. One that has a place in
+  // their cluster can wait longest: its etcd joins them by itself once, say, a firewall lets it.
+  const int most_doublings = std::ranges::none_of(reports, &Report::serving) ? 3 : hopeless ? 6 : 16;
   if (foundings_ > 0 && now - founded_at_ < 1s * (1 << std::min(foundings_, most_doublings))) return false;
 
   // Each term that comes to nothing gets the next one more time, in case the hosts are only slow.

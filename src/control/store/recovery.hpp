@@ -23,6 +23,7 @@ enum class Prospect : uint8_t {
   serving,
   stalled,   // Its cluster does not work, but may again.
   hopeless,  // Only a new cluster will do.
+  unfit,     // Its etcd does not run, so a new cluster would not help either.
 };
 
 // Decides when to found a cluster. Any time would be safe, but each founding pauses changes.

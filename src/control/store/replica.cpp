@@ -13,6 +13,8 @@ constexpr Duration current_for = 1s;
 constexpr Duration commit_patience = 5s;
 constexpr Duration heard_for = 2s;
 constexpr Duration gathering_patience = 2s;
+constexpr Duration trial_pause = 4s;
+constexpr Duration trial_patience = 60s;
 constexpr uint64_t earliest_unix_ms = 1'767'225'600'000;  // 2026. A clock from before this program is surely wrong.
 constexpr size_t max_asked = 64;
 constexpr size_t trim_bytes = size_t{1} << 20;
@@ -79,6 +81,7 @@ bool Replica::is_blank() const {
 
 std::string_view Replica::trouble(Instant now) const {
   if (!copy_.disk_works(now)) return "cannot write to its disk";
+  if (unfit_) return "cannot run etcd";
   if (are_enough(reports(now))) return seated_ ? "waits for etcd" : "waits to found a new cluster of etcd";
   if (copy_.latest().sure) return "waits for a majority whose disks are sure, or for every controller to answer";
   return "has no data or may have an old disk, and waits for a majority whose disks are sure, or for every controller "
@@ -94,8 +97,7 @@ Replica::Work Replica::poll(Instant now, uint64_t own_unix_ms) {
   if (lacks_origin()) propose_origin(now);
   serving_ = has_quorum(now);
 
-  Work work{.write = copy_.poll_write(now), .call = next_call(now)};
-  if (is_member()) work.launch = std::exchange(launch_, std::nullopt);
+  Work work{.write = copy_.poll_write(now), .launch = next_launch(now), .call = next_call(now)};
   ask_peers(work, now);
   answer_peers(work, now);
   return work;
@@ -104,8 +106,9 @@ Replica::Work Replica::poll(Instant now, uint64_t own_unix_ms) {
 // Records, as etcd orders them.
 
 std::optional<SequencerCall> Replica::next_call(Instant now) {
-  if (!is_member() || calling_ || now < call_from_ || (!proposal_ && !behind_ && now < refresh_at_))
-    return std::nullopt;
+  if (calling_ || now < call_from_) return std::nullopt;
+  if (trial_) return SequencerCall{calling_.emplace(*trial_)};
+  if (!is_member() || (!proposal_ && !behind_ && now < refresh_at_)) return std::nullopt;
   calling_ = term();
   call_proposes_ = proposal_.has_value();
   behind_ = false;
@@ -121,13 +124,13 @@ std::optional<SequencerCall> Replica::next_call(Instant now) {
 }
 
 void Replica::handle_reply(const SequencerReply& reply, Instant now) {
-  if (std::exchange(calling_, std::nullopt) != term()) return;
+  const std::optional<Term> called = std::exchange(calling_, std::nullopt);
+  if (!reply) refresh_at_ = call_from_ = now + retry_pause;
+  if (reply && called == trial_) end_trial();
+  if (called != term()) return;
   // An edit is not sent again, since its requests may have expired. An origin is.
   if (call_proposes_ && held().term == term()) proposal_.reset();
-  if (!reply) {
-    refresh_at_ = call_from_ = now + retry_pause;
-    return;
-  }
+  if (!reply) return;
   sequenced_until_ = now + current_for;
   refresh_at_ = now + refresh_interval;
   for (const Bytes& bytes : *reply) take(bytes);
@@ -194,8 +197,30 @@ void Replica::count_votes(Instant now) {
 
 // Recovery.
 
+void Replica::handle_exit(const Term& ended) {
+  if (ended == trial_) trial_.reset();
+  if (ended != term() || !seated_) return;
+  seated_ = false;
+  unfit_ = sequenced_until_ == Instant{};
+}
+
+// Each founding pauses the others, so an etcd that has failed to start must first show that it runs alone.
+std::optional<Replica::Launch> Replica::next_launch(Instant now) {
+  if (is_member()) return std::exchange(launch_, std::nullopt);
+  if (!unfit_ || now < tried_at_ + (trial_ ? trial_patience : trial_pause)) return std::nullopt;
+  tried_at_ = now;
+  trial_ = {.token = random_()};
+  return Launch{.charter = {*trial_, {options_.address}}, .is_trial = true};
+}
+
+void Replica::end_trial() {
+  unfit_ = false;
+  trial_.reset();
+}
+
 void Replica::consider_founding(Instant now) {
-  const Prospect prospect = has_quorum(now) ? Prospect::serving : seated_ ? Prospect::stalled : Prospect::hopeless;
+  Prospect prospect = unfit_ ? Prospect::unfit : Prospect::hopeless;
+  if (seated_) prospect = has_quorum(now) ? Prospect::serving : Prospect::stalled;
   Reports heard = reports(now);
   heard.front().unix_ms = unix_ms(now);
   std::optional<Charter> charter = founder_.choose(heard, copy_.latest().charter, prospect, random_() | 1, now);
@@ -203,6 +228,7 @@ void Replica::consider_founding(Instant now) {
   launch_ = {*charter};
   copy_.enter(std::move(*charter));
   seated_ = true;
+  end_trial();
   proposal_.reset();
   gathering_since_.reset();
   trimmed_at_ = untrimmed_bytes_ = 0;
@@ -237,12 +263,16 @@ void Replica::propose_origin(Instant now) {
 // Questions and answers.
 
 Report Replica::report(Instant now) const {
+  const auto serves = [&](const Peer& peer) {
+    return peer.report && now < peer.heard_at + heard_for && peer.report->serving > 0;
+  };
+  const auto serving = static_cast<uint32_t>(1 + std::ranges::count_if(std::span(peers_).subspan(1), serves));
   return {.address = options_.address,
           .run = run_,
           .promise = copy_.synced(),
           .controllers = options_.controllers,
           .bootstrap = options_.bootstrap,
-          .serving = has_quorum(now),
+          .serving = has_quorum(now) ? serving : 0,
           .unix_ms = peers_.front().unix_ms.value_or(0)};
 }
 

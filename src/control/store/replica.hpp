@@ -27,7 +27,8 @@ class Replica {
 
   struct Launch {
     Charter charter;
-    bool resumes = false;  // On the files that etcd has. Otherwise on none.
+    bool resumes = false;   // On the files that etcd has. Otherwise on none.
+    bool is_trial = false;  // Alone and on files of its own, only to see whether etcd runs.
   };
 
   struct Work {
@@ -68,7 +69,7 @@ class Replica {
   void handle_report(Ipv4 from, std::optional<Report> report, Instant now);
   void handle_question(uint64_t ticket, const Question& question, Instant now);
   // The member of etcd that was launched for this term has ended.
-  void handle_exit(const Term& ended) { seated_ = seated_ && ended != term(); }
+  void handle_exit(const Term& ended);
 
  private:
   // A controller's word that at some time after `at` it was still in this term, and held nothing beyond `sequence`.
@@ -110,6 +111,8 @@ class Replica {
   void count_votes(Instant now);
   void consider_founding(Instant now);
   void propose_origin(Instant now);
+  void end_trial();
+  [[nodiscard]] std::optional<Launch> next_launch(Instant now);
   [[nodiscard]] std::optional<SequencerCall> next_call(Instant now);
   void ask_peers(Work& work, Instant now);
   void answer_peers(Work& work, Instant now);
@@ -126,6 +129,9 @@ class Replica {
   bool seated_;  // It has a place in term()'s cluster, and has seen nothing wrong with that.
   std::optional<Launch> launch_;
   std::optional<Instant> gathering_since_;
+  bool unfit_ = false;         // Its etcd ended before it ever answered, and has passed no trial since.
+  std::optional<Term> trial_;  // The one that runs.
+  Instant tried_at_;
 
   std::optional<Record> proposal_;
   uint64_t proposed_id_ = 0;

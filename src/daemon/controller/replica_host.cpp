@@ -114,14 +114,16 @@ void ReplicaHost::launch(const Replica::Launch& launch) {
   std::vector<std::string> peer_urls;
   peer_urls.reserve(launch.charter.members.size());
   for (const Ipv4 member : launch.charter.members) peer_urls.push_back(etcd_url(member, etcd_peer_port));
+  const std::filesystem::path data = launch.is_trial ? folder_.etcd_trial() : folder_.etcd_data();
   try {
     if (!launch.resumes) {
-      std::filesystem::remove_all(folder_.etcd_data());
+      std::filesystem::remove_all(data);
       const std::vector<Ipv4>& members = launch.charter.members;
       std::this_thread::sleep_for((std::ranges::find(members, options_.address) - members.begin()) * launch_stagger);
     }
     // The controllers' own copies are what lasts, and etcd's files are never used after a reboot.
-    etcd_ = program_.start(folder_.etcd_data(), peer_urls, {"--initial-cluster-token=" + name, "--unsafe-no-fsync"});
+    etcd_ = program_.start(data, peer_urls, {"--initial-cluster-token=" + name, "--unsafe-no-fsync"});
+    if (launch.is_trial) return;
     spdlog::info("etcd {} {} the cluster {}, of {}", program_.version(),
                  launch.resumes ? "returns to" : "starts as one of the first members of", name,
                  fmt::join(launch.charter.members, ", "));
