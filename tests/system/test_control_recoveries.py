@@ -77,7 +77,7 @@ class Plane(ControlPlane):
 
     def __init__(self, folder):
         super().__init__(folder)
-        self.versions, self.excused = {}, set()
+        self.versions, self.excused, self.lost = {}, set(), set()
 
     def change(self, op, backends, **arguments):
         answer = super().change(op, backends, **arguments)
@@ -94,7 +94,9 @@ class Plane(ControlPlane):
 
     def change_disk(self, node, disk):
         if disk in ("empty", "old", "cut short"):
-            self.note_what_the_balancer_lacks()
+            self.lost.add(node)
+            if len(self.lost) > 1:
+                self.note_what_the_balancer_lacks()
         super().change_disk(node, disk)
 
 
@@ -112,6 +114,7 @@ def test_nothing_is_lost_in_any_recovery(tmp_path):
                 wait_for_more(acknowledged)
                 plane.wait_for_voters()
                 eventually(lambda: all(plane.read("/v1/status", [node])["balancers"][0]["up"] for node in range(3)))
+                plane.lost.clear()
                 began = time.monotonic()
                 recovery(plane, draw)
                 wait_for_more(acknowledged)
