@@ -67,8 +67,16 @@ A change may wait 3 s, so the pause fails none. A read waits 0.5 s, and may come
 The first version paused for up to 2.3 s. A new member of etcd asks each peer for its list of members before it serves its own, so members that start in the same instant wait a second for each other.
 Starting them 80 ms apart was the whole fix.
 
-The aim was 1,400 lines for this and the join together, and it was missed. This alone has about 1,760: 1,055 in `control/store/`, 508 for the file, the process and the threads, and 199 in etcd's client.
-0.5.0's 1,483 left out its client and its committer, which this count includes.
+The aim was 1,400 lines for this and the join together, and it was missed by far. These are whole files outside `upgrade/`, with comments and blank lines.
+
+| | 0.5.0 | Now | Files now |
+| --- | --- | --- | --- |
+| Managing etcd | 1,483 | 1,834 | `control/store/`, `replica_host`, `store_host`, `etcd_program`, `os/etcd_*`, `os/store_folder` |
+| etcd's client and the committer, which the aim left out | 598 | in the row above | |
+| Merging | 1,321 | 799 | `records/{commit,tombstones,date,row}`, `control/{draft,record_keeper}` |
+| All | 3,402 | 2,633 | |
+
+The controllers now replicate the store themselves, and that takes the room that parsing etcd's files gave up.
 
 ## Wrong turns
 
@@ -95,8 +103,8 @@ The tests of disks, power cuts and the handover ran on Debian 12's 3.4.23 and De
 
 ## What is left
 
-- A controller whose etcd can never run keeps founding, at last once in 64 s, and each try pauses the others.
-- If two controllers cannot reach each other and both reach the third, they may take turns in the cluster until their back-offs have grown.
+- If two controllers cannot reach each other and both reach the third, one of them may stay out of the quorum until they can ([why](bugs/broken_etcd_pauses_the_others.md)).
+- If the list shrinks from three to one, the two that were dropped take changes for as long as they run. In a trial they were stopped just after one, and it was lost.
 - If two controllers start afresh without the third, and the clock that counts is behind, their first changes lose to the old store's when that returns. Restoring a backup first avoids it.
 - A machine that is resumed from a snapshot of its memory takes its mark along, and passes for sure.
 - With commits and reads decided by the controllers themselves, etcd only settles races between writers. A term's founder could do that, at the price of a recovery for every lost leader.

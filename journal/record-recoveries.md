@@ -94,6 +94,9 @@ All four broke when two controllers started afresh without the third, and one of
 - A clock from before 2026 is now passed over. That helps with a dead battery, but not with a clock that is a week behind.
 - The record keeps one right clock among the two that go on. In seeds where both were wrong, nothing could have ordered the two histories.
 
+A second reader judged both. The first record asked for more than is promised, since only clocks can order such histories. But the constant is no cure: with it the record passes only because its slow clock is from before 2026,
+and [an hour is enough to fail](bugs/fresh_store_with_a_slow_clock.md). The new record also never runs a pair with two wrong clocks, which must still take changes, and keep those made after a restore. That find's test now has those cases.
+
 These are all the runs since.
 
 | Seed | Clocks, in years | Losses | Acknowledged changes | What broke |

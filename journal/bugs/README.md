@@ -18,6 +18,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
 | [forgotten_cookie_read_twice](forgotten_cookie_read_twice.md) | After very many connections, late copies reopen a closed one |
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
+| [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [lost_folder_reads_twice](lost_folder_reads_twice.md) | After a reboot with an empty disk and a flood, first messages are read again |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
@@ -59,6 +60,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [blind_restore_changes_ids](blind_restore_changes_ids.md) | A restore while a balancer is down changes the ids of serving backends |
 | [blocked_control_port_empties_ecmp](blocked_control_port_empties_ecmp.md) | Blocking UDP 6081 on every balancer withdrew them all |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
+| [broken_etcd_pauses_the_others](broken_etcd_pauses_the_others.md) | A controller that could not serve kept pausing the others |
 | [calm_relay_over_budget](calm_relay_over_budget.md) | The simulation blamed a calm relay for its peers' polls |
 | [claims_starve_a_detour](claims_starve_a_detour.md) | Pages of claims used up a relay's budget |
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
@@ -132,6 +134,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
 | [guard_outlives_its_gate](guard_outlives_its_gate.md) | A filter that the manual leaves behind drops every reply of a backend whose gate is gone |
+| [handover_drops_a_returning_store](handover_drops_a_returning_store.md) | Finishing an upgrade dropped one of two stores |
 | [held_ack_loses_splice](held_ack_loses_splice.md) | A phone is reset when a firewall holds its splice's last ACK |
 | [held_ack_meets_next_cookie](held_ack_meets_next_cookie.md) | A connection hangs when the host's cookie changes within its splice |
 | [held_answer_spoils_splice](held_answer_spoils_splice.md) | A firewall's short pause leaves connected phones unaccepted |
@@ -285,6 +288,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [silent_gate_stops_stamped_resets](silent_gate_stops_stamped_resets.md) | One silent gate stopped the resets of stamped phones |
 | [silent_gates_entry_strays](silent_gates_entry_strays.md) | A new connection followed a silent gate's entry |
 | [silent_socket_draws_a_reset](silent_socket_draws_a_reset.md) | A gate could answer a segment of a live socket with a RST |
+| [slow_clock_makes_the_old_store_the_latest](slow_clock_makes_the_old_store_the_latest.md) | A slow clock made a store that was given up pass for the latest |
 | [slow_lone_controller_refounds](slow_lone_controller_refounds.md) | A lone controller that was short of CPU founded etcd again and again |
 | [slow_readers_block_metrics](slow_readers_block_metrics.md) | One host stopped a node's scrapes |
 | [small_receive_buffer_stalls](small_receive_buffer_stalls.md) | Uploads to a server with a tiny receive buffer crawled |
@@ -337,6 +341,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [way_back_reopens_a_port](way_back_reopens_a_port.md) | Going back to 0.3.0 and upgrading again opens a removed port |
 | [widened_window_backs_off](widened_window_backs_off.md) | An upload to a small buffer backs off until it all but stops |
 | [withdrawn_balancer_joins_island](withdrawn_balancer_joins_island.md) | A drain succeeded beside a balancer that had returned unheard |
+| [wrong_flow_key_erases_the_store](wrong_flow_key_erases_the_store.md) | One start with a wrong flow key erased the store |
 | [wrong_flow_key_hangs_phones](wrong_flow_key_hangs_phones.md) | A start with the wrong flow key hung phones for good |
 | [xdp_on_a_narrow_link](xdp_on_a_narrow_link.md) | XDP sent frames that its own link dropped |
 | [xdp_way_is_not_polled](xdp_way_is_not_polled.md) | Polls took another device than XDP's frames |

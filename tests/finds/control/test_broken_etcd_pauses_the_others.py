@@ -13,6 +13,7 @@ def test_it_founds_nothing_until_its_etcd_runs(plane):
     def foundings():
         return (plane.folder / "0.log").read_text().count("first members")
 
+    eventually((plane.disk(2) / "etcd/seal").exists)
     plane.kill(2)
     before = foundings()
     with eventually(lambda: take_port(plane.addresses[2], 2380)):

@@ -22,6 +22,8 @@ from operator_kit import Plane
 
 # Each belongs to one client, and has a place in a request and in the answer to a read.
 SETTINGS = [("mtu", range(1400, 1500)), ("drain_deadline_s", range(600, 700)), ("stamps", [True, False])]
+# Of two clocks, the controllers can tell that one is behind only if it is from before they were written.
+YEARS_BEHIND = 2020 - time.gmtime().tm_year
 
 
 class SkewedPlane(Plane):
@@ -106,6 +108,7 @@ def lose_and_recover(plane, draw, writers, backups):
     balancer, last_disk = draw.choice(["up", "lagging", "silent"]), draw.choice(["current", "lagging", "lost", "apart"])
     survivor, *others = draw.sample(range(3), 3)
     # Only clocks can order two histories that never heard of each other, so one of the two that go on must be right.
+    # test_fresh_store_with_a_slow_clock.py has the other cases.
     if last_disk == "apart" and all(plane.years[node] for node in others):
         survivor, others[0] = others[0], survivor
     if balancer != "up":
@@ -158,7 +161,7 @@ def record_recoveries(folder, seed, seconds):
     draw, done, backups, rounds, wrong = random.Random(seed), threading.Event(), [], Counter(), []
     with SkewedPlane(folder) as plane, ThreadPoolExecutor() as pool:
         plane.start_balancers()
-        plane.years = draw.sample([0, draw.choice([0, 7, 7]), draw.choice([0, -7, -7])], 3)
+        plane.years = draw.sample([0, draw.choice([0, 7, 7]), draw.choice([0, YEARS_BEHIND, YEARS_BEHIND])], 3)
         plane.bootstrap()
         plane.kill(0, 1, 2)
         for node in range(3):

@@ -1,0 +1,34 @@
+"""P4. Two controllers lose their disks and start afresh without the third, and one of their clocks is behind. Trigger:
+they take a change before the backup is restored. It is dated before the old store's, which undoes it on its return."""
+
+import uuid
+
+import pytest
+from control_plane import backend
+from known import known_issue
+from recovery_kit import YEARS_BEHIND, SkewedPlane
+
+HOUR = 1 / 8760
+
+
+@pytest.mark.parametrize("years, restores_first", [
+    pytest.param((0, 0, -HOUR), False, id="trigger", marks=known_issue("Clocks")),
+    pytest.param((0, 0, -HOUR), True, id="control"),
+    pytest.param((0, 7, YEARS_BEHIND), False, id="both_wrong"),
+    pytest.param((7, -7, -7), True, id="all_wrong")])
+def test_change_outlasts_the_old_stores_return(tmp_path, years, restores_first):
+    with SkewedPlane(tmp_path) as plane:
+        plane.bootstrap()
+        plane.change("add", [backend(0)], weight=1)
+        backup = plane.read("/v1/backup")
+        plane.kill(0)
+        plane.lose_disks(1, 2)
+        plane.years = years
+        plane.start(1, 2, bootstrap=True)
+        if restores_first:
+            plane.insist("/v1/restore", {**backup, "request_id": uuid.uuid4().hex}, (1, 2))
+        plane.change("add", [backend(0)], nodes=(1, 2), weight=2)
+        plane.start(0)
+        plane.wait_for_voters()
+        weights = [plane.members([node])[backend(0)]["weight"] for node in range(3)]
+        assert weights == [2, 2, 2], "BROKEN: an acknowledged change was undone by an earlier one"
