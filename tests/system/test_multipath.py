@@ -8,6 +8,8 @@ import pytest
 from conftest import eventually
 from wire import Call, chatter, wired_lab
 
+TCP_CLOSE = 7
+
 
 @pytest.fixture
 def wire(tmp_path):
@@ -41,6 +43,22 @@ def test_its_phones_are_served_through_a_restart_and_a_rehash_and_close_cleanly(
         call.connection.shutdown(socket.SHUT_WR)
         assert call.connection.recv(1) == b""
     eventually(lambda: not wire.lab.sh("backend:0", "ss -Htn state last-ack sport = $HOVER_PORT"))
+
+
+def test_a_phones_fin_is_acknowledged_when_the_server_has_closed_first(wire):
+    def sockets(state):
+        return len(wire.lab.sh("backend:0", f"ss -Htn state {state} sport = $HOVER_PORT").splitlines())
+
+    eventually(lambda: sockets("fin-wait-2") == 0)
+    calls = wire.mixed_calls(1)
+    for call in calls:
+        call.ask("close")
+    eventually(lambda: sockets("fin-wait-2") == len(calls))
+    for call in calls:
+        call.connection.shutdown(socket.SHUT_WR)
+    eventually(lambda: sockets("fin-wait-2") == 0 and sockets("time-wait") >= len(calls))
+    eventually(lambda: all(call.connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_CLOSE
+                           for call in calls))
 
 
 def test_its_phones_are_reset_at_a_drains_deadline(wire):

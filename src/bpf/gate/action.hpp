@@ -150,6 +150,13 @@ HOVER_STEP(has_opened_since) {
   return is_listener ? 0 : 1;
 }
 
+// Only once, or a socket that cannot be read would keep the packet going round.
+HOVER_STEP(look_again) {
+  work.judgement.drop(Drop::out_of_order);
+  work.judgement.again = work.in.step == Step::waited ? Step::none : Step::waited;
+  return 0;
+}
+
 HOVER_STEP(is_damaged) { return is_intact(buffer, tunnelled_at, work.in.packet) ? 0 : 1; }
 
 HOVER_INLINE int act(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& work) {
@@ -158,8 +165,7 @@ HOVER_INLINE int act(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& 
     needs_handshake(socket) ? open_by_splice(buffer, work) : open_by_either_way(buffer, work);
   if ((judgement.action == Action::bounce || judgement.action == Action::reset) &&
       has_opened_since(buffer, work) != 0) {
-    judgement.action = Action::drop;
-    judgement.again = Step::waited;
+    look_again(buffer, work);
   }
   if ((needs_checksum(judgement) || work.overshoot != 0) && is_damaged(buffer, work) != 0)
     return drop(Drop::bad_checksum);

@@ -28,17 +28,8 @@ struct sock_reuseport {
 };
 // NOLINTEND(readability-identifier-naming)
 
-extern "C" [[gnu::section(".ksyms")]] void* bpf_rdonly_cast(const void*, uint32_t);
-
 namespace hover {
 namespace detail {
-
-// The struct that has `field` at `offset`. The kernel makes reading it safe, whatever is there.
-template <typename Struct>
-HOVER_INLINE const Struct* struct_around(const void* field, uint32_t offset = 0) {
-  const Struct* const type = nullptr;
-  return static_cast<const Struct*>(bpf_rdonly_cast(static_cast<const uint8_t*>(field) - offset, HOVER_TYPE_ID(*type)));
-}
 
 // A thread in accept(), poll() or select() has an entry of its own, and one in epoll_wait() sleeps on its epoll's
 // queue. A signal that stops it takes it off either.

@@ -105,8 +105,17 @@ extern "C" {
 [[gnu::section(".maps")]] SocketWord hover_shifts_1;  // NOLINT(misc-definitions-in-headers)
 }
 
+extern "C" [[gnu::section(".ksyms")]] void* bpf_rdonly_cast(const void*, uint32_t);
+
 namespace hover {
 namespace detail {
+
+// The struct that has `field` at `offset`. The kernel makes reading it safe, whatever is there.
+template <typename Struct>
+HOVER_INLINE const Struct* struct_around(const void* field, uint32_t offset = 0) {
+  const Struct* const type = nullptr;
+  return static_cast<const Struct*>(bpf_rdonly_cast(static_cast<const uint8_t*>(field) - offset, HOVER_TYPE_ID(*type)));
+}
 
 HOVER_INLINE uint64_t read_bits(const void* whole, uint32_t offset, uint32_t left_shift, uint32_t right_shift) {
   const uint8_t* at = static_cast<const uint8_t*>(whole) + offset;
@@ -191,9 +200,9 @@ HOVER_INLINE Listener view_listener(bpf_sock* socket) {
   return HOVER_FIELD(queue->sk_ack_backlog) > HOVER_FIELD(queue->sk_max_ack_backlog) ? Listener::full : Listener::ready;
 }
 
+// The kernel's helpers that cast a TIME_WAIT or a half-open socket refuse those of a Multipath listener.
 HOVER_INLINE void view_time_wait(bpf_sock* socket, SocketView& view) {
-  const auto* remnant = call<tcp_timewait_sock*>(BPF_FUNC_skc_to_tcp_timewait_sock, socket);
-  if (remnant == nullptr) return;
+  const auto* remnant = detail::struct_around<tcp_timewait_sock>(socket);
   view.state = SocketState::time_wait;
   view.receive_next = HOVER_FIELD(remnant->tw_sk.__tw_common.skc_tw_rcv_nxt);
   view.send_next = view.send_unacked = HOVER_FIELD(remnant->tw_sk.__tw_common.skc_tw_snd_nxt);
@@ -202,8 +211,7 @@ HOVER_INLINE void view_time_wait(bpf_sock* socket, SocketView& view) {
 }
 
 HOVER_INLINE void view_handshake(bpf_sock* socket, SocketView& view) {
-  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, socket);
-  if (request == nullptr) return;
+  const auto* request = detail::struct_around<tcp_request_sock>(socket);
   view.state = SocketState::handshake;
   view.receive_next = HOVER_FIELD(request->rcv_nxt);
   view.send_next = view.send_unacked = HOVER_FIELD(request->snt_isn) + 1;
@@ -219,8 +227,8 @@ HOVER_INLINE const bpf_sock* half_open_sender(__sk_buff* buffer) {
 HOVER_INLINE bool has_waiting_sender(__sk_buff* buffer, uint32_t isn) {
   const bpf_sock* sender = half_open_sender(buffer);
   if (sender == nullptr) return false;
-  const auto* request = call<tcp_request_sock*>(BPF_FUNC_skc_to_tcp_request_sock, sender);
-  return request != nullptr && HOVER_FIELD(request->snt_isn) == isn &&
+  const auto* request = detail::struct_around<tcp_request_sock>(sender);
+  return HOVER_FIELD(request->snt_isn) == isn &&
          HOVER_FIELD(reinterpret_cast<const sock_common*>(request)->skc_node.pprev) != nullptr;
 }
 
