@@ -176,6 +176,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
 | [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
+| [multipath_fin_goes_round](multipath_fin_goes_round.md) | A phone's FIN goes round and round in the gate of a Multipath server |
 | [one_id_for_two_gates](one_id_for_two_gates.md) | Two histories give one id to two serving backends, and one's phones hang |
 | [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |
 | [muted_balancer_stays_after_restart](muted_balancer_stays_after_restart.md) | A balancer that cannot send to control ports stays in service after a restart |
