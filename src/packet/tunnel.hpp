@@ -32,12 +32,17 @@ enum class Evidence : uint8_t {
   surplus = stamp,
 };
 
+// A SYN is hashed so many times at most to find a gate. If that gate bounces it, the next round begins.
+inline constexpr uint32_t attempts_per_round = 8;
+
 struct Label {
   BackendId backend = {};
   Leg leg = Leg::to_gate;
   Evidence evidence = Evidence::table;
   uint8_t attempt = 0;  // For a SYN, how often it has been hashed again.
   uint32_t table = 0;   // The low bits of the counter of the backend set that the balancer's table was built from.
+
+  [[nodiscard]] HOVER_INLINE bool is_later_round() const { return attempt >= attempts_per_round; }
 };
 
 // GUE's first two bits are the variant. A bare IPv4 or IPv6 header starts with 01.

@@ -61,6 +61,7 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
   in.hash = hash_flow(tables.key, packet.inbound_flow());
   in.step = static_cast<Step>(label.attempt);
   in.evidence = label.evidence;
+  in.is_later_round = label.is_later_round();
   if (needs_checksum(packet) && !is_intact(ip, packet)) return Drop::bad_checksum;
   if (!packet.opens()) return Drop::none;
 

@@ -11,7 +11,7 @@ struct PassedSyn : ::testing::Test {
 
   // For a gate that does not know the SYN, and answers it if it is placed there and a listener has room.
   Action send(Ipv4 balancer, Evidence evidence, bool has_room = true) {
-    Inbound in{.hash = {0x1234'5678'9abc}, .evidence = evidence};
+    Inbound in{.hash = {0x1234'5678'9abc}, .evidence = evidence, .is_later_round = is_later_round};
     in.packet.seq = isn;
     passed->screen(in, {balancer, evidence}, now_ms);
     Judgement judgement{in.evidence == Evidence::table && has_room ? Action::answer : Action::bounce};
@@ -21,6 +21,7 @@ struct PassedSyn : ::testing::Test {
 
   std::unique_ptr<PassedSyns> passed = std::make_unique<PassedSyns>();
   uint32_t isn = 7;
+  bool is_later_round = false;
   uint64_t now_ms = 1'000'000;
 };
 
@@ -55,6 +56,13 @@ TEST_F(PassedSyn, ItsOwnBalancerMayPlaceItHereAfterAll) {
 TEST_F(PassedSyn, ASurplusSynIsPassedOnAgainIfItsBalancerHasForgottenIt) {
   ASSERT_EQ(send(first, Evidence::surplus), Action::bounce);
   EXPECT_EQ(send(first, Evidence::table), Action::bounce);
+}
+
+TEST_F(PassedSyn, ASurplusSynThatFoundNoOtherBackendIsAnswered) {
+  ASSERT_EQ(send(first, Evidence::surplus), Action::bounce);
+  is_later_round = true;
+  EXPECT_EQ(send(second, Evidence::table), Action::drop);
+  EXPECT_EQ(send(first, Evidence::table), Action::answer);
 }
 
 }  // namespace

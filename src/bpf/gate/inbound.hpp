@@ -181,6 +181,7 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   if (is_tracked(buffer)) return call<int>(BPF_FUNC_redirect, buffer->ifindex, uint64_t{BPF_F_INGRESS});
   work.in.step = static_cast<Step>(label.attempt);
   work.in.evidence = label.evidence;
+  work.in.is_later_round = label.is_later_round();
   if (const Drop fault = read_inbound(buffer, gate.tables->service, work); fault != Drop::none) return drop(fault);
 
   const Packet& packet = work.in.packet;

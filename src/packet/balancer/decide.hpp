@@ -61,7 +61,6 @@ HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route rout
 // A SYN gets `syn_rounds` gates at most. Each round hashes into the table until it finds one that accepts, and ends
 // with the standby list. `bounce` is the label that came back from the last round's gate, if there was one.
 inline constexpr uint32_t syn_rounds = 4;
-inline constexpr uint32_t attempts_per_round = 8;
 
 HOVER_INLINE uint32_t bits_for_attempt(FlowHash hash, uint32_t attempt) {
   return attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
@@ -350,8 +349,8 @@ template <typename View>
 HOVER_INLINE Verdict mark_surplus(const View& view, const Arrival& arrival, Verdict placed) {
   const auto draw = static_cast<uint8_t>(RecentSyns::name_of(arrival.hash, arrival.packet.seq).low());
   if (draw < view.tables().surplus[bounded(index_of(placed.label.backend), max_backends)].get() &&
-      placed.label.attempt < attempts_per_round && !view.tables().syn_sieve.is_shedding() &&
-      view.credits().surplus_syns.spend()) [[unlikely]] {
+      !placed.label.is_later_round() && !view.tables().syn_sieve.is_shedding() && view.credits().surplus_syns.spend())
+      [[unlikely]] {
     placed.label.evidence = Evidence::surplus;
   }
   return placed;

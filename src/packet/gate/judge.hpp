@@ -32,6 +32,7 @@ struct Inbound {
   Syn syn;  // If it is one.
   Step step = Step::none;
   Evidence evidence = Evidence::table;  // Why the balancer sent it here.
+  bool is_later_round = false;          // For a SYN: the table's first choice has bounced this very copy.
 };
 
 // How to make a socket.

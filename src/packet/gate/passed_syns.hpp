@@ -20,9 +20,11 @@ class PassedSyns {
   // Call these two for a SYN, before and after it is judged.
 
   // A copy of a SYN that was passed on is made an offer, which the gate answers only if it has done so before.
+  // But a SYN that its own balancer brings back in a later round has found no other backend, and is answered.
   HOVER_INLINE void screen(Inbound& in, const SynSender& sender, uint64_t now_ms) const {
     const Mark first = find(in, now_ms);
-    if (first.evidence == Evidence::surplus || first.is_of_other(sender.balancer)) in.evidence = Evidence::tracked;
+    const bool is_copy_of_surplus = first.evidence == Evidence::surplus && !in.is_later_round;
+    if (is_copy_of_surplus || first.is_of_other(sender.balancer)) in.evidence = Evidence::tracked;
   }
 
   // Two balancers that both only offer a SYN here agree that its place is elsewhere. In any

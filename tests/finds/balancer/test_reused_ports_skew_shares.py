@@ -2,27 +2,13 @@
 alone, one backend would get 15% too few connections and another 15% too many."""
 
 import collections
-import ctypes
 import itertools
 import time
 
-from balancer_kit import own_fleet, prepare  # noqa: F401
+from balancer_kit import call_and_abort, own_fleet, prepare  # noqa: F401
 
 PORTS_ON = {"backend:0": 17, "backend:1": 20, "backend:2": 23}
 ROUNDS, ROUND_S = 125, 0.125  # That makes 2,500 connections for each backend.
-LIBC = ctypes.CDLL(None)
-
-
-def call_and_abort(fleet, phones):
-    """Returns each phone's backend. The phones keep their ports, and can dial again."""
-    backends = []
-    for phone in phones:
-        phone.connect(fleet.service_for(phone))
-        phone.sendall(b"hello\n")
-    for phone in phones:
-        backends.append(phone.recv(100).decode().split()[0])
-        assert LIBC.connect(phone.fileno(), bytes(16), 16) == 0  # To AF_UNSPEC.
-    return backends
 
 
 def test_ports_that_are_used_again_and_again_keep_to_the_shares(fleet):
