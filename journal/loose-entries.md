@@ -52,5 +52,5 @@ Other evidence is unchanged, or better:
 
 ## What it costs
 
-While a gate is silent, each leap of over 256 KiB costs a lookup of about five questions, and a flow gets 32 of those a second. A connection whose 31-bit claim another silent gate shares by chance cannot leap at all:
+While a gate is silent, each leap of over 256 KiB costs a lookup of about five questions, and a flow gets 32 of those a second, and [a part of 5,000 more](bugs/leaps_stall_downloads.md). A connection whose 31-bit claim another silent gate shares by chance cannot leap at all:
 with a third of 100 million connections on silent gates, that is 1.5% of them.

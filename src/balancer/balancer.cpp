@@ -212,7 +212,9 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
     // An earlier packet's lookup may have ended while this one was queued.
     const Lead lead = best_lead(view_, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
     const Route route = view_.tables().route(lead.backend);
-    if (lead.evidence == Evidence::tracked && route.next_hop && !route.silent)
+    // A silent gate might not bounce the first segment of the 5-tuple's next connection.
+    const bool may_be_new = route.silent && answered_choice(view_.tables(), arrival).next_hop;
+    if (lead.evidence == Evidence::tracked && route.next_hop && !may_be_new)
       return outbox_.send(forward(view_.tables(), lead.backend, route, lead.evidence), bytes);
   }
   // A gate calls off a handshake on the lookup alone.

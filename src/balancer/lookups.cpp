@@ -40,6 +40,9 @@ constexpr size_t packets_per_lookup = 8;
 constexpr uint8_t sure_lookups_per_flow = 2;
 constexpr size_t lookups_per_gate = 1'024;
 constexpr uint8_t lookups_per_flow_per_second = 32;
+// A fast download's ACKs leap more often than that. A gate that answers can then say where the flow is, and a silent
+// one cannot. So the flows of silent gates share this many more lookups.
+constexpr double leaps_per_second = 5'000;
 constexpr size_t flow_slots = 1 << 16;
 
 // A question's serial is its lookup's key and an edition, which tells its answers from those to an earlier one.
@@ -52,6 +55,11 @@ uint64_t key_for(const Arrival& arrival) {
   if (question.proof == Proof::seq) return remix(arrival.hash.bits + question.seq + 1) >> edition_bits;
   const uint32_t numbers = question.ack >> 20 << 14 | question.seq >> 20 << 2 | static_cast<uint32_t>(question.proof);
   return remix(remix(arrival.hash.bits) + numbers) >> edition_bits;
+}
+
+bool is_tracked_to_silent_gate(const TableView& view, const Arrival& arrival) {
+  const Tracked entry = find_tracked(view, arrival.hash, Numbers::of(arrival.packet));
+  return entry && !arrival.bounced && view.tables().route(entry.backend()).silent;
 }
 
 }  // namespace
@@ -70,7 +78,8 @@ Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller
       repeats_(repeats_per_second),
       proofs_(proofs_per_second),
       long_shots_(long_shots_per_second),
-      recalls_(recalls_per_second) {}
+      recalls_(recalls_per_second),
+      leaps_(leaps_per_second) {}
 
 // Only a phone's first segment matches a cookie, so an earlier segment begins the lookup anew. So does one that finds
 // the lookup waiting on past its questions.
@@ -98,7 +107,8 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
     ++begun;
     locate(arrival);
   }
-  if (begun > lookups_per_flow_per_second) return Drop::over_budget;
+  const bool is_over_share = begun > lookups_per_flow_per_second;
+  if (is_over_share && !(is_tracked_to_silent_gate(view_, arrival) && leaps_.spend())) return Drop::over_budget;
 
   Pending fresh{.inquiry = Inquiry(poller_), .began = now, .posed_at = now, .is_extra = begun >= sure_lookups_per_flow};
   Inquiry& inquiry = fresh.inquiry;
@@ -115,7 +125,7 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   const auto candidates = inquiry.candidates();
   if (!candidates.empty()) fresh.likeliest = std::ranges::max(candidates, {}, &Candidate::has_evidence).gate;
   if (const Drop refusal = admit(fresh, errand); refusal != Drop::none) return refusal;
-  ++begun;
+  if (!is_over_share) ++begun;
   fresh.number = ++started_;
   ++rooms_.at(fresh.reserved).lookups;
   ++by_gate_[index_of(fresh.likeliest)];
@@ -266,7 +276,7 @@ void Lookups::answer_recall(const Received& message, const Lookup& question) {
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {
-  for (Budget* budget : {&repeats_, &proofs_, &long_shots_, &recalls_}) budget->earn(elapsed);
+  for (Budget* budget : {&repeats_, &proofs_, &long_shots_, &recalls_, &leaps_}) budget->earn(elapsed);
   if (now >= next_second_) {
     next_second_ = now + 1s;
     std::ranges::fill(by_flow_, 0);

@@ -118,6 +118,7 @@ class Lookups {
   Budget proofs_;
   Budget long_shots_;
   Budget recalls_;
+  Budget leaps_;
   Instant vouched_at_ = Instant::min();
   uint64_t started_ = 0;
   uint32_t rescues_ = 0;

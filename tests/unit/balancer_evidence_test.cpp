@@ -95,13 +95,26 @@ TEST_F(ReusedPort, AnAckThatLeapsStillReachesAGateWhoseProcessIsDown) {
 TEST_F(ReusedPort, AnEntryFollowsLeapAfterLeapButNoAckThatIsBeyondAnyWindow) {
   track_and_silence(live);
   Segment next = segment(0);
-  for (int leap = 0; leap < 10; ++leap) {
+  for (int leap = 0; leap < 200; ++leap) {
     next.ack += 15 << 20;
     EXPECT_EQ(receivers_of(next), std::vector{live});
     EXPECT_EQ(send(next).next_hop, gate_at(live));
   }
   next.ack += 64 << 20;
   EXPECT_TRUE(receivers_of(next).empty());
+}
+
+TEST_F(ReusedPort, ALeapThatWasQueuedBehindAnotherFollowsTheEntryThatTheOtherMoved) {
+  track_and_silence(live);
+  Segment next = segment(0);
+  next.ack += 4 << 20;
+  Referral queued{.bytes = build_segment(next)};
+  queued.errand =
+      decide_packet(nodes[0].view, queued.bytes.data(), std::to_address(queued.bytes.end()), queued.arrival).errand;
+  ASSERT_EQ(receivers_of(next), std::vector{live});
+  nodes[0].machine->handle_referral(queued, now);
+  run_for(10ms);
+  EXPECT_EQ(gates[live].packets.size(), 2);
 }
 
 TEST_F(ReusedPort, AnAckWithinAWindowOfASilentGatesEntryGoesToAGateThatOwnsIt) {
