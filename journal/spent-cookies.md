@@ -85,7 +85,7 @@ The count of periods was only on the backend's disk. After a reboot with an empt
 | **Hear it from the balancers, which keep it to check cookies** | |
 
 Each poll carries the sealing that its balancer last heard. A gate with no file goes on from the first that it is told, unless it has answered a SYN by then. If every balancer has restarted too, no node knows the old seals.
-Any choice of new ones then passes 2 of 1,024, and the test still shows that.
+New ones that are drawn at random then pass 2 of 1,024, and the test still shows that. The other options above would each mend some of it, at their costs.
 
 ## Cookies that are forgotten
 

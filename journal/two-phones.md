@@ -55,7 +55,7 @@ That answer stands after the rival's first bytes, where a cookie cannot be read,
 A live phone can still lose, if it answers nothing while two bare ACKs of the last phone come late, over 0.7 s apart, and a third packet 1.3 s after. That phone sends one for each SYN-ACK that it heard,
 and the next is given the 5-tuple 4 s later or by calling the handshake off, so the network must hold two separate packets for seconds.
 
-**No rule ends that.** Record what a live rival sends until it wins against a dead socket, as it must or it hangs. The same packets, sent earlier and delayed, against a live phone with no signal, are the same to the gate.
+**No rule ends that for every phone.** Record what a live rival sends until it wins against a dead socket, as it must or it hangs. The same packets, sent earlier and delayed, against a live phone with no signal, are the same to the gate.
 Only a number that the gate draws after the socket opened, and that the rival echoes, tells them apart. These were weighed and not built:
 
 | Echo | Why not |

@@ -14,4 +14,4 @@ One client fetched blocks of 30 MB for 5 s, on a shared machine. Each cell has t
 | 0.5.0, two runs | 173 to 182, 0.04 s | 124 to 128, 0.06 s |
 | Before the fix | 22, 1.51 s | 21, 1.77 s |
 | With more lookups | 126, 0.27 s | 101, 0.72 s |
-| And with queued packets following the entry, two runs | 154 to 161, 0.05 s | 110 to 111, 0.06 s |
+| And with queued packets following the entry, three runs | 119 to 161, 0.07 s | 94 to 111, 0.15 s |

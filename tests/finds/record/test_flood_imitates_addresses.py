@@ -1,5 +1,6 @@
 """B21 and C1 (W4). As in test_flood_imitates_phones, but the flood is faster than the gate's notices of SYNs, and has
-thousands of addresses. If those are in the phones' own network, nothing tells a phone's SYN from a fake."""
+thousands of addresses. If those are in the phones' own network, nothing tells a phone's SYN from a fake. Nor does the
+gate tell them apart if they are in another network from which one handshake has finished."""
 
 import ipaddress
 import time
@@ -15,6 +16,7 @@ from wire import decoded, packets_in
 
 PER_SECOND, SECONDS = 5000, 4
 FIRST_PORT = 2000
+OTHER_PHONES = "100.64.16.0/20"  # Those without timestamps.
 
 
 def copies_of(syn, network):
@@ -28,7 +30,8 @@ def copies_of(syn, network):
 
 @TRIGGER
 @pytest.mark.parametrize("network", [pytest.param("198.18.0.0/15", id="elsewhere"),
-                                     pytest.param("100.64.0.0/20", id="phones-own", marks=known_issue("Handshakes"))])
+                                     pytest.param("100.64.0.0/20", id="phones-own", marks=known_issue("Handshakes")),
+                                     pytest.param(OTHER_PHONES, id="one-handshake", marks=known_issue("Handshakes"))])
 def test_a_phone_whose_ack_was_lost_in_a_spoofed_flood_is_greeted(small_fleet, network, trigger):  # noqa: F811
     fleet = small_fleet
     fleet.activate(0)
@@ -36,6 +39,10 @@ def test_a_phone_whose_ack_was_lost_in_a_spoofed_flood_is_greeted(small_fleet, n
         fleet.calls(1)
         syn = next(packet for packet in map(decoded, packets_in(tap)) if TCP in packet and packet[TCP].flags == "S")
     fakes = list(copies_of(syn, ipaddress.ip_network(network))) if trigger else []
+    if network == OTHER_PHONES:
+        fleet.calls(1, timestamps=False)
+        fleet.lab.exec("phone-no-timestamps", "nft", "table inet deaf { chain in { type filter hook input priority 0; "
+                       "policy drop; }; }")
     fleet.lab.exec("phone", "nft", f"add rule inet puppets in tcp dport {FIRST_PORT}-{FIRST_PORT + 25_000} drop")
     phones = fleet.phones(10)
     for phone, port in zip(phones, GREETED_PORTS):
