@@ -181,3 +181,23 @@ No live connection was reset, nothing was read twice or strayed, and no change w
 | 11013 | 3 not reset | Accepted at the last moment, and all balancers restarted |
 | 11014, 11019 | 1 each not reset | Never accepted, then two reboots |
 | 11016 | A change took over 3 s | The checker's mistake: balancers were cut off, and then all controllers were down |
+
+## After the changes to placing SYNs
+
+A model tester who wrote none of those changes made nine runs of 90 s, three at a time, with 141,704 calls. Seeds 9601 to 9603 ran on a build from just before aa9ae72, 9604 to 9606 on 90776df, and the rest on 4bb5ef1 with the fixes
+for [surplus SYNs](bugs/surplus_syn_finds_no_backend.md) and [leaps](bugs/leaps_stall_downloads.md). Those with a firewall ran `wire_check.py`. No live connection was reset, nothing was read twice or strayed, and no change was lost.
+
+| Seed | Network and engine | Floods | Calls | What broke |
+| --- | --- | --- | --- | --- |
+| 9601 | clean, xdp, firewall | 11 | 15,793 | nothing |
+| 9602 | lossy, xdp, firewall | 0 | 12,278 | folder lost: 4; refused: 1 |
+| 9603 | lossy, xdp | 6 | 12,796 | folder lost: 1 |
+| 9604 | messy, xdp, firewall | 0 | 16,181 | nothing |
+| 9605 | messy, udp, firewall | 8 | 17,479 | nothing |
+| 9606 | wild, xdp, firewall | 0 | 13,197 | folder lost: 12 |
+| 9607 | wild, xdp, firewall | 7 | 12,772 | nothing |
+| 9608 | clean, xdp, firewall, storms | 0 | 20,711 | folder lost: 4 |
+| 9609 | clean, xdp | 6 | 20,497 | nothing |
+
+- **Folder lost.** These phones were not reset after a reboot. In each case the backend's gate later started with an old or empty folder, and all three balancers restarted.
+- **Refused.** The checker's mistake. The wire shows that backend 1 answered and reset that call 0.5 s after it was told to stop. For a call whose `connect` fails, even `wire_check.py` guesses the backend from who heard the SYN.

@@ -166,6 +166,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [later_filter_hides_gate](later_filter_hides_gate.md) | Another traffic-control filter hides the gate's |
 | [later_segment_draws_reset](later_segment_draws_reset.md) | A handshake's later segment passes for a void cookie, and its phone is reset |
 | [later_segment_resets_phone](later_segment_resets_phone.md) | A segment 16,381 bytes into a first flight resets its phone |
+| [leaps_stall_downloads](leaps_stall_downloads.md) | Fast downloads without stamps stalled while their gate's process was down |
 | [listener_segment_size](listener_segment_size.md) | A server's segment size was ignored |
 | [local_redirect_passes_health](local_redirect_passes_health.md) | A redirect to another local port passed for healthy |
 | [long_log_overrules_backup](long_log_overrules_backup.md) | Old disks overrule the newest backup if its log does not reach back to them |
@@ -308,6 +309,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [stamped_acks_block_lookups](stamped_acks_block_lookups.md) | One sender's bounced fakes filled the room for lookups |
 | [status_lacks_ready_column](status_lacks_ready_column.md) | Status did not show which controllers were ready |
 | [stopped_balancer_fails_removals](stopped_balancer_fails_removals.md) | `remove --wait` failed with "not an object" |
+| [surplus_syn_finds_no_backend](surplus_syn_finds_no_backend.md) | A SYN that was passed on for the shares' sake was never answered |
 | [suspended_host_refuses_changes](suspended_host_refuses_changes.md) | A host that had been suspended misjudged two time limits |
 | [syn_beside_reset_misleads_firewall](syn_beside_reset_misleads_firewall.md) | A SYN that raced a RST left a firewall dropping the port's next phone |
 | [syn_copy_by_another_balancer](syn_copy_by_another_balancer.md) | A SYN's copy by another balancer reached a second backend |
