@@ -55,6 +55,13 @@ def findings(source: Path | str, flags: tuple[str, ...]) -> str:
     return f"{run.stdout}{run.stderr}{source} failed\n" if run.returncode else ""
 
 
+def clashes(joined: str, flags: tuple[str, ...]) -> str:
+    """The compiler finds these in a fraction of clang-tidy's time."""
+    run = subprocess.run(["clang++-19", *flags, "-fsyntax-only", "-w", "-ferror-limit=0", joined],
+                         capture_output=True, text=True)
+    return run.stderr if run.returncode else ""
+
+
 def joinable(source: Path) -> str:
     text = source.read_text()
     if source.stem.endswith("_test"):  # Tests name their fixtures alike and export nothing, so each gets a namespace.
@@ -72,13 +79,13 @@ def check(batch: Batch, build: Path) -> tuple[str, list[Batch]]:
     with tempfile.NamedTemporaryFile("w", suffix=".cpp", dir=build) as joined:
         joined.write("".join(texts))
         joined.flush()
-        found = findings(joined.name, batch.flags)
-    if not found:
-        return "", []
+        clashed = clashes(joined.name, batch.flags)
+        found = clashed or findings(joined.name, batch.flags)
     last_lines = list(accumulate(text.count("\n") for text in texts))
-    lines = re.findall(rf"{re.escape(joined.name)}:(\d+):\d+: error", found)
-    if not lines and "[clang-diagnostic-error]" not in found:
-        return found, []  # They are all in headers.
+    # A line is blamed for its own error, or for including a header that does not compile there.
+    lines = re.findall(rf"{re.escape(joined.name)}:(\d+):(?:\d+: error|$)", found, flags=re.M)
+    if not lines and not clashed:
+        return found, []  # Any findings are in headers.
     blamed = {batch.sources[bisect_left(last_lines, int(line))] for line in lines} or set(batch.sources)
     print("checking alone:", *sorted(source.relative_to(ROOT) for source in blamed), flush=True)
     parts = [[source for source in batch.sources if source not in blamed], *([source] for source in blamed)]

@@ -20,7 +20,7 @@ namespace {
 
 constexpr Duration tick_interval = 10ms;
 constexpr Duration greeting_interval = 100ms;
-constexpr Duration patience = 60s;
+constexpr Duration longest_wait = 60s;
 constexpr uint64_t founding = 1;
 constexpr SigningKey signing{{1}};
 
@@ -231,7 +231,7 @@ class ChangesBench {
   Duration await_followers() {
     const Instant began = now();
     while (std::ranges::any_of(followers_, [&](const Follower& one) { return one.stored_counter() != counter_; })) {
-      if (now() - began > patience) throw Error("a balancer never got version {}", counter_);
+      if (now() - began > longest_wait) throw Error("a balancer never got version {}", counter_);
       serve(1ms);
     }
     return now() - began;

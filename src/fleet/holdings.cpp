@@ -8,7 +8,7 @@
 namespace hover {
 namespace {
 
-constexpr std::array<uint8_t, 4> format = {'W', 'H', 'S', 2};
+constexpr std::array<uint8_t, 4> file_format = {'W', 'H', 'S', 2};
 constexpr size_t least_room = 64 << 10;
 
 // A frame is its size and its digest, and then this.
@@ -82,17 +82,17 @@ HoldingsFile::Write HoldingsFile::next(const Holdings& holdings) {
       return {false, std::move(bytes)};
     }
   }
-  bytes.assign(format.begin(), format.end());
+  bytes.assign(file_format.begin(), file_format.end());
   append_frame(bytes, holdings, {});
   room_ = std::max(bytes.size(), least_room);
   return {true, std::move(bytes)};
 }
 
 Holdings load_holdings(ByteView stored, std::span<const VerifyingKey> keys) {
-  if (stored.size() < format.size() || !std::ranges::equal(stored.first(format.size()), format)) {
+  if (stored.size() < file_format.size() || !std::ranges::equal(stored.first(file_format.size()), file_format)) {
     return load_set(stored, keys);
   }
-  stored = stored.subspan(format.size());
+  stored = stored.subspan(file_format.size());
   LoosePages pages;
   Frame last;
   while (std::optional<Frame> frame = take_frame(stored)) {

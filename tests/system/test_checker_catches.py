@@ -53,7 +53,7 @@ FAULTS = {
     "4-a-ready-balancer-keeps-its-table": ("worst_propagation_ms", [
         ("balancer/balancer.cpp", "table.version <= table_version_", "ready()")]),
     "4-a-weight-is-acknowledged-and-forgotten": ("lost_changes", [
-        ("control/upgrade/roster.cpp", "backend.weight = target.weight.value_or(backend.weight);", "")]),
+        ("control/edit.cpp", "target.weight.value_or(old.backend.weight)", "old.backend.weight")]),
     "5-the-table-ignores-weights": ("worst_share_error", [
         ("fleet/maglev.cpp", ", backend.weight});", ", 1});")]),
 }

@@ -146,15 +146,15 @@ TEST(Rejoin, FoundingWithoutOneControllerTakesBootstrapOnBothOthers) {
 }
 
 TEST(Rejoin, BesideAQuorumOnlyAProvenDiskKeepsItsIdentity) {
-  const auto start = [](const DiskReport& self, Seat seat) { return choose_start(self, first_cluster, seat, 0s); };
-  EXPECT_EQ(start(disk(Disk::proven, 1), Seat::mine), Start::resume);
-  EXPECT_EQ(start(disk(Disk::proven, 1), Seat::none), Start::rejoin);
-  EXPECT_EQ(start(disk(Disk::unproven, 1), Seat::mine), Start::rejoin);
-  EXPECT_EQ(start(disk(Disk::unproven, 1), Seat::unused), Start::rejoin);
-  EXPECT_EQ(start({.member = {.bootstrap = true}}, Seat::none), Start::rejoin);
-  EXPECT_EQ(start({.member = {.disk = Disk::proven, .failing = true}}, Seat::mine), Start::rejoin);
-  EXPECT_EQ(start({}, Seat::unused), Start::follow);
-  EXPECT_EQ(start(disk(Disk::proven, 9, Founding{}), Seat::unused), Start::follow);
+  const auto start = [](const DiskReport& self, EtcdSeat seat) { return choose_start(self, first_cluster, seat, 0s); };
+  EXPECT_EQ(start(disk(Disk::proven, 1), EtcdSeat::mine), Start::resume);
+  EXPECT_EQ(start(disk(Disk::proven, 1), EtcdSeat::none), Start::rejoin);
+  EXPECT_EQ(start(disk(Disk::unproven, 1), EtcdSeat::mine), Start::rejoin);
+  EXPECT_EQ(start(disk(Disk::unproven, 1), EtcdSeat::unused), Start::rejoin);
+  EXPECT_EQ(start({.member = {.bootstrap = true}}, EtcdSeat::none), Start::rejoin);
+  EXPECT_EQ(start({.member = {.disk = Disk::proven, .failing = true}}, EtcdSeat::mine), Start::rejoin);
+  EXPECT_EQ(start({}, EtcdSeat::unused), Start::follow);
+  EXPECT_EQ(start(disk(Disk::proven, 9, Founding{}), EtcdSeat::unused), Start::follow);
 }
 
 }  // namespace

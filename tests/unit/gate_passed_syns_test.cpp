@@ -10,7 +10,7 @@ struct PassedSyn : ::testing::Test {
   static constexpr Ipv4 second{2};
 
   // For a gate that does not know the SYN, and answers it if it is placed there and a listener has room.
-  Action send(Ipv4 balancer, Evidence evidence, bool has_room = true) {
+  Action send(Ipv4 balancer, Evidence evidence, bool has_room = true) const {
     Inbound in{.hash = {0x1234'5678'9abc}, .evidence = evidence, .is_later_round = is_later_round};
     in.packet.seq = isn;
     passed->screen(in, {balancer, evidence}, now_ms);

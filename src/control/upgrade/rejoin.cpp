@@ -26,10 +26,10 @@ const Founding& latest_cluster(const Reports& reports) {
 
 }  // namespace
 
-Start choose_start(const DiskReport& self, const Founding& cluster, Seat seat, Duration waited) {
-  if (seat == Seat::unused && (self.member.disk == Disk::empty || self.charter.cluster != cluster))
+Start choose_start(const DiskReport& self, const Founding& cluster, EtcdSeat seat, Duration waited) {
+  if (seat == EtcdSeat::unused && (self.member.disk == Disk::empty || self.charter.cluster != cluster))
     return Start::follow;
-  const bool seated = seat == Seat::mine || (seat == Seat::unused && waited < quorum_patience);
+  const bool seated = seat == EtcdSeat::mine || (seat == EtcdSeat::unused && waited < quorum_patience);
   return seated && is_proven(self) && !self.member.failing ? Start::resume : Start::rejoin;
 }
 

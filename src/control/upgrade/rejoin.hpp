@@ -77,7 +77,7 @@ struct DiskReport {
 using Reports = std::vector<DiskReport>;
 
 // What a quorum of the other members says of this one's address.
-enum class Seat : uint8_t {
+enum class EtcdSeat : uint8_t {
   none,    // It is not a voter, or the vote is another member's.
   unused,  // It is one of the first members, and has never taken part.
   mine,
@@ -97,7 +97,7 @@ inline constexpr Duration quorum_patience = 6s;
 [[nodiscard]] constexpr size_t majority_of(size_t controllers) { return controllers / 2 + 1; }
 
 // Beside a quorum of the others, in `cluster`. This member has had `waited` to take up an unused seat.
-[[nodiscard]] Start choose_start(const DiskReport& self, const Founding& cluster, Seat seat, Duration waited);
+[[nodiscard]] Start choose_start(const DiskReport& self, const Founding& cluster, EtcdSeat seat, Duration waited);
 
 // With no quorum in sight. may_found() has been true for `waited`.
 // `found` and `follow` hold only if this controller's etcd was stopped before any of the reports was made.

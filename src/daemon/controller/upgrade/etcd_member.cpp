@@ -265,11 +265,11 @@ Start EtcdMember::choose(const EtcdFolder::Survey& survey, const Reports& report
     if (!may_found(reports)) stuck_since_.reset();
     return choose_start(reports, waited());
   }
-  Seat seat = Seat::none;
+  EtcdSeat seat = EtcdSeat::none;
   if (const auto& mine = quorum->mine; mine && !mine->learner && !folder_.learner()) {
-    seat = !mine->started ? Seat::unused : mine->id == survey.member ? Seat::mine : Seat::none;
+    seat = !mine->started ? EtcdSeat::unused : mine->id == survey.member ? EtcdSeat::mine : EtcdSeat::none;
   }
-  if (seat != Seat::unused) stuck_since_.reset();
+  if (seat != EtcdSeat::unused) stuck_since_.reset();
   return choose_start(reports.front(), quorum->cluster, seat, waited());
 }
 
