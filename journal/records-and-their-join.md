@@ -35,13 +35,13 @@ Uniqueness does not survive a join. We meant to give a member a set of ids, and 
 
 It turned out that a gate never reads the id in a packet's label. So a member's place in a balancer's tables need not be the id that its gate stamps with. The join gives every member a place of its own.
 A gate keeps its old id while it has connections or answers SYNs, and names that in its poll answers. A balancer marks such an id as contested, and places packets that carry it by lookup. The gate takes its new id at its next drain, and the mark goes.
-That also covers one backend with two ids, and needs no memory in any controller, which is what [blind_restore_changes_ids](bugs/blind_restore_changes_ids.md) lacked.
+The member's record [names that id too](bugs/kept_id_needs_the_gates_process.md), for when the gate's process is down. That also covers one backend with two ids, and needs no memory in any controller, which is what [blind_restore_changes_ids](bugs/blind_restore_changes_ids.md) lacked.
 
 ## What is left
 
 - Two histories that never heard of each other are ordered by wall clocks.
 - Until a lost member's gate returns, its phones' stamps may name another backend, which bounces them.
-- A gate's process that is down when a balancer starts cannot name its kept id, so that balancer sends its stamped packets to the id's other bearer.
+- When the horizon first moves, a gate that nothing has concerned for that long may report its own copy as too old, though it holds no lost change.
 - A copy from after the horizon, of a history that parted before it, can bring back a member whose tombstone is gone.
 - Flow keys by address and protocol are defined (`flow_key.hpp`). The packet path carries only the default service, which keeps the fleet's key.
 

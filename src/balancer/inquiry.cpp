@@ -16,13 +16,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
 
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
-  presumed_.reset();
-  // A stamp leads to its gate even while the gate's process is down. For a contested id, that takes a lookup.
-  if (!arrival.bounced && view.tables().route(Stamp::read(echo_, hash_).backend).contested) {
-    for (const Candidate& one : candidates_) {
-      if (one.stamped && view.tables().route(one.gate).silent) presumed_ = one.gate;
-    }
-  }
+  presumed_ = arrival.bounced ? std::nullopt : silent_bearer(view.tables());
   if (const Tracked entry = find_tracked(view, hash_, Numbers::of(packet))) {
     if (view.tables().route(entry.backend()).silent && !entry.is_evidence_for(Numbers::of(packet)) &&
         !arrival.bounced) {
@@ -44,6 +38,15 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
       ends_handshake_ = true;
   }
   reopen(serial);
+}
+
+// A stamp leads to its gate even while the gate's process is down. For a contested id, that takes a lookup.
+std::optional<BackendId> Inquiry::silent_bearer(const Tables& tables) const {
+  if (!tables.route(Stamp::read(echo_, hash_).backend).contested) return std::nullopt;
+  for (const Candidate& one : candidates_) {
+    if (one.stamped && tables.route(one.gate).silent) return one.gate;
+  }
+  return std::nullopt;
 }
 
 void Inquiry::recall(const TableView& view, BackendId gate) {

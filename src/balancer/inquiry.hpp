@@ -90,6 +90,7 @@ class Inquiry {
   [[nodiscard]] std::span<Candidate> candidates() { return candidates_; }
 
  private:
+  [[nodiscard]] std::optional<BackendId> silent_bearer(const Tables& tables) const;
   // Only members are candidates, and with evidence those that have lately departed. Returns null for another.
   Candidate* consider(const TableView& view, BackendId gate, bool Candidate::* reason = nullptr);
   [[nodiscard]] bool is_named(BackendId gate) const { return std::ranges::count(named_, gate) != 0; }

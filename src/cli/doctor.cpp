@@ -43,7 +43,7 @@ void require_private(const fs::path& path) {
   }
 }
 
-Bytes read_stored(const fs::path& path) { return read_file(path, size_t{2} << 20).value_or(Bytes()); }
+Bytes read_stored(const fs::path& path) { return read_file(path, max_stored_set_size).value_or(Bytes()); }
 
 std::optional<std::string> scrape(Ipv4 node) {
   try {

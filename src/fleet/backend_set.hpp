@@ -88,6 +88,7 @@ struct SignedSet {
   std::optional<ServiceSettings> service;
   std::set<BackendId> held;                 // Members whose drains turned up late, and reset nothing.
   std::map<BackendId, BackendId> kept_ids;  // By member: the id that its gate stamps with, if that is not its own.
+  bool is_overfull = false;                 // A join has left a member without an id, so it has no entry.
   std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
 
   [[nodiscard]] BackendId stamped_id(BackendId member) const {

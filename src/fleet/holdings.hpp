@@ -5,6 +5,8 @@
 
 namespace hover {
 
+inline constexpr size_t max_stored_set_size = 1 << 30;
+
 struct Holdings {
   std::vector<SharedCopy> copies;  // The newest, and then each that it does not supersede.
   SharedSet former;                // A set of format 1, unless the newest copy has imported it.

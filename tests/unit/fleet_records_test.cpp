@@ -247,6 +247,29 @@ TEST(Tombstones, TheirNumberIsBoundedHoweverYoungTheyAre) {
   EXPECT_TRUE(covers(after, store.records));
 }
 
+TEST(Tombstones, ACopyFromTheMiddleOfAForgottenRemovalIsNoNews) {
+  Requests store;
+  store.add(first, 2);
+  const Date asked = store.date();
+  store.edit(first, {.presence = {Presence::leaving, asked}, .drain = {{7, 600}, asked}});
+  store.drain(second);
+  const Records midway = store.records;
+  store.edit(first, {.ended = {true, asked}});
+  EXPECT_TRUE(covers(without_old_tombstones(store.records, store.date(), 0), midway));
+}
+
+TEST(Views, NodesAgreeOnAMemberThatAJoinHadNoRoomFor) {
+  Requests lost;
+  lost.add(first, max_backends - 1);
+  Requests store = lost.recovered();
+  lost.add({100'001});
+  store.add({100'002});
+  store.absorb(lost.records);
+  const SharedSet before = view_of(store.copy(), default_name);
+  store.force_out({100'002});
+  EXPECT_TRUE(view_of(store.copy(), default_name, before)->set == view_of(store.copy(), default_name)->set);
+}
+
 TEST(RecordKeys, ServicesAreListedWithoutReadingTheirMembers) {
   Requests store;
   for (const char* service : {"chat", "a", "chats"}) store.add(first, service[0] == 'a' ? 1 : 50, service);

@@ -13,8 +13,6 @@
 namespace hover {
 namespace {
 
-constexpr size_t max_stored_set_size = 1 << 30;
-
 // What each queue gets in one turn of the loop. All have more than their sources can fill in that time, but for the
 // referrals, which are therefore what a busy thread sheds.
 constexpr std::array<int, lane_count> batches_per_turn = {2, 2, 8, 1};  // By Lane.

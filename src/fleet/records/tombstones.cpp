@@ -57,7 +57,11 @@ bool covers(const Records& ours, const Records& theirs) {
   const uint64_t horizon = horizon_of(ours);
   const auto is_known = [&](const Row* our, const Row& their) {
     if (our != nullptr) return join(*our, their).cells == our->cells;
-    return clock_of(their) < horizon && is_tombstone(theirs, their);
+    if (clock_of(their) >= horizon) return false;
+    // A removal's end has the removal's own date, so a copy from after the horizon may still show it under way.
+    return kind_in(their.key) == RecordKind::member
+               ? membership_of(theirs, their).backend.state >= BackendState::leaving
+               : is_tombstone(theirs, their);
   };
   bool is_covered = true;
   for_each_difference(ours, theirs, [&](const Row* our, const Row* their) {

@@ -24,10 +24,12 @@ void read_members(SignedSet& view, const Records& records, std::string_view serv
   view.set.backends.clear();
   view.held.clear();
   view.kept_ids.clear();
+  view.is_overfull = false;
   absl::flat_hash_map<BackendId, std::pair<bool, Date>> best;
   for (const Row& row : records.rows(keys_of(service_document(service), RecordKind::member))) {
     const Membership member = membership_of(records, row);
     const std::pair rank(member.backend.is_member(), record_in<MemberRecord>(row).id.date);
+    if (rank.first && best[member.backend.id].first) view.is_overfull = true;
     if (rank < best[member.backend.id]) continue;
     best[member.backend.id] = rank;
     put(view, member);
@@ -79,7 +81,7 @@ BackendSet backends_of(const Records& records, std::string_view service, const V
 
 SharedSet view_of(const SharedCopy& copy, std::string_view service, const SharedSet& before) {
   SignedSet view = before && before->copy ? *before : SignedSet{};
-  if (!view.copy || !update_members(view, view.copy->records, copy->records, service)) {
+  if (!view.copy || view.is_overfull || !update_members(view, view.copy->records, copy->records, service)) {
     read_members(view, copy->records, service);
   }
   read_settings(view, copy->records, service, copy->version);
