@@ -88,6 +88,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [doctor_misleads](doctor_misleads.md) | `doctor` misled in three ways |
 | [doctor_passes_a_gates_old_keys](doctor_passes_a_gates_old_keys.md) | `doctor` passes a gate that runs on retired keys |
 | [doctor_passes_unloaded_keys](doctor_passes_unloaded_keys.md) | `doctor` passes a node that runs on retired keys |
+| [doctor_refuses_a_large_set](doctor_refuses_a_large_set.md) | `hover doctor` refused a large fleet's stored set |
 | [drain_not_written_down](drain_not_written_down.md) | A drain was confirmed though it was not on disk |
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
 | [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
@@ -122,6 +123,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [forced_removal_tells_nobody](forced_removal_tells_nobody.md) | A forced removal told nobody |
 | [forced_removal_trusts_old_drain](forced_removal_trusts_old_drain.md) | A forced removal took a drain that was called off for its confirmation |
 | [foreign_backup_restored](foreign_backup_restored.md) | Another fleet's backup was restored |
+| [forgotten_removal_comes_back](forgotten_removal_comes_back.md) | A gate's copy brought back a backend whose tombstone was erased |
 | [forgotten_socket_shuts_port](forgotten_socket_shuts_port.md) | A port's next phone cannot connect once a firewall has forgotten the last |
 | [former_gate_takes_offers](former_gate_takes_offers.md) | A 0.4.0 gate took the SYNs that were only offered to it |
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
@@ -147,6 +149,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [ipv6_address_withdraws_all](ipv6_address_withdraws_all.md) | Adding an IPv6 address withdrew every balancer |
 | [ipv6_off_for_new_devices](ipv6_off_for_new_devices.md) | `hover0` was made without IPv6 |
 | [island_ignores_drain](island_ignores_drain.md) | `drain` succeeded while its backend went on taking phones |
+| [kept_id_needs_the_gates_process](kept_id_needs_the_gates_process.md) | Phones with a contested id hung while their gate's process was down |
 | [kept_setting_undoes_the_others](kept_setting_undoes_the_others.md) | Keeping one setting undoes all the others |
 | [killed_upgrade_drops_a_port](killed_upgrade_drops_a_port.md) | A crash during an upgrade dropped what fleet.toml had gained |
 | [lab_is_up_before_its_third_controller](lab_is_up_before_its_third_controller.md) | The lab says that it is up before its third controller has joined |
@@ -174,10 +177,12 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
 | [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
 | [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
+| [lost_repeat_ends_a_hold](lost_repeat_ends_a_hold.md) | A second late copy ended a drain's hold |
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
 | [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
 | [multipath_fin_goes_round](multipath_fin_goes_round.md) | A phone's FIN goes round and round in the gate of a Multipath server |
+| [old_store_resets_returned_backend](old_store_resets_returned_backend.md) | A store from old disks reset the phones of a backend that had been added again |
 | [one_id_for_two_gates](one_id_for_two_gates.md) | Two histories give one id to two serving backends, and one's phones hang |
 | [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |
 | [muted_balancer_stays_after_restart](muted_balancer_stays_after_restart.md) | A balancer that cannot send to control ports stays in service after a restart |
@@ -206,6 +211,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
 | [old_splice_misses_reject](old_splice_misses_reject.md) | An old connection's phone is not told that the firewall has rejected it |
 | [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |
+| [overfull_set_splits_tables](overfull_set_splits_tables.md) | Balancers built two tables from one version of an overfull set |
 | [own_syn_shuts_phone_out](own_syn_shuts_phone_out.md) | The gate's own SYN shuts a phone out behind a stateful firewall |
 | [packet_socket_resets_every_phone](packet_socket_resets_every_phone.md) | A packet socket on a backend reset every phone |
 | [partly_cut_balancer_stays](partly_cut_balancer_stays.md) | A balancer that lacks a backend and a detour stays in ECMP |
@@ -239,6 +245,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [remove_wait_passes_island](remove_wait_passes_island.md) | `remove --wait` succeeded while an island took phones |
 | [removed_never_resets](removed_never_resets.md) | A removed backend's phones were never reset |
 | [removing_port_65535_hangs_phones](removing_port_65535_hangs_phones.md) | Removing port 65535 hangs its IPv6 phones |
+| [repeated_remove_drops_lost_member](repeated_remove_drops_lost_member.md) | A repeated `remove` dropped a lost member without a drain |
 | [repeated_syn_follows_dead_gate](repeated_syn_follows_dead_gate.md) | A repeated SYN goes to a gate that has been dead for over 2 s |
 | [replaced_controller_evicts_successor](replaced_controller_evicts_successor.md) | A replaced controller evicted its successor |
 | [reply_link_with_smaller_mtu](reply_link_with_smaller_mtu.md) | Long replies were lost on a narrower way out |
@@ -260,6 +267,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [restore_undoes_undrain](restore_undoes_undrain.md) | A restore undoes an undrain that altered nothing |
 | [restored_disk_votes](restored_disk_votes.md) | A restored disk voted at once |
 | [retired_balancer_stays_trusted](retired_balancer_stays_trusted.md) | A retired balancer's address stayed trusted |
+| [retired_key_keeps_a_lost_drain](retired_key_keeps_a_lost_drain.md) | A gate went on obeying a lost drain whose key was retired |
 | [retiring_takes_every_gate](retiring_takes_every_gate.md) | Retiring one backend takes every gate away |
 | [retry_makes_deadline_late](retry_makes_deadline_late.md) | A command's own retries made a deadline late |
 | [retry_shortens_another_drain](retry_shortens_another_drain.md) | A retry cut another request's drain short |
@@ -324,6 +332,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [tcx_program_keeps_new_gate_out](tcx_program_keeps_new_gate_out.md) | A tcx program keeps a restarted gate out of service |
 | [tcx_program_on_own_device](tcx_program_on_own_device.md) | A tcx program on one of the gate's own devices hangs connections |
 | [timeout_leaves_no_grave](timeout_leaves_no_grave.md) | A short `TCP_USER_TIMEOUT` left no grave |
+| [tombstones_outgrow_etcd](tombstones_outgrow_etcd.md) | Tombstones outgrew etcd, and the next reboot wedged the store |
 | [two_backends_one_handshake](two_backends_one_handshake.md) | Two backends answered one handshake |
 | [two_cookies_one_handshake](two_cookies_one_handshake.md) | A SYN repeated without ECN got another number |
 | [two_cores_show_one_handshake](two_cores_show_one_handshake.md) | A firewall resets a phone whose handshake two cores show it |
