@@ -142,19 +142,23 @@ TEST_P(DatedWord, StoreThatHasLostABackendsReturnGivesNoneAndFetchesTheGatesCopy
   const auto earlier = replicas.hosts;
   change(Op::add);
 
-  bool copies_travel = false;
+  // At first all that could tell the gate of the old store is lost, and only a word could reach it.
+  bool hears_all = false;
   intercept = [&, carry = intercept](Ipv4 from, const Datagram& datagram) {
     const auto seen = peek(datagram.bytes);
-    return (!copies_travel && seen && std::holds_alternative<CopyPart>(seen->message)) || carry(from, datagram);
+    const bool tells = seen && (std::holds_alternative<CopyPart>(seen->message) ||
+                                (std::holds_alternative<Poll>(seen->message) && from.value <= controllers.size()));
+    return (tells && !hears_all) || carry(from, datagram);
   };
   cut = {balancer_address};
-  for (auto& [address, one] : replicas.hosts) one.disk = earlier.at(address).disk;
+  for (auto& [address, one] : replicas.hosts) one.disk = {earlier.at(address).disk.file};
   restart_all();
   run(word_life);
   host().closed = false;  // Any word for the forced removal has lapsed.
   run(60s);
   EXPECT_FALSE(host().closed);
-  copies_travel = true;
+  ASSERT_EQ(entry(backend).state, BackendState::abandoned);
+  hears_all = true;
   run(15s);
   EXPECT_EQ(entry(backend).state, BackendState::active);
 }
