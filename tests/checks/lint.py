@@ -3,6 +3,8 @@
 import os
 import sys
 
+import pytest
+
 from .commands import ROOT, assert_passes
 
 
@@ -22,6 +24,7 @@ def test_clang_format():
     assert_passes("clang-format-19", "--dry-run", "--Werror", *sources("[ch]pp"))
 
 
+@pytest.mark.alone
 def test_clang_tidy():
     assert_passes(sys.executable, "tools/tidy.py", "build/sanitize", f"--jobs={len(os.sched_getaffinity(0))}")
 
