@@ -7,6 +7,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <thread>
 
 #include "bpf/frame.hpp"
 #include "daemon/gate/preflight.hpp"
@@ -15,8 +16,8 @@
 #include "fleet/text.hpp"
 #include "lab/bench/contender.hpp"
 #include "lab/bench/echo_phone.hpp"
-#include "lab/bench/rate.hpp"
 #include "lab/bench/running_gate.hpp"
+#include "lab/fleet/steady_time.hpp"
 #include "os/routing.hpp"
 #include "os/socket.hpp"
 #include "os/traffic_control.hpp"
@@ -110,29 +111,30 @@ double time_on_this_cpu(BackendWork work, const std::filesystem::path& hover, Du
       {frame_of({.flags = tcp::syn, .options = {2, 4, 0x05, 0xb4, 4, 2, 1, 1, 1, 3, 3, 8}}, gated), frame_of({}, gated),
        frame_of({.flags = tcp::ack | tcp::psh, .payload = Bytes(PhoneScript::message_size, message_byte)}, gated),
        frame_of({.flags = tcp::ack | tcp::fin}, gated)},
-      1,
       work == BackendWork::fake_syn};
   attach_filter({device_index("eth0"), Side::egress, gate_filter_priority + 1}, phones.program_fd("play_phones"));
 
   const Fd listener = listen_for_phones();
   auto server = std::async(std::launch::async, serve, std::cref(listener));
-  const absl::Cleanup stop = [&] {
-    std::atomic_ref(script.running) = 0;
-    shutdown(listener.get(), SHUT_RDWR);
-  };
+  const absl::Cleanup stop = [&] { shutdown(listener.get(), SHUT_RDWR); };
   std::optional<RunningGate> gate;
   if (gated) gate.emplace(hover, "eth0").await_accepting();
 
   const auto finished = [&] { return std::atomic_ref(script.finished).load(); };
+  // The phones must stop within a second. Then the gate begins to repeat SYN-ACKs, and each of its sends would do
+  // milliseconds of the phones' work. On a shared core it would fall so far behind that it took no connections.
+  const auto timed_from = std::chrono::steady_clock::now() + time / 2;
+  script.timed_from_ns = timed_from.time_since_epoch() / 1ns;
+  script.stops_at_ns = script.timed_from_ns + time / 1ns;
   start_phones();
-  const double rate = rate_of(finished, time);
-  std::atomic_ref(script.running) = 0;
+  std::this_thread::sleep_until(timed_from + time + 20ms);  // The program's clock is coarse.
   const auto await_all_but = [&](size_t some) {
     for (int waits = 0; waits < 500 && finished() + some < script.started; ++waits) std::this_thread::sleep_for(10ms);
   };
   await_all_but(phones_hanging_up);
   shutdown(listener.get(), SHUT_RDWR);
   await_all_but(0);
+  const double rate = static_cast<double>(script.finished_in_time) / to_seconds(time);
   if (const uint64_t wrong = script.wrong + server.get(); wrong != 0 || finished() < script.started || rate == 0) {
     throw Error("of {} phones, {} were answered, and {} answers were wrong", script.started, finished(), wrong);
   }

@@ -58,12 +58,26 @@ HOVER_INLINE void send_first(__sk_buff* buffer, const PhoneFrame& frame, const S
     call<long>(BPF_FUNC_clone_redirect, buffer, buffer->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
-HOVER_INLINE int start_phone(__sk_buff* buffer, PhoneScript& script) {
-  if (script.running == 0) return TC_ACT_SHOT;
+HOVER_INLINE uint64_t clock_ns() { return call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns); }
+
+HOVER_INLINE uint8_t& unanswered_syns(PhoneScript& script, const Phone& phone) {
+  return script.unanswered_syns[bounded(phone.port % PhoneScript::ports, PhoneScript::ports)];
+}
+
+HOVER_INLINE int start_phone(__sk_buff* buffer, PhoneScript& script, uint64_t now_ns) {
+  if (now_ns >= script.stops_at_ns) return TC_ACT_SHOT;
   const uint64_t bits = remix(++script.started);
   const Phone phone{PhoneScript::first_address | static_cast<uint32_t>(bits >> 42),
-                    static_cast<uint16_t>(bits | 0x8000)};
+                    static_cast<uint16_t>(bits | PhoneScript::ports)};
+  ++unanswered_syns(script, phone);
   return send(buffer, script.frame[PhoneScript::syn], {phone, phone.isn(), 0, 0});
+}
+
+HOVER_INLINE int replace_phone(__sk_buff* buffer, PhoneScript& script) {
+  const uint64_t now_ns = clock_ns();
+  ++script.finished;
+  if (now_ns >= script.timed_from_ns && now_ns < script.stops_at_ns) ++script.finished_in_time;
+  return start_phone(buffer, script, now_ns);
 }
 
 }  // namespace
@@ -74,7 +88,7 @@ extern "C" [[gnu::section("tc")]] int play_phones(__sk_buff* buffer) {
   if (script == nullptr) return TC_ACT_SHOT;
   if (buffer->protocol == __builtin_bswap16(PhoneScript::starter_ethertype)) {
     call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
-    return start_phone(buffer, *script);
+    return start_phone(buffer, *script, clock_ns());
   }
   const Frame frame(buffer);
   const uint8_t* ip = frame.begin + ethernet_size;
@@ -86,11 +100,14 @@ extern "C" [[gnu::section("tc")]] int play_phones(__sk_buff* buffer) {
   const uint32_t first = phone.isn() + 1;
 
   if ((flags & tcp::syn) != 0 && reply.ack == first && ip + 56 <= frame.end) {
+    uint8_t& unanswered = unanswered_syns(*script, phone);
+    if (unanswered == 0) return TC_ACT_SHOT;
+    --unanswered;
     if (script->only_syns != 0) {
       // A gate answers in the SYN's own buffer, which would otherwise creep forward by a tunnel's headers each time.
       const uint32_t tunnel = script->frame[0].packet_at - ethernet_size;
       if (tunnel != 0) call<long>(BPF_FUNC_skb_change_head, buffer, tunnel, 0ULL);
-      return ++script->finished, start_phone(buffer, *script);
+      return replace_phone(buffer, *script);
     }
     const Segment next{phone, first, reply.seq + 1, load32(ip + 48)};
     send_first(buffer, script->frame[PhoneScript::ack], next);
@@ -100,9 +117,8 @@ extern "C" [[gnu::section("tc")]] int play_phones(__sk_buff* buffer) {
     return send(buffer, script->frame[PhoneScript::fin], {phone, reply.ack, reply.seq + message, reply.timestamp});
   }
   if ((flags & tcp::fin) != 0 && reply.ack == first + message + 1) {
-    ++script->finished;
     send_first(buffer, script->frame[PhoneScript::ack], {phone, reply.ack, reply.seq + 1, reply.timestamp});
-    return start_phone(buffer, *script);
+    return replace_phone(buffer, *script);
   }
   if (flags != tcp::ack || payload != 0) ++script->wrong;
   return TC_ACT_SHOT;
