@@ -57,6 +57,8 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |
 | [balancers_stateful_firewall](balancers_stateful_firewall.md) | A stateful firewall passed the probe and dropped phones |
+| [bench_phones_outlast_their_gate](bench_phones_outlast_their_gate.md) | The backend's benchmark lost its phones on a shared core |
+| [bench_puppets_speak_format_1](bench_puppets_speak_format_1.md) | The scale benchmark's puppets spoke only format 1 |
 | [blind_restore_changes_ids](blind_restore_changes_ids.md) | A restore while a balancer is down changes the ids of serving backends |
 | [blocked_control_port_empties_ecmp](blocked_control_port_empties_ecmp.md) | Blocking UDP 6081 on every balancer withdrew them all |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |

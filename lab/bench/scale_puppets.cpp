@@ -6,6 +6,8 @@
 
 #include "balancer/rota.hpp"
 #include "fleet/ports.hpp"
+#include "fleet/records/commit.hpp"
+#include "fleet/records/view.hpp"
 #include "fleet/set_exchange.hpp"
 #include "fleet/text.hpp"
 #include "lab/bench/scale_wire.hpp"
@@ -17,6 +19,18 @@ namespace hover::lab {
 namespace {
 
 constexpr uint64_t phone_prefix = 0xb80d0120;  // 2001:db8::/64, as an Address holds it.
+constexpr uint64_t epoch = 1;
+constexpr uint64_t founding = 1;
+
+Date date_after(const Records& records) { return records.latest().next(1'800'000'000'000, founding); }
+
+SharedCopy commit(const Records& before, std::vector<Row> rows, uint64_t counter, const SigningKey& signing) {
+  return sign_copy(with_counter(before, before.with(std::move(rows)), counter), epoch, counter, signing);
+}
+
+RecordKey<MemberRecord> member(uint32_t index) {
+  return member_key(default_name, ScaleFleet::address(Role::gate, index));
+}
 
 // Holds what one thread's puppets send for as long as a round trip takes.
 class Post {
@@ -67,7 +81,8 @@ class Puppet {
         rota_(index, {}) {
     rota_.resize(stage.fleet.backends, stage.fleet.balancers, stage.fleet.balancers);
     if (stage.real == Role::gate) next_turn_ = now() + rota_.round() * index / stage.fleet.balancers;
-    exchange_.adopt(stage.set);
+    // Nobody fetches from a puppet gate, and each holder makes its own view of all the backends.
+    if (stage.set && part != Role::gate) exchange_.adopt(stage.set->copy);
   }
 
   [[nodiscard]] int fd() const { return socket_.fd(); }
@@ -114,10 +129,9 @@ class Puppet {
                          channel_.reply(received, Quorum{.path = QuorumPath{.sent_at = quorum.seek->sent_at,
                                                                             .newest = exchange_.version()}});
                      },
-                     [&](const SetRequest&) { exchange_.handle(received, now()); },
-                     [&](const SetPart& part) {
-                       if (std::exchange(pushed_, std::max(pushed_, part.version)) < part.version)
-                         ++stage_.strings->sets_delivered;
+                     [&](const CopyRequest&) { exchange_.handle(received, now()); },
+                     [&](const CopyPart& part) {
+                       if (part_ == Role::balancer && part.head) hear(*part.head);
                      },
                      [](const auto& /*other*/) {}},
                received.message);
@@ -130,6 +144,11 @@ class Puppet {
       channel_.reply(received, Status{.greeting = Greeting{part_, true, exchange_.version()}});
   }
 
+  void hear(const Signed<CopyHead>& head) {
+    const Version version = tagged::decode<CopyHead>(head.statement).value_or(CopyHead{}).version();
+    if (std::exchange(pushed_, std::max(pushed_, version)) < version) ++stage_.strings->sets_delivered;
+  }
+
   void hear(const PollAnswer& answer) {
     ++stage_.strings->polls;
     stage_.strings->ready = answer.status.accepting;
@@ -138,7 +157,7 @@ class Puppet {
     if (answer.claims.more) poll();
   }
 
-  Answers answer_to(const Query& query) {
+  [[nodiscard]] Answers answer_to(const Query& query) const {
     Answers answers;
     for (const Lookup& lookup : query.lookups) {
       ++stage_.strings->lookups;
@@ -197,14 +216,12 @@ class Puppet {
 
   // Drains a backend or brings it back, by turns.
   void commit_change() {
-    BackendSet set = exchange_.set()->set;
+    const Records records = exchange_.set()->copy->records;
     const Version before = exchange_.version();
-    Backend& backend = set.backends[++set.counter / 2 % set.backends.size()];
-    const bool drains = backend.state == BackendState::active;
-    backend.state = drains ? BackendState::draining : BackendState::active;
-    backend.drain = drains ? set.counter : 0;
-    backend.changed_at = set.counter;
-    exchange_.adopt(sign_set(std::move(set), stage_.signing));
+    const uint64_t counter = before.counter + 1;
+    const RecordKey<MemberRecord> backend = member(counter / 2 % stage_.fleet.backends);
+    const DrainOrder order = counter % 2 == 0 ? DrainOrder{counter, 600} : DrainOrder{};
+    exchange_.adopt(commit(records, {backend.row({.drain = {order, date_after(records)}})}, counter, stage_.signing));
     exchange_.push(real(), before);
   }
 
@@ -288,11 +305,14 @@ void play_data_ports(const std::stop_token& stop, const UdpSocket& socket) {
 }
 
 SharedSet first_set(const ScaleFleet& fleet, const SigningKey& signing) {
-  BackendSet set{.counter = 1};
-  for (uint32_t i = 0; i < fleet.backends; ++i) {
-    set.backends.push_back({.id = backend_id(i), .address = ScaleFleet::address(Role::gate, i), .changed_at = 1});
-  }
-  return sign_set(std::move(set), signing);
+  const Date date = date_after({});
+  const FleetConfig config = fleet.config();
+  std::vector<Row> rows = {
+      service_key(default_name).row({.exists = {true, date}, .ipv6 = {config.service.ipv6, date}}),
+      listener_key(default_name, Protocol::tcp, config.service.ports[0]).row({.state = {Listening::open, date}})};
+  for (uint32_t i = 0; i < fleet.backends; ++i)
+    rows.push_back(member(i).row({{backend_id(i), date}, {Presence::in, date}, {{}, date}, {1, date}}));
+  return view_of(commit({}, std::move(rows), 1, signing), default_name);
 }
 
 }  // namespace
