@@ -81,6 +81,7 @@ add_layer(lab lab hover_root hover_cli PkgConfig::pcap)
 embed_file(hover_lab demo_toml lab/run/demo.toml)
 embed_file(hover_lab gate_kestrel_toml lab/bench/gate-kestrel.toml)
 embed_file(hover_lab gate_dense_toml lab/bench/gate-dense.toml)
+embed_file(hover_lab small_fleet_toml lab/bench/small-fleet.toml)
 embed_file(hover_lab balancer_loss_toml lab/scenarios/balancer-loss.toml)
 embed_file(hover_lab graceful_patch_toml lab/scenarios/graceful-patch.toml)
 

@@ -156,7 +156,8 @@ void add_bench(CLI::App& app, BenchOptions& options) {
       ->add_option("--rounds", options.rounds,
                    "Each figure is the median of so many (default 9); a fleet runs once for each 9")
       ->transform(between(1, 99));
-  bench->add_flag("--quick", options.quick, "Only 187,500 flows, even traffic and one core, and no whole fleet");
+  bench->add_flag("--quick", options.quick,
+                  "Only 187,500 flows, even traffic and one core. No fleet, but a small one for --only");
   bench->add_option("--only", options.only, "Only these groups of rows")
       ->delimiter(',')
       ->check(CLI::IsMember(bench_groups()));

@@ -12,6 +12,7 @@
 #include "embedded/gate_kestrel_toml.hpp"
 #include "embedded/graceful_patch_toml.hpp"
 #include "embedded/reflector_bpf.hpp"
+#include "embedded/small_fleet_toml.hpp"
 #include "lab/bench/backend_bench.hpp"
 #include "lab/bench/fleet_runs.hpp"
 #include "lab/bench/socket_bench.hpp"
@@ -255,8 +256,12 @@ class Bench {
     }
   }
 
+  // A quick run has fleets only if their groups are named, and then small ones.
+  [[nodiscard]] bool runs_fleets() const { return !options_.quick || !options_.only.empty(); }
+
   // Runs a scenario on each engine in turn.
   void race_engines(const std::string& row, const char* unit, std::string_view toml, Figure figure) {
+    if (options_.quick) toml = embedded::small_fleet_toml();
     const auto on = [&](const std::string& engine) {
       return Entrant{engine, [&, engine] { return figure(fleets_.scenario(toml, engine)); }};
     };
@@ -264,22 +269,24 @@ class Bench {
   }
 
   void measure_memory() {
-    if (options_.quick) return;
-    const auto peak = [&] { return number_at(fleets_.balancer_among_puppets(), "/balancer/most_mb"); };
+    if (!runs_fleets()) return;
+    const auto peak = [&] { return number_at(fleets_.balancer_among_puppets(options_.quick), "/balancer/most_mb"); };
     race("balancer_memory", "MB", {{"windhover", peak}}, fleet_rounds());
   }
 
   void measure_waits() {
-    if (options_.quick) return;
+    if (!runs_fleets()) return;
     race_engines("crash_wait", "ms at p99.9", embedded::balancer_loss_toml(), moved_wait);
     race_engines("stop_wait", "ms at p99.9", embedded::graceful_patch_toml(), moved_wait);
   }
 
   void measure_gate() {
-    if (options_.quick) return;
+    if (!runs_fleets()) return;
     {
       // The kernel times every BPF program on the machine while this is open, which slows them.
-      const Fd timing(checked(bpf_enable_stats(BPF_STATS_RUN_TIME), "have the kernel time BPF programs"));
+      const Fd timing = options_.quick
+                            ? Fd()
+                            : Fd(checked(bpf_enable_stats(BPF_STATS_RUN_TIME), "have the kernel time BPF programs"));
       race_engines("gate_kestrel", "cores", embedded::gate_kestrel_toml(), gate_cores);
     }
     race_engines("gate_dense", "packets/s", embedded::gate_dense_toml(), packet_rate);

@@ -27,7 +27,11 @@ boost::json::value FleetRuns::scenario(std::string_view toml, const std::string&
   return report_of({"run", file, "--engine", engine});
 }
 
-boost::json::value FleetRuns::balancer_among_puppets() { return report_of({"bench-scale", "--roles", "balancer"}); }
+boost::json::value FleetRuns::balancer_among_puppets(bool few) {
+  std::vector<std::string> arguments = {"bench-scale", "--roles", "balancer"};
+  if (few) arguments.insert(arguments.end(), {"--balancers=4", "--backends=100", "--connections=100000"});
+  return report_of(std::move(arguments));
+}
 
 boost::json::value FleetRuns::report_of(std::vector<std::string> arguments) {
   const std::filesystem::path path = folder_ / "report.json";

@@ -15,7 +15,7 @@ class FleetRuns {
 
   // These return the command's report, and throw Error if it wrote none.
   [[nodiscard]] boost::json::value scenario(std::string_view toml, const std::string& engine);
-  [[nodiscard]] boost::json::value balancer_among_puppets();
+  [[nodiscard]] boost::json::value balancer_among_puppets(bool few);
 
   // The reports of the scenarios that broke a promise or fell short of their load.
   [[nodiscard]] const boost::json::array& failures() const { return failures_; }

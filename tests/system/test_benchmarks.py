@@ -7,14 +7,20 @@ import pytest
 
 from conftest import hover_lab
 
-# The other groups of `bench` only run `bench-scale` or a scenario.
 ROWS = {
     "mix": ["kestrel_mix", "kestrel_mix_foreign"],
     "xdp": ["stamped", "tracked", "syn_flood", "ack_flood"],
     "veth": ["veth", "veth_one_crossing"],
     "sockets": ["sockets_1"],
+    "memory": ["balancer_memory"],
     "backend": ["fake_syn", "connection"],
     "upload": ["upload", "upload_cost"],
+}
+
+# These run a small fleet on each engine.
+FLEET_ROWS = {
+    "waits": ["crash_wait", "stop_wait"],
+    "gate": ["gate_kestrel", "gate_dense"],
 }
 
 # These figures count right answers, so each is zero if the process under test gave none.
@@ -36,6 +42,15 @@ def test_bench_gets_right_answers(tmp_path, group):
     rows = report_of(tmp_path, "bench", "--quick", "--rounds=1", f"--only={group}")["rows"]
     assert list(rows) == ROWS[group]
     assert all(row["windhover"]["median"] > 0 for row in rows.values()), rows
+
+
+@pytest.mark.parametrize("group", FLEET_ROWS)
+def test_bench_runs_fleets(tmp_path, group):
+    report = report_of(tmp_path, "bench", "--quick", "--rounds=1", f"--only={group}")
+    rows = report["rows"]
+    assert list(rows) == FLEET_ROWS[group]
+    assert all(row[engine]["median"] > 0 for row in rows.values() for engine in ("xdp", "udp")), rows
+    assert report["failed_runs"] == []
 
 
 @pytest.mark.parametrize("role", ANSWERS)
