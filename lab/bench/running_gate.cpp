@@ -47,15 +47,17 @@ RunningGate::~RunningGate() {
 }
 
 void RunningGate::await_accepting() {
-  ControlPort control(balancer);
+  const UdpSocket control(balancer, control_port);
+  SendBatch out(control);
+  ReceiveBatch in;
   for (uint32_t serial = 1; !accepting_; ++serial) {
     if (gate_.poll() || serial > 1000) throw Error("the gate takes no connections: {}", tail_of(folder_ / "log"));
     Poll poll = poll_for(*exchange_.set(), exchange_.set()->set.backends.front());
     poll.serial = serial;
     channel_.send(backend, poll);
-    control.send(channel_.take_outgoing());
+    out.send(channel_.take_outgoing());
     std::this_thread::sleep_for(20ms);
-    control.receive(*this);
+    receive_messages(control, in, *this);
   }
 }
 

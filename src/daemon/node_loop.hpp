@@ -19,23 +19,6 @@ bool receive_messages(const UdpSocket& socket, ReceiveBatch& in, auto& machine) 
   return count == batch_size;
 }
 
-// A node's control port, joined to its state machine.
-class ControlPort {
- public:
-  explicit ControlPort(Ipv4 address) : socket_(address, control_port), out_(socket_) {}
-
-  bool receive(auto& machine) { return receive_messages(socket_, in_, machine); }
-
-  void send(std::span<const Datagram> datagrams) { out_.send(datagrams); }
-
-  [[nodiscard]] int fd() const { return socket_.fd(); }
-
- private:
-  UdpSocket socket_;
-  ReceiveBatch in_;
-  SendBatch out_;
-};
-
 // Acts on a waiting signal. Returns whether it asks the node to stop. Keys that do not load change nothing.
 bool handle_signal(const Signals& signals, const NodeOptions& options, auto& machine, MetricsServer& metrics) {
   const auto request = signals.take();

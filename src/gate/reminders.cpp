@@ -122,14 +122,17 @@ void Reminders::tick(Duration elapsed, Instant now) {
   while (!queue_.empty() && queue_.top().at <= now) {
     const Due due = queue_.top();
     queue_.pop();
-    const Handshake cached = pending(due);
-    if (due.next_wait == Duration{}) continue;
     const bool is_first = due.next_wait == 2 * first_wait;
+    const bool is_floods = due.next_wait != Duration{} && floods_.contains(due.look);
+    const bool is_affordable = is_first && budget_ >= 1 + (is_floods ? repeats_kept_from_flood : 0);
+    // Looking for a socket takes a system call. A flood's handshake that must wait is looked at only if its turn comes.
+    const Handshake cached = is_floods && !is_affordable ? unfinished(due) : pending(due);
+    if (due.next_wait == Duration{}) continue;
     if (is_first && --fresh_[due.look] == 0) fresh_.erase(due.look);
     asked_.erase({due.flow, due.syn.isn});
     if (!cached) {
       dismiss(due);
-    } else if (is_first && budget_ >= 1 + (floods_.contains(due.look) ? repeats_kept_from_flood : 0)) {
+    } else if (is_affordable) {
       repeat(due, cached, now);
     } else {
       put_off(due);
@@ -204,13 +207,20 @@ void Reminders::repeat_youngest(Backlogs::iterator backlog, Instant now) {
   cached ? repeat(due, cached, now) : dismiss(due);
 }
 
+// The handshake, unless the tables show that it has ended.
+Handshake Reminders::unfinished(const Due& due) {
+  const uint64_t clock_ms = host_.clock_ms();
+  const FlowHash hash = hash_flow(gate_.tables->key, due.flow);
+  const Handshake cached = find_handshake(gate_, hash, due.syn, clock_ms);
+  return !cached && was_pushed_out(due.known, hash, clock_ms) ? due.known : cached;
+}
+
 // The handshake, if its SYN-ACK is worth repeating.
 Handshake Reminders::pending(const Due& due) {
   const uint64_t clock_ms = host_.clock_ms();
   const FlowHash hash = hash_flow(gate_.tables->key, due.flow);
   const bool repeats = due.next_wait != Duration{};
-  Handshake cached = find_handshake(gate_, hash, due.syn, clock_ms);
-  if (!cached && was_pushed_out(due.known, hash, clock_ms)) cached = due.known;
+  const Handshake cached = unfinished(due);
   if (!cached) return {};
 
   const Address& service = gate_.tables->service.address_for(due.flow);

@@ -78,6 +78,7 @@ class Reminders {
 
   void find_floods();
   void allow_notices(double seconds, double opened) const;
+  [[nodiscard]] Handshake unfinished(const Due& due);
   [[nodiscard]] Handshake pending(const Due& due);
   [[nodiscard]] bool was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const;
   void repeat(Due due, const Handshake& cached, Instant now);

@@ -61,6 +61,7 @@ class ModelHost final : public Host {
   std::vector<Notice> take_notices() override { return std::exchange(notices_, {}); }
 
   SocketView socket(const Address& /*service*/, const Flow& flow) override {
+    ++looks;
     const auto found = sockets.find(flow);
     SocketView view = found != sockets.end() ? static_cast<const SocketView&>(found->second) : SocketView{};
     if (view.state != SocketState::open) view.listener = listener;
@@ -132,6 +133,7 @@ class ModelHost final : public Host {
   std::vector<Bytes> delivered;  // To the kernel.
   std::vector<Bytes> sent;       // To phones.
   size_t opened = 0;
+  size_t looks = 0;  // Calls of socket().
   uint64_t life = 1;
   Listener listener = Listener::ready;
   std::optional<Notice::Kind> lost_kind;  // Such notices find no room.

@@ -1,5 +1,5 @@
 // A 5-tuple is used again and again, and what its last connection left must not mislead the next one's packets.
-#include "daemon/balancer/queue_age.hpp"
+#include "daemon/queue_age.hpp"
 #include "unit/balancer_rig.hpp"
 
 namespace hover::testing {
@@ -272,7 +272,7 @@ TEST_F(ReusedPort, ASegmentThatFitsAnEntryEndsNoOtherGatesHandshakeOnTheCookieAl
 
 TEST(QueueAge, WhatWaitedThroughAPauseIsStaleUntilTheQueueIsEmpty) {
   Instant time;
-  QueueAge age(4096, time);
+  QueueAge age(4096, 2s, time);
   EXPECT_FALSE(age.are_stale(1, time, time));
   time += 10s;
   EXPECT_TRUE(age.are_stale(batch_size, time, time));
@@ -282,7 +282,7 @@ TEST(QueueAge, WhatWaitedThroughAPauseIsStaleUntilTheQueueIsEmpty) {
 
 TEST(QueueAge, AQueueThatNeverEmptiesButMovesIsNotStale) {
   Instant time;
-  QueueAge age(4096, time);
+  QueueAge age(4096, 2s, time);
   for (int batch = 0; batch < 10'000; ++batch) {
     time += 10ms;
     ASSERT_FALSE(age.are_stale(batch_size, time, time));

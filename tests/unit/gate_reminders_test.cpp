@@ -182,6 +182,18 @@ TEST_F(Reminding, AFakeSynDrawsAboutOnePacketAndAFloodLeavesBoundedWorkBehind) {
   EXPECT_EQ(reminders.sent(), sent);
 }
 
+TEST_F(Reminding, AFakeSynThatIsNotRepeatedCostsNoLookForASocket) {
+  size_t looks = 0;
+  for (int ticks = 0; ticks < 50; ++ticks) {
+    spoof(1000);
+    bench.host.looks = 0;
+    tick();
+    looks += bench.host.looks;
+  }
+  EXPECT_GT(reminders.sent(), 0);
+  EXPECT_LE(looks, reminders.sent());
+}
+
 TEST_F(Reminding, EveryPhoneOfACrowdWhoseAcksWereAllLostIsAskedUntilItIsHeard) {
   std::map<uint16_t, Phone> waiting;
   for (int ticks = 0; ticks < 250; ++ticks) {

@@ -7,8 +7,8 @@
 namespace hover {
 namespace {
 
-// Linux doubles a socket's buffer, and charges no datagram less than 512 bytes of it.
-constexpr size_t most_queued_datagrams = 2 * socket_buffer_bytes / 512;
+// By then a packet's connection has gone on without it, and perhaps ended.
+constexpr Duration longest_wait = 2s;
 
 }  // namespace
 
@@ -39,8 +39,8 @@ SocketEngine::Worker::Worker(Ipv4 address, ServiceDevice* device, size_t index, 
       plain_(device != nullptr ? &device->queue(index) : nullptr),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
       out_(address, data_port),
-      age_(most_queued_datagrams, now()),
-      plain_age_(ServiceDevice::queue_length, now()),
+      age_(most_queued_datagrams, longest_wait, now()),
+      plain_age_(ServiceDevice::queue_length, longest_wait, now()),
       last_ran_ns_(monotonic_ns()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {
   set_option(listener_.fd(), IPPROTO_IP, IP_RECVTOS, 1);

@@ -5,8 +5,8 @@
 
 #include "daemon/balancer/backlog.hpp"
 #include "daemon/balancer/plain_ip.hpp"
-#include "daemon/balancer/queue_age.hpp"
 #include "daemon/balancer/referral_queue.hpp"
+#include "daemon/queue_age.hpp"
 #include "os/spread_sender.hpp"
 
 namespace hover {

@@ -8,6 +8,7 @@
 
 #include "bpf/frame.hpp"
 #include "daemon/gate/folder.hpp"
+#include "daemon/gate/inbox.hpp"
 #include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/living_flows.hpp"
 #include "daemon/gate/mender.hpp"
@@ -50,7 +51,7 @@ class GateDaemon {
         succeeds_a_gate_(!attached_gate_programs().empty()),
         programs_(load_programs(options)),
         folder_(options.state_dir, {"standing", "opened", "seals"}),
-        control_(options.address),
+        control_(options.address, control_port),
         data_(options.address, data_port),
         metrics_("gate", options.address, keys),
         wiring_(options, programs_),
@@ -76,15 +77,15 @@ class GateDaemon {
     for (bool stops = false; !stops;) {
       const unsigned readable =
           wait_readable({control_.fd(), data_.fd(), census_done_.fd(), signals_.fd()}, tick_at_ - now());
-      if ((readable & 1) != 0) survive([&] { control_.receive(gate_); });
-      if ((readable & 2) != 0) survive([&] { pass_datagrams(); });
+      survive([&] { take_messages(); });
+      survive([&] { pass_datagrams(); });
       if ((readable & 4) != 0) survive([&] { finish_census(); });
       if ((readable & 8) != 0) stops = handle_signal(signals_, options_, gate_, metrics_);
       if (now() >= tick_at_) survive([&] { tick(now()); });
       if (auto standing = gate_.take_standing()) folder_.write("standing", std::move(*standing));
       for (const std::string& line : gate_.take_news()) spdlog::warn("{}", line);
       gate_.set_storing(folder_.is_writing("standing"));
-      control_.send(gate_.take_datagrams());
+      out_.send(gate_.take_datagrams());
       survive([&] { folder_.append("opened", gate_.take_newly_opened(now())); });
     }
   }
@@ -154,7 +155,11 @@ class GateDaemon {
     if (auto seals = gate_.take_seals()) folder_.write("seals", std::move(*seals));
     if (auto opened = folder_.is_writing("opened") ? std::nullopt : gate_.take_opened(time))
       folder_.write("opened", std::move(*opened), GateFolder::Haste::lazily);
-    metrics_.answer([&](Metrics& metrics) { describe(metrics, gate_.stats(time), programs_.counts()); });
+    metrics_.answer([&](Metrics& metrics) {
+      GateStats stats = gate_.stats(time);
+      stats.drops.count(Drop::queue_full, control_.skipped() + data_.skipped());
+      describe(metrics, stats, programs_.counts());
+    });
     if (gate_.begin_census(time)) begin_census();
     if (time >= quiet_at_) loop_alarm_.set({});
   }
@@ -186,24 +191,28 @@ class GateDaemon {
     });
   }
 
+  void take_messages() {
+    control_.receive(
+        [&](ReceiveBatch& batch, size_t i) { gate_.handle_message(batch.source(i), batch.bytes(i), now()); });
+  }
+
   // The programs leave to the kernel a control message, and a datagram that came in fragments, or by a device that they
   // are not on. That goes back to them whole.
   void pass_datagrams() {
-    const size_t count = datagrams_.receive(data_);
-    for (size_t i = 0; i < count; ++i) {
-      const ByteView datagram = datagrams_.bytes(i);
-      const bool is_balancers = programs_.view().tables->balancers.contains(datagrams_.source(i));
-      if (is_balancers) wiring_.note_way_in(datagrams_.device(i));
+    data_.receive([&](ReceiveBatch& batch, size_t i) {
+      const ByteView datagram = batch.bytes(i);
+      const bool is_balancers = programs_.view().tables->balancers.contains(batch.source(i));
+      if (is_balancers) wiring_.note_way_in(batch.device(i));
       if (!datagram.empty() && datagram[0] == Envelope::current_format) {
-        gate_.handle_message(datagrams_.source(i), datagram, now());
-        continue;
+        gate_.handle_message(batch.source(i), datagram, now());
+        return;
       }
       if (is_balancers) wiring_.note_missed(now());
       Bytes packet(outer_size);
-      write_outer_headers(packet.data(), datagrams_.source(i), options_.address, {}, datagram.size());
+      write_outer_headers(packet.data(), batch.source(i), options_.address, {}, datagram.size());
       packet.insert(packet.end(), datagram.begin(), datagram.end());
       wiring_.write(packet);
-    }
+    });
   }
 
   const NodeOptions& options_;
@@ -211,9 +220,9 @@ class GateDaemon {
   bool succeeds_a_gate_;
   GatePrograms programs_;
   GateFolder folder_;
-  ControlPort control_;
-  UdpSocket data_;
-  ReceiveBatch datagrams_;
+  GateInbox control_;
+  GateInbox data_;
+  SendBatch out_{control_.socket()};
   MetricsServer metrics_;
   Wiring wiring_;
   Merger merger_{programs_};

@@ -5,16 +5,20 @@
 
 namespace hover {
 
+// Linux doubles a socket's buffer, and charges no datagram less than 512 bytes of it.
+constexpr size_t most_queued_datagrams = 2 * socket_buffer_bytes / 512;
+
 // Bounds how long the packets that are read from a kernel's queue have waited in it. They came after it was last
 // empty, and after any time since which it has given as many as it can hold.
 class QueueAge {
  public:
-  QueueAge(size_t capacity, Instant now) : capacity_(capacity), came_after_(now), marked_at_(now) {}
+  QueueAge(size_t capacity, Duration longest_wait, Instant now)
+      : capacity_(capacity), longest_wait_(longest_wait), came_after_(now), marked_at_(now) {}
 
-  // Call after each read, which began after `began` and gave `count` packets. Returns whether they may be so old that
-  // their connections have gone on without them, and perhaps ended.
+  // Call after each read, which began after `began` and gave `count` packets. Returns whether they may have waited
+  // for longer than `longest_wait`.
   [[nodiscard]] bool are_stale(size_t count, Instant began, Instant now) {
-    const bool stale = now - came_after_ > longest_wait;
+    const bool stale = now - came_after_ > longest_wait_;
     read_since_mark_ += count;
     if (count < batch_size || read_since_mark_ >= capacity_ + batch_size) {
       came_after_ = count < batch_size ? began : marked_at_;
@@ -25,9 +29,8 @@ class QueueAge {
   }
 
  private:
-  static constexpr Duration longest_wait = 2s;
-
   size_t capacity_;
+  Duration longest_wait_;
   size_t read_since_mark_ = 0;
   Instant came_after_;
   Instant marked_at_;

@@ -1,0 +1,51 @@
+// One of a gate's two ports, which skips the lookups that nobody is waiting for any more.
+#pragma once
+
+#include "daemon/queue_age.hpp"
+#include "os/wait.hpp"
+
+namespace hover {
+
+// A balancer gives a lookup up after 0.6 to 2 s. A gate that is short of CPU can have ten seconds of them in its queue.
+// If it answered those in order, every answer would come too late, and the phones' retries would keep the queue full.
+// So a gate that has fallen behind skips to the newest. Polls and changes are never skipped.
+class GateInbox {
+ public:
+  GateInbox(Ipv4 address, uint16_t port) : address_(address), socket_(address, port) {}
+
+  // Calls `take(batch, index)` for each datagram of one batch. A backlog is skipped whole, since a starved gate's loop
+  // turns only a few times a second. Call it in every turn: it dates the queue by when that was last empty.
+  void receive(auto take) {
+    for (size_t read = 0; read < most_queued_datagrams && receive_batch(take);) read += batch_size;
+  }
+
+  [[nodiscard]] const UdpSocket& socket() const { return socket_; }
+  [[nodiscard]] int fd() const { return socket_.fd(); }
+  [[nodiscard]] uint64_t skipped() const { return skipped_; }
+
+ private:
+  static constexpr Duration longest_wait = 500ms;
+
+  // Returns whether the gate is still behind.
+  bool receive_batch(auto& take) {
+    const Instant began = now();
+    const size_t count = batch_.receive(socket_);
+    const bool is_behind = age_.are_stale(count, began, now()) && count == batch_size;
+    for (size_t i = 0; i < count; ++i) {
+      if (is_behind && lane_of(batch_.bytes(i), address_) == Lane::queries) {
+        ++skipped_;
+      } else {
+        take(batch_, i);
+      }
+    }
+    return is_behind;
+  }
+
+  Ipv4 address_;
+  UdpSocket socket_;
+  ReceiveBatch batch_;
+  QueueAge age_{most_queued_datagrams, longest_wait, now()};
+  uint64_t skipped_ = 0;
+};
+
+}  // namespace hover
