@@ -24,6 +24,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [stamps-that-heal](stamps-that-heal.md) | A stamp catches up with a phone that is ahead of it |
 | [id-reuse](id-reuse.md) | Which id a new backend gets |
 | [shares-and-reuse](shares-and-reuse.md) | Why reused 5-tuples skew the shares, and how gates make up for it |
+| [starved-gates](starved-gates.md) | Why a gate that is behind skips lookups, and a regression that was noise |
 | [ten-times](ten-times.md) | What grows with the fleet |
 
 ## The balancer

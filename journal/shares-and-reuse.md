@@ -64,16 +64,7 @@ It also took a fair hash for uneven at 2,000 connections a second a backend, bec
 
 Skews of over 20% below a share, or over about 50% above it, are still not made good. They take a few dozen 5-tuples for each backend.
 
-## Not explained
+## On starved cores
 
-We also ran the three seeds at once on four cores, which starves every node. Both releases fail there, but not alike:
-
-| In each run | 0.5.0 | Now |
-| --- | --- | --- |
-| Worst share error | 19%, 23%, 16% | 11%, 10%, 13% |
-| Waits over 10 s | 368, 430, 490 | 1,045, 1,297, 938 |
-| Resets | 0, 0, 0 | 1, 0, 1 |
-| New connections on a draining backend | 0, 0, 0 | 0, 0, 1 |
-
-Before marking stopped while SYNs are shed, the same runs broke 1,441 to 1,516 connections, with errors of 17% to 54%.
-The extra waits and the resets have not been traced. The second build has every other change since 0.5.0 too, so passing SYNs on may or may not be their cause. The next step is to run it with `most_surplus` at zero.
+Three seeds at once on four cores starve every node. Before marking stopped while SYNs are shed, those runs broke 1,441 to 1,516 connections.
+Afterwards they still seemed to do worse than 0.5.0's, but [that was noise](starved-gates.md). With equally starved gates, 2,111 connections broke with passing on, and 2,029 without.

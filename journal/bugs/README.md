@@ -131,6 +131,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
 | [fragmented_reply_shows_clock](fragmented_reply_shows_clock.md) | A fragmented reply carried the socket's real clock |
 | [frozen_worker](frozen_worker.md) | A frozen worker among many was found late |
+| [gate_answers_stale_lookups](gate_answers_stale_lookups.md) | A starved gate answered every lookup too late |
 | [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
 | [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
