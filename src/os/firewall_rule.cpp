@@ -9,10 +9,27 @@
 #include <linux/netfilter/xt_conntrack.h>
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 
 namespace hover {
 namespace {
+
+// Empty if the attribute is missing.
+std::string_view text_of(const nlattr* attribute) {
+  if (attribute == nullptr) return {};
+  const char* text = mnl_attr_get_str(attribute);
+  return {text, strnlen(text, mnl_attr_get_payload_len(attribute))};
+}
+
+// Zero if the attribute is missing or too short.
+template <typename Value>
+Value value_of(const nlattr* attribute) {
+  Value value{};
+  if (attribute != nullptr && mnl_attr_get_payload_len(attribute) >= sizeof value)
+    std::memcpy(&value, mnl_attr_get_payload(attribute), sizeof value);
+  return value;
+}
 
 // One step of a rule. An iptables extension goes by its own name.
 struct Expression {
@@ -24,7 +41,7 @@ struct Expression {
   }
   [[nodiscard]] bool has(uint16_t type, uint32_t number) const {
     const nlattr* found = find_nested(data, type);
-    return found != nullptr && ntohl(mnl_attr_get_u32(found)) == number;
+    return found != nullptr && ntohl(value_of<uint32_t>(found)) == number;
   }
   [[nodiscard]] bool loads(uint32_t header, uint32_t offset, uint32_t size) const {
     return name == "payload" && has(NFTA_PAYLOAD_BASE, header) && has(NFTA_PAYLOAD_OFFSET, offset) &&
@@ -41,9 +58,9 @@ struct Expression {
 
 std::vector<Expression> expressions_of(const nlmsghdr& rule) {
   const mnl_attr_cb_t add = [](const nlattr* element, void* all) {
-    Expression one{mnl_attr_get_str(find_nested(element, NFTA_EXPR_NAME)), find_nested(element, NFTA_EXPR_DATA)};
-    if (one.name == "match") one.name = mnl_attr_get_str(find_nested(one.data, NFTA_MATCH_NAME));
-    if (one.name == "target") one.name = mnl_attr_get_str(find_nested(one.data, NFTA_TARGET_NAME));
+    Expression one{text_of(find_nested(element, NFTA_EXPR_NAME)), find_nested(element, NFTA_EXPR_DATA)};
+    if (one.name == "match") one.name = text_of(find_nested(one.data, NFTA_MATCH_NAME));
+    if (one.name == "target") one.name = text_of(find_nested(one.data, NFTA_TARGET_NAME));
     static_cast<std::vector<Expression>*>(all)->push_back(one);
     return MNL_CB_OK;
   };
@@ -71,31 +88,31 @@ std::optional<uint16_t> port_limited_by(std::span<const Expression> steps) {
     if (value == nullptr) continue;
     const bool is_protocol = (step->name == "meta" && step->has(NFTA_META_KEY, NFT_META_L4PROTO)) ||
                              step->loads(NFT_PAYLOAD_NETWORK_HEADER, 9, 1);
-    if (is_protocol && mnl_attr_get_u8(value) != IPPROTO_TCP) return std::nullopt;
-    if (step->loads(NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2)) port = ntohs(mnl_attr_get_u16(value));
+    if (is_protocol && value_of<uint8_t>(value) != IPPROTO_TCP) return std::nullopt;
+    if (step->loads(NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2)) port = ntohs(value_of<uint16_t>(value));
   }
   return port;
 }
 
-// How many of the first steps make up a test that every established connection passes.
-size_t established_test_in(std::span<const Expression> steps) {
-  constexpr uint32_t established = NF_CT_STATE_BIT(IP_CT_ESTABLISHED);
+// A test of conntrack's state at the start of a rule. All zeros if there is none.
+struct StateTest {
+  size_t steps = 0;
+  uint32_t states = 0;  // A bit for each that passes.
+};
+
+StateTest state_test_in(std::span<const Expression> steps) {
   if (!steps.empty() && steps[0].name == "conntrack" && steps[0].has(NFTA_MATCH_REV, 3)) {
-    const auto& test =
-        *static_cast<const xt_conntrack_mtinfo3*>(mnl_attr_get_payload(find_nested(steps[0].data, NFTA_MATCH_INFO)));
+    const auto test = value_of<xt_conntrack_mtinfo3>(find_nested(steps[0].data, NFTA_MATCH_INFO));
     const bool is_of_state = (test.match_flags & ~XT_CONNTRACK_STATE_ALIAS) == XT_CONNTRACK_STATE;
-    return is_of_state && test.invert_flags == 0 && (test.state_mask & established) != 0 ? 1 : 0;
+    return is_of_state && test.invert_flags == 0 ? StateTest{1, test.state_mask} : StateTest{};
   }
   // nft loads the state, masks it, and asks that the result is not zero.
   if (steps.size() < 3 || steps[0].name != "ct" || !steps[0].has(NFTA_CT_KEY, NFT_CT_STATE) ||
-      steps[1].name != "bitwise" || steps[2].name != "cmp" || !steps[2].has(NFTA_CMP_OP, NFT_CMP_NEQ)) {
-    return 0;
+      steps[1].name != "bitwise" || steps[2].name != "cmp" || !steps[2].has(NFTA_CMP_OP, NFT_CMP_NEQ) ||
+      value_of<uint32_t>(steps[2].value(NFTA_CMP_DATA)) != 0) {
+    return {};
   }
-  const nlattr* mask = steps[1].value(NFTA_BITWISE_MASK);
-  return mask != nullptr && (mnl_attr_get_u32(mask) & established) != 0 &&
-                 mnl_attr_get_u32(steps[2].value(NFTA_CMP_DATA)) == 0
-             ? 3
-             : 0;
+  return {3, value_of<uint32_t>(steps[1].value(NFTA_BITWISE_MASK))};
 }
 
 }  // namespace
@@ -103,14 +120,17 @@ size_t established_test_in(std::span<const Expression> steps) {
 FirewallRule FirewallRule::read(const nlmsghdr& message) {
   const auto full_name = [&](const nlattr* chain) {
     return fmt::format("{} {} {}", header_of<nfgenmsg>(message).nfgen_family,
-                       mnl_attr_get_str(find_attribute<nfgenmsg>(message, NFTA_RULE_TABLE)), mnl_attr_get_str(chain));
+                       text_of(find_attribute<nfgenmsg>(message, NFTA_RULE_TABLE)), text_of(chain));
   };
   const std::vector<Expression> steps = expressions_of(message);
   FirewallRule rule;
   rule.chain = full_name(find_attribute<nfgenmsg>(message, NFTA_RULE_CHAIN));
-  rule.limited_port = port_limited_by(steps);
+  const StateTest test = state_test_in(steps);
+  // kube-proxy counts invalid packets. A SYN is not one.
+  if (test.states != NF_CT_STATE_INVALID_BIT) rule.limited_port = port_limited_by(steps);
+  const bool passes_test = (test.states & NF_CT_STATE_BIT(IP_CT_ESTABLISHED)) != 0;
   rule.always_matches = true;
-  for (const Expression& step : std::span(steps).subspan(established_test_in(steps))) {
+  for (const Expression& step : std::span(steps).subspan(passes_test ? test.steps : 0)) {
     if (!step.is_any({"counter", "comment", "immediate"})) rule.always_matches = false;
     if (step.is_any({"notrack", "NOTRACK", "CT"})) rule.stops_tracking = true;
     if (step.name == "lookup" && step.has(NFTA_LOOKUP_DREG, NFT_REG_VERDICT)) rule.has_verdict_map = true;

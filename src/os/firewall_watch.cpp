@@ -15,6 +15,8 @@ namespace {
 
 // A kernel that lacks nftables runs modprobe each time that it is asked.
 constexpr Duration rest_after_fault = 1min;
+// Listing a rule takes about 10 microseconds. With this rest, rules that keep changing take a twentieth of a core.
+constexpr Duration rest_for_each_rule = 200us;
 
 // Follows a second SYN down every way that it could take through the rules, and notes the limits that it meets.
 class Walk {
@@ -65,10 +67,11 @@ class Walk {
 };
 
 // The rules of iptables-legacy cannot be read with a gate's rights. Only root may even list its tables, so others go by
-// whether their modules are loaded.
+// whether their modules are loaded. If it is built into the kernel, they cannot tell.
 bool has_legacy_tables(const std::string& family) {
   const std::string names = "/proc/thread-self/net/" + family + "_tables_names";
   if (access(names.c_str(), R_OK) == 0) return !read_or_nothing(names, 4096).empty();
+  if (access(("/sys/module/" + family + "_tables").c_str(), F_OK) != 0) return access(names.c_str(), F_OK) == 0;
   return std::ranges::any_of(std::array{"filter", "mangle", "raw"}, [&](const char* table) {
     return access(("/sys/module/" + family + "table_" + table).c_str(), F_OK) == 0;
   });
@@ -78,7 +81,7 @@ bool has_legacy_tables(const std::string& family) {
 
 bool FirewallWatch::may_limit_syns(const Service& service, Instant now) {
   try {
-    return now < retry_at_ || has_legacy_tables("ip") || has_legacy_tables("ip6") || !read_rules() ||
+    return now < retry_at_ || has_legacy_tables("ip") || has_legacy_tables("ip6") || !read_rules(now) ||
            std::ranges::any_of(
                limited_ports_,
                [&](uint16_t port) { return port == FirewallRule::every_port || service.has_port(port); });
@@ -89,7 +92,8 @@ bool FirewallWatch::may_limit_syns(const Service& service, Instant now) {
   }
 }
 
-bool FirewallWatch::read_rules() {
+bool FirewallWatch::read_rules(Instant now) {
+  if (now < list_at_) return generation_.has_value();
   if (!netlink_) netlink_.emplace(NETLINK_NETFILTER);
   uint32_t generation = 0;
   netlink_->begin(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, 0, nfgenmsg{});
@@ -98,9 +102,11 @@ bool FirewallWatch::read_rules() {
   if (error != 0) fail("ask whether the firewall has changed", error);
   if (generation == generation_) return true;
 
+  generation_.reset();
   std::vector<FirewallRule> rules;
   netlink_->begin(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETRULE, NLM_F_DUMP, nfgenmsg{});
   error = netlink_->finish([&](const nlmsghdr& rule) { rules.push_back(FirewallRule::read(rule)); });
+  list_at_ = now + rest_for_each_rule * std::ssize(rules);
   if (error == EINTR) {
     netlink_.reset();  // It holds the rest of the listing.
     return false;

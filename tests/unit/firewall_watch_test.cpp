@@ -1,5 +1,10 @@
 #include "os/firewall_watch.hpp"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <thread>
+
 #include "lab/fleet/child.hpp"
 #include "unit/kernel_bench.hpp"
 
@@ -7,7 +12,7 @@ namespace hover::testing {
 namespace {
 
 struct FirewallRules : ::testing::Test {
-  bool may_limit() { return watch.may_limit_syns(test_service, {}); }
+  bool may_limit() { return watch.may_limit_syns(test_service, time += 100ms); }
 
   bool may_limit_with(const std::string& rule) {
     lab::run_tool(
@@ -21,6 +26,7 @@ struct FirewallRules : ::testing::Test {
 
   KernelBench bench;  // For its network namespace.
   FirewallWatch watch;
+  Instant time;
 };
 
 TEST_F(FirewallRules, ThoseThatCannotCountAPhonesSynsAreNoLimit) {
@@ -69,9 +75,43 @@ TEST_F(FirewallRules, ALimitCountsOnlyIfAnEstablishedConnectionCanReachIt) {
   EXPECT_TRUE(may_limit_with_iptables("-m conntrack --ctstate ESTABLISHED --ctdir REPLY" + then_a_limit));
 }
 
+TEST_F(FirewallRules, ThoseShapedLikeCommonToolsAreNoLimit) {
+  const auto may_limit_after = [&](const std::string& script) {
+    lab::run_tool({"sh", "-ec", "nft flush ruleset; t=iptables-nft; " + script});
+    return may_limit();
+  };
+  const std::string ufw = R"($t -N before; $t -N deny; $t -N user; $t -A INPUT -j before
+      $t -A before -i lo -j ACCEPT; $t -A before -m conntrack --ctstate RELATED,ESTABLISHED -j ACCEPT
+      $t -A before -m limit -j deny; $t -A deny -m limit -j RETURN; $t -A before -j user
+      $t -A user -p tcp --dport 5222 -m conntrack --ctstate NEW -m recent --set)";
+  const std::string docker = R"($t -t nat -N DOCKER; $t -t nat -A PREROUTING -m addrtype --dst-type LOCAL -j DOCKER
+      $t -t nat -A DOCKER -i docker0 -j RETURN; $t -t nat -A POSTROUTING ! -o docker0 -j MASQUERADE)";
+  const std::string firewalld = R"(nft 'table inet f { chain public { tcp dport 22 limit rate 5/minute accept; };
+      chain in { ct state { established, related } accept; iifname vmap { eth0 : goto public }; reject; }; }')";
+  // kube-proxy counts them with nfacct, which needs a tool of its own to set up.
+  const std::string kube_proxy = "$t -A FORWARD -m conntrack --ctstate INVALID -m limit -j DROP";
+  for (const std::string& script : {ufw, docker, firewalld, kube_proxy}) {
+    EXPECT_FALSE(may_limit_after(script)) << script;
+    EXPECT_TRUE(may_limit_after(script + "; $t -I INPUT -p tcp --syn -m limit -j ACCEPT")) << script;
+  }
+  EXPECT_TRUE(may_limit_with_iptables("-m conntrack ! --ctstate INVALID -m limit -j ACCEPT"));
+}
+
+TEST_F(FirewallRules, ManyAreNotListedAgainAtEveryChange) {
+  lab::run_tool({"sh", "-ec", "(echo 'table ip big { chain in {'; yes counter | head -n 900; echo '}; }') | nft -f -"});
+  EXPECT_FALSE(may_limit());
+  EXPECT_FALSE(may_limit_with("limit rate 5/second accept"));
+  EXPECT_TRUE(may_limit());
+}
+
 TEST_F(FirewallRules, ThoseThatCannotBeReadAreTakenForALimit) {
   lab::run_tool({"iptables-legacy", "-w", "-A", "INPUT", "-j", "ACCEPT"});
   EXPECT_TRUE(may_limit());
+  const std::jthread packaged_gate([&] {
+    syscall(SYS_setresgid, 65534, -1, -1);
+    syscall(SYS_setresuid, 65534, -1, -1);  // The C library's would change every thread's user.
+    EXPECT_TRUE(may_limit());
+  });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "daemon/gate/living_flows.hpp"
+#include "lab/fleet/child.hpp"
 #include "os/socket.hpp"
 #include "unit/kernel_bench.hpp"
 
@@ -67,6 +68,19 @@ TEST_P(GateMoves, EveryEndLeavesTheListEmpty) {
       end(phone);
       EXPECT_EQ(living(), 0);
     }
+  });
+}
+
+// A RST waits while the server is in send(). Here a firewall stands for that wait.
+TEST_P(GateMoves, WhatAServerSendsWhileAResetIsOnItsWayDoesNotListItAgain) {
+  lab::run_tool(
+      {"nft", "table inet wall { chain in { type filter hook input priority 0; tcp flags & rst != 0 drop; }; }"});
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    EXPECT_EQ(phone.say("", tcp::rst), delivered);
+    bench.write(phone.flow, "welcome");
+    phone.listen();
+    EXPECT_EQ(living(), 0);
   });
 }
 

@@ -63,6 +63,20 @@ HOVER_INLINE void follow_echo(__sk_buff* buffer, bpf_sock* socket, Work& work) {
   if (const uint32_t shift = judge_echo(buffer, work); shift != work.socket.count_shift) set_count_shift(socket, shift);
 }
 
+HOVER_INLINE bool delivers_reset(const Work& work) {
+  const Judgement& judgement = work.judgement;
+  return judgement.action == Action::deliver &&
+         (judgement.replaced ? (judgement.segment.flags & tcp::rst) != 0 : work.in.packet.has(tcp::rst));
+}
+
+// Returns 1 for a RST that is sure to end a socket whose own segments still list it.
+HOVER_STEP(resets_new_socket) {
+  const SocketView& socket = work.socket;
+  return delivers_reset(work) && socket.is_held && socket.bytes_acked == 0 && work.in.packet.seq == socket.receive_next
+             ? 1
+             : 0;
+}
+
 // Keeps the list of living connections, for a packet that has been judged. Returns 1 if its flow is to be listed.
 // That is asked for only while a socket is new, and when it recovers, so that other packets do not touch the list.
 HOVER_STEP(judge_life) {
@@ -71,13 +85,13 @@ HOVER_STEP(judge_life) {
   Judgement& judgement = work.judgement;
   if (judgement.action == Action::reset && find_living(work.in.hash) != nullptr) judgement.drop(Drop::no_owner);
   if (judgement.action != Action::deliver) return 0;
-  const bool resets = judgement.replaced ? (judgement.segment.flags & tcp::rst) != 0 : packet.has(tcp::rst);
-  if (resets || socket.state == SocketState::time_wait) return strike_off(work.in.hash), 0;
+  if (delivers_reset(work) || socket.state == SocketState::time_wait) return strike_off(work.in.hash), 0;
   if (!socket.is_held || !may_answer_cookie(packet)) return 0;
   return (socket.may_time_out ? after(packet.ack, socket.send_unacked) : socket.bytes_acked == 0) ? 1 : 0;
 }
 
 HOVER_INLINE void follow_life(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& work) {
+  if (socket != nullptr && resets_new_socket(buffer, work) == 1) mark_as_reset(socket);
   if (judge_life(buffer, work) != 1 || socket == nullptr) return;
   list_flow(buffer, work, splice);
   strike_off_if_closed(socket, work.in.hash);

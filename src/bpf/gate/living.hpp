@@ -26,6 +26,11 @@ extern "C" {
 [[gnu::section(".maps")]] LivingSplices hover_living_1;  // NOLINT(misc-definitions-in-headers)
 }
 
+// Marks a new socket to which a RST is on its way, so that what it sends meanwhile does not list it again.
+extern "C" {
+[[gnu::section(".maps")]] SocketWord resets_map;  // NOLINT(misc-definitions-in-headers)
+}
+
 namespace hover {
 
 HOVER_INLINE Splice* find_living(const FlowHash& hash) {
@@ -49,6 +54,15 @@ HOVER_INLINE bool is_living(const SocketView& socket) { return socket.is_held &&
 // Call it after listing a socket without its lock. Another core may have aborted it, and struck it off, just before.
 HOVER_INLINE void strike_off_if_closed(const volatile bpf_sock* socket, const FlowHash& hash) {
   if (socket->state == BPF_TCP_CLOSE) strike_off(hash);
+}
+
+HOVER_INLINE void mark_as_reset(bpf_sock* socket) {
+  call<uint32_t*>(BPF_FUNC_sk_storage_get, &resets_map, socket, 0ULL, uint64_t{BPF_SK_STORAGE_GET_F_CREATE});
+}
+
+// Call it after listing a socket for a segment that it sent.
+HOVER_INLINE void strike_off_if_reset(bpf_sock* socket, const FlowHash& hash) {
+  if (call<uint32_t*>(BPF_FUNC_sk_storage_get, &resets_map, socket, 0ULL, 0ULL) != nullptr) strike_off(hash);
 }
 
 }  // namespace hover

@@ -25,6 +25,7 @@ HOVER_STEP(view_sender) {
     strike_off(work.in.hash);
   } else if (work.socket.bytes_acked == 0) {
     list_flow(buffer, work, splice);
+    strike_off_if_reset(sender, work.in.hash);
   }
   return splice_outbound(buffer, work, splice);
 }
