@@ -44,5 +44,4 @@ Calculated, not measured: 32 MB of buckets at the default size, 128 bytes for ea
 - A socket that is moved while it is timing out [cannot be told](bugs/slow_move_resets_phone.md) from one that gave up.
 - A socket whose every sign of ending is dropped before the gate, as by a firewall's rule on the way out, [passes for away](bugs/unseen_end_passes_for_move.md). Its phone is reset five minutes and up to two censuses late.
 - Beyond twice the configured number of connections the list is full, and further ones are as in 0.5.0, but that a firewall's RST reaches only recent ones.
-- Connections that both ends close or abort at once can stay listed for those five minutes: 0 of 23,539 on a bare host, 4 of 12,906 behind a firewall, and 211 of 24,372 with a Multipath listener.
-  Probably a segment on another core lists the flow again just after a RST has struck it off. That was not traced.
+- About 2 in 10,000 connections that are aborted as they open [stay listed](bugs/crossed_reset_stays_listed.md) for those five minutes.

@@ -71,6 +71,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [cookie_test_at_a_periods_start](cookie_test_at_a_periods_start.md) | A test of old cookies failed in the first 3 s of every 35 minutes |
 | [corrupt_rst_cancels_handshake](corrupt_rst_cancels_handshake.md) | One flipped bit called off a handshake |
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
+| [crossed_reset_stays_listed](crossed_reset_stays_listed.md) | A connection that its phone reset stayed among the living |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
 | [cut_off_verdict_frees_last_server](cut_off_verdict_frees_last_server.md) | A wrong `cut_off` let the last server be drained |
@@ -109,6 +110,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [filter_on_merger_hangs_uploads](filter_on_merger_hangs_uploads.md) | Another filter on `hover-merged` hangs every upload |
 | [filter_on_own_device_hides_gate](filter_on_own_device_hides_gate.md) | Another filter on `hover0` stops every reply |
 | [firewall_drops_multicast](firewall_drops_multicast.md) | A firewall that drops multicast hung every phone |
+| [firewall_is_misread](firewall_is_misread.md) | The firewall's rules were read too often, and twice wrongly |
 | [firewall_stops_shown_syn_ack](firewall_stops_shown_syn_ack.md) | A hardened firewall hung every phone |
 | [firewall_syn_rule_bypassed](firewall_syn_rule_bypassed.md) | A firewall's rule on SYNs kept nobody out |
 | [first_flight_outruns_firewall](first_flight_outruns_firewall.md) | A firewall reset phones whose first message outran the host's window |

@@ -6,4 +6,5 @@
   On the other three hosts 1 of 69 was not: its server had set `TCP_USER_TIMEOUT` only after the window had shut, so it can give up without another probe.
 - **Cause:** The [list of living connections](../moved-sockets.md) goes by the packets that pass the gate. A socket that goes with none looks the same as one that is closed with `TCP_REPAIR`.
 - **Test:** `tests/finds/clients/test_unseen_end_passes_for_move.py`.
-- **Status:** Open. The phone can be reset once five minutes have passed. Only a hook inside TCP could tell the two apart.
+- **Status:** Open. The phone can be reset once five minutes have passed. Only a hook inside TCP could always tell the two apart.
+  A netfilter program ahead of the firewall would see the dropped RSTs, at a cost to every packet that the host sends. It was not built. A shorter wait would reset connections that are being moved.
