@@ -40,7 +40,11 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   for (uint8_t kind = 0; kind <= static_cast<uint8_t>(Trouble::flood); ++kind) {
     if (dice.chance(share_of_troubles)) troubles.push_back(static_cast<Trouble>(kind));
   }
-  // These two do harm only in a coincidence, which the quick set has no time to wait for.
+  // These three do harm only in a coincidence, which the tests have no time to wait for.
+  if (sabotage == Sabotage::trusting_gate) {
+    troubles = {Trouble::bad_internet, Trouble::deaf_server, Trouble::flood};
+    fault_gap = 1s;
+  }
   if (sabotage == Sabotage::lone_controller) troubles = {Trouble::cut_from_control};
   if (sabotage == Sabotage::forgetful_boot) {
     troubles = {Trouble::backend_crash, Trouble::balancer_blackout, Trouble::controller_blackout,
@@ -54,7 +58,6 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   notice_room = dice.one_of({2, 4096});
   socket_room = dice.one_of({32, 256});
   xdp = dice.chance(0.7);
-  in_format_1 = dice.chance(0.15);
   const uint64_t kind_of_host = Dice(keys.flow.first, 1).below(6);  // Drawn apart, so that seeds keep their plans.
   firewalls = kind_of_host < 3;
   follows_rfc_1337 = dice.chance(0.3);
