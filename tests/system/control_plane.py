@@ -1,5 +1,6 @@
 """Three real controllers with their etcd members, on loopback addresses of their own, and a client of their API."""
 
+import errno
 import http.client
 import itertools
 import json
@@ -7,6 +8,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -29,6 +31,20 @@ def backend(number):
     return f"127.0.{100 + number // 250}.{1 + number % 250}"
 
 
+def reserve_network():
+    """A /24 of loopback, and a socket that keeps other tests from drawing it for as long as it is open."""
+    draw = random.SystemRandom()
+    reservation = socket.socket(socket.AF_UNIX)
+    while True:
+        network = f"127.{draw.randint(1, 254)}.{draw.randint(0, 250)}"
+        try:
+            reservation.bind(f"\0windhover-test-{network}")
+            return network, reservation
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+
+
 def copy_folder(source, target):
     subprocess.run(["cp", "--archive", "--sparse=always", source, target], check=True)
 
@@ -38,8 +54,7 @@ class ControlPlane:
 
     def __init__(self, folder, balancers=1):
         self.folder = Path(folder)
-        draw = random.SystemRandom()
-        self.network = f"127.{draw.randint(1, 254)}.{draw.randint(0, 250)}"
+        self.network, self.reservation = reserve_network()
         self.addresses = [f"{self.network}.{1 + index}" for index in range(3)]
         self.balancers = [str(IPv4Address(f"{self.network}.10") + index) for index in range(balancers)]
         self.processes = {}
