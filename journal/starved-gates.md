@@ -49,7 +49,8 @@ We caught two more, with the same causes in the report and their records kept. E
 The first two had no records, but came at their backend's deadline as well.
 
 A vanished phone's ACK had waited in a lookup, and opened a socket after the 5-tuple's next phone had connected. A contest or the new phone's RST ended that socket, as it should, and the new phone got its own.
-The checker took the first socket's end for the new phone's. It now counts a later socket as the phone's if the phone obeyed the one RST that its end sent.
+The checker took the first socket's end for the new phone's. We made it count a later socket as the phone's if the phone obeyed the one RST that its end sent, and took that out again (`experiments/later-socket.patch`).
+A second reader showed that it excused two real breaches: a phone that is ousted from its socket, and one whose own socket is reset and opened again. So under such starvation the checker can still raise this false alarm.
 
 ## The draining backend's connections
 

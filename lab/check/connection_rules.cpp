@@ -50,37 +50,16 @@ bool follows_unended(const JoinedConnection& connection, const Run& run) {
          !run.history.backend(connection.backend).down.overlaps(last->at, connection.held_from());
 }
 
-// A time at which the server is known to have held this connection's socket. A vanished phone's ACK can be held up, and
-// open a socket after the 5-tuple's next phone has connected. The server then sees that socket reset, and accepts
-// another. The later socket is this phone's if the phone obeyed the one RST that the backend sent as that socket ended.
-Micros last_known_held(const JoinedConnection& connection, const Run& run) {
-  const Call& call = *connection.call;
-  if (call.ending != Ending::reset) return connection.held_from();
-  Micros accepted = connection.held_from();
-  bool has_ended = false;
-  for (const ServerEvent& event : run.evidence.server_events.of(call.flow, accepted, call.ended_at())) {
-    if (event.backend != connection.backend) continue;
-    has_ended = event.kind != ServerEvent::Kind::accepted;
-    if (!has_ended) accepted = event.at;
-  }
-  has_ended = has_ended || run.history.backend(connection.backend).down.overlaps(accepted, call.ended_at());
-  const auto resets = run.evidence.resets.of(call.flow, accepted, call.ended_at());
-  const bool is_own = has_ended && std::ranges::count(resets, connection.backend, &Reset::backend) == 1;
-  return is_own ? accepted : connection.held_from();
-}
-
 // When the server lost the connection, if it did. A quiet phone finds out much later, or never.
 std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   const auto down = run.history.backend(connection.backend).down.first_within(connection.held_from(), call.ended_at());
   bool next_end_is_anothers = follows_unended(connection, run);
-  const Micros held_at = last_known_held(connection, run);
   for (const ServerEvent& event :
        run.evidence.server_events.of(call.flow, connection.held_from(), down ? down->from : call.ended_at())) {
     if (event.backend != connection.backend || event.kind == ServerEvent::Kind::accepted) continue;
     if (std::exchange(next_end_is_anothers, false)) continue;
-    if (event.kind == ServerEvent::Kind::reset && event.at >= call.connected_at() && event.at > held_at)
-      return event.at;
+    if (event.kind == ServerEvent::Kind::reset && event.at >= call.connected_at()) return event.at;
   }
   return down ? std::optional(std::max(down->from, connection.held_from())) : std::nullopt;
 }

@@ -312,32 +312,6 @@ TEST_F(Checker, EachResetIsTracedToItsSenderAndItsCause) {
   EXPECT_EQ(report().resets_by_cause, causes);
 }
 
-TEST_F(Checker, ALaterSocketIsThePhonesOnlyIfItObeysThatSocketsReset) {
-  change(10, ChangeKind::drain, 0);
-  const auto with_two_sockets = [&](double second_ends_s) {
-    const FlowId flow = call(1, second_ends_s + 1, 0, Ending::reset);
-    server_resets(3, flow, 0);
-    server_events.push_back({micros(4.0), flow, address_of(backend(0)), ServerEvent::Kind::accepted});
-    resets.push_back({micros(second_ends_s), flow, 0, address_of(backend(0))});
-    server_resets(second_ends_s, flow, 0);
-    return flow;
-  };
-  with_two_sockets(31);
-  EXPECT_EQ(report().broken, 0);
-  EXPECT_EQ(report().closed_at_deadline, 1);
-
-  with_two_sockets(20);  // Before the deadline.
-  EXPECT_EQ(report().broken, 1);
-
-  const FlowId ousted = with_two_sockets(31);  // It ignores that socket's RST, and then draws its own.
-  resets.push_back({micros(31.9), ousted, 1, address_of(backend(0))});
-  EXPECT_EQ(report().broken, 2);
-
-  with_two_sockets(31);  // The later socket outlives it.
-  server_events.pop_back();
-  EXPECT_EQ(report().broken, 3);
-}
-
 TEST_F(Checker, AGateOutOfTheControlPlanesReachGetsThreeSeconds) {
   cut(5, gate(0), {control(0), control(1), control(2)});
   change(10, ChangeKind::drain, 0);
