@@ -33,7 +33,7 @@ package: configure
 	cd build && cpack
 
 test: prepare-test $(ALSO:%=prepare-%)
-	$(PYTHON) tests/runner $(ALSO:%=tests/checks/%.py) tests
+	$(PYTHON) tests/runner -o 'python_files=test_*.py $(ALSO:%=tests/checks/%.py)' tests
 
 $(CHECKS): %: prepare-%
 	$(PYTHON) tests/runner tests/checks/$@.py

@@ -6,11 +6,10 @@ from pathlib import Path
 
 COSTS = Path(__file__).with_name("costs.txt")
 LANE_CORES = 8
+HALF_LANE = LANE_CORES // 2
 # A test's work comes in bursts, so it is given more cores than it uses on average.
 HEADROOM = 1.4
 LEAST_CORES = 0.8
-# The lab's checker fails a scenario whose phones wait or whose load is not reached, so those get more.
-SCENARIO_CORES = 4
 UNKNOWN_COST = (30, 40)
 
 
@@ -46,13 +45,15 @@ def write_costs(measured, root):
 
 
 def cores_for(items, busy_cores):
-    own = [mark.kwargs.get("cores", LANE_CORES) for item in items for mark in item.iter_markers("alone")]
-    least = SCENARIO_CORES if "run_scenario" in items[0].fixturenames else LEAST_CORES
-    return max(own, default=min(max(HEADROOM * busy_cores, least), LANE_CORES))
+    """A scenario fails if a neighbour's burst makes its phones wait or its load fall short, so it shares no core."""
+    needed = max(HEADROOM * busy_cores, LEAST_CORES)
+    if needed > HALF_LANE or any(item.get_closest_marker("alone") for item in items):
+        return LANE_CORES
+    return HALF_LANE if "run_scenario" in items[0].fixturenames else needed
 
 
 def plan_jobs(items):
-    """Those that need whole lanes come first, so that no lane stands half empty waiting for one. Then the longest."""
+    """Whole lanes come first, then halves, so that no cores stand idle for a wider job. Of each, the longest first."""
     groups = defaultdict(list)
     for item in items:
         groups[job_name(item)].append(item)
@@ -61,4 +62,4 @@ def plan_jobs(items):
     for name, members in groups.items():
         seconds, cpu_seconds = costs.get(name, UNKNOWN_COST)
         jobs.append(Job(name, members, seconds, cores_for(members, cpu_seconds / seconds)))
-    return sorted(jobs, key=lambda job: (job.cores // LANE_CORES, job.seconds), reverse=True)
+    return sorted(jobs, key=lambda job: (job.cores // HALF_LANE, job.seconds), reverse=True)
