@@ -1,5 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
-set(CMAKE_CXX_COMPILER_LAUNCHER ccache CACHE STRING "Compiler cache")
+# With a base folder, one checkout's cached objects serve another.
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${CMAKE_SOURCE_DIR} ccache CACHE STRING "Compiler cache")
 project(windhover VERSION 0.6.0 LANGUAGES CXX)
 
 option(HOVER_SANITIZE "Build with ASan and UBSan, and build the fuzzers (needs clang)" OFF)

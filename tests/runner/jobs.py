@@ -49,7 +49,8 @@ def cores_for(items, busy_cores):
     needed = max(HEADROOM * busy_cores, LEAST_CORES)
     if needed > HALF_LANE or any(item.get_closest_marker("alone") for item in items):
         return LANE_CORES
-    return HALF_LANE if "run_scenario" in items[0].fixturenames else needed
+    is_apart = "run_scenario" in items[0].fixturenames or items[0].get_closest_marker("apart")
+    return HALF_LANE if is_apart else needed
 
 
 def plan_jobs(items):

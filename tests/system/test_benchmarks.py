@@ -37,6 +37,7 @@ def report_of(folder, *arguments):
     return json.loads((folder / "report.json").read_text())
 
 
+@pytest.mark.apart
 @pytest.mark.parametrize("group", ROWS)
 def test_bench_gets_right_answers(tmp_path, group):
     rows = report_of(tmp_path, "bench", "--quick", "--rounds=1", f"--only={group}")["rows"]
@@ -44,6 +45,7 @@ def test_bench_gets_right_answers(tmp_path, group):
     assert all(row["windhover"]["median"] > 0 for row in rows.values()), rows
 
 
+@pytest.mark.apart
 @pytest.mark.parametrize("group", FLEET_ROWS)
 def test_bench_runs_fleets(tmp_path, group):
     report = report_of(tmp_path, "bench", "--quick", "--rounds=1", f"--only={group}")
