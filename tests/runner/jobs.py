@@ -8,8 +8,8 @@ COSTS = Path(__file__).with_name("costs.txt")
 LANE_CORES = 8
 HALF_LANE = LANE_CORES // 2
 # A test's work comes in bursts, so it is given more cores than it uses on average.
-HEADROOM = 1.4
-LEAST_CORES = 0.8
+HEADROOM = 1.8
+LEAST_CORES = 1.1
 UNKNOWN_COST = (30, 40)
 
 

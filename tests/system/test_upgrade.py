@@ -136,6 +136,7 @@ def test_no_connection_fails_while_versions_are_mixed(site, fleet, roles):
 
 @BOTH_ENGINES
 @pytest.mark.parametrize("upgraded", [2, 5, 7], ids=["among-controllers", "among-balancers", "after-its-own-gate"])
+@pytest.mark.apart
 def test_a_drain_that_the_old_release_began_ends_on_time_midway(site, fleet, upgraded):
     draining, others = BACKENDS[0], " ".join(BACKENDS[1:])
     site.hover(f"backend drain {others}")
