@@ -114,6 +114,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-sources](gate-sources.md) | The gate's programs against Linux and the RFCs |
 | [debian-kernels](debian-kernels.md) | Load the programs on the users' kernels |
 | [build-time](build-time.md) | Checks that fit two cores |
+| [one-queue](one-queue.md) | Every check waits in one queue, and tests that judge waits get cores of their own |
 
 ## Replaced
 

@@ -1,0 +1,47 @@
+# Every check waits in one queue
+
+## The problem
+
+`.ci/run` took 67 minutes on 32 cores, and three submissions of five failed it on a test that had passed for their author.
+Lint, the sanitizers, two old releases' builds and four phases of pytest ran one after another. The pytest phases took 27 minutes and used under a quarter of the machine.
+Thirteen tests that judge waits had the whole machine in turn, for 458 s at 2.7 busy cores. Others that judge waits ran beside anything.
+
+## What the tests need
+
+These are measured. A lab detaches from its test, so the runner adopts it as a subreaper to learn its CPU time.
+
+| Kind | Jobs | Seconds | CPU seconds |
+| --- | --- | --- | --- |
+| Marked `alone`, or needing over four cores | 20 | 918 | 1,889 |
+| Scenarios and benchmarks | 44 | 1,439 | 1,921 |
+| All other tests | 718 | 8,602 | 5,540 |
+
+So the tests are five minutes of the machine's CPU. The rest is waiting, and room for bursts: every gate that starts has its programs verified.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| pytest-xdist with more workers | Not built. It knows nothing of what a test needs, and cannot keep cores for one |
+| A pytest process for each test | Not built. Importing the tests takes over a second, about 800 times |
+| One core for each light test | Not built. A lab starts a dozen processes at once, and one core would stretch every wait in it |
+| Lanes of eight cores, with only `alone` tests apart | 16 minutes with no recorded costs, and two failures from neighbours, below |
+| The same, with half a lane for each scenario and benchmark | Chosen |
+
+The runner forks pytest after collection, so a job starts at no cost. Wide jobs go first, or a lane would stand half empty waiting to be cleared. Lint, the emulated kernels and each CTest case are tests in the same queue.
+
+## What failed
+
+- **Average CPU says nothing of bursts.** `claims_starve_a_detour` uses one core. Twice in two runs on a shared lane its whole lab stood still for about 4 s, and its flood fell 10% short. The second time, a neighbour was starting a large fleet. Compilers at idle priority ran there both times, so the neighbour is an inference.
+- **Each benchmark pins itself to the last core that it may use,** so those of one lane met on one core. The backend's then counted 2,351 answers for 2,332 phones, nine of them wrong. We infer retransmissions, which its scripted phones do not expect.
+- **Two control planes drew the same /24 of loopback,** as far as the log shows. That is one chance in 64,000 for a pair, and about one run in 70. Each now reserves its own.
+- **One search hid most of the sanitizers' time.** The simulation first caught its trusting gate at seed 1,576 of the 2,000 allowed: 139 s, and about eleven times that under the sanitizers. Any change to the dice could have lost it.
+  With faults chosen for it, as two other sabotages have, it shows at seed 15. Those faults without the sabotage break none of 400 seeds.
+- **clang-tidy took 45 CPU minutes,** since a clash between two system headers sent a whole folder back to be checked file by file. The compiler now looks for clashes first, and names the source that included the header: 32 minutes.
+- **Precompiled headers** of the libraries saved 0 to 17% on six files. Most of the time goes on instantiating and optimising our own templates.
+- **pytest collects a file twice** if it is named beside its folder. A second reader found that before it had doubled the lint.
+
+## Expected failures
+
+A marked test used to be excused for any exception, so a lab that did not start looked like the known bug. One case of `syn_limit_counts_twice` had in fact been failing for another reason.
+Now only the test's last assertion, or one that its mark names, may fail. A lucky pass is still no failure, since several of these bugs depend on timing.
