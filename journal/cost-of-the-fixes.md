@@ -40,3 +40,15 @@ Then for a1c4764 and b12db3b, which differ on the packet path by one branch for 
 | --- | --- | --- | --- |
 | The mix, ns a packet | 201, 197, 208 | 228, 233, 197 | 1.14 times; the ranges overlap |
 | With 1% foreign timestamps | 206, 212, 195 | 202, 223, 197 | within the noise |
+
+## The fixes of 0.6.0
+
+`hover-lab bench --quick --rounds 3` on the same kind of machine, for 0.5.0 and 4ee7bd7 in turn. Between them lie the list of [living connections](moved-sockets.md), the gate's record of [SYNs that it passed on](syn-copies.md), and its [waiting room](who-is-asked-again.md).
+They were measured together.
+
+| | 0.5.0 | 4ee7bd7 | Medians |
+| --- | --- | --- | --- |
+| The mix, ns a packet, with about 100 of harness | 212, 201, 311, 199 | 204, 219, 203, 241 | within the noise |
+| With 1% foreign timestamps | 222, 210, 203, 205 | 212, 204, 222, 223 | within the noise |
+| A fake SYN at a backend, µs | 2.88, 2.78, 2.71, 2.78 | 3.04, 3.02, 2.98, 3.02 | 1.09 times |
+| A connection at a backend, µs | 52, 51, 50, 63 | 54, 56, 55, 56 | 1.06 times, but inside 0.5.0's range |
