@@ -21,6 +21,14 @@ def repeats_of(connection: socket.socket) -> int:
     return int(struct.unpack_from("I", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104), 100)[0])
 
 
+def server_of(phone: socket.socket, listener: socket.socket) -> socket.socket:
+    """Passes over the gate's own calls to the listener."""
+    while True:
+        server, peer = listener.accept()
+        if peer[1] == phone.getsockname()[1]:
+            return server
+
+
 def transfer(sender: socket.socket, receiver: socket.socket, size: int, pause_s: float = 0) -> str:
     """The seconds that it took, up to 25, and how many segments the sender has repeated."""
     sender.setsockopt(socket.SOL_SOCKET, 32, 4 * size)  # SO_SNDBUFFORCE
@@ -65,7 +73,7 @@ def test_downloads_with_and_without_the_second_syn(fleet: Any) -> None:
                 radio.delay_s = round_trip_s / 2
                 listener.setsockopt(socket.IPPROTO_TCP, 13, control)  # TCP_CONGESTION
                 [phone] = fleet.dial([radio.phones.pop()])
-                server = next(one for one, peer in iter(listener.accept, None) if peer[1] == phone.getsockname()[1])
+                server = server_of(phone, listener)
                 print(syns, control.decode(), round_trip_s, size, transfer(server, phone, size))
         fleet.lab.sh("backend:0", SYN_LIMIT)
 
@@ -87,5 +95,5 @@ def test_downloads_behind_a_firewall_with_no_limit(fleet: Any) -> None:
     for control, late_s, size in 2 * [(b"bbr", 0.0, 8_000_000)] + 2 * [(b"cubic", 0.008, 2_000_000)]:
         listener.setsockopt(socket.IPPROTO_TCP, 13, control)  # TCP_CONGESTION
         [phone] = fleet.dial([radio.phones.pop()])
-        server = next(one for one, peer in iter(listener.accept, None) if peer[1] == phone.getsockname()[1])
+        server = server_of(phone, listener)
         print(control.decode(), late_s, size, transfer(server, phone, size))
