@@ -25,10 +25,12 @@ So the tests are five minutes of the machine's CPU. The rest is waiting, and roo
 | pytest-xdist with more workers | Not built. It knows nothing of what a test needs, and cannot keep cores for one |
 | A pytest process for each test | Not built. Importing the tests takes over a second, about 800 times |
 | One core for each light test | Not built. A lab starts a dozen processes at once, and one core would stretch every wait in it |
-| Lanes of eight cores, with only `alone` tests apart | 16 minutes with no recorded costs, and two failures from neighbours, below |
-| The same, with half a lane for each scenario and benchmark | Chosen |
+| Lanes of eight cores, with only `alone` tests apart | 16 minutes for the tests and kernels alone, with no recorded costs, and two failures from neighbours, below |
+| The same, with half a lane for each scenario and benchmark | Chosen. 24 minutes in all: 4.6 for three builds with an empty cache, and 19.3 for the queue with lint, sanitizers and kernels |
 
 The runner forks pytest after collection, so a job starts at no cost. Wide jobs go first, or a lane would stand half empty waiting to be cleared. Lint, the emulated kernels and each CTest case are tests in the same queue.
+
+The machine is still only 44% busy. With 1.4 times its average CPU for each test instead of 1.8, and 0.8 of a core at least instead of 1.1, the tests alone would take 12 minutes (calculated). We kept the room, since one false failure costs a whole run.
 
 ## What failed
 
