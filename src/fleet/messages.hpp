@@ -84,6 +84,7 @@ struct Poll {
   ClaimCursor cursor;
   Sealing sealing;              // The last that this gate told of, in case it has rebooted with an empty disk.
   uint64_t confirmed_life = 0;  // A quorum has vouched for the sender's set since this life of the gate's began.
+  bool is_overfull = false;     // The sender runs a rebalance, in which the gate should ask for its part.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -95,6 +96,7 @@ struct Poll {
     field(7, self.cursor);
     field(8, self.sealing);
     field.fixed(9, self.confirmed_life);
+    field(30, self.is_overfull);
   }
 };
 
@@ -110,6 +112,8 @@ struct GateStatus {
   std::optional<BackendId> id;  // The one that it stamps with.
   // Until a poll has confirmed this life: how long it is known to have lasted.
   std::optional<uint32_t> unconfirmed_ms;
+  bool is_counting = false;  // Its process has just started, so `connections` is too low.
+  uint32_t rebalanced = 0;   // Connections that this process has closed for rebalances.
 
   static void fields(auto& self, auto& field) {
     field(1, self.accepting);
@@ -122,6 +126,8 @@ struct GateStatus {
     field.fixed(8, self.life);
     field(9, self.id);
     field(12, self.unconfirmed_ms);
+    field(30, self.is_counting);
+    field(31, self.rebalanced);
   }
 };
 
@@ -134,9 +140,10 @@ struct PollAnswer {
   ClaimPage claims;
   std::optional<Checkup> checkup;  // Without one, the last still holds.
 
-  // How many claims fit in the datagram. An ailment takes the room of three.
+  // How many claims fit in the datagram. An ailment takes the room of three, and so do the status's rare fields.
   [[nodiscard]] size_t room_for_claims() const {
-    return ClaimPage::max_claims - (checkup ? 3 * checkup->ailments.size() : 0);
+    const size_t rare = status.is_counting || status.rebalanced != 0 ? 3 : 0;
+    return ClaimPage::max_claims - rare - (checkup ? 3 * checkup->ailments.size() : 0);
   }
 
   static void fields(auto& self, auto& field) {
@@ -168,13 +175,15 @@ struct AskDrain {
 // A controller's yes. There is no no: a drain that is called off is a change of the set.
 struct DrainStands {
   DrainQuestion question;
-  Signature signature{};  // Of word_for(question).
+  Signature signature{};  // Of word_for(question, shedding).
   std::vector<Ipv4> way_back;
+  Shedding shedding;
 
   static void fields(auto& self, auto& field) {
     field(1, self.question);
     field(2, self.signature);
     field(3, self.way_back);
+    field(4, self.shedding);
   }
 };
 

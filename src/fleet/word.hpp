@@ -11,7 +11,10 @@ inline constexpr Duration word_life = 3s;
 // The most balancers that a question may pass through.
 inline constexpr size_t max_word_relays = 8;
 
-// "My drain is past this deadline. Does it still stand?"
+// No entry has this drain. A gate that asks about it is asking for its part in a rebalance.
+inline constexpr uint64_t rebalancing = UINT64_MAX - 1;
+
+// "My drain closes connections from this age on. Does it still stand?"
 struct DrainQuestion {
   Ipv4 gate;
   uint64_t drain = 0;
@@ -28,10 +31,24 @@ struct DrainQuestion {
   }
 };
 
+// A gate's part in a rebalance.
+struct Shedding {
+  uint32_t keep = 0;        // It closes connections only while it has more than these,
+  uint64_t per_1000_s = 0;  // and at this rate.
+
+  friend bool operator==(const Shedding&, const Shedding&) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.keep);
+    field(2, self.per_1000_s);
+  }
+};
+
 // What a controller signs to say yes. It is longer than a Version, which is all else that the key signs.
-[[nodiscard]] inline Bytes word_for(const DrainQuestion& question) {
+[[nodiscard]] inline Bytes word_for(const DrainQuestion& question, const Shedding& shedding = {}) {
   Bytes bytes = encode(std::string("this drain stands"));
   Writer(bytes).write(question);
+  if (question.drain == rebalancing) Writer(bytes).write(shedding);
   return bytes;
 }
 
