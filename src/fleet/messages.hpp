@@ -8,6 +8,7 @@
 #include "fleet/query.hpp"
 #include "fleet/records/copy_messages.hpp"
 #include "fleet/status.hpp"
+#include "fleet/will_messages.hpp"
 #include "fleet/word.hpp"
 #include "packet/knock.hpp"
 
@@ -229,9 +230,9 @@ struct Quorum {
   }
 };
 
-// Each has its `type` on the wire. Relays and queues sort by that, so a number is never reused. The next is 36.
+// Each has its `type` on the wire. Relays and queues sort by that, so a number is never reused. The next is 37.
 using Message = std::variant<Hello, Status, Quorum, Knock, Poll, PollAnswer, Query, Answers, CopyRequest, CopyPart,
-                             SetRequest, SetPart>;
+                             SetRequest, SetPart, Wills>;
 
 // That part of the message, or null if the message lacks it or is of another type.
 template <typename Whole, typename Part>

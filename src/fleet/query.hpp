@@ -160,6 +160,8 @@ struct Query {
   std::vector<Lookup> lookups;
   std::vector<Orphan> orphans;  // These have no answer.
   std::vector<Flow> locates;    // Where does it stand? Fakes with its 5-tuple have used up its lookups.
+  // No gate that answers owns these. The receiver resets one only if it has a record of that very connection.
+  std::vector<Orphan> unowned;
 
   // For a balancer.
   std::vector<Lookup> recalls;  // No gate owns this connection. Have you tracked it?
@@ -173,6 +175,7 @@ struct Query {
     field(4, self.recalls);
     field(5, self.explain);
     field(6, self.find_phone);
+    field(10, self.unowned);
   }
 };
 

@@ -137,6 +137,7 @@ struct Status {
   std::optional<Version> wants_roll;  // The sender's version. A controller answers with `roll`.
   std::optional<Roll> roll;
   std::optional<ServedDoors> served_doors;
+  std::vector<BackendId> programs_heard;  // Silent gates whose programs answer the sender's knocks.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -151,6 +152,7 @@ struct Status {
     field(10, self.wants_roll);
     field(11, self.roll);
     field(12, self.served_doors);
+    field(13, self.programs_heard);
   }
 };
 

@@ -16,6 +16,9 @@ inline constexpr uint64_t rebalancing = UINT64_MAX - 1;
 
 // "My drain closes connections from this age on. Does it still stand?"
 struct DrainQuestion {
+  // With this deadline, the question is an heir's: "is this boot of that gate over?" `drain` then names the boot.
+  static constexpr uint32_t of_boot = UINT32_MAX;
+
   Ipv4 gate;
   uint64_t drain = 0;
   uint32_t deadline_s = 0;
