@@ -18,6 +18,10 @@ struct ChangeFlags {
   std::string file;
   unsigned weight = 0;
   unsigned deadline_s = 0;
+  std::optional<unsigned> spread_s;
+  std::optional<unsigned> max_connections;
+  std::optional<std::string> zone;        // To put the backends in.
+  std::optional<std::string> whole_zone;  // In place of addresses.
   unsigned timeout_s = 60;
   bool force = false;
   bool dry_run = false;
@@ -55,13 +59,38 @@ void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, 
   });
 }
 
+std::set<std::string> members_of_zone(ApiClient& api, const std::string& zone) {
+  const json::object listing = api.get("/v1/backends");
+  if (listing.at("stale") == true) throw Error("--zone: the controllers have no quorum, so its members are not known");
+  std::set<std::string> addresses;
+  for (const json::value& backend : listing.at("backends").as_array()) {
+    const json::value* its_zone = backend.as_object().if_contains("zone");
+    if (its_zone != nullptr && *its_zone == json::string(zone)) addresses.emplace(backend.at("address").as_string());
+  }
+  if (addresses.empty()) throw Error("--zone: no backend is in it; `hover backend list` shows the zones");
+  return addresses;
+}
+
+json::array targets_for(const std::set<std::string>& addresses, const ChangeFlags& flags) {
+  json::array targets;
+  for (const std::string& address : addresses) {
+    json::object target = {{"address", address}};
+    if (flags.zone) target["zone"] = *flags.zone;
+    if (flags.max_connections) target["max_connections"] = *flags.max_connections;
+    targets.push_back(target.size() == 1 ? json::value(address) : json::value(std::move(target)));
+  }
+  return targets;
+}
+
 json::object make_change(ApiClient& api, const std::string& op, const ChangeFlags& flags) {
   std::set<std::string> addresses;
   for (const Ipv4 address : node_addresses("ADDRESS", flags.backends)) addresses.insert(to_string(address));
+  if (flags.whole_zone) addresses = members_of_zone(api, *flags.whole_zone);
   json::object request = {{"op", op}, {"dry_run", flags.dry_run}};
-  request["backends"] = op == "apply" ? parse_backend_list(read_toml(flags.file)) : json::value_from(addresses);
+  request["backends"] = op == "apply" ? parse_backend_list(read_toml(flags.file)) : targets_for(addresses, flags);
   if (flags.weight != 0) request["weight"] = flags.weight;
   if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
+  if (flags.spread_s) request["spread_s"] = *flags.spread_s;
   if (flags.force) request["force"] = true;
   json::object outcome = api.change(std::move(request));
   if (flags.dry_run) return outcome;
@@ -94,11 +123,22 @@ ChangeCommand add_backend_change(CLI::App& parent, const std::string& op, const 
   return command;
 }
 
+void add_whole_zone(const ChangeCommand& command) {
+  CLI::Option* addresses = command.app.get_option("ADDRESS");
+  command.app.add_option("--zone", command.flags.whole_zone, "Every backend of this zone, in place of addresses")
+      ->excludes(addresses)
+      ->each([addresses](const std::string&) { addresses->required(false); });
+}
+
 void add_deadline(const ChangeCommand& command) {
   command.app
       .add_option("--deadline-s", command.flags.deadline_s,
                   "Close what is left after this long, not the fleet's deadline")
       ->transform(whole_number(1, max_drain_deadline_s));
+  command.app
+      .add_option("--spread-s", command.flags.spread_s,
+                  "Close the connections evenly over this long before the deadline")
+      ->transform(whole_number(0, max_drain_deadline_s));
 }
 
 void add_wait_for_service(const ChangeCommand& command) {
@@ -117,14 +157,20 @@ void add_backend_group(CLI::App& app) {
   const auto add = add_backend_change(backend, "add", "Make backends active members");
   add.app.add_option("--weight", add.flags.weight, "By default a member keeps its own, and a newcomer gets 1")
       ->transform(whole_number(1, max_weight));
+  add.app.add_option("--zone", add.flags.zone, "Names the backends that may fail together");
+  add.app.add_option("--max-connections", add.flags.max_connections, "Each takes no more than this; 0 is no cap")
+      ->transform(whole_number(0, MemberTerms::largest_cap));
   add_wait_for_service(add);
 
   const auto drain = add_backend_change(backend, "drain", "Send backends no new connections");
   drain.app.add_flag("--wait", drain.flags.wait, "Show what is left until there is nothing");
   drain.app.add_flag("--force", drain.flags.force, "Even if no other backend serves one of their ports");
   add_deadline(drain);
+  add_whole_zone(drain);
 
-  add_wait_for_service(add_backend_change(backend, "undrain", "Cancel a drain or a removal"));
+  const auto undrain = add_backend_change(backend, "undrain", "Cancel a drain or a removal");
+  add_wait_for_service(undrain);
+  add_whole_zone(undrain);
 
   const auto weight = add_backend_change(backend, "weight", "Set a backend's share of new connections");
   weight.app.get_option("ADDRESS")->expected(1)->allow_extra_args(false);
@@ -136,6 +182,7 @@ void add_backend_group(CLI::App& app) {
   remove.app.add_flag("--force", remove.flags.force, "Remove them at once, losing their connections");
   remove.app.add_flag("--wait", remove.flags.wait, "Show what is left until the backends have gone");
   add_deadline(remove);
+  add_whole_zone(remove);
 
   add_api_command(backend, "list", "List the backends", backends_view,
                   [](ApiClient& api) { return api.get("/v1/backends"); });

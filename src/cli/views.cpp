@@ -216,14 +216,16 @@ std::string status_view(const json::object& status) {
 std::string backends_view(const json::object& listing) {
   const json::array& backends = listing.at("backends").as_array();
   if (backends.empty()) return staleness(listing) + "No backends. Add some with `hover backend add ADDRESS`.\n";
-  return staleness(listing) + table_of(backends, {{"BACKEND", "address"},
-                                                  {"STATE", "state"},
-                                                  {"WEIGHT", "weight"},
-                                                  {"HEALTH", "health"},
-                                                  {"CONNECTIONS", "connections"},
-                                                  {"DEADLINE IN S", "drain_left_s"},
-                                                  {"RELEASE", "release"},
-                                                  {"NOT SERVED", "why"}});
+  std::vector<Column> columns = {{"BACKEND", "address"},         {"STATE", "state"},
+                                 {"WEIGHT", "weight"},           {"HEALTH", "health"},
+                                 {"CONNECTIONS", "connections"}, {"DEADLINE IN S", "drain_left_s"},
+                                 {"RELEASE", "release"}};
+  for (const Column& optional : {Column{"ZONE", "zone"}, Column{"CAP", "max_connections"}}) {
+    const auto has_it = [&](const json::value& backend) { return !field(backend, optional.key).is_null(); };
+    if (std::ranges::any_of(backends, has_it)) columns.push_back(optional);
+  }
+  columns.push_back({"NOT SERVED", "why"});
+  return staleness(listing) + table_of(backends, columns);
 }
 
 std::string settings_view(const json::object& answer) {

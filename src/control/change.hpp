@@ -59,6 +59,10 @@ struct Target {
   std::optional<BackendState> state;  // For `apply` and `finish`.
   uint64_t drain = 0;                 // For `finish`: the drain that has ended. Any other is left alone.
   BackendId stamped_id = {};          // For `keep_id`.
+  std::optional<std::string> zone;    // This and the next are for `add` and `apply`.
+  std::optional<uint32_t> max_connections;
+
+  friend bool operator==(const Target&, const Target&) = default;
 };
 
 struct HealthSurvey;
@@ -70,6 +74,7 @@ struct Change {
   bool stamps = false;
   SettingsEdit settings;
   std::optional<uint32_t> deadline_s;  // For `drain` and `remove`, in place of the fleet's.
+  std::optional<uint32_t> spread_s;    // For the same two.
   bool force = false;
   bool dry_run = false;
   Bytes backup;                                // For `restore`: a whole store, which is known to be readable.

@@ -1,9 +1,12 @@
 #include "control/edit.hpp"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
 
 #include "control/guards.hpp"
 #include "fleet/drain.hpp"
+#include "fleet/some_of.hpp"
+#include "fleet/text.hpp"
 #include "packet/hash.hpp"
 
 namespace hover {
@@ -97,6 +100,11 @@ class Edit {
     if (is_new) check_not_a_node(change_, "a backend", target.address);
     MemberRecord member{.presence = {Presence::in, date_}};
     if (target.weight || is_listed || is_new) member.weight = {target.weight.value_or(1), date_};
+    const bool starts_afresh = is_listed || is_new;
+    if (target.zone || (starts_afresh && !old.terms.zone.empty())) member.zone = {target.zone.value_or(""), date_};
+    if (target.max_connections || (starts_afresh && old.terms.max_connections != 0)) {
+      member.max_connections = {target.max_connections.value_or(0), date_};
+    }
     if (target.state == BackendState::draining) {
       member.drain = drain_for(old);
     } else if (target.state || !is_listed || is_new) {
@@ -112,9 +120,14 @@ class Edit {
   [[nodiscard]] Dated<DrainOrder> drain_for(const Membership& old) const {
     const DrainOrder running = key_of(old.backend.address).in(records_).drain.value;
     const bool has_same_deadline = change_.deadline_s.value_or(running.deadline_s) == running.deadline_s;
-    if (old.backend.drain != 0 && !old.is_held && has_same_deadline) return {running, date_};
     const uint32_t usual_s = settings_ ? settings_->drain_deadline_s : change_.file_deadline_s;
-    return {{drain_serial(counter_, remix(date_.clock ^ date_.founding)), change_.deadline_s.value_or(usual_s)}, date_};
+    DrainOrder order{drain_serial(counter_, remix(date_.clock ^ date_.founding)), change_.deadline_s.value_or(usual_s)};
+    if (old.backend.drain != 0 && !old.is_held && has_same_deadline) order = running;
+    order.spread_s = change_.spread_s.value_or(order.spread_s);
+    if (order.spread_s > order.deadline_s) {
+      throw Error("spread_s: must be at most the drain's deadline of {} s", order.deadline_s);
+    }
+    return {order, date_};
   }
 
   void admit_newcomers() {
@@ -125,9 +138,11 @@ class Edit {
     for (size_t i = 0; i < newcomers_.size(); ++i) {
       if (index_of(ids[i]) < set_.backends.size()) check_rested(change_, set_.backends[index_of(ids[i])]);
       const RecordKey<MemberRecord> key = key_of(newcomers_[i]->address);
-      MemberRecord member = enrolled({.pool = key.in(records_).pool.value}, *newcomers_[i]);
+      const MemberRecord former = key.in(records_);
+      const MemberTerms terms{former.zone.value, former.max_connections.value};
+      MemberRecord member = enrolled({.pool = former.pool.value, .terms = terms}, *newcomers_[i]);
       member.id = {ids[i], date_};
-      if (key.in(records_).crashed.value) member.crashed = {false, date_};
+      if (former.crashed.value) member.crashed = {false, date_};
       put(key, member);
     }
   }
@@ -197,6 +212,22 @@ void check_not_overtaken(const Change& change, const Records& before, const Reco
   });
 }
 
+// Names the members whose terms have changed. A spread that comes or goes with its drain is not mentioned.
+std::string changed_terms(const SignedSet& before, const SignedSet& after) {
+  if (before.terms == after.terms) return "";
+  std::vector<std::string> changes;
+  for (const Backend& old : before.set.backends) {
+    if (!old.is_member() || index_of(old.id) >= after.set.backends.size()) continue;
+    const Backend& member = after.set.backends[index_of(old.id)];
+    if (member.address != old.address) continue;
+    MemberTerms terms = before.terms_of(old.id);
+    if (member.drain != old.drain) terms.spread_s = after.terms_of(old.id).spread_s;
+    const std::string text = describe_difference(terms, after.terms_of(old.id));
+    if (!text.empty()) changes.push_back(fmt::format("{} {}", old.address, text));
+  }
+  return some_of(changes);
+}
+
 }  // namespace
 
 SharedSet Viewer::view(const Records& records, const std::string& service) {
@@ -233,7 +264,10 @@ bool has_spent_drain(const SignedSet& view, Ipv4 member) {
 Effect compare_views(const SignedSet& before, const SignedSet& after) {
   Effect effect = compare_members(before.set, after.set);
   const ServiceSettings none;
-  effect.reason = describe_difference(before.service.value_or(none), after.service.value_or(none));
+  std::vector parts = {describe_difference(before.service.value_or(none), after.service.value_or(none)),
+                       describe_difference(before.policy, after.policy), changed_terms(before, after)};
+  std::erase(parts, "");
+  effect.reason = fmt::to_string(fmt::join(parts, "; "));
   return effect;
 }
 

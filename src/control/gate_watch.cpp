@@ -339,6 +339,7 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     view.is_held = set_->held.contains(gate.backend.id);
     view.has_contested_id = gate.status && gate.status->applied >= gate.backend.changed_at &&
                             gate.status->id.value_or(gate.backend.id) != gate.backend.id;
+    view.terms = set_->terms_of(gate.backend.id);
     view.release = gate.doors.release();
     view.ailments = std::move(ailments);
     view.serving = health == GateHealth::up && is_serving(gate);

@@ -9,12 +9,19 @@ namespace {
 Digest content_of(const Change& change) {
   Bytes bytes;
   Writer writer(bytes);
+  const auto write_named = [&](const std::string& name, const auto& value) {
+    if (!value) return;
+    writer.write(name);
+    writer.write(*value);
+  };
   writer.write(change.op);
   writer.write(std::array{change.stamps, change.force});
   for (const Target& target : change.targets) {
     writer.write(target.address);
     writer.write(target.weight.value_or(0));
     writer.write(target.state.value_or(BackendState::removed));
+    write_named("zone", target.zone);
+    write_named("max_connections", target.max_connections);
   }
   if (change.deadline_s) writer.write(*change.deadline_s);
   if (!change.backup.empty()) writer.write(digest(change.backup));
@@ -28,6 +35,10 @@ Digest content_of(const Change& change) {
   if (change.service != default_name || change.pool != default_name) {
     writer.write(std::array{change.service, change.pool});
   }
+  write_named("spread_s", change.spread_s);
+  write_named("balance", change.settings.balance);
+  write_named("slow_start_s", change.settings.slow_start_s);
+  write_named("evict_silent_after_s", change.settings.evict_silent_after_s);
   return digest(bytes);
 }
 

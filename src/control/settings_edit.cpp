@@ -38,10 +38,32 @@ void edit_ports(ServiceSettings& settings, const SettingsEdit& edit, bool force)
 }
 
 std::string text_of(const Address& address) { return address ? to_string(address) : "none"; }
+std::string text_of(Balance balance) { return to_string(balance); }
+std::string text_of(const std::string& name) { return name.empty() ? "none" : name; }
 std::string text_of(uint32_t number) { return std::to_string(number); }
 std::string text_of(const std::vector<uint16_t>& ports) {
   return ports.empty() ? "none" : fmt::to_string(fmt::join(ports, ", "));
 }
+
+// Lists the fields in which two values differ.
+template <typename T>
+class Comparison {
+ public:
+  Comparison(const T& before, const T& after) : before_(before), after_(after) {}
+
+  Comparison& by(std::string_view name, auto field) {
+    if (before_.*field != after_.*field) {
+      parts_.push_back(fmt::format("{} {} -> {}", name, text_of(before_.*field), text_of(after_.*field)));
+    }
+    return *this;
+  }
+  [[nodiscard]] std::string text() const { return fmt::to_string(fmt::join(parts_, "; ")); }
+
+ private:
+  const T& before_;
+  const T& after_;
+  std::vector<std::string> parts_;
+};
 
 }  // namespace
 
@@ -56,17 +78,29 @@ ServiceSettings edited(ServiceSettings settings, const SettingsEdit& edit, bool 
 }
 
 std::string describe_difference(const ServiceSettings& before, const ServiceSettings& after) {
-  std::vector<std::string> parts;
-  const auto compare = [&](std::string_view name, auto field) {
-    if (before.*field == after.*field) return;
-    parts.push_back(fmt::format("{} {} -> {}", name, text_of(before.*field), text_of(after.*field)));
-  };
-  compare("ipv4", &ServiceSettings::ipv4);
-  compare("ipv6", &ServiceSettings::ipv6);
-  compare("ports", &ServiceSettings::ports);
-  compare("drain_deadline_s", &ServiceSettings::drain_deadline_s);
-  compare("mtu", &ServiceSettings::mtu);
-  return fmt::to_string(fmt::join(parts, "; "));
+  return Comparison(before, after)
+      .by("ipv4", &ServiceSettings::ipv4)
+      .by("ipv6", &ServiceSettings::ipv6)
+      .by("ports", &ServiceSettings::ports)
+      .by("drain_deadline_s", &ServiceSettings::drain_deadline_s)
+      .by("mtu", &ServiceSettings::mtu)
+      .text();
+}
+
+std::string describe_difference(const Policy& before, const Policy& after) {
+  return Comparison(before, after)
+      .by("balance", &Policy::balance)
+      .by("slow_start_s", &Policy::slow_start_s)
+      .by("evict_silent_after_s", &Policy::evict_silent_after_s)
+      .text();
+}
+
+std::string describe_difference(const MemberTerms& before, const MemberTerms& after) {
+  return Comparison(before, after)
+      .by("zone", &MemberTerms::zone)
+      .by("max_connections", &MemberTerms::max_connections)
+      .by("spread_s", &MemberTerms::spread_s)
+      .text();
 }
 
 }  // namespace hover

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "fleet/policy.hpp"
 #include "fleet/service_settings.hpp"
 
 namespace hover {
@@ -15,6 +16,9 @@ struct SettingsEdit {
   std::optional<uint16_t> mtu;
   std::vector<uint16_t> add_ports;
   std::vector<uint16_t> remove_ports;
+  std::optional<Balance> balance;
+  std::optional<uint32_t> slow_start_s;
+  std::optional<uint32_t> evict_silent_after_s;
 };
 
 // Throws Error if the result would serve nobody or, without `force`, would break connections.
@@ -22,5 +26,7 @@ struct SettingsEdit {
 
 // Such as "ports 443 -> 443, 8883; mtu 1500 -> 9000". Empty if they are the same.
 [[nodiscard]] std::string describe_difference(const ServiceSettings& before, const ServiceSettings& after);
+[[nodiscard]] std::string describe_difference(const Policy& before, const Policy& after);
+[[nodiscard]] std::string describe_difference(const MemberTerms& before, const MemberTerms& after);
 
 }  // namespace hover

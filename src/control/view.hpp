@@ -22,6 +22,7 @@ struct BackendView {
   bool serving = false;  // It is active and up, and its gate has said since it became so that it takes connections.
   bool is_held = false;  // Its drain or removal turned up late, and resets nothing until someone asks again.
   bool has_contested_id = false;  // Its gate keeps a former id, which its connections carry.
+  MemberTerms terms;
 
   [[nodiscard]] bool is_unhealthy() const { return health != GateHealth::up && health != GateHealth::unknown; }
 };

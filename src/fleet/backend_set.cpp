@@ -25,4 +25,9 @@ const Backend* BackendSet::find(Ipv4 address) const {
   return latest;
 }
 
+const MemberTerms& SignedSet::terms_of(BackendId member) const {
+  static const MemberTerms defaults;
+  return index_of(member) < terms.size() ? terms[index_of(member)] : defaults;
+}
+
 }  // namespace hover

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleet/crypto.hpp"
+#include "fleet/policy.hpp"
 #include "fleet/service_settings.hpp"
 
 namespace hover {
@@ -90,7 +91,10 @@ struct SignedSet {
   std::map<BackendId, BackendId> kept_ids;  // By member: the id that its gate stamps with, if that is not its own.
   bool is_overfull = false;                 // A join has left a member without an id, so it has no entry.
   std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
+  Policy policy;
+  std::vector<MemberTerms> terms;  // By id. Those beyond its end have the defaults.
 
+  [[nodiscard]] const MemberTerms& terms_of(BackendId member) const;
   [[nodiscard]] BackendId stamped_id(BackendId member) const {
     const auto kept = kept_ids.find(member);
     return kept != kept_ids.end() ? kept->second : member;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/upgrade/import_store.hpp"
+#include "control/upgrade/new_options.hpp"
 
 namespace hover {
 namespace {
@@ -102,6 +103,9 @@ Outcome Batch::add(const Change& change) {
   if (const LogEntry* earlier = find(entry.request)) return earlier->answer_to(entry);
   if (!change.backup.empty() && !is_format_1(change.backup)) {
     return {.effect = {Ruling::conflict, "format: this backup has format 2; run `hover upgrade finish` first"}};
+  }
+  if (const std::optional<std::string> field = field_needing_format_2(change)) {
+    return {.effect = {Ruling::conflict, *field + ": this needs format 2; run `hover upgrade finish` first"}};
   }
   if (change.dry_run) {
     Roster scratch = roster_;

@@ -58,7 +58,7 @@ json::object effect_json(const Effect& effect) {
   return object;
 }
 
-json::value settings_json(const std::optional<ServiceSettings>& settings) {
+json::value settings_json(const std::optional<ServiceSettings>& settings, const Policy& policy) {
   if (!settings) return nullptr;
   const auto address = [](const Address& one) { return known_if(static_cast<bool>(one), to_string(one)); };
   return {{"ipv4", address(settings->ipv4)},
@@ -66,7 +66,10 @@ json::value settings_json(const std::optional<ServiceSettings>& settings) {
           {"ports", json::value_from(settings->ports)},
           {"removed_ports", json::value_from(settings->removed_ports)},
           {"drain_deadline_s", settings->drain_deadline_s},
-          {"mtu", settings->mtu}};
+          {"mtu", settings->mtu},
+          {"balance", to_string(policy.balance)},
+          {"slow_start_s", policy.slow_start_s},
+          {"evict_silent_after_s", policy.evict_silent_after_s}};
 }
 
 json::value text_json(const std::string& text) { return known_if(!text.empty(), text); }
@@ -85,6 +88,8 @@ json::object backend_json(const BackendView& view) {
           {"id", index_of(view.backend.id)},
           {"state", to_string(view.backend.state)},
           {"weight", view.backend.weight},
+          {"zone", text_json(view.terms.zone)},
+          {"max_connections", known_if(view.terms.max_connections != 0, view.terms.max_connections)},
           {"health", to_string(view.health)},
           {"serving", view.serving},
           {"not_served", list_of(view.ailments, ailment_json)},
@@ -95,6 +100,7 @@ json::object backend_json(const BackendView& view) {
           {"opened", known_if(view.status.has_value(), status.opened)},
           {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},
           {"deadline_s", known_if(view.backend.drain != 0, view.deadline / 1s)},
+          {"spread_s", known_if(view.backend.drain != 0, view.terms.spread_s)},
           {"held", view.is_held},
           {"drained", view.drained}};
 }
@@ -222,7 +228,7 @@ json::object set_json(const FleetView& view, bool stale) {
   return {{"version", version_json(view.set->version)},
           {"stale", stale},
           {"stamps", view.set->set.settings.stamps},
-          {"settings", settings_json(view.set->service)}};
+          {"settings", settings_json(view.set->service, view.set->policy)}};
 }
 
 json::array backends_json(std::vector<BackendView> backends) {

@@ -96,12 +96,30 @@ std::optional<Address> address_in(const json::object& object, std::string_view n
   }
 }
 
+std::optional<Balance> balance_in(const json::object& object) {
+  if (!object.contains("balance")) return std::nullopt;
+  for (size_t index = 0; index < balance_names.size(); ++index) {
+    if (object.at("balance") == balance_names.at(index)) return static_cast<Balance>(index);
+  }
+  throw Error("balance: must be one of {}", fmt::join(balance_names, ", "));
+}
+
+std::optional<std::string> zone_in(const json::object& object) {
+  if (!object.contains("zone")) return std::nullopt;
+  std::string zone = object.at("zone").is_null() ? "" : text_in(object, "zone");
+  if (!is_zone_name(zone)) throw Error("zone: {}", zone_rule);
+  return zone;
+}
+
 SettingsEdit settings_edit_in(const json::object& object) {
   SettingsEdit edit{.ipv4 = address_in(object, "ipv4"),
                     .ipv6 = address_in(object, "ipv6"),
                     .drain_deadline_s = number_in(object, "drain_deadline_s", 1, max_drain_deadline_s),
                     .add_ports = ports_in(object, "add_ports"),
-                    .remove_ports = ports_in(object, "remove_ports")};
+                    .remove_ports = ports_in(object, "remove_ports"),
+                    .balance = balance_in(object),
+                    .slow_start_s = number_in(object, "slow_start_s", 0, Policy::max_seconds),
+                    .evict_silent_after_s = number_in(object, "evict_silent_after_s", 0, Policy::max_seconds)};
   if (const auto mtu = number_in(object, "mtu", least_mtu, UINT16_MAX)) edit.mtu = std::min(*mtu, largest_mtu);
   const auto both = std::ranges::find_first_of(edit.add_ports, edit.remove_ports);
   if (both != edit.add_ports.end()) throw Error("remove_ports: {} is to be added too; keep one", *both);
@@ -129,10 +147,13 @@ bool takes_weight(Op op) { return op == Op::add || op == Op::weight || op == Op:
 
 Names fields_of(Op op) {
   Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
-  if (op == Op::settings) names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
+  if (op == Op::settings) {
+    names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
+    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s"});
+  }
   names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
-  if (op == Op::drain || op == Op::remove) names.emplace_back("deadline_s");
+  if (op == Op::drain || op == Op::remove) names.insert(names.end(), {"deadline_s", "spread_s"});
   return names;
 }
 
@@ -154,11 +175,16 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   Names names = {"address"};
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::apply) names.emplace_back("state");
+  if (op == Op::add || op == Op::apply) names.insert(names.end(), {"zone", "max_connections"});
   allow_only(entry, names);
 
   const Ipv4 address = node_address(boost::trim_copy(text_in(entry, "address")));
   if (op == Op::add || op == Op::apply) check_newcomer(address, fleet);
-  return {address, weight_in(entry), state_in(entry)};
+  return {.address = address,
+          .weight = weight_in(entry),
+          .state = state_in(entry),
+          .zone = zone_in(entry),
+          .max_connections = number_in(entry, "max_connections", 0, MemberTerms::largest_cap)};
 }
 
 std::vector<Target> targets_in(const json::object& object, Op op, const FleetConfig& fleet) {
@@ -176,7 +202,7 @@ std::vector<Target> targets_in(const json::object& object, Op op, const FleetCon
       if (!target.weight && op == Op::weight) throw Error("weight: must be given");
       const auto [place, fresh] = places.emplace(target.address, targets.size());
       if (fresh) targets.push_back(target);
-      if (targets[place->second].weight != target.weight || targets[place->second].state != target.state) {
+      if (targets[place->second] != target) {
         throw Error("{} is listed twice, differently; keep one", target.address);
       }
     } catch (const Error& error) {
@@ -236,8 +262,10 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   change.waited = wait_in(object);
   change.as_of = date_in(object);
   change.deadline_s = number_in(object, "deadline_s", 1, max_drain_deadline_s);
-  if (change.op == Op::remove && change.force && change.deadline_s) {
-    throw Error("force: it resets the connections at once, and so cannot keep deadline_s; drain first, then remove");
+  change.spread_s = number_in(object, "spread_s", 0, max_drain_deadline_s);
+  if (change.op == Op::remove && change.force && (change.deadline_s || change.spread_s)) {
+    throw Error("force: it resets the connections at once, and so cannot keep {}; drain first, then remove",
+                change.deadline_s ? "deadline_s" : "spread_s");
   }
   if (change.op == Op::settings) {
     change.settings = settings_edit_in(object);

@@ -55,7 +55,7 @@ Membership membership_of(const Records& records, const Row& row) {
                         .stamped_id = (member.stamped_id.date >= member.id.date ? member.stamped_id : member.id).value,
                         .pool = std::move(pool),
                         .endpoint = member.endpoint.value,
-                        .max_connections = member.max_connections.value};
+                        .terms = {member.zone.value, member.max_connections.value}};
   if (state != BackendState::draining && state != BackendState::leaving) return membership;
 
   DrainOrder drain = member.drain.value;
@@ -64,7 +64,7 @@ Membership membership_of(const Records& records, const Row& row) {
   if (drain.serial == 0) drain = {member.presence.date.clock, max_drain_deadline_s};
   membership.backend.drain =
       drain_id({.counter = drain_counter(drain.serial)}, std::min(drain.deadline_s, max_drain_deadline_s));
-  membership.spread_s = drain.spread_s;
+  membership.terms.spread_s = drain.spread_s;
   return membership;
 }
 

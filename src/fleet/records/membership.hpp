@@ -15,8 +15,7 @@ struct Membership {
   BackendId stamped_id = {};  // Its own, unless a join has changed that while its gate had connections.
   std::string pool;
   MemberEndpoint endpoint;
-  uint32_t max_connections = 0;
-  uint32_t spread_s = 0;
+  MemberTerms terms;
 
   friend bool operator==(const Membership&, const Membership&) = default;
 };

@@ -4,6 +4,7 @@
 //   const MemberRecord member = member_key(service, address).in(records);
 #pragma once
 
+#include "fleet/policy.hpp"
 #include "fleet/records/records.hpp"
 #include "fleet/role.hpp"
 
@@ -49,9 +50,6 @@ struct BootRecord {
 };
 
 // ---- Services ----
-
-enum class Balance : uint8_t { weight, connections, load };
-constexpr Balance last_of(Balance /*tag*/) { return Balance::load; }
 
 struct ServiceRecord {
   Dated<bool> exists;
@@ -165,6 +163,7 @@ struct MemberRecord {
   Dated<std::string> pool;
   Dated<MemberEndpoint> endpoint;
   Dated<uint32_t> max_connections;  // Zero means no cap.
+  Dated<std::string> zone;
 
   // The rest are the controllers' own findings, and never overrule a request.
   Dated<bool> crashed;          // Phones may carry its id for connections that were lost without a word.
@@ -184,6 +183,7 @@ struct MemberRecord {
     field(9, self.ended);
     field(10, self.held);
     field(11, self.stamped_id);
+    field(12, self.zone);
   }
 };
 

@@ -12,6 +12,10 @@ void put(SignedSet& view, const Membership& member) {
     backends.push_back({.id = backend_id(backends.size()), .state = BackendState::removed});
   }
   backends[index_of(id)] = member.backend;
+  if (member.terms != view.terms_of(id)) {
+    view.terms.resize(backends.size());
+    view.terms[index_of(id)] = member.terms;
+  }
   view.held.erase(id);
   if (member.is_held) view.held.insert(id);
   view.kept_ids.erase(id);
@@ -22,6 +26,7 @@ void put(SignedSet& view, const Membership& member) {
 // holder's.
 void read_members(SignedSet& view, const Records& records, std::string_view service) {
   view.set.backends.clear();
+  view.terms.clear();
   view.held.clear();
   view.kept_ids.clear();
   view.is_overfull = false;
@@ -63,7 +68,9 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   view.set.epoch = version.epoch;
   view.set.counter = version.counter;
   view.service = settings_of(records, service);
-  FleetSettings& settings = view.set.settings = {service_key(service).in(records).stamps.value_or(true)};
+  const ServiceRecord record = service_key(service).in(records);
+  view.policy = {record.balance.value, record.slow_start_s.value, record.evict_silent_after_s.value};
+  FleetSettings& settings = view.set.settings = {record.stamps.value_or(true)};
   const std::string listeners = keys_of(service_document(service), RecordKind::listener);
   for (const std::string& prefix : {fleet_key().text, service_key(service).text, listeners}) {
     for (const Row& row : records.rows(prefix)) settings.changed_at = std::max(settings.changed_at, row.changed_at);
