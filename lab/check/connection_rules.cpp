@@ -35,8 +35,9 @@ std::optional<std::string_view> cause_of(Ending ending) {
 }
 
 bool is_excused(const Stall& stall, const JoinedConnection& connection, const Run& run) {
+  const BackendHistory& backend = run.history.backend(connection.backend);
   return !run.evidence.losses.of(stall.flow, stall.at, stall.until).empty() ||
-         run.history.backend(connection.backend).out.overlaps(stall.at, stall.until);
+         backend.out.overlaps(stall.at, stall.until) || backend.lossy.overlaps(stall.at, stall.until);
 }
 
 // Whether its server had yet to see the end of the 5-tuple's last connection when this one began.

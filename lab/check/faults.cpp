@@ -1,13 +1,21 @@
 #include "lab/check/faults.hpp"
 
+#include <set>
+
 namespace hover::lab {
 
 Faults::Faults(const std::vector<Fact>& facts) {
+  std::set<Node> hosts{{NodeKind::router, 0}};
+  for (const Fact& fact : facts) {
+    if (fact.kind == FactKind::started) hosts.insert(host_of(fact.node));
+  }
+  const std::vector<Node> everyone(hosts.begin(), hosts.end());
   for (const Fact& fact : facts) {
     note(fact, fact.node);
     // Whatever happens to a host happens to its gate.
     if (fact.node.kind == NodeKind::backend) note(fact, {NodeKind::gate, fact.node.index});
-    for (const Node peer : fact.peers) {
+    const bool is_loss = fact.kind == FactKind::losing || fact.kind == FactKind::mended;
+    for (const Node peer : is_loss&& fact.peers.empty() ? everyone : fact.peers) {
       note_link(host_of(fact.node), host_of(peer), fact);
       note_link(host_of(peer), host_of(fact.node), fact);
     }
@@ -48,11 +56,20 @@ void Faults::note(const Fact& fact, Node node) {
 void Faults::note_link(Node host, Node peer, const Fact& fact) {
   if (fact.kind == FactKind::cut) cuts_[host][peer].raise(micros(fact.time));
   if (fact.kind == FactKind::healed) cuts_[host][peer].lower(micros(fact.time));
+  if (fact.kind != FactKind::losing && fact.kind != FactKind::mended) return;
+  const auto record = [&](Links& links) {
+    SpanRecorder& link = links[host][peer];
+    fact.kind == FactKind::losing ? link.raise(micros(fact.time)) : link.lower(micros(fact.time));
+  };
+  const auto kind = static_cast<LossKind>(fact.value);
+  record(losses_);
+  if (kind == LossKind::random) record(random_losses_);
+  if (kind == LossKind::total) record(cuts_);
 }
 
-Spans Faults::cut_off(Node host, NodeKind from) const {
-  const auto cuts = cuts_.find(host);
-  if (cuts == cuts_.end()) return {};
+Spans Faults::on_all(const Links& links, Node host, NodeKind from) const {
+  const auto cuts = links.find(host);
+  if (cuts == links.end()) return {};
   Spans cut_from_some;
   for (const auto& [peer, cut] : cuts->second) {
     if (peer.kind == from) cut_from_some = cut_from_some | cut.spans();

@@ -21,7 +21,10 @@ class Faults {
   [[nodiscard]] Spans inert(Node node) const { return down(node) | spans_of(paused_, node); }
   [[nodiscard]] Spans lagged(Node host) const { return spans_of(lagged_, host); }
   // Cut, in either direction, from at least one node of this kind and from all of those that were working.
-  [[nodiscard]] Spans cut_off(Node host, NodeKind from) const;
+  [[nodiscard]] Spans cut_off(Node host, NodeKind from) const { return on_all(cuts_, host, from); }
+  // The same for links that lose packets whatever their port and size, and for links that lose any.
+  [[nodiscard]] Spans losing_at_random(Node host, NodeKind to) const { return on_all(random_losses_, host, to); }
+  [[nodiscard]] Spans losing(Node host, NodeKind to) const { return on_all(losses_, host, to); }
   // Not cut in either direction.
   [[nodiscard]] Spans linked(Node host, Node peer) const;
   // Those that ever ran.
@@ -31,13 +34,15 @@ class Faults {
 
  private:
   using Recorders = std::map<Node, SpanRecorder>;
+  using Links = std::map<Node, Recorders>;
 
   [[nodiscard]] static Spans spans_of(const Recorders& recorders, Node node);
   void note(const Fact& fact, Node node);
   void note_link(Node host, Node peer, const Fact& fact);
+  [[nodiscard]] Spans on_all(const Links& links, Node host, NodeKind from) const;
 
   Recorders running_, crashed_, paused_, lagged_;
-  std::map<Node, Recorders> cuts_;
+  Links cuts_, random_losses_, losses_;
   std::multimap<Node, Micros> lost_disks_;
 };
 

@@ -94,6 +94,8 @@ std::map<uint32_t, SpanRecorder> tenancies(const std::vector<Fact>& facts) {
 void read_backend_faults(BackendHistory& backend, Node host, const Spans& tenancy, const Faults& faults) {
   const Spans inert = ~tenancy | faults.inert({NodeKind::gate, host.index});
   backend.out = inert | faults.cut_off(host, NodeKind::balancer);
+  backend.lossy = faults.losing_at_random(host, NodeKind::balancer);
+  backend.suspect = faults.losing(host, NodeKind::balancer) | faults.losing(host, NodeKind::router);
   backend.crashed = faults.crashed(host) & tenancy;
   backend.down = faults.down(host) | ~tenancy;
   backend.uncontrolled = inert | faults.cut_off(host, NodeKind::control) | faults.lagged(host);
@@ -120,7 +122,8 @@ BalancerHistory read_balancer(Node node, const Membership& membership, const Fau
   const Spans in_ecmp = membership.in_any.spans();
   BalancerHistory balancer{.reachable = in_ecmp & ~(faults.inert(node) | faults.cut_off(node, NodeKind::control))};
   const Spans failed = faults.inert(node) | faults.cut_off(node, NodeKind::router);
-  balancer.disabled = failed | faults.cut_off(node, NodeKind::backend);
+  balancer.disabled = failed | faults.cut_off(node, NodeKind::backend) | faults.losing(node, NodeKind::backend) |
+                      faults.losing(node, NodeKind::router);
   for (const Span& span : membership.dropped_by_any.spans()) balancer.withdrawals.push_back(span.from);
   for (const Span& span : failed) {
     if (span.from != start_of_time) balancer.failures.push_back(span.from);

@@ -39,6 +39,8 @@ struct Stint {
 // What happened to one backend host.
 struct BackendHistory {
   Spans out;
+  Spans lossy;         // Its links to all balancers lost packets at random. Its phones may wait.
+  Spans suspect;       // Its links to all balancers, or to the routers, lost some packets. It is due no share.
   Spans crashed;       // Killed or stopped by an event, so that its connections are not expected to last.
   Spans down;          // That, or restarted by a deploy.
   Spans uncontrolled;  // The control plane could not reach its gate in time.

@@ -21,7 +21,7 @@ struct Account {
 };
 
 std::vector<Stint> judged_stints(const BackendHistory& backend) {
-  const Spans settled = ~(backend.changing | backend.out.extended(settling_time));
+  const Spans settled = ~(backend.changing | (backend.out | backend.suspect).extended(settling_time));
   std::vector<Stint> stints;
   for (const Stint& stint : backend.stints) {
     for (const Span& span : Spans(stint.span.from, stint.span.to) & settled) stints.push_back({span, stint.weight});

@@ -22,6 +22,8 @@ enum class FactKind : std::uint8_t {
   resumed,
   cut,     // what `node` sends to `peers` is lost; unless `one_way`, the reverse too
   healed,  // ends the cut with the same node and peers
+  losing,  // part of what `node` sends to `peers`, or to anyone if there are none, is lost; `value` is a LossKind
+  mended,  // ends the loss with the same node, peers and value
   lagged,  // `value` is the delay in milliseconds
   unlagged,
   rehashed,
@@ -30,6 +32,12 @@ enum class FactKind : std::uint8_t {
   restored,      // after the final check: the lab has started and woken every controller
   listed,        // after the final check: the control plane lists `node` at `address`, in the state that `change`
                  // leads to (add: active; drain: draining or drained; remove: leaving), with `weight`
+};
+
+enum class LossKind : std::uint8_t {
+  selective,  // Another port or a smaller packet gets through.
+  random,
+  total,
 };
 
 enum class ChangeKind : std::uint8_t { none, add, drain, undrain, remove, weight };

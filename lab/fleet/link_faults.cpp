@@ -23,14 +23,35 @@ std::string address_set(const std::vector<Node>& hosts) {
 }
 
 std::string rule(const std::vector<Node>& senders, const std::vector<Node>& receivers, std::string_view verdict) {
-  return fmt::format("add rule lab faults ip saddr & {0} == {1} ip daddr & {0} == {2} {3}\n",
-                     ipv4_text(any_generation_mask), address_set(senders), address_set(receivers), verdict);
+  const auto among = [](std::string_view field, const std::vector<Node>& hosts) {
+    return hosts.empty() ? ""
+                         : fmt::format("ip {} & {} == {}", field, ipv4_text(any_generation_mask), address_set(hosts));
+  };
+  return fmt::format("add rule lab faults {} {} {}\n", among("saddr", senders), among("daddr", receivers), verdict);
+}
+
+std::string verdict_for(const PacketLoss& loss) {
+  constexpr int lots = 1'000'000;
+  const std::string_view draw = loss.by_path ? "jhash ip saddr . ip daddr . th sport . th dport" : "numgen random";
+  const auto unlucky = std::lround(loss.share * lots);
+  const std::string chosen =
+      unlucky == lots ? "" : fmt::format("{} mod {} {} < {}", draw, lots, loss.by_path ? "seed 1" : "", unlucky);
+  return fmt::format("ip length > {} {} drop", loss.over_bytes, chosen);
 }
 
 }  // namespace
 
+LossKind PacketLoss::kind() const {
+  if (share == 0 || over_bytes > 0 || (by_path && share < 1)) return LossKind::selective;
+  return share < 1 ? LossKind::random : LossKind::total;
+}
+
 LinkFaults::Id LinkFaults::cut(const std::vector<Node>& hosts, const std::vector<Node>& from, bool one_way) {
   return impose({.hosts = hosts, .peers = from, .one_way = one_way});
+}
+
+LinkFaults::Id LinkFaults::lose(const std::vector<Node>& hosts, const std::vector<Node>& receivers, PacketLoss loss) {
+  return impose({.hosts = hosts, .peers = receivers, .one_way = true, .loss = loss});
 }
 
 LinkFaults::Id LinkFaults::lag(const std::vector<Node>& hosts, Duration delay) {
@@ -40,7 +61,7 @@ LinkFaults::Id LinkFaults::lag(const std::vector<Node>& hosts, Duration delay) {
 LinkFaults::Id LinkFaults::impose(Fault fault) {
   const std::scoped_lock lock(mutex_);
   if (fault.delay && !lag_device_) lag_device_ = std::make_unique<LagDevice>();
-  note(fault, fault.delay ? FactKind::lagged : FactKind::cut);
+  note(fault, true);
   faults_.emplace(next_id_, std::move(fault));
   apply();
   return next_id_++;
@@ -51,7 +72,7 @@ void LinkFaults::lift(Id id) {
   const auto lifted = faults_.extract(id);
   if (!lifted) return;
   apply();
-  note(lifted.mapped(), lifted.mapped().delay ? FactKind::unlagged : FactKind::healed);
+  note(lifted.mapped(), false);
 }
 
 void LinkFaults::lift_each(bool lags) {
@@ -65,10 +86,18 @@ void LinkFaults::lift_each(bool lags) {
   for (const Id id : chosen) lift(id);
 }
 
-void LinkFaults::note(const Fault& fault, FactKind kind) {
-  const auto delay_ms = static_cast<std::uint64_t>(fault.delay.value_or(0s) / 1ms);
+void LinkFaults::note(const Fault& fault, bool begins) {
+  FactKind kind = begins ? FactKind::cut : FactKind::healed;
+  std::uint64_t value = 0;
+  if (fault.delay) {
+    kind = begins ? FactKind::lagged : FactKind::unlagged;
+    value = static_cast<std::uint64_t>(*fault.delay / 1ms);
+  } else if (fault.loss) {
+    kind = begins ? FactKind::losing : FactKind::mended;
+    value = static_cast<std::uint64_t>(fault.loss->kind());
+  }
   for (const Node host : fault.hosts) {
-    facts_.note({.kind = kind, .node = host, .value = delay_ms, .one_way = fault.one_way, .peers = fault.peers});
+    facts_.note({.kind = kind, .node = host, .value = value, .one_way = fault.one_way, .peers = fault.peers});
   }
 }
 
@@ -84,7 +113,7 @@ void LinkFaults::apply() {
                     fmt::format("iifname != \"{}\" meta mark set {}", LagDevice::device_name, LagDevice::packet_mark));
     } else {
       in_cuts.insert(fault.hosts.begin(), fault.hosts.end());
-      rules += rule(fault.hosts, fault.peers, "drop");
+      rules += rule(fault.hosts, fault.peers, fault.loss ? verdict_for(*fault.loss) : "drop");
       if (!fault.one_way) rules += rule(fault.peers, fault.hosts, "drop");
     }
   }

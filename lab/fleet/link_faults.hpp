@@ -11,8 +11,17 @@
 
 namespace hover::lab {
 
-// Partitions and lags, as nftables rules in the fabric. They may overlap. Every packet of a host crosses the fabric of
-// its own machine, so that one alone need hold the rule. Safe to share between threads.
+// Which of a link's packets are lost.
+struct PacketLoss {
+  double share = 1;
+  int over_bytes = 0;    // Only IP packets longer than this.
+  bool by_path = false;  // The share is of paths, which a hash of addresses and ports picks, as in a real fabric.
+
+  [[nodiscard]] LossKind kind() const;
+};
+
+// Partitions, losses and lags, as nftables rules in the fabric. They may overlap. Every packet of a host crosses the
+// fabric of its own machine, so that one alone need hold the rule. Safe to share between threads.
 class LinkFaults {
  public:
   using Id = int;
@@ -20,6 +29,8 @@ class LinkFaults {
   LinkFaults(FactLog& facts, Shortcuts& shortcuts) : facts_(facts), shortcuts_(shortcuts) {}
 
   Id cut(const std::vector<Node>& hosts, const std::vector<Node>& from, bool one_way);
+  // With no receivers, it applies to all that the hosts send.
+  Id lose(const std::vector<Node>& hosts, const std::vector<Node>& receivers, PacketLoss loss);
   // Delays what the controllers send to the hosts.
   Id lag(const std::vector<Node>& hosts, Duration delay);
   void lift(Id id);
@@ -27,17 +38,18 @@ class LinkFaults {
   void lift_lags() { lift_each(true); }
 
  private:
-  // A lag if it has a delay, and otherwise a cut.
+  // A lag if it has a delay, and otherwise a cut, which `loss` makes partial.
   struct Fault {
     std::vector<Node> hosts;
     std::vector<Node> peers;
     bool one_way = false;
     std::optional<Duration> delay;
+    std::optional<PacketLoss> loss;
   };
 
   Id impose(Fault fault);
   void lift_each(bool lags);
-  void note(const Fault& fault, FactKind kind);
+  void note(const Fault& fault, bool begins);
   void apply();
 
   FactLog& facts_;

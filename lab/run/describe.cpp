@@ -25,6 +25,10 @@ std::string amounts(const Event& event) {
   switch (event.action) {
     case Action::partition:
       return " from" + describe(event.from) + (event.one_way ? ", one way," : "");
+    case Action::lose:
+      return fmt::format(": {:g}% of its {}{}{}", event.share * 100, event.by_path ? "paths" : "packets",
+                         event.over_bytes > 0 ? fmt::format(" over {} bytes", event.over_bytes) : "",
+                         event.from.empty() ? "" : " to" + describe(event.from));
     case Action::starve:
       return fmt::format(" to {} of a core", event.cpu);
     case Action::lag:

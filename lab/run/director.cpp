@@ -108,9 +108,9 @@ Event Director::resolved(Event event) {
 
 std::shared_future<void> Director::begin(Event event, Instant start) {
   std::erase(event.targets, leader_node);
-  std::erase(event.from, leader_node);
+  if (std::erase(event.from, leader_node) > 0 && event.from.empty()) return {};
   const bool rolling = event.action == Action::deploy || event.action == Action::patch;
-  if (!rolling) event.targets = lab_.plan.local(event.targets);
+  if (!rolling && event.action != Action::lose) event.targets = lab_.plan.local(event.targets);
   switch (event.action) {
     case Action::kill:
     case Action::crash:
@@ -129,6 +129,9 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
     case Action::partition:
     case Action::lag:
       break_links(event, start);
+      break;
+    case Action::lose:
+      lose(event, start);
       break;
     case Action::deploy:
       in_background([=, this] { rollout_.deploy(event, start); });
@@ -201,6 +204,22 @@ void Director::break_links(const Event& event, Instant start) {
   if (hosts.empty() || (!lag && from.empty())) return;
   const LinkFaults::Id fault =
       lag ? lab_.links.lag(hosts, from_seconds(event.delay_s)) : lab_.links.cut(hosts, from, event.one_way);
+  afterwards(event, start, [this, fault] { lab_.links.lift(fault); });
+}
+
+// Each packet must meet the rule once. That happens on its sender's machine, but a router's packets may leave theirs
+// without crossing the fabric, so they meet it on arrival.
+void Director::lose(const Event& event, Instant start) {
+  Nodes senders = hosts_of(event.targets, lab_.plan);
+  Nodes receivers = hosts_of(event.from, lab_.plan);
+  if (!senders.empty() && senders.front().kind == NodeKind::router) {
+    receivers = receivers.empty() ? lab_.local(NodeKind::balancer) : lab_.plan.local(receivers);
+    if (receivers.empty()) return;
+  } else {
+    senders = lab_.plan.local(senders);
+    if (senders.empty()) return;
+  }
+  const LinkFaults::Id fault = lab_.links.lose(senders, receivers, {event.share, event.over_bytes, event.by_path});
   afterwards(event, start, [this, fault] { lab_.links.lift(fault); });
 }
 

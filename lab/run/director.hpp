@@ -33,6 +33,7 @@ class Director {
   void pause(const Event& event, Instant start);
   void starve(const Event& event, Instant start);
   void break_links(const Event& event, Instant start);
+  void lose(const Event& event, Instant start);
   void patch(const Event& event, Instant start);
 
   Lab& lab_;

@@ -33,6 +33,7 @@ const std::vector<Form>& forms() {
       {"pause", {"target"}, {"for_s"}},
       {"starve", {"target", "cpu"}, {"for_s"}},
       {"partition", {"target", "from"}, {"for_s", "one_way"}},
+      {"lose", {"target"}, {"from", "share", "over_bytes", "by_path", "for_s"}},
       {"lag", {"target", "delay_s"}, {"for_s"}},
       {"add", {"target"}, {}, NodeKind::backend},
       {"drain", {"target"}, {}, NodeKind::backend},
@@ -78,7 +79,7 @@ Action read_action(const TomlTable& table) {
   return static_cast<Action>(action);
 }
 
-// One target or a list of them. `from` may also name the router.
+// One target or a list of them. `from`, and the target of a loss, may also name the router.
 std::vector<Node> read_nodes(const std::vector<TomlValue>& values, Action action, bool router_too, const Lineup& lineup,
                              Random& random) {
   std::set<Node> nodes;
@@ -98,6 +99,9 @@ void read_amounts(const TomlTable& table, Event& event) {
   if (auto value = table.find("disk")) event.disk = static_cast<DiskState>(value->choice({"kept", "empty", "old"}));
   if (auto value = table.find("cpu")) event.cpu = value->number(least, 1);
   if (auto value = table.find("one_way")) event.one_way = value->boolean();
+  if (auto value = table.find("share")) event.share = value->number(0, 1);
+  if (auto value = table.find("over_bytes")) event.over_bytes = static_cast<int>(value->integer(0, UINT16_MAX));
+  if (auto value = table.find("by_path")) event.by_path = value->boolean();
   if (auto value = table.find("delay_s")) event.delay_s = value->number(0, max_seconds);
   if (auto value = table.find("weight")) event.weight = static_cast<int>(value->integer(1, max_weight));
   if (auto value = table.find("percent_per_min")) event.percent_per_min = value->number(least, 1e6);
@@ -143,7 +147,7 @@ Event read_event(const TomlTable& table, const Lineup& lineup, Random random) {
   Event event{.action = read_action(table)};
   read_amounts(table, event);
   if (const auto target = table.find("target")) {
-    event.targets = read_nodes({*target}, event.action, false, lineup, random);
+    event.targets = read_nodes({*target}, event.action, event.action == Action::lose, lineup, random);
     const auto only_for = forms()[static_cast<size_t>(event.action)].only_for;
     if (only_for && !event.targets.empty() && event.targets.front().kind != *only_for) {
       target->refuse(fmt::format("{} needs a target such as {}", name_of(event.action), name_of(Node{*only_for, 0})));

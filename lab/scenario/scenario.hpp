@@ -28,6 +28,7 @@ enum class Action : uint8_t {
   pause,
   starve,
   partition,
+  lose,
   lag,
   add,
   drain,
@@ -57,9 +58,12 @@ struct Event {
   std::vector<Node> targets;    // In index order.
   std::optional<double> for_s;  // Always set for a flood or a surge. Otherwise unset means until the end.
   DiskState disk = DiskState::kept;
-  double cpu = 0;  // Of one core.
-  std::vector<Node> from;
+  double cpu = 0;          // Of one core.
+  std::vector<Node> from;  // A loss that names none applies to all.
   bool one_way = false;
+  double share = 1;
+  int over_bytes = 0;
+  bool by_path = false;
   double delay_s = 0;
   int weight = 0;
   double percent_per_min = 0;

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 from conftest import eventually
@@ -10,6 +11,7 @@ from conftest import eventually
 LISTEN = """
 import socket, time
 listener = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+listener.setsockopt(socket.SOL_SOCKET, 33, 8 << 20)  # SO_RCVBUFFORCE
 listener.bind(("", 9000))
 print("listening", flush=True)
 while True:
@@ -20,6 +22,15 @@ SEND = """
 import socket, sys, time
 sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 sender.sendto(f"{sys.argv[2]} {time.monotonic()}".encode(), (sys.argv[1], 9000))
+"""
+# Sends two small datagrams and a large one from each of 400 ports. Each names its size and port.
+SPRAY = """
+import socket, sys, time
+for port in range(20000, 20400):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.bind(("", port))
+        for size in (100, 100, 1300):
+            sender.sendto(f"{size}:{port} 0".ljust(size).encode(), (sys.argv[1], 9000))
 """
 # Connects, and says what becomes of the connection in the three seconds after a line on its input.
 HOLD = """
@@ -85,6 +96,25 @@ def test_a_one_way_partition_loses_only_what_the_target_sends(lab):
     eventually(lambda: len(fleet.ecmp()) == 2)
     at_backend.post("balancer:0", "healed")
     assert at_backend.take()[0] == "healed"
+
+
+def test_a_loss_takes_its_share_of_packets_or_of_paths_or_only_large_packets(lab):
+    fleet = lab()
+    mailbox = Mailbox(fleet, "backend:0")
+
+    def arrivals(sender, *keys):
+        fleet.do("lose", sender, *keys)
+        fleet.exec(sender, sys.executable, "-c", SPRAY, mailbox.address)
+        mailbox.post("control:0", "end")
+        return Counter(iter(lambda: mailbox.take()[0], "end"))
+
+    at_random = arrivals("balancer:0", "from=backend:0", "share=0.5")
+    assert 480 < at_random.total() < 720 and any(at_random[f"100:{port}"] == 1 for port in range(20000, 20400))
+    by_path = arrivals("balancer:1", "from=backend:all", "share=0.25", "by_path=true")
+    paths = Counter((by_path[f"100:{port}"], by_path[f"1300:{port}"]) for port in range(20000, 20400))
+    assert set(paths) == {(0, 0), (2, 1)} and 60 < paths[0, 0] < 140
+    assert arrivals("backend:1", "over_bytes=1200") == {f"100:{port}": 2 for port in range(20000, 20400)}
+    assert arrivals("backend:2", "from=router").total() == 1200
 
 
 def test_lag_delays_only_the_control_plane(lab):
