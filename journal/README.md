@@ -168,6 +168,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [stamps-against-lookups](stamps-against-lookups.md) | `stamps_tcp.py` |
 | [starved-balancer](starved-balancer.md) | `discard-stale-queue.patch`, `starved-changes.toml` |
 | [syn-shedding](syn-shedding.md) | `where_lost.py` |
+| [reply-paths](reply-paths.md) | `reply-paths.patch` |
 | [tagged-messages](tagged-messages.md) | `message_codecs.cpp` |
 | [the-real-mix](the-real-mix.md) | `asm-rounds.patch` |
 | [xdp](xdp.md) | `usual-segment.patch` |
