@@ -14,6 +14,8 @@ void give_verdict(Report& report) {
   at_most("strays", report.strays, 0);
   at_most("new_on_draining", report.new_on_draining, 0);
   at_most("open_past_deadline", report.open_past_deadline, 0);
+  at_most("closed_ahead_of_pace", report.closed_ahead_of_pace, 0);
+  at_most("over_cap", report.over_cap, 0);
   at_most("lost_changes", report.lost_changes, 0);
   at_most("worst_propagation_ms", report.worst_propagation_ms, settling_time / one_millisecond);
   at_most("worst_share_error", report.worst_share_error, most_share_error);
@@ -47,12 +49,19 @@ std::string Run::describe(const JoinedConnection& connection) const {
 }
 
 Report judge(const Scenario& scenario, const RunEvidence& evidence) {
-  const Run run(scenario, evidence);
+  Run run(scenario, evidence);
+  for (const JoinedConnection& connection : run.connections) {
+    if (!connection.connected()) continue;
+    const Call& call = *connection.call;
+    run.occupancy.add(connection.backend,
+                      {call.connected_at(), lost_by_server(connection, run).value_or(call.ended_at())});
+  }
+  run.occupancy.sum_up(run.history);
   Report report{.name = scenario.name,
                 .lab_itself = {evidence.plan.machines, run.history.began, evidence.hindrances, evidence.loads}};
   for (const auto rule : {judge_endings, judge_connects, judge_strays, judge_new_on_draining, judge_open_past_deadline,
-                          judge_lost_changes, judge_propagation, judge_shares, measure_load, measure_moves,
-                          measure_withdrawals, measure_waits}) {
+                          judge_lost_changes, judge_propagation, judge_shares, judge_occupancy, judge_paced_drains,
+                          measure_offline, measure_load, measure_moves, measure_withdrawals, measure_waits}) {
     rule(run, report);
   }
   give_verdict(report);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/check/rules.hpp"
+#include "lab/check/wait_histogram.hpp"
 
 namespace hover::lab {
 namespace {
@@ -51,7 +52,8 @@ bool follows_unended(const JoinedConnection& connection, const Run& run) {
          !run.history.backend(connection.backend).down.overlaps(last->at, connection.held_from());
 }
 
-// When the server lost the connection, if it did. A quiet phone finds out much later, or never.
+}  // namespace
+
 std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
   const auto down = run.history.backend(connection.backend).down.first_within(connection.held_from(), call.ended_at());
@@ -64,6 +66,8 @@ std::optional<Micros> lost_by_server(const JoinedConnection& connection, const R
   }
   return down ? std::optional(std::max(down->from, connection.held_from())) : std::nullopt;
 }
+
+namespace {
 
 std::optional<Mishap> first_mishap(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
@@ -86,8 +90,9 @@ std::optional<Mishap> first_mishap(const JoinedConnection& connection, const Run
 // An undrain cancels a deadline that has not come, and needs time to stop one that has.
 bool is_past_deadline(const JoinedConnection& connection, const BackendHistory& backend, Micros time) {
   return std::ranges::any_of(backend.drains, [&](const Drain& drain) {
-    const bool came = drain.deadline < drain.end_acknowledged && connection.held_from() < drain.end_acknowledged;
-    return came && drain.deadline <= time && time <= drain.end_acknowledged + settling_time;
+    const Micros from = std::min({drain.deadline, drain.paced_from, drain.forced});
+    const bool came = from < drain.end_acknowledged && connection.held_from() < drain.end_acknowledged;
+    return came && from <= time && time <= drain.end_acknowledged + settling_time;
   });
 }
 
@@ -161,6 +166,19 @@ void judge_endings(const Run& run, Report& report) {
       ++report.closed_at_deadline;
     }
   }
+}
+
+void measure_offline(const Run& run, Report& report) {
+  WaitHistogram offline;
+  for (const JoinedConnection& connection : run.connections) {
+    const Call& call = *connection.call;
+    const auto death =
+        run.history.backend(connection.backend).crashed.first_within(connection.held_from(), call.ended_at());
+    if (!connection.connected() || !death) continue;
+    const auto back = run.evidence.comebacks.of(call.flow, call.ended_at(), end_of_time);
+    offline.add((back.empty() ? run.history.restored : back.front().at) - death->from);
+  }
+  report.offline_ms = offline.summary();
 }
 
 void judge_connects(const Run& run, Report& report) {

@@ -47,6 +47,7 @@ struct RunEvidence {
   std::vector<Fact> facts;  // In order of time.
   ByFlow<Call> calls;
   ByFlow<Stall> stalls;
+  ByFlow<Comeback> comebacks;
   ByFlow<Syn> syns;
   ByFlow<SynAck> syn_acks;
   ByFlow<Reset> resets;

@@ -31,6 +31,13 @@ class ChangeReader {
     std::vector<Drain>& all = backend_.drains;
     const bool is_draining = !all.empty() && all.back().end_requested == end_of_time;
     if (drains(fact.change) && !is_draining) all.push_back({.requested = time, .deadline = time + drain_deadline_});
+    if (drains(fact.change)) {
+      Drain& drain = all.back();
+      const Micros spread = static_cast<Micros>(fact.value) * one_second;
+      if (spread > 0) drain.paced_from = std::min(drain.paced_from, std::max(time, drain.deadline - spread));
+      if (fact.change == ChangeKind::remove) drain.removed = std::min(drain.removed, time);
+      if (fact.forced) drain.forced = std::min(drain.forced, time);
+    }
     if (activates(fact.change) && is_draining) all.back().end_requested = time;
   }
 

@@ -18,6 +18,9 @@ struct Drain {
   Micros requested = end_of_time;  // The first time.
   Micros acknowledged = end_of_time;
   Micros deadline = end_of_time;
+  Micros paced_from = end_of_time;  // When it may begin to close, if it was given a spread.
+  Micros removed = end_of_time;
+  Micros forced = end_of_time;
   Micros end_requested = end_of_time;  // By an undrain or a rejoin.
   Micros end_acknowledged = end_of_time;
 };

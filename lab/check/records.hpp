@@ -213,6 +213,13 @@ struct Call {
   [[nodiscard]] Micros ended_at() const { return at + lasted; }
 };
 
+// The phone whose connection on `flow` had ended was answered on a new one.
+struct Comeback {
+  static constexpr std::string_view record_name = "comeback";
+  Micros at;
+  FlowId flow;
+};
+
 // A message that waited over 10 s. `at` is when its connection last had nothing unacknowledged.
 struct Stall {
   static constexpr std::string_view record_name = "stall";

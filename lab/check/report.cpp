@@ -9,8 +9,8 @@ namespace {
 
 namespace json = boost::json;
 
-json::object object_of(const WaitSummary& wait) {
-  return {{"p50", wait.p50}, {"p99", wait.p99}, {"p999", wait.p999}, {"max", wait.max}, {"messages", wait.messages}};
+json::object object_of(const WaitSummary& wait, std::string_view counted = "messages") {
+  return {{"p50", wait.p50}, {"p99", wait.p99}, {"p999", wait.p999}, {"max", wait.max}, {counted, wait.messages}};
 }
 
 json::object object_of(const std::vector<WaitTally>& seconds) {
@@ -46,6 +46,10 @@ json::object rows_of(const Report& report) {
       {"false_withdrawals", report.false_withdrawals},
       {"added_wait_ms", object_of(report.added_wait_ms)},
       {"moved_wait_ms", object_of(report.moved_wait_ms)},
+      {"offline_ms", object_of(report.offline_ms, "phones")},
+      {"peak_load", report.peak_load},
+      {"over_cap", report.over_cap},
+      {"closed_ahead_of_pace", report.closed_ahead_of_pace},
       {"calls", report.calls},
       {"least_packets_per_s", std::llround(report.least_packets_per_s)},
       {"lost_with_backend", report.lost_with_backend},

@@ -43,6 +43,10 @@ struct Report {
   int64_t false_withdrawals = 0;
   WaitSummary added_wait_ms;
   WaitSummary moved_wait_ms;
+  WaitSummary offline_ms;  // It counts phones in place of messages.
+  double peak_load = 0;
+  int64_t over_cap = 0;
+  int64_t closed_ahead_of_pace = 0;
 
   int64_t calls = 0;               // Connections that phones attempted.
   double least_packets_per_s = 0;  // Over any 5 s. The mean hides phones that gave way during a fault.

@@ -8,6 +8,7 @@
 
 #include "lab/check/evidence.hpp"
 #include "lab/check/history.hpp"
+#include "lab/check/occupancy.hpp"
 #include "lab/check/report.hpp"
 
 namespace hover::lab {
@@ -26,6 +27,7 @@ struct Run {
   const RunEvidence& evidence;
   History history;
   std::vector<JoinedConnection> connections;  // In order of flow, and then of time.
+  Occupancy occupancy{history};               // Empty until judge() fills it.
 };
 
 // The first few offenders of a kind are worth an example.
@@ -35,6 +37,9 @@ inline constexpr double most_share_error = 0.10;
 inline constexpr double least_connect_success = 0.999;
 
 // connection_rules.cpp
+// When the server lost the connection, if it did. A quiet phone finds out much later, or never.
+[[nodiscard]] std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run);
+void measure_offline(const Run& run, Report& report);
 void judge_endings(const Run& run, Report& report);
 void judge_connects(const Run& run, Report& report);
 void judge_strays(const Run& run, Report& report);
@@ -52,6 +57,10 @@ void judge_new_on_draining(const Run& run, Report& report);
 void judge_open_past_deadline(const Run& run, Report& report);
 void judge_lost_changes(const Run& run, Report& report);
 void judge_propagation(const Run& run, Report& report);
+
+// load_rules.cpp
+void judge_occupancy(const Run& run, Report& report);
+void judge_paced_drains(const Run& run, Report& report);
 
 // share_rule.cpp
 void judge_shares(const Run& run, Report& report);

@@ -1,5 +1,6 @@
 // The rule about shares. A backend is judged while it is active, settled and not out. Each new connection that landed
 // on such a backend is due to all those judged at that moment, in proportion to their weights.
+// Under another balance, the rule is only that a backend which has long been too full gets no more than that.
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
@@ -20,8 +21,28 @@ struct Account {
   double landed = 0;
 };
 
-std::vector<Stint> judged_stints(const BackendHistory& backend) {
-  const Spans settled = ~(backend.changing | (backend.out | backend.suspect).extended(settling_time));
+bool goes_by_weight(const Run& run) { return run.scenario.fleet.setting("--balance").value_or("weight") == "weight"; }
+
+// When a slow start or a cap, which the scenario asked for, may have kept connections from the backend.
+Spans held_back(uint32_t address, const Run& run) {
+  const FleetPlan& fleet = run.scenario.fleet;
+  const BackendHistory& backend = run.history.backend(address);
+  Spans full = run.occupancy.when(address, [&](const Occupancy::Sample& sample) {
+    return fleet.max_connections > 0 && sample.held * 10 >= fleet.max_connections * 9;
+  });
+  if (full.contains(run.history.began)) full = full | Spans(start_of_time, run.history.began);
+  const Micros slow_start = micros(std::stod(fleet.setting("--slow-start-s").value_or("0")));
+  return full.extended(settling_time) | (backend.changing | backend.out.extended(settling_time)).extended(slow_start);
+}
+
+Spans long_too_full(uint32_t address, const Run& run) {
+  const Spans too_full =
+      run.occupancy.when(address, [](const Occupancy::Sample& sample) { return sample.crowding > 1.25; });
+  return ~(~too_full).extended(15 * one_second);
+}
+
+std::vector<Stint> judged_stints(const BackendHistory& backend, const Spans& within) {
+  const Spans settled = within & ~(backend.changing | (backend.out | backend.suspect).extended(settling_time));
   std::vector<Stint> stints;
   for (const Stint& stint : backend.stints) {
     for (const Span& span : Spans(stint.span.from, stint.span.to) & settled) stints.push_back({span, stint.weight});
@@ -71,9 +92,13 @@ using Accounts = std::map<uint32_t, std::map<uint32_t, Account>>;
 
 Accounts settle_accounts(const Run& run) {
   absl::flat_hash_map<uint32_t, std::vector<Stint>> stints;
+  absl::flat_hash_map<uint32_t, std::vector<Stint>> accounted;  // The parts of them for which a backend answers.
   DuePerWeight due;
   for (const auto& [address, backend] : run.history.backends) {
-    for (const Stint& stint : stints[address] = judged_stints(backend)) due.add_stint(stint);
+    const Spans free = ~held_back(address, run);
+    for (const Stint& stint : stints[address] = judged_stints(backend, free)) due.add_stint(stint);
+    accounted[address] = judged_stints(backend, goes_by_weight(run) ? free : free & long_too_full(address, run));
+    for (const Stint& stint : accounted[address]) due.add_stint({stint.span, 0});
   }
 
   Accounts accounts;
@@ -82,14 +107,15 @@ Accounts settle_accounts(const Run& run) {
     if (connection.syn_ack == nullptr || !std::ranges::all_of(connection.syns, went_by_reachable)) continue;
     const Micros time = connection.syn_ack->at;
     for (const Stint& stint : stints[connection.backend]) {
-      if (time < stint.span.from || time >= stint.span.to) continue;
-      due.add_connection(time);
-      ++accounts[stint.weight][connection.backend].landed;
+      if (time >= stint.span.from && time < stint.span.to) due.add_connection(time);
+    }
+    for (const Stint& stint : accounted[connection.backend]) {
+      if (time >= stint.span.from && time < stint.span.to) ++accounts[stint.weight][connection.backend].landed;
     }
   }
 
   due.sum_up();
-  for (const auto& [address, of_backend] : stints) {
+  for (const auto& [address, of_backend] : accounted) {
     for (const Stint& stint : of_backend) accounts[stint.weight][address].due += stint.weight * due.during(stint.span);
   }
   return accounts;
@@ -107,7 +133,8 @@ void judge_shares(const Run& run, Report& report) {
       if (!stands_alone && pool.due < least_judged) continue;
 
       const Account judged = stands_alone ? account : std::exchange(pool, {});
-      const double error = std::abs(judged.landed - judged.due) / judged.due;
+      const double excess = (judged.landed - judged.due) / judged.due;
+      const double error = goes_by_weight(run) ? std::abs(excess) : excess;
       ++report.share_pools;
       if (error <= report.worst_share_error) continue;
       report.worst_share_error = error;

@@ -32,7 +32,7 @@ Fact parse_fact(const std::string& line) {
   std::string kind;
   std::string node;
   std::string change;
-  words >> time >> kind >> node >> fact.address >> change >> fact.weight >> fact.value >> fact.one_way;
+  words >> time >> kind >> node >> fact.address >> change >> fact.weight >> fact.value >> fact.one_way >> fact.forced;
   if (!words) throw Error("the records hold a damaged fact: '{}'", line);
   fact.time = LabTime(time);
   fact.kind = named<FactKind>(kind_names, kind);
@@ -52,9 +52,9 @@ FactLog::FactLog(const Folder& folder, int machine)
 void FactLog::note(Fact fact) {
   if (fact.time == LabTime{}) fact.time = clock_.now();
   const std::scoped_lock lock(mutex_);
-  file_ << fmt::format("{} {} {} {} {} {} {} {:d}", fact.time.count(),
+  file_ << fmt::format("{} {} {} {} {} {} {} {:d} {:d}", fact.time.count(),
                        kind_names.at(static_cast<std::size_t>(fact.kind)), name_of(fact.node), fact.address,
-                       name_of(fact.change), fact.weight, fact.value, fact.one_way);
+                       name_of(fact.change), fact.weight, fact.value, fact.one_way, fact.forced);
   for (const Node peer : fact.peers) file_ << ' ' << name_of(peer);
   file_ << '\n' << std::flush;
   if (!file_) throw Error("cannot write the lab's records; is the disk full?");

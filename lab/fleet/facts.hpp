@@ -27,7 +27,7 @@ enum class FactKind : std::uint8_t {
   lagged,  // `value` is the delay in milliseconds
   unlagged,
   rehashed,
-  requested,     // `change` was first sent, for the backend `node` at `address`
+  requested,     // `change` was first sent, for the backend `node` at `address`; `value` is its spread in seconds
   acknowledged,  // and now acknowledged; `value` is the counter of the backend set that holds it
   restored,      // after the final check: the lab has started and woken every controller
   listed,        // after the final check: the control plane lists `node` at `address`, in the state that `change`
@@ -55,6 +55,7 @@ struct Fact {
   std::uint32_t weight = 0;
   std::uint64_t value = 0;
   bool one_way = false;
+  bool forced = false;
   std::vector<Node> peers{};  // hosts
 };
 

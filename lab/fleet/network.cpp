@@ -42,6 +42,23 @@ void prepare_for_gate(const NetNamespace& space) {
   run_tool({"ethtool", "-K", "eth0", "tx", "off"});
 }
 
+// The usual stateful rules. The world may open the service's port, and the fleet's own network any.
+void raise_firewall(const NetNamespace& space) {
+  const NetNamespace::Visit visit(space);
+  run_tool({"nft", "-f", "-"}, fmt::format(R"(table inet host {{
+  chain input {{
+    type filter hook input priority 0; policy drop;
+    ct state established,related accept
+    ct state invalid drop
+    iif lo accept
+    ip saddr 10.0.0.0/8 accept
+    tcp dport {} accept
+  }}
+}}
+)",
+                                           vip_port));
+}
+
 // One core serves a queue. With XDP that takes in all that follows: the way to a gate, the gate and the server's TCP.
 int queues_of(Node host, const Plan& plan) {
   return host.kind == NodeKind::balancer && plan.engine == "xdp" ? std::clamp<int>(usable_cores(), 2, 8) : 1;
@@ -88,7 +105,7 @@ std::string phone_ipv6_text(std::uint32_t address) {
 
 }  // namespace
 
-Network::Network(Plan plan) : plan_(std::move(plan)) {
+Network::Network(Plan plan, bool firewalls) : plan_(std::move(plan)), firewalls_(firewalls) {
   accept_any_source(fabric_);
   fabric_.set("ipv4/ip_forward", "1");
   fabric_.set("ipv4/conf/all/send_redirects", "0");
@@ -141,6 +158,7 @@ void Network::configure(const FabricHost& host) const {
   space.set("ipv4/conf/eth0/rp_filter", "0");
   if (host.node.kind == NodeKind::backend) {
     prepare_for_gate(space);
+    if (firewalls_) raise_firewall(space);
   } else {
     space.set("ipv6/conf/eth0/disable_ipv6", "1");
   }

@@ -26,7 +26,7 @@ struct PhoneNetwork {
 // The fabric of this machine, which is the namespace that it is made in, and the hosts on it. Not thread-safe.
 class Network {
  public:
-  explicit Network(Plan plan);
+  explicit Network(Plan plan, bool firewalls = false);
 
   // Makes each host a fresh namespace and plugs it in.
   void add(std::span<const FabricHost> hosts);
@@ -45,6 +45,7 @@ class Network {
   void configure(const FabricHost& host) const;
 
   Plan plan_;
+  bool firewalls_;  // On the backends.
   NetNamespace fabric_ = NetNamespace::current();
   std::map<Node, NetNamespace> hosts_;
   Shortcuts shortcuts_;

@@ -17,10 +17,10 @@ std::uint32_t address_in(const json::value& text) { return parse_ipv4(text.as_st
 
 }  // namespace
 
-Operator::Operator(const Folder& folder, const NetNamespace& space, FactLog& facts)
-    : access_(find_api(folder.fleet_config())), space_(space), facts_(facts) {}
+Operator::Operator(const Folder& folder, const NetNamespace& space, FactLog& facts, const FleetPlan& fleet)
+    : access_(find_api(folder.fleet_config())), space_(space), facts_(facts), fleet_(fleet) {}
 
-std::shared_future<void> Operator::submit(ChangeKind change, std::vector<Subject> subjects, bool force) {
+std::shared_future<void> Operator::submit(ChangeKind change, std::vector<Subject> subjects, Manner manner) {
   const auto answer = std::make_shared<std::promise<void>>();
   std::shared_future<void> future = answer->get_future();
   std::vector<std::shared_future<void>> earlier;
@@ -32,7 +32,7 @@ std::shared_future<void> Operator::submit(ChangeKind change, std::vector<Subject
       if (before.valid()) before.wait();
     }
     try {
-      if (!subjects.empty()) send(change, subjects, force);
+      if (!subjects.empty()) send(change, subjects, manner);
       answer->set_value();
     } catch (const Error&) {
       answer->set_exception(std::current_exception());
@@ -41,23 +41,27 @@ std::shared_future<void> Operator::submit(ChangeKind change, std::vector<Subject
   return future;
 }
 
-void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, bool force) {
+void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, Manner manner) {
   const auto note = [&](FactKind kind, std::uint64_t counter) {
     const LabTime time = facts_.now();
     for (const auto& [host, weight] : subjects) {
-      facts_.note({time, kind, host.node, host.address, change, static_cast<std::uint32_t>(weight), counter});
+      facts_.note({time, kind, host.node, host.address, change, static_cast<std::uint32_t>(weight), counter, false,
+                   manner.force});
     }
   };
   json::array backends;
   for (const auto& [host, weight] : subjects) {
     json::object backend{{"address", ipv4_text(host.address)}};
     if (change == ChangeKind::add || change == ChangeKind::weight) backend["weight"] = weight;
+    if (change == ChangeKind::add && fleet_.zones > 0) backend["zone"] = std::to_string(host.node.index % fleet_.zones);
+    if (change == ChangeKind::add && fleet_.max_connections > 0) backend["max_connections"] = fleet_.max_connections;
     backends.push_back(std::move(backend));
   }
   json::object request{{"op", name_of(change)}, {"backends", std::move(backends)}};
   // A scenario may drain the last backend that serves, which the control plane would otherwise refuse.
-  if (force || change == ChangeKind::drain) request["force"] = true;
-  note(FactKind::requested, 0);
+  if (manner.force || change == ChangeKind::drain) request["force"] = true;
+  if (manner.spread_s > 0) request["spread_s"] = manner.spread_s;
+  note(FactKind::requested, manner.spread_s);
   const json::object answer = insist(std::move(request));
   note(FactKind::acknowledged, answer.at("version").at("counter").to_number<std::uint64_t>());
 }

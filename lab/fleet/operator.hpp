@@ -20,6 +20,12 @@ struct Subject {
   int weight = 0;  // For add and weight.
 };
 
+// How a drain or a removal ends its connections.
+struct Manner {
+  bool force = false;
+  int spread_s = 0;
+};
+
 // A backend as the control plane lists it.
 struct Listing {
   std::string state;
@@ -32,11 +38,11 @@ struct Listing {
 // threads.
 class Operator {
  public:
-  Operator(const Folder& folder, const NetNamespace& space, FactLog& facts);
+  Operator(const Folder& folder, const NetNamespace& space, FactLog& facts, const FleetPlan& fleet);
 
   // Sends the change until it is acknowledged or refused, after any earlier change to the same backends. A refusal is
   // an Error in the future.
-  std::shared_future<void> submit(ChangeKind change, std::vector<Subject> subjects, bool force = false);
+  std::shared_future<void> submit(ChangeKind change, std::vector<Subject> subjects, Manner manner = {});
   // Whether every change so far has had its answer.
   [[nodiscard]] bool is_idle();
 
@@ -51,12 +57,13 @@ class Operator {
   [[nodiscard]] bool all_controllers_are_ready();
 
  private:
-  void send(ChangeKind change, const std::vector<Subject>& subjects, bool force);
+  void send(ChangeKind change, const std::vector<Subject>& subjects, Manner manner);
   std::optional<boost::json::object> ask(const std::function<boost::json::object(ApiClient&)>& call);
 
   ApiAccess access_;
   const NetNamespace& space_;
   FactLog& facts_;
+  const FleetPlan& fleet_;
   std::mutex mutex_;
   std::map<Node, std::shared_future<void>> latest_;
 };

@@ -52,6 +52,8 @@ std::string amounts(const Event& event) {
 
 std::string describe(const Event& event) {
   std::string text = std::string(name_of(event.action)) + describe(event.targets) + amounts(event);
+  if (event.force) text += " by force";
+  if (event.spread_s > 0) text += fmt::format(", closing over {} s", event.spread_s);
   if (event.for_s) text += fmt::format(" for {} s", *event.for_s);
   if (event.disk != DiskState::kept)
     text += event.disk == DiskState::empty ? ", with an empty disk" : ", with an old disk";

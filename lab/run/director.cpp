@@ -152,7 +152,8 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
     default:
       // A range in a scenario may take in spares, which have no drain or weight to change.
       if (lab_.plan.checked && event.action != Action::add) event.targets = rollout_.members(event.targets);
-      return rollout_.change(change_for(event.action), event.targets, event.weight);
+      return rollout_.change(change_for(event.action), event.targets, event.weight,
+                             {.force = event.force, .spread_s = event.spread_s});
   }
   return {};
 }
@@ -192,8 +193,9 @@ void Director::starve(const Event& event, Instant start) {
 
 void Director::wake(NodeKind kind) {
   const std::scoped_lock lock(mutex_);
-  for (const Hosts::Marks& paused : endless_pauses_) {
-    if (paused.begin()->first.kind == kind) lab_.hosts.resume(paused);
+  for (Hosts::Marks paused : endless_pauses_) {
+    std::erase_if(paused, [&](const auto& mark) { return mark.first.kind != kind; });
+    if (!paused.empty()) lab_.hosts.resume(paused);
   }
 }
 

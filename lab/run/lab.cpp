@@ -36,7 +36,7 @@ Lab::Lab(Programs planned, Scenario played)
       scenario(std::move(played)),
       clock(folder),
       facts(folder, plan.machine),
-      network(plan),
+      network(plan, scenario.fleet.firewall),
       hosts(programs, network, facts),
       links(facts, network.shortcuts()) {}
 
@@ -47,7 +47,7 @@ void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
   build_network(sandbox, options);
   machines.emplace(plan, folder, operator_space(), facts);
   Transfers(plan, operator_space(), plan.machines - 1).spread(folder.fleet());
-  api.emplace(folder, operator_space(), facts);
+  api.emplace(folder, operator_space(), facts, scenario.fleet);
 
   hosts.start(local(NodeKind::control));
   start_roles();
@@ -56,6 +56,12 @@ void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
   start_balancers();
   // Two controllers are a quorum, and the third may need seconds more to join. A fault must not meet that moment.
   if (plan.machine == 0) std::ignore = await(10s, [&] { return api->all_controllers_are_ready(); }, 50ms);
+  if (plan.machine == 0 && !scenario.fleet.settings.empty()) {
+    std::vector<std::string> words{program_path("hover"), "settings", "--config", folder.fleet_config()};
+    words.insert(words.end(), scenario.fleet.settings.begin(), scenario.fleet.settings.end());
+    const NetNamespace::Visit visit(operator_space());
+    run_tool(words);
+  }
   machines->reach(Stage::serving);
 }
 

@@ -12,7 +12,7 @@ Rollout::Rollout(Lab& lab) : lab_(lab), outside_(Lineup(lab.scenario.fleet).outs
     weights_[backend] = lab.scenario.fleet.weight_of(backend.index);
 }
 
-std::shared_future<void> Rollout::change(ChangeKind change, const Nodes& backends, int weight) {
+std::shared_future<void> Rollout::change(ChangeKind change, const Nodes& backends, int weight, Manner manner) {
   const std::scoped_lock lock(mutex_);
   const Nodes serving = members(backends);
   for (const Node backend : backends) {
@@ -25,8 +25,8 @@ std::shared_future<void> Rollout::change(ChangeKind change, const Nodes& backend
     if (ends_drain && turn != turns_.end() && !turn->second.restarting) turns_.erase(turn);
   }
   // The control plane refuses to remove most of its capacity at once, or its last backend, unless that is draining.
-  if (change == ChangeKind::remove) lab_.api->submit(ChangeKind::drain, subjects(serving));
-  return lab_.api->submit(change, subjects(backends));
+  if (change == ChangeKind::remove && !manner.force) lab_.api->submit(ChangeKind::drain, subjects(serving), manner);
+  return lab_.api->submit(change, subjects(backends), manner);
 }
 
 Nodes Rollout::members(Nodes backends) {
@@ -50,17 +50,17 @@ void Rollout::deploy(const Event& event, Instant start) {
   }
   for (const auto& [offset_s, backends] : steps) {
     std::this_thread::sleep_until(start + from_seconds(offset_s));
-    step(backends, event.replace);
+    step(backends, event);
   }
 }
 
-void Rollout::step(const Nodes& backends, bool replace) {
+void Rollout::step(const Nodes& backends, const Event& deploy) {
   const std::scoped_lock lock(mutex_);
   if (stopped_) return;
   Nodes due = members(backends);
   std::erase_if(due, [&](Node backend) { return turns_.contains(backend); });
-  const std::shared_future<void> drain = change(ChangeKind::drain, due);
-  for (const Node backend : due) turns_[backend] = {drain, replace};
+  const std::shared_future<void> drain = change(ChangeKind::drain, due, 0, {.spread_s = deploy.spread_s});
+  for (const Node backend : due) turns_[backend] = {drain, deploy.replace};
 }
 
 // Those whose drain has been acknowledged. A deadline counts from then, so it never passes before the promised one.
@@ -103,7 +103,7 @@ void Rollout::restart(const Nodes& backends) {
   for (const Node backend : backends) turns_.erase(backend);
 
   // The old host has gone, so there is no gate left to report that it is empty.
-  lab_.api->submit(ChangeKind::remove, subjects(replaced), true);
+  lab_.api->submit(ChangeKind::remove, subjects(replaced), {.force = true});
   for (const Node backend : replaced) lab_.hosts.replace(backend);
   lab_.hosts.start(backends);
   change(ChangeKind::add, replaced);

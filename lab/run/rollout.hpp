@@ -16,7 +16,7 @@ class Rollout {
   explicit Rollout(Lab& lab);
 
   // `weight` is for weight.
-  std::shared_future<void> change(ChangeKind change, const Nodes& backends, int weight = 0);
+  std::shared_future<void> change(ChangeKind change, const Nodes& backends, int weight = 0, Manner manner = {});
   // Takes the steps of a deploy that began at `start`, and returns after the last. The restarts follow by themselves.
   void deploy(const Event& event, Instant start);
   // No further step or restart begins.
@@ -36,7 +36,7 @@ class Rollout {
     bool restarting = false;
   };
 
-  void step(const Nodes& backends, bool replace);
+  void step(const Nodes& backends, const Event& deploy);
   void watch_drains();
   [[nodiscard]] std::vector<FabricHost> draining();
   void restart(const Nodes& backends);

@@ -1,6 +1,7 @@
 #include "lab/scenario/scenario.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <limits>
 
@@ -25,9 +26,24 @@ auto read_between(const TomlValue& value, Read read) {
   return Between<decltype(read(value))>{read(ends[0]), read(ends[1])};
 }
 
-FleetPlan read_fleet(const TomlValue& value) {
-  const TomlTable table = value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights",
-                                       "drain_deadline_s", "ecmp", "hello_ms"});
+// One string, or a list of them.
+std::vector<std::string> read_options(const TomlValue& value) {
+  std::string line;
+  try {
+    line = value.text();
+  } catch (const Error&) {
+    for (const TomlValue& part : value.list()) line += part.text() + " ";
+  }
+  std::vector<std::string> words;
+  boost::split(words, line, boost::is_any_of(" ="));
+  std::erase(words, "");
+  return words;
+}
+
+FleetPlan read_fleet(const TomlValue& value, double scale) {
+  const TomlTable table =
+      value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp",
+                   "hello_ms", "zones", "firewall", "max_connections", "settings"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;
@@ -48,13 +64,17 @@ FleetPlan read_fleet(const TomlValue& value) {
   if (const auto ecmp = table.find("ecmp")) fleet.ecmp = static_cast<Ecmp>(ecmp->choice({"modulo", "resilient"}));
   if (const auto hello = table.find("hello_ms"))
     fleet.hello_ms = static_cast<int>(hello->integer(least_hello_ms, most_hello_ms));
+  if (const auto zones = table.find("zones")) fleet.zones = static_cast<int>(zones->integer(1, fleet.backends));
+  if (const auto firewall = table.find("firewall")) fleet.firewall = firewall->boolean();
+  if (const auto cap = table.find("max_connections")) fleet.max_connections = scaled(cap->integer(0, max_count), scale);
+  if (const auto settings = table.find("settings")) fleet.settings = read_options(*settings);
   return fleet;
 }
 
 TrafficPlan read_traffic(const TomlValue& value, double scale) {
-  const TomlTable table =
-      value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes", "ipv6_share",
-                   "no_timestamps_share", "bare_keepalive_share", "idle_share", "vanish_share", "loss", "rtt_ms"});
+  const TomlTable table = value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes",
+                                       "ipv6_share", "no_timestamps_share", "bare_keepalive_share", "idle_share",
+                                       "vanish_share", "loss", "rtt_ms", "patience_s"});
   const auto up_to = [&](std::string_view key, double most) {
     const auto amount = table.find(key);
     return amount ? amount->number(0, most) : 0;
@@ -70,6 +90,7 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   traffic.idle_share = up_to("idle_share", 1);
   traffic.vanish_share = up_to("vanish_share", 1);
   traffic.loss = up_to("loss", 1);
+  if (const auto patience = table.find("patience_s")) traffic.patience_s = patience->number(1, max_seconds);
   if (const auto bytes = table.find("payload_bytes")) {
     traffic.payload_bytes =
         read_between(*bytes, [](const TomlValue& end) { return static_cast<int>(end.integer(1, max_payload_bytes)); });
@@ -104,13 +125,18 @@ std::vector<Event> read_events(const TomlValue& value, const Scenario& scenario,
 
 }  // namespace
 
+std::optional<std::string> FleetPlan::setting(std::string_view option) const {
+  const auto found = std::ranges::find(settings, option);
+  return settings.end() - found < 2 ? std::nullopt : std::optional(found[1]);
+}
+
 Scenario load_scenario(const std::filesystem::path& path, double scale) {
   const TomlTable file = read_toml(path).table({"name", "seed", "duration_s", "fleet", "traffic", "event"});
   Scenario scenario;
   scenario.name = file.find("name") ? file.at("name").text() : path.stem().string();
   if (const auto seed = file.find("seed")) scenario.seed = seed->integer(0, std::numeric_limits<int64_t>::max());
   scenario.duration_s = file.at("duration_s").number(0, max_seconds);
-  scenario.fleet = read_fleet(file.at("fleet"));
+  scenario.fleet = read_fleet(file.at("fleet"), scale);
   scenario.traffic = read_traffic(file.at("traffic"), scale);
   if (const auto events = file.find("event")) scenario.events = read_events(*events, scenario, scale);
   return scenario;

@@ -69,6 +69,8 @@ struct Event {
   double percent_per_min = 0;
   double step_s = 0;
   bool replace = false;
+  bool force = false;
+  int spread_s = 0;
   double every_s = 0;
   FloodKind kind = FloodKind::syn;
   int64_t flows = 0;
@@ -85,7 +87,13 @@ struct FleetPlan {
   double drain_deadline_s = 600;
   Ecmp ecmp = Ecmp::modulo;
   int hello_ms = 100;  // The router drops a balancer that misses three.
+  int zones = 0;       // Balancers, backends and controllers are dealt to them in turn.
+  bool firewall = false;
+  int64_t max_connections = 0;        // Of each backend. 0 is no cap.
+  std::vector<std::string> settings;  // The arguments of `hover settings`.
 
+  // The value that `settings` gives this option.
+  [[nodiscard]] std::optional<std::string> setting(std::string_view option) const;
   [[nodiscard]] int weight_of(int backend) const { return weights[static_cast<size_t>(backend) % weights.size()]; }
 };
 
@@ -109,6 +117,7 @@ struct TrafficPlan {
   double idle_share = 0;
   double vanish_share = 0;
   double loss = 0;
+  std::optional<double> patience_s;
   Between<double> rtt_ms;
 
   // Waking a process costs as much as a packet does. So under a heavy load, routers, phones and servers let work gather
@@ -136,8 +145,9 @@ struct Lineup {
   // Notes the lasting effect of an event. A node that comes back by itself stays in service.
   void apply(const Event& event);
 
-  int balancers = 0;       // Spares included.
-  int backends = 0;        // Likewise.
+  int balancers = 0;  // Spares included.
+  int backends = 0;   // Likewise.
+  int zones = 0;
   std::set<Node> down;     // Not running.
   std::set<Node> outside;  // Backends outside the set.
 };

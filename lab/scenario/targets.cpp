@@ -72,10 +72,22 @@ std::vector<Node> range_of(NodeKind kind, std::string_view text, const Lineup& l
   return nodes;
 }
 
+std::vector<Node> zone_of(std::string_view text, Action action, const Lineup& lineup) {
+  const auto zone = number_in<int>(text);
+  if (!zone || *zone >= lineup.zones) throw Error("there is no zone:{:.64}; fleet.zones is {}", text, lineup.zones);
+  std::vector<Node> nodes;
+  for (const NodeKind kind : {NodeKind::balancer, NodeKind::backend, NodeKind::control}) {
+    std::ranges::copy_if(candidates_for(kind, action, lineup), std::back_inserter(nodes),
+                         [&](Node node) { return node.index % lineup.zones == *zone; });
+  }
+  return nodes;
+}
+
 }  // namespace
 
 std::vector<Node> resolve_target(std::string_view target, Action action, const Lineup& lineup, Random& random) {
   const size_t colon = target.find(':');
+  if (target.starts_with("zone:")) return zone_of(target.substr(colon + 1), action, lineup);
   const auto first_of_kind = node_named(fmt::format("{}:0", target.substr(0, colon)));
   if (colon == std::string_view::npos || !first_of_kind || first_of_kind->kind > NodeKind::control) {
     throw Error("unknown node \"{:.64}\"; write balancer:N, backend:N, gate:N or control:N", target);
@@ -92,7 +104,9 @@ std::vector<Node> resolve_target(std::string_view target, Action action, const L
 }
 
 Lineup::Lineup(const FleetPlan& fleet)
-    : balancers(fleet.balancers + fleet.spare_balancers), backends(fleet.backends + fleet.spare_backends) {
+    : balancers(fleet.balancers + fleet.spare_balancers),
+      backends(fleet.backends + fleet.spare_backends),
+      zones(fleet.zones) {
   for (int index = fleet.balancers; index < balancers; ++index) down.insert({NodeKind::balancer, index});
   for (int index = fleet.backends; index < backends; ++index) outside.insert({NodeKind::backend, index});
 }

@@ -169,6 +169,9 @@ void Crowd::inspect(Phone& phone) {
   if (phone.state == State::checked) return;
   const Micros present = now();
   const uint32_t unanswered = phone.conversation.unanswered();
+  const Micros waited = unanswered > 0 ? present - phone.conversation.oldest_due() : 0;
+  const std::optional<double> patience_s = scenario_.traffic.patience_s;
+  const Micros patience = patience_s && !check_began_at_ ? micros(*patience_s) : phone_patience;
   if (phone.state == State::off) {
     if (phase_ != RunPhase::final_check) dial(phone);
   } else if (phone.state == State::connecting) {
@@ -176,10 +179,11 @@ void Crowd::inspect(Phone& phone) {
   } else if (phone.state == State::open && static_cast<size_t>(&phone - phones_.data()) < asked_) {
     phone.state = State::checking;
     if (unanswered < Conversation::max_unanswered) say(phone, present);
-  } else if (unanswered > 0 && present - phone.conversation.oldest_due() > phone_patience) {
-    note_if_stalled(phone, phone.conversation.oldest_due());
+  } else if (waited > std::min(patience, phone_patience)) {
+    if (waited > phone_patience) note_if_stalled(phone, phone.conversation.oldest_due());
     const Micros began_at = cues_.began_at;
-    if (outlook_.may_have_lost(phone.conversation.backend(), phone.call.at - began_at, present - began_at)) {
+    if (waited > patience &&
+        outlook_.may_have_lost(phone.conversation.backend(), phone.call.at - began_at, present - began_at)) {
       end(phone, Ending::gave_up);
     } else if (check_began_at_ && present - *check_began_at_ > final_check_limit) {
       end(phone, Ending::failed_final_check);
@@ -226,6 +230,14 @@ void Crowd::connected(Phone& phone) {
   phone.call.connect_took = now() - phone.call.at;
   phone.last_due = phone.call.connected_at() - least_message_gap;
   if (!std::exchange(phone.has_connected, true) && ++have_connected_ == phones_.size()) ++cues_.crowds_open;
+  if (!phone.was_cut_off || !scenario_.traffic.patience_s) return note_comeback(phone);
+  // Like an app that fetches what it missed, even a silent phone speaks once. handle() sends it.
+  compose(phone, now());
+}
+
+void Crowd::note_comeback(Phone& phone) {
+  for (const FlowId flow : std::exchange(phone.ended, {})) comebacks_.write({now(), flow});
+  phone.was_cut_off = false;
 }
 
 // Events are edge-triggered. A short read has emptied the socket, unless its end is waiting behind the data.
@@ -248,6 +260,7 @@ void Crowd::answered(Phone& phone, Micros due) {
   const Micros added = present - due - round_trip_us(scenario_.traffic.rtt_ms, scenario_.seed, phone.line.flow);
   if (present - due > phone_patience) note_if_stalled(phone, due);
   histogram_.add(added);
+  note_comeback(phone);
   if (phone.state == State::checking) {
     ++cues_.check_answers;
     if (added > CheckPace::late) ++cues_.late_check_answers;
@@ -275,7 +288,7 @@ void Crowd::note_if_stalled(Phone& phone, Micros due) {
   stalls_.write({phone.busy_since, phone.line.flow, due + phone_patience});
 }
 
-void Crowd::say(Phone& phone, Micros due) {
+void Crowd::compose(Phone& phone, Micros due) {
   if (phone.conversation.unanswered() == 0) {
     phone.busy_since = now();
     phone.stall_noted = false;
@@ -284,6 +297,10 @@ void Crowd::say(Phone& phone, Micros due) {
   phone.conversation.say(due, phone.unsent);
   phone.call.bytes_sent += phone.unsent.size() - waiting;
   phone.last_due = due;
+}
+
+void Crowd::say(Phone& phone, Micros due) {
+  compose(phone, due);
   if (!send_some(phone.line.socket, phone.unsent)) end(phone, Ending::reset);
 }
 
@@ -306,6 +323,10 @@ void Crowd::end(Phone& phone, Ending ending) {
   if (ending == Ending::passed_final_check) {
     phone.state = State::checked;
     return;
+  }
+  if (ending != Ending::never_connected) {
+    phone.ended.push_back(phone.call.flow);
+    phone.was_cut_off = ending != Ending::hung_up && ending != Ending::vanished;
   }
   if (ending == Ending::vanished) vanish(std::move(phone.line.socket));
   if (ending == Ending::hung_up) set_abortive_close(phone.line.socket, false);

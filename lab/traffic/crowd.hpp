@@ -80,6 +80,8 @@ class Crowd {
     State state = State::off;
     bool has_connected = false;
     bool stall_noted = false;
+    bool was_cut_off = false;   // Its last connection failed, and no server has answered it since.
+    std::vector<FlowId> ended;  // Its connections that still lack a Comeback.
     Micros last_due = 0;
     Micros busy_since = 0;
     Call call{};
@@ -100,9 +102,11 @@ class Crowd {
   void connected(Phone& phone);
   [[nodiscard]] std::optional<Ending> receive(Phone& phone, uint32_t events);
   void answered(Phone& phone, Micros due);
+  void note_comeback(Phone& phone);
   void tally(Micros scenario_time, Micros added, bool fresh);
   void note_if_stalled(Phone& phone, Micros due);
   [[nodiscard]] Phone* pick_talker(Micros due);
+  void compose(Phone& phone, Micros due);
   void say(Phone& phone, Micros due);
   void settle(Phone& phone);
   void end(Phone& phone, Ending ending);
@@ -136,6 +140,7 @@ class Crowd {
   RecordWriter<Call> calls_;
   RecordWriter<Stall> stalls_;
   RecordWriter<Wait> waits_;
+  RecordWriter<Comeback> comebacks_{role_.folder.records()};
   std::array<char, 16384> buffer_{};
 };
 

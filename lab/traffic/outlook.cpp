@@ -31,7 +31,8 @@ void Outlook::foresee(const Event& event, size_t position, Micros deadline) {
     if (node.kind == NodeKind::backend) ruins_.push_back({node.index, at + phone_patience, at});
   } else if (event.action == Action::drain || event.action == Action::remove || event.action == Action::deploy) {
     // Until the control plane is there to take the drain, the backend goes on accepting.
-    ruins_.push_back({node.index, std::numeric_limits<Micros>::max(), at + deadline});
+    ruins_.push_back({node.index, std::numeric_limits<Micros>::max(),
+                      event.force ? at : at + deadline - (event.spread_s * one_second)});
   }
 }
 

@@ -419,6 +419,69 @@ TEST_F(Checker, SharesFollowTheWeightsOverTime) {
   expect_failure("worst_share_error");
 }
 
+TEST_F(Checker, OnlyARandomLossOnEveryWayExcusesAWaitAndNoneAReset) {
+  const auto lose = [&](int index, LossKind kind) {
+    Fact& loss = fact(5, FactKind::losing, balancer(index));
+    loss.peers = {backend(0)};
+    loss.value = static_cast<uint64_t>(kind);
+  };
+  stall(call(1, 100, 0), 10);
+  lose(0, LossKind::random);
+  lose(1, LossKind::selective);
+  expect_failure("broken");
+  lose(1, LossKind::random);
+  EXPECT_EQ(report().broken, 0);
+  call(1, 20, 0, Ending::reset);
+  expect_failure("broken");
+}
+
+TEST_F(Checker, APacedDrainMayCloseEvenlyButNotAtOnceNorSooner) {
+  change(10, ChangeKind::drain, 0);
+  evidence.facts.rbegin()[1].value = 10;
+  for (int turn = 0; turn < 100; ++turn) call(1, 20 + (turn / 10.0), 0, Ending::reset);
+  EXPECT_EQ(report().broken + report().closed_ahead_of_pace, 0);
+  for (int turn = 0; turn < 100; ++turn) call(1, 21, 0, Ending::reset);
+  expect_failure("closed_ahead_of_pace");
+  call(1, 19.9, 0, Ending::reset);
+  expect_failure("broken");
+}
+
+TEST_F(Checker, OnlyAForcedRemovalMayResetAtOnce) {
+  change(10, ChangeKind::remove, 0);
+  call(1, 11, 0, Ending::reset);
+  expect_failure("broken");
+  evidence.facts.rbegin()[1].forced = true;
+  EXPECT_EQ(report().broken, 0);
+}
+
+TEST_F(Checker, ACapIsExactAndPeakLoadCountsDrainingBackends) {
+  scenario.fleet.max_connections = 2;
+  change(5, ChangeKind::drain, 2);
+  for (const int index : {0, 0, 1}) call(10, 100, index);
+  EXPECT_EQ(report().over_cap, 0);
+  EXPECT_DOUBLE_EQ(report().peak_load, 2);
+  call(20, 30, 0, Ending::hung_up);
+  expect_failure("over_cap");
+}
+
+TEST_F(Checker, AnotherBalanceMayFavourTheEmptyButNotTheFull) {
+  scenario.fleet.settings = {"--balance", "connections"};
+  for (int count = 0; count < 100; ++count) call(1, 100, 0);
+  land(30, {0, 4500, 4500});
+  EXPECT_EQ(report().worst_share_error, 0);
+  land(70, {9000, 0, 0});
+  expect_failure("worst_share_error");
+}
+
+TEST_F(Checker, APhoneIsOfflineFromItsBackendsDeathUntilItIsBackOrTheRunEnds) {
+  fact(10, FactKind::killed, backend(0));
+  evidence.comebacks = ByFlow<Comeback>({{micros(14.0), call(1, 13, 0, Ending::reset)}});
+  call(1, 100, 1);
+  EXPECT_EQ(report().offline_ms.max, 4'000);
+  call(1, 100, 0, Ending::gave_up);
+  EXPECT_EQ(report().offline_ms.max, 91'000);
+}
+
 TEST_F(Checker, SharesLeaveOutAnUnreachableBalancersSyns) {
   land(1, {3000, 3000, 3000});
   land(10, {3000, 0, 0}, 1);

@@ -1,0 +1,60 @@
+// The rules about how much each backend holds, and how fast a paced drain lets it go.
+
+#include <fmt/format.h>
+
+#include "lab/check/rules.hpp"
+
+namespace hover::lab {
+namespace {
+
+// By how many the closes ran ahead of 1.5 times the even pace, which is given a second's start.
+int64_t ahead_of_pace(const Drain& drain, int64_t held, std::vector<Micros> closes) {
+  std::ranges::sort(closes);
+  int64_t worst = 0;
+  for (int64_t closed = 0; const Micros time : closes) {
+    const int64_t due = 3 * held * (time - drain.paced_from + one_second) / (2 * (drain.deadline - drain.paced_from));
+    worst = std::max(worst, closed++ - due);
+  }
+  return worst;
+}
+
+}  // namespace
+
+// A phone learns late that its connection is over, so only those that last another second count against a cap.
+void judge_occupancy(const Run& run, Report& report) {
+  const int64_t cap = run.scenario.fleet.max_connections;
+  for (const auto& [address, samples] : run.occupancy.by_backend()) {
+    report.peak_load = std::max(report.peak_load, std::ranges::max(samples, {}, &Occupancy::Sample::load).load);
+    const int64_t most = std::ranges::max(samples, {}, &Occupancy::Sample::lasting).lasting;
+    if (cap == 0 || most <= cap) continue;
+    if (report.over_cap == 0)
+      report.examples.push_back(fmt::format("over its cap: {} held {}", ipv4_text(address), most));
+    report.over_cap += most - cap;
+  }
+}
+
+void judge_paced_drains(const Run& run, Report& report) {
+  struct Progress {
+    int64_t held = 0;
+    std::vector<Micros> closes;
+  };
+  std::map<const Drain*, Progress> drains;
+  for (const JoinedConnection& connection : run.connections) {
+    for (const Drain& drain : run.history.backend(connection.backend).drains) {
+      if (drain.paced_from >= drain.deadline || connection.call->ended_at() < drain.paced_from) continue;
+      if (connection.held_from() >= drain.end_requested) continue;
+      ++drains[&drain].held;
+      const Call& call = *connection.call;
+      const Micros lost =
+          lost_by_server(connection, run).value_or(call.ending == Ending::reset ? call.ended_at() : end_of_time);
+      const bool paced = lost >= drain.paced_from && lost < std::min(drain.deadline, drain.forced);
+      if (paced && !run.history.backend(connection.backend).crashed.contains(lost))
+        drains[&drain].closes.push_back(lost);
+    }
+  }
+  for (auto& [drain, progress] : drains) {
+    report.closed_ahead_of_pace += ahead_of_pace(*drain, progress.held, std::move(progress.closes));
+  }
+}
+
+}  // namespace hover::lab
