@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "balancer/phone_search.hpp"
+#include "balancer/referees.hpp"
 #include "fleet/build_packet.hpp"
 #include "fleet/release.hpp"
 
@@ -18,11 +19,7 @@ constexpr Duration report_interval = 1s;
 constexpr Duration longest_unnoticed_pause = 10s;
 constexpr Duration backlog_time = 200ms;
 
-// Counted in greetings, and so only while this balancer runs.
-constexpr uint32_t unanswered_greetings_until_deaf = 4;
-constexpr uint32_t unanswered_greetings_until_cut_off = 12;
 constexpr const char* cut_off_fault = "it hears no gate, balancer or controller";
-constexpr const char* deaf_fault = "nothing reaches its control port";
 
 // Until then a peer that reports no fault may not have tried a new address or port of the service.
 constexpr Duration time_to_try_service = 6s;
@@ -30,9 +27,7 @@ constexpr Duration time_to_try_service = 6s;
 // Until then a new process has not tried its host, and must not pass for sound.
 constexpr Duration time_to_try_host = 2500ms;
 
-constexpr Duration longest_outdone = 3s;
 constexpr uint32_t tellings_of_a_change = 3;
-constexpr const char* outdone_fault = "it has no way to gates that another balancer reaches";
 
 // Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.
 constexpr Duration longest_paid_tick = 3 * Balancer::tick_interval;
@@ -68,7 +63,8 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       relays_(relays_per_second),
       last_tick_(now),
       last_ran_(now),
-      started_at_(now) {
+      started_at_(now),
+      next_probed_(identity.address.value) {
   channel_.set_relay_rule([this](const Envelope& envelope) { return may_relay(envelope); });
   channel_.set_path_finder([this](Ipv4 node) { return poller_.path_to(node); });
   configure_tables(view.tables(), config, keys.flow, identity.address);
@@ -82,6 +78,10 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
   if (!received) return;
   const Ipv4 from = received->from;
   if (port == control_port && std::ranges::count(config_.routers, from) == 0) note_company(now);
+  if (port == data_port) {
+    self_check_.hear_at(data_port);
+    heard_at_data_port_ = now;
+  }
   uplink_.handle(*received, now);
   if (exchange_.handle(*received, now)) follow_set(now);
   std::visit(Match{
@@ -113,7 +113,7 @@ bool Balancer::may_relay(const Envelope& envelope) {
 void Balancer::hear_status(const Received& message, const Status& status, Instant now) {
   const Ipv4 from = message.from;
   if (status.hints) {
-    peers_.hear(from, *status.hints, now);
+    peers_.note_watcher(from, now);
     poller_.take(*status.hints);
   }
   if (status.fitness) peers_.hear(from, *status.fitness, now);
@@ -122,7 +122,8 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.has_bfd) router_watch_.note_peer_with_bfd(now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
   if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
-  if (status.roll) peers_.hear(from, *status.roll, now);
+  if (status.roll) peers_.hear(*status.roll, now);
+  if (status.probes_data_port) self_check_.expect_at(data_port);
 }
 
 void Balancer::answer_query(const Received& message, const Query& query) {
@@ -290,22 +291,17 @@ void Balancer::tick(Instant now) {
   }
   if (const bool awaits = must_await_filter(now); awaits != std::exchange(awaits_filter_, awaits))
     greet_routers_at_ = greet_peers_at_ = now;
-  if (const bool yields = must_yield(now); yields != std::exchange(yields_, yields)) {
-    retellings_ = tellings_of_a_change;
-    greet_routers_at_ = greet_peers_at_ = now;
-  }
+  self_check_.tick(elapsed, elapsed > starved_after, poller_.tally());
   router_watch_.note_forwarded(engine_counts_.forwarded, now);
   if (const RouterSign sign = router_watch_.sign(now); sign != std::exchange(router_sign_, sign)) {
     peers_.note_own(sign);
     retellings_ = tellings_of_a_change;
-    report_at_ = now;
+    report_at_ = compared_at_ = Instant::min();
   }
-  if (now >= greet_routers_at_) {
-    note_solitude(now);
-    note_standing(now);
-  }
+  if (now >= greet_routers_at_) review_standing(now);
   // So that no controller takes it for ready on an earlier process's fitness.
   if (std::exchange(was_ready_, ready()) != ready() || now >= report_at_) report(now);
+  compare_through_referees(now);
   greet(now);
 }
 
@@ -337,88 +333,76 @@ void Balancer::notice_pause(Instant now) {
   start_over(now);
 }
 
-bool Balancer::is_deaf_for(uint32_t greetings) const { return unanswered_greetings_ >= greetings; }
-
-// With no peer to take its traffic it stays, since the fault may be one that spares phones' packets. Peers that it
-// hears on its data port show that it does.
-void Balancer::note_solitude(Instant now) {
-  ++unanswered_greetings_;
-  if (!is_deaf_for(unanswered_greetings_until_cut_off)) return;
-  const bool must_leave =
-      (cut_off_ || poller_.any_silent()) && peers_.count() != 0 && !peers_.are_heard_and_no_help(now);
-  if (std::exchange(cut_off_, must_leave) == must_leave) return;
-  greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
-}
-
 void Balancer::note_company(Instant now) {
-  unanswered_greetings_ = 0;
+  self_check_.hear_at(control_port);
   if (std::exchange(cut_off_, false)) start_over(now);
 }
 
-// The routers can withdraw only the whole balancer. So it goes only if sound peers can take over, and for the sake of
-// one family or port only if that leaves at least half of the balancers to the other.
-bool Balancer::must_yield(Instant now) const {
-  if (fault_.extent == HostFault::Extent::none || fault_.extent == HostFault::Extent::total)
-    return fault_.extent == HostFault::Extent::total;
-  if (!yields_ && now < service_changed_at_ + time_to_try_service) return false;
-  const auto [sound, faulty] = peers_.count_faults(now);
-  return sound > (fault_.extent == HostFault::Extent::some_doors ? faulty : 0);
-}
-
-bool Balancer::has_fault() const {
-  return fault_.extent != HostFault::Extent::none || last_ran_ < started_at_ + time_to_try_host;
-}
-
 Fitness Balancer::fitness() const {
-  std::vector<BackendId> unproven = poller_.unproven(last_ran_);
-  const bool is_complete = unproven.size() <= Losses::max_gates;
-  if (!is_complete) unproven.clear();
-  return {router_sign_, is_complete && !has_fault(), !is_fit() && can_relay(), exchange_.version(),
-          std::move(unproven)};
+  Fitness own{.router = router_sign_,
+              .still_relays = !is_fit() && can_relay() && !self_check_.is_deaf(),
+              .version = exchange_.version(),
+              .unproven = poller_.unproven(last_ran_),
+              .is_ready = ready()};
+  if (own.unproven.size() > Losses::max_gates) {
+    own.unproven.clear();
+  } else if (last_ran_ >= started_at_ + time_to_try_host) {
+    own.loss_percent = self_check_.worst().loss_percent;
+    own.is_sound = own.loss_percent < Losses::least_percent;
+  }
+  return own;
 }
 
-// It can serve few phones, so one balancer that can serve most is enough to leave them to.
-bool Balancer::is_far_behind(Instant now) const {
-  const size_t members = poller_.members();
-  return 2 * poller_.unreached() > members && 2 * peers_.least_lost(members, now) <= members;
+void Balancer::review_standing(Instant now) {
+  self_check_.expect_at(control_port);
+  Shared<uint32_t>& is_deaf = view_.tables().is_deaf;
+  if ((is_deaf.get() != 0) != self_check_.may_be_deaf()) is_deaf.set(self_check_.may_be_deaf() ? 1 : 0);
+  const bool was_fit = is_fit();
+
+  // One that hears no gate and no peer has nothing to compare. It takes the fault for its own, if it has peers at all.
+  const bool hears_nobody = self_check_.is_deaf() && now > heard_at_data_port_ + report_interval;
+  cut_off_ = hears_nobody && (cut_off_ || poller_.any_silent()) && peers_.count() != 0;
+
+  Withdrawal::Measurements measured{poller_.losses(), self_check_.worst(), poller_.regained(), poller_.interval()};
+  measured.losses.members = poller_.members();
+  measured.losses.more_gates = std::max(poller_.unreached(), Losses::max_gates) - Losses::max_gates;
+  const uint8_t percent = measured.handicap.loss_percent;
+  if (!withdrawal_.has_left() && now < service_changed_at_ + time_to_try_service) measured.handicap = {};
+  withdrawal_.review(std::move(measured), now);
+
+  if (was_fit == is_fit() && std::abs(percent - told_loss_percent_) < Losses::least_percent) return;
+  told_loss_percent_ = percent;
+  tell_of_change();
 }
 
-// Those that do better have to carry everything. For the sake of a few gates in many they must be half of the fleet.
-// The more gates it has lost the fewer will do, until at half of the gates one is enough.
-bool Balancer::is_behind(Instant now) const {
-  if (losses_.gates.empty()) return false;
-  const size_t better = peers_.count_better(losses_, now);
-  const size_t balancers = peers_.count() + 1;
-  const size_t members = poller_.members();
-  return better != 0 && 2 * (better * members + poller_.unreached() * balancers) >= balancers * members;
-}
-
-// It leaves the phones only to balancers that do better, so the best always stay. Unless it is far behind, the gates
-// must stay lost: one that comes and goes is lossy.
-// The others may take a round longer to find that a gate has crashed.
-void Balancer::note_standing(Instant now) {
-  if (std::exchange(losses_, poller_.losses()).gates.empty() && !losses_.gates.empty()) report_at_ = now;
-  if (std::exchange(regained_, poller_.regained()) != poller_.regained()) behind_for_ = {};
-  behind_for_ = is_behind(now) ? behind_for_ + router_greeting_interval : Duration{};
-  far_behind_for_ = is_far_behind(now) ? far_behind_for_ + router_greeting_interval : Duration{};
-  const Duration patience = outdone_ ? Duration{} : poller_.interval() + longest_outdone;
-  const bool outdone = std::max(behind_for_, far_behind_for_) > patience;
-  if (std::exchange(outdone_, outdone) == outdone) return;
+void Balancer::tell_of_change() {
   retellings_ = tellings_of_a_change;
-  greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
+  greet_routers_at_ = greet_peers_at_ = report_at_ = compared_at_ = Instant::min();
+}
+
+// While it is behind it asks more often, so that it returns quickly if its peers fail.
+void Balancer::compare_through_referees(Instant now) {
+  if (now < compared_at_ + (withdrawal_.is_behind() ? peer_greeting_interval : report_interval)) return;
+  compared_at_ = now;
+  Status status;
+  if (withdrawal_.losses().any()) {
+    status.losses = withdrawal_.losses();
+    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
+  }
+  if (!exchange_.set() || peers_.count() == 0) return;
+  status.fitness = fitness();
+  for (const BackendId gate : choose_referees(exchange_.set()->set, poller_.unproven(now))) poller_.send(gate, status);
 }
 
 void Balancer::handle_lost_answers() {
-  behind_for_ = far_behind_for_ = {};
+  withdrawal_.doubt_losses();
   poller_.excuse_misses();
-  unanswered_greetings_ = 0;
+  self_check_.hear_at(control_port);
 }
 
 std::string Balancer::fault() const {
-  if (fault_.extent != HostFault::Extent::none) return fault_.text;
-  if (cut_off_) return cut_off_fault;
-  if (outdone_) return outdone_fault;
-  return is_deaf_for(unanswered_greetings_until_cut_off) && poller_.any_silent() ? deaf_fault : "";
+  if (const HostFault& host = self_check_.host_fault(); host.extent != HostFault::Extent::none) return host.text;
+  return cut_off_ ? cut_off_fault : withdrawal_.complaint();
 }
 
 void Balancer::start_over(Instant now) {
@@ -428,14 +412,15 @@ void Balancer::start_over(Instant now) {
 
 void Balancer::withdraw(Instant now) {
   withdrawn_ = true;
+  compared_at_ = Instant::min();
   greet_routers_at_ = greet_peers_at_ = now;
   greet(now);
 }
 
 void Balancer::set_fault(HostFault fault) {
-  if (fault == fault_) return;
-  fault_ = std::move(fault);
-  greet_routers_at_ = greet_peers_at_ = report_at_ = Instant::min();
+  if (fault == self_check_.host_fault()) return;
+  self_check_.set_host_fault(std::move(fault));
+  tell_of_change();
 }
 
 void Balancer::set_in_charge(bool is_in_charge) {
@@ -455,6 +440,7 @@ void Balancer::greet(Instant now) {
     greet_peers_at_ = now + peer_greeting_interval;
     for (const Ipv4 peer : peers_.take_retired(now)) view_.tables().trusted.remove(peer);
     greet_peers(greeting, now);
+    if (self_check_.is_deaf()) tell_gates_of_deafness();
   }
 }
 
@@ -462,8 +448,8 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   const std::vector<Ipv4> peers = peers_.addresses();
   const std::vector<Reach> pages = poller_.reach();
   Hints news = poller_.take_hints();
-  news.has_fault = has_fault();
   const Fitness own = fitness();
+  news.has_fault = !own.is_sound;
   const bool retells = retellings_ != 0;
   if (retells) --retellings_;
   const bool is_news = std::exchange(told_of_fault_, news.has_fault) || news.has_fault || !news.hints.empty();
@@ -474,9 +460,11 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
     if (is_briefed || is_news) status.hints = news;
     if (is_briefed || retells) status.fitness = own;
     if (is_briefed) status.reach = pages;
-    channel_.send(peer, std::move(status));
+    status.probes_data_port = peer == peers[next_probed_ % peers.size()];
+    channel_.send(peer, status);
+    if (status.probes_data_port) channel_.send(peer, Status{}, {}, Aim::data_path);
 
-    const bool is_deaf = is_deaf_for(unanswered_greetings_until_deaf);
+    const bool is_deaf = self_check_.may_be_deaf();
     if (peers_.is_deaf(peer, now)) {
       channel_.send(peer, Status{.fitness = own, .greeting = greeting, .is_deaf = is_deaf}, {}, Aim::data_path);
     } else if (is_deaf) {
@@ -484,6 +472,18 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
     }
   }
   next_briefed_ += Reach::peers_per_greeting;
+  ++next_probed_;
+}
+
+// They then answer at the data port. A quarter are told at each greeting, so each is told once a second.
+void Balancer::tell_gates_of_deafness() {
+  constexpr size_t turns = report_interval / peer_greeting_interval;
+  if (!exchange_.set()) return;
+  const std::vector<Backend>& backends = exchange_.set()->set.backends;
+  for (size_t index = next_told_of_deafness_++ % turns; index < backends.size(); index += turns) {
+    if (backends[index].is_member())
+      channel_.send(backends[index].address, Status{.is_deaf = true}, {}, Aim::data_path);
+  }
 }
 
 void Balancer::report(Instant now) {
@@ -493,7 +493,6 @@ void Balancer::report(Instant now) {
                 .fitness = fitness(),
                 .reach = poller_.reach(),
                 .wants_roll = exchange_.version()};
-  if (!losses_.gates.empty()) status.losses = losses_;
   for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
 }
 

@@ -3,11 +3,11 @@
 #include "balancer/allowances.hpp"
 #include "balancer/catch_up.hpp"
 #include "balancer/fragments.hpp"
-#include "balancer/host_fault.hpp"
 #include "balancer/lookups.hpp"
 #include "balancer/router_watch.hpp"
 #include "balancer/steering.hpp"
 #include "balancer/uplink.hpp"
+#include "balancer/withdrawal.hpp"
 #include "fleet/set_exchange.hpp"
 
 namespace hover {
@@ -79,9 +79,9 @@ class Balancer {
   [[nodiscard]] std::vector<std::string> take_news();  // For the log.
 
   // Whether its tables may have traffic, and whether it asks for that.
-  [[nodiscard]] bool is_fit() const { return can_relay() && !yields_ && !outdone_; }
+  [[nodiscard]] bool is_fit() const { return can_relay() && !withdrawal_.has_left(); }
   [[nodiscard]] bool ready() const { return is_fit() && is_in_charge_; }
-  // The host's fault, or this balancer's being cut off from the fleet. Empty if there is none.
+  // Why it has left ECMP, or would if its peers did better. Empty if nothing is wrong.
   [[nodiscard]] std::string fault() const;
 
   void set_keys(const NodeKeys& keys);
@@ -104,21 +104,19 @@ class Balancer {
   [[nodiscard]] bool has_caught_up(Instant now) const;
   void follow_moves(Instant now);
   void notice_pause(Instant now);
-  [[nodiscard]] bool is_deaf_for(uint32_t greetings) const;
-  void note_solitude(Instant now);
   void note_company(Instant now);
-  [[nodiscard]] bool must_yield(Instant now) const;
   [[nodiscard]] bool can_relay() const {
-    return !catch_up_ && !awaits_filter_ && !withdrawn_ && !cut_off_ && fault_.extent != HostFault::Extent::total;
+    return !catch_up_ && !awaits_filter_ && !withdrawn_ && !cut_off_ &&
+           self_check_.host_fault().extent != HostFault::Extent::total;
   }
-  [[nodiscard]] bool has_fault() const;
   [[nodiscard]] Fitness fitness() const;
-  [[nodiscard]] bool is_behind(Instant now) const;
-  [[nodiscard]] bool is_far_behind(Instant now) const;
-  void note_standing(Instant now);
+  void review_standing(Instant now);
+  void tell_of_change();
+  void compare_through_referees(Instant now);
   void start_over(Instant now);
   void greet(Instant now);
   void greet_peers(const Greeting& greeting, Instant now);
+  void tell_gates_of_deafness();
   void report(Instant now);
   void run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void offer_to_claimant(const Arrival& arrival, ByteView syn);
@@ -136,6 +134,8 @@ class Balancer {
   ClaimSync claim_sync_{claims_};
   Peers peers_;
   RouterWatch router_watch_;
+  SelfCheck self_check_;
+  Withdrawal withdrawal_{peers_};
   Uplink uplink_;
   HealthBoard health_;
   ShareKeeper shares_;
@@ -151,10 +151,6 @@ class Balancer {
   Instant moved_at_;
   PacketCounts engine_counts_;
   SharedBudget relays_;
-  Duration far_behind_for_{};  // These two are counted in greetings, and so only while this balancer runs.
-  Duration behind_for_{};
-  Losses losses_;
-  uint64_t regained_ = 0;
   RouterSign router_sign_ = RouterSign::none;
   uint32_t retellings_ = 0;  // Greetings that are yet to tell every peer of its fitness.
   Instant last_tick_;
@@ -162,19 +158,20 @@ class Balancer {
   Instant greet_routers_at_;
   Instant greet_peers_at_;
   Instant report_at_;
+  Instant compared_at_;
+  Instant heard_at_data_port_ = Instant::min();
   std::string engine_;
-  HostFault fault_;
   Instant started_at_;
   Instant service_changed_at_ = Instant::min();
   size_t next_briefed_ = 0;
-  uint32_t unanswered_greetings_ = 0;
+  size_t next_probed_ = 0;
+  size_t next_told_of_deafness_ = 0;
+  uint8_t told_loss_percent_ = 0;
   bool was_ready_ = false;
   bool awaits_filter_ = false;
   bool is_in_charge_ = true;
-  bool yields_ = false;  // For its host's fault.
   bool told_of_fault_ = false;
   bool cut_off_ = false;
-  bool outdone_ = false;
   bool withdrawn_ = false;
 };
 

@@ -1,7 +1,5 @@
 #include "balancer/peers.hpp"
 
-#include <bit>
-
 #include "fleet/ports.hpp"
 
 namespace hover {
@@ -10,10 +8,7 @@ namespace {
 constexpr Duration greeting_lifetime = 800ms;
 constexpr Duration watcher_lifetime = 10min;
 constexpr Duration unlisted_lifetime = 10min;
-constexpr Duration roll_lifetime = 2500ms;
-
-// What a peer's hints say of its own fault is believed for this long.
-constexpr Duration longest_without_hints = 5s;
+constexpr Duration count_lifetime = 1500ms;
 
 // As many again as a balancer looks up with nothing to speak for them.
 constexpr double flood_drops_per_second = 1'000;
@@ -49,15 +44,15 @@ void Peers::hear(Ipv4 peer, const Reach& reach) {
   std::ranges::copy(reach.bits, &found->second.reach[first_byte]);
 }
 
-void Peers::hear(Ipv4 controller, const Roll& roll, Instant now) {
+void Peers::hear(const Roll& roll, Instant now) {
   for (const Ipv4 address : roll.balancers) {
     if (address != self_) peers_[address].known_until = now + unlisted_lifetime;
   }
-  least_lost_[controller] = {roll.least_lost, now + roll_lifetime};
 }
 
-void Peers::note_better(Ipv4 controller, uint16_t balancers, Instant now) {
-  better_[controller] = {balancers, now + roll_lifetime};
+void Peers::note_better(Ipv4 referee, uint16_t balancers, Instant now) {
+  absl::erase_if(better_, [&](const auto& entry) { return now >= entry.second.good_until; });
+  better_[referee] = {balancers, now + count_lifetime};
 }
 
 void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
@@ -67,27 +62,16 @@ void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
   router_test_.note(fitness.router);
 }
 
-void Peers::hear(Ipv4 peer, const Hints& hints, Instant now) {
+void Peers::note_watcher(Ipv4 peer, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.hinted_at = now;
-  known.has_fault = hints.has_fault;
 }
 
 void Peers::note_deaf(Ipv4 peer, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.heard_until = known.deaf_until = now + greeting_lifetime;
-}
-
-Peers::Faults Peers::count_faults(Instant now) const {
-  Faults faults;
-  for (const auto& [address, peer] : peers_) {
-    const bool faulty = peer.has_fault && now < peer.hinted_at + longest_without_hints;
-    faults.faulty += faulty ? 1 : 0;
-    faults.sound += !faulty && gets_traffic(peer, now) ? 1 : 0;
-  }
-  return faults;
 }
 
 size_t Peers::watchers(Instant now) const {
@@ -125,35 +109,20 @@ bool Peers::is_deaf(Ipv4 peer, Instant now) const {
   return found != peers_.end() && now < found->second.deaf_until;
 }
 
-bool Peers::are_heard_and_no_help(Instant now) const {
-  return std::ranges::any_of(peers_, [&](const auto& entry) { return now < entry.second.heard_until; }) &&
-         std::ranges::none_of(peers_, [&](const auto& entry) { return gets_traffic(entry.second, now); });
-}
-
 bool Peers::can_relay(Ipv4 peer, Instant now) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && now < found->second.relays_until;
 }
 
-size_t Peers::least_lost(size_t members, Instant now) const {
-  size_t least = SIZE_MAX;
-  for (const auto& [controller, told] : least_lost_) {
-    if (now < told.good_until) least = std::min(least, told.number);
-  }
-  for (const auto& [address, peer] : peers_) {
-    if (!gets_traffic(peer, now)) continue;
-    size_t reached = 0;
-    for (size_t at = 0; at < peer.reach.size(); at += 8) reached += std::popcount(load<uint64_t>(&peer.reach[at]));
-    least = std::min(least, members - std::min(reached, members));
-  }
-  return least;
-}
-
 size_t Peers::count_better(const Losses& losses, Instant now) const {
-  size_t most = std::ranges::count_if(peers_, [&](const auto& entry) {
+  return std::ranges::count_if(peers_, [&](const auto& entry) {
     return gets_traffic(entry.second, now) && entry.second.fitness.does_better_than(losses, router_test_, now);
   });
-  for (const auto& [controller, told] : better_) {
+}
+
+size_t Peers::told_better(Instant now) const {
+  size_t most = 0;
+  for (const auto& [referee, told] : better_) {
     if (now < told.good_until) most = std::max(most, told.number);
   }
   return most;

@@ -13,10 +13,10 @@ class Peers {
 
   void hear(Ipv4 peer, const Greeting& greeting, Instant now);
   void hear(Ipv4 peer, const Reach& reach);
-  void hear(Ipv4 controller, const Roll& roll, Instant now);
-  void hear(Ipv4 peer, const Hints& hints, Instant now);
+  void hear(const Roll& roll, Instant now);
+  void note_watcher(Ipv4 peer, Instant now);
   void hear(Ipv4 peer, const Fitness& fitness, Instant now);
-  void note_better(Ipv4 controller, uint16_t balancers, Instant now);
+  void note_better(Ipv4 referee, uint16_t balancers, Instant now);
   void note_deaf(Ipv4 peer, Instant now);
   void note_own(RouterSign sign) { router_test_.note(sign); }
 
@@ -38,24 +38,14 @@ class Peers {
   // Whether one of them, when last heard, placed SYNs by the table of an earlier set than this.
   [[nodiscard]] bool any_table_before(uint64_t counter) const;
 
-  struct Faults {
-    size_t sound = 0;   // And getting traffic.
-    size_t faulty = 0;  // And running.
-  };
-  [[nodiscard]] Faults count_faults(Instant now) const;
-
   [[nodiscard]] bool is_deaf(Ipv4 peer, Instant now) const;
-
-  // Whether some are running, and none is known or likely to get traffic and to hear on its control port.
-  [[nodiscard]] bool are_heard_and_no_help(Instant now) const;
 
   [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
 
-  // The fewest of `members` that one with traffic is known to have lost. More than `members` if there is none.
-  [[nodiscard]] size_t least_lost(size_t members, Instant now) const;
-
-  // How many in service do better, by their own word or a controller's.
+  // How many in service do better, by their own word.
   [[nodiscard]] size_t count_better(const Losses& losses, Instant now) const;
+  // The most that a controller or a gate has lately counted.
+  [[nodiscard]] size_t told_better(Instant now) const;
 
   [[nodiscard]] bool reaches(Ipv4 peer, BackendId backend, Instant now) const;
 
@@ -75,7 +65,6 @@ class Peers {
     Instant relays_until;
     HeardFitness fitness;
     Instant hinted_at = Instant::min();
-    bool has_fault = false;
     uint64_t table_counter = UINT64_MAX;
     uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
     Instant counted_at;
@@ -84,7 +73,7 @@ class Peers {
     [[nodiscard]] bool reaches(BackendId backend, Instant now) const;
   };
 
-  // A number that a controller has given.
+  // A number that a controller or a gate has given.
   struct Told {
     size_t number = 0;
     Instant good_until;
@@ -97,7 +86,6 @@ class Peers {
 
   Ipv4 self_;
   RouterTest router_test_;
-  absl::btree_map<Ipv4, Told> least_lost_;  // By controller.
   absl::btree_map<Ipv4, Told> better_;
   absl::btree_map<Ipv4, Peer> peers_;
   Instant flooded_until_;

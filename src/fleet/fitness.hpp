@@ -1,5 +1,5 @@
 // How balancers compare themselves, so that one leaves its phones only to others that get traffic and can deliver it.
-// Each tells its peers and the controllers.
+// Each tells its peers, the controllers and a few gates.
 #pragma once
 
 #include <algorithm>
@@ -26,16 +26,37 @@ class RouterTest {
   bool has_seen_bgp_ = false;
 };
 
-// The gates to which a balancer has no way. It asks the controllers how many balancers do better.
+// What a balancer fails to deliver. It asks controllers and gates how many balancers do better.
 struct Losses {
   static constexpr size_t max_gates = 200;
+  static constexpr uint8_t least_percent = 8;  // A smaller loss counts as none.
 
   Version members_since;         // No backend has joined in a later set.
-  std::vector<BackendId> gates;  // In order. Any beyond `max_gates` are left out.
+  std::vector<BackendId> gates;  // Those to which it has no way, in order. At most `max_gates`.
+  uint16_t more_gates = 0;       // How many did not fit.
+  uint16_t members = 0;
+  uint8_t loss_percent = 0;  // Of the packets for the gates that it does reach.
+
+  [[nodiscard]] bool any() const { return !gates.empty() || loss_percent != 0; }
+  [[nodiscard]] double delivered() const { return delivered_with(gates.size() + more_gates, loss_percent); }
+
+  // The share of packets that a balancer of the same fleet delivers, if it has these losses.
+  [[nodiscard]] double delivered_with(size_t lost_gates, uint8_t percent) const {
+    const size_t all = members != 0 ? members : max_backends;
+    const double reached = 1 - static_cast<double>(std::min(lost_gates, all)) / static_cast<double>(all);
+    return percent < least_percent ? reached : reached * (1 - percent / 100.0);
+  }
+
+  [[nodiscard]] bool may_include(BackendId gate) const {
+    return std::ranges::binary_search(gates, gate) || (more_gates != 0 && !gates.empty() && gate > gates.back());
+  }
 
   static void fields(auto& self, auto& field) {
     field(1, self.members_since);
     field(2, self.gates);
+    field(3, self.more_gates);
+    field(4, self.members);
+    field(5, self.loss_percent);
   }
 };
 
@@ -43,15 +64,24 @@ struct Fitness {
   static constexpr Duration lifetime = 5s;
 
   RouterSign router = RouterSign::none;
-  bool is_sound = false;      // Its host has no fault, and `unproven` is complete.
+  bool is_sound = false;      // It loses nothing itself, and `unproven` is complete.
   bool still_relays = false;  // It has withdrawn only because others do better.
   Version version;
   std::vector<BackendId> unproven;  // In order: the gates that have not lately answered by the way that packets take.
+  // As in Losses. None until its host has been tried, or if `unproven` is incomplete.
+  std::optional<uint8_t> loss_percent;
+  bool is_ready = false;
 
-  // Whether it reaches every gate that the other balancer does, and more. No two can each do better than the other.
+  // Whether it delivers more than the other balancer, and not by chance or at some gate's cost: either it reaches all
+  // the other's gates and more, or all that it loses is under half of what the other loses by its own fault.
   [[nodiscard]] bool does_better_than(const Losses& other) const {
-    return is_sound && version >= other.members_since && unproven.size() < other.gates.size() &&
-           std::ranges::includes(other.gates, unproven);
+    if ((!is_sound && !loss_percent) || version < other.members_since) return false;
+    const uint8_t percent = loss_percent.value_or(0);
+    if (other.delivered_with(unproven.size(), percent) <= other.delivered()) return false;
+    const double percent_in_all = percent + 100 * (1 - other.delivered_with(unproven.size(), 0));
+    return 2 * percent_in_all < other.loss_percent ||
+           (unproven.size() < other.gates.size() &&
+            std::ranges::all_of(unproven, [&](BackendId gate) { return other.may_include(gate); }));
   }
 
   static void fields(auto& self, auto& field) {
@@ -60,6 +90,8 @@ struct Fitness {
     field(3, self.still_relays);
     field(4, self.version);
     field(5, self.unproven);
+    field(6, self.loss_percent);
+    field(7, self.is_ready);
   }
 };
 

@@ -132,11 +132,12 @@ struct Status {
   // A router has held a BFD session with the sender's process. So routers here judge balancers by BFD.
   bool has_bfd = false;
   std::vector<Reach> reach;
-  std::optional<Losses> losses;  // A controller answers with `better_balancers`.
+  std::optional<Losses> losses;  // A controller or a gate answers with `better_balancers`.
   std::optional<uint16_t> better_balancers;
   std::optional<Version> wants_roll;  // The sender's version. A controller answers with `roll`.
   std::optional<Roll> roll;
   std::optional<ServedDoors> served_doors;
+  bool probes_data_port = false;          // The sender has just sent an empty status to the receiver's data port.
   std::vector<BackendId> programs_heard;  // Silent gates whose programs answer the sender's knocks.
 
   static void fields(auto& self, auto& field) {
@@ -152,6 +153,7 @@ struct Status {
     field(10, self.wants_roll);
     field(11, self.roll);
     field(12, self.served_doors);
+    field(20, self.probes_data_port);
     field(13, self.programs_heard);
   }
 };

@@ -127,6 +127,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   if (member_.is_active() && !was_active) examine(now);  // Its last look may be from before a deploy.
   std::visit(Match{
                  [&](const Hello&) { channel_.reply(*received, greeting()); },
+                 [&](const Status& status) { referee_.hear(*received, status, now); },
                  [&](const Poll& poll) { answer_poll(*received, poll, now); },
                  [&](const Query& query) { answer_query(*received, query); },
                  [](const auto& /*other*/) {},
@@ -198,6 +199,7 @@ Instant Gate::tick(Instant now) {
   call_balancers(now);
   call_unmet(now);
   forget_retired(now);
+  referee_.tick(now);
   if (now >= examine_at_) examine(now);
   take_notices(now);
   claims_.tick(host_.clock_ms(), now);

@@ -7,6 +7,7 @@
 #include "gate/drain.hpp"
 #include "gate/families.hpp"
 #include "gate/health.hpp"
+#include "gate/referee.hpp"
 #include "gate/reminders.hpp"
 #include "gate/seals.hpp"
 #include "gate/standing.hpp"
@@ -110,6 +111,7 @@ class Gate {
   GateTables& tables_;
   Host& host_;
   Channel channel_;
+  Referee referee_{channel_};
   Member member_;
   Seals seals_;
   Claims claims_;

@@ -71,15 +71,15 @@ class Partition {
     return is_routed(balancer) && std::ranges::all_of(gates_, [&](Ipv4 gate) { return has_way(balancer, gate); });
   }
 
-  // From themselves, or from one controller.
+  // From themselves, or from one controller or gate.
   [[nodiscard]] bool hears_that_half_are_whole(Ipv4 balancer) const {
     const auto half_reach = [&](Ipv4 listener) {
       const auto tells = [&](Ipv4 other) { return is_whole(other) && network_.passes(other, listener); };
       return 2 * std::ranges::count_if(balancers_, tells) >= std::ssize(balancers_);
     };
-    return half_reach(balancer) || std::ranges::any_of(world_.plan.fleet.controllers, [&](Ipv4 controller) {
-             return network_.joins(balancer, controller) && half_reach(controller);
-           });
+    const auto tells_it = [&](Ipv4 node) { return network_.joins(balancer, node) && half_reach(node); };
+    return half_reach(balancer) || std::ranges::any_of(world_.plan.fleet.controllers, tells_it) ||
+           std::ranges::any_of(gates_, tells_it);
   }
 
   [[nodiscard]] bool is_owed(Ipv4 gate) {

@@ -172,6 +172,28 @@ TEST_F(Withdrawal, NobodyLeavesForLossyGates) {
   expect_all_stay();
 }
 
+TEST_F(Withdrawal, OneWithAShutDataPortLeavesUnlessAllHaveOne) {
+  nodes[0].blocked_port = data_port;
+  EXPECT_EQ(ready_after(4s), 3);
+  EXPECT_EQ(nodes[0].machine->fault(), "nothing reaches its data port");
+  for (Node& node : nodes) node.blocked_port = data_port;
+  EXPECT_EQ(ready_after(3s), 4);
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, OneWithALossyLinkLeavesOnceAndReturnsWhenItIsMended) {
+  uint64_t percent = 5;
+  network = [&, draws = uint64_t{0}](Ipv4 from, Ipv4 /*to*/) mutable {
+    return from == balancer_at(0) && remix(++draws) % 100 < percent ? std::nullopt : std::optional(Duration{});
+  };
+  expect_all_stay();
+  percent = 30;
+  run_for(4s);
+  for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 3);
+  percent = 0;
+  EXPECT_EQ(ready_after(3s), 4);
+}
+
 // The gates' programs go on carrying connections.
 TEST_F(Withdrawal, NobodyLeavesWhenEveryGateFallsSilent) {
   for (ScriptedGate& gate : gates) gate.up = false;

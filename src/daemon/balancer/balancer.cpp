@@ -196,6 +196,8 @@ class BalancerDaemon {
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
       forwarding_.describe(metrics);
+      if (const std::string fault = balancer_.fault(); !fault.empty())
+        metrics.gauge("fault", "Why it has left ECMP, or would if its peers did better.", 1, {{"reason", fault}});
     });
 
     for (const std::string& line : balancer_.take_news()) spdlog::info("{}", line);

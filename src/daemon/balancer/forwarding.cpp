@@ -82,7 +82,6 @@ void Forwarding::show_progress() {
 
 void Forwarding::describe(Metrics& metrics) const {
   metrics.gauge("xdp", "Whether it forwards in XDP.", report_.in_xdp);
-  if (!fault().text.empty()) metrics.gauge("fault", "Why its host cannot forward.", 1, {{"reason", fault().text}});
   metrics.counter("stalls_total", "Times that it stood still for a second, and so stopped answering the routers.",
                   stalls_);
   std::set<std::string> routers;

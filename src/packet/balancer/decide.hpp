@@ -474,6 +474,7 @@ template <typename View>
     if (label.leg == Leg::to_gate) return Drop::bad_tunnel;
     packet_at += label_size;
   }
+  if (*begin == control_format && tables.is_deaf.get() != 0) return Drop::none;  // Its MAC is checked later.
   const bool trusted =
       label.leg == Leg::bounce ? tables.route(label.backend).next_hop == source : tables.trusted.contains(source);
   return trusted ? Drop::none : Drop::untrusted_source;

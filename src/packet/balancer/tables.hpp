@@ -224,8 +224,9 @@ struct Tables {
   Service opening;  // The ports of `service` that take SYNs.
   uint32_t mtu;
 
-  Shared<uint64_t> lease_ns;            // XDP stands aside after this time, by CLOCK_MONOTONIC.
-  Shared<uint32_t> stamps;              // Whether gates are writing them.
+  Shared<uint64_t> lease_ns;  // XDP stands aside after this time, by CLOCK_MONOTONIC.
+  Shared<uint32_t> stamps;    // Whether gates are writing them.
+  Shared<uint32_t> is_deaf;   // Nothing reaches the control port, so the data port takes messages from any node.
   Shared<uint32_t> unfiltered_buckets;  // A starting balancer's filter lacks claims in this many, which are the last.
   Shared<uint64_t> live_table;
   Credits credits[2];  // By Engine.

@@ -7,9 +7,6 @@ import time
 import pytest
 
 from balancer_kit import TRIGGER, fates, wired
-from known import known_issue
-
-pytestmark = known_issue("Partitions")
 
 
 @pytest.mark.parametrize("engine", ["xdp", "udp"])

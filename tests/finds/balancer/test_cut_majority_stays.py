@@ -1,11 +1,10 @@
 """B5, C1. Two balancers of three are cut off from one backend of three, and from their peers, so they have no detour.
 Under half of the balancers do better, and if both stay in ECMP, that backend's phones that hash to them hang. In the
-control only one is cut off. The second test is the part that is open: the lost backend is one of eight."""
+control only one is cut off. In the second test the lost backend is one of eight."""
 
 import time
 
 from balancer_kit import TRIGGER, fates, own_fleet, wired  # noqa: F401
-from known import known_issue
 
 
 @TRIGGER
@@ -19,7 +18,6 @@ def test_phones_are_served_while_most_balancers_lack_a_backend_and_a_detour(flee
     assert seen == {"answered": 100}, f"BROKEN: 20 s into the cut ECMP holds {fleet.lab.ecmp()}, and calls are {seen}"
 
 
-@known_issue("Partitions")
 @TRIGGER
 def test_phones_are_served_while_most_balancers_lack_one_backend_of_many(tmp_path, trigger):
     with wired(tmp_path / "lab", backends=8) as fleet:

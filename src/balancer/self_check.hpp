@@ -1,0 +1,47 @@
+#pragma once
+
+#include "balancer/host_fault.hpp"
+#include "balancer/syn_throttle.hpp"
+#include "fleet/time.hpp"
+
+namespace hover {
+
+// The worst thing that is wrong with a balancer itself, whichever gate a packet is for.
+struct Handicap {
+  uint8_t loss_percent = 0;  // Of its phones' packets.
+  Duration patience{};       // How long peers may take to find that they have it too.
+  std::string text;
+};
+
+// Measures a balancer's own host, ports, link and share of a core. No measurement needs phones' traffic, so none
+// improves just because the balancer has left ECMP.
+class SelfCheck {
+ public:
+  void set_host_fault(HostFault fault) { host_ = std::move(fault); }
+  [[nodiscard]] const HostFault& host_fault() const { return host_; }
+
+  // `elapsed` is the time since the last tick, and `polls` the totals so far.
+  void tick(Duration elapsed, bool is_late, const PollTally& polls);
+
+  // A port is shut if messages are expected there and none comes. Each greeting to the controllers draws an answer to
+  // the control port, and a peer announces each probe that it sends to the data port.
+  void expect_at(uint16_t port) { ++missing_at(port); }
+  void hear_at(uint16_t port) { missing_at(port) = 0; }
+  [[nodiscard]] bool may_be_deaf() const { return missing_at_control_ >= 4; }
+  [[nodiscard]] bool is_deaf() const { return missing_at_control_ >= 12; }
+
+  [[nodiscard]] Handicap worst() const;
+
+ private:
+  [[nodiscard]] uint32_t& missing_at(uint16_t port);
+
+  HostFault host_;
+  PollTally polls_;
+  double recent_polls_ = 0;  // These three are moving averages.
+  double recent_misses_ = 0;
+  double late_share_ = 0;
+  uint32_t missing_at_control_ = 0;
+  uint32_t missing_at_data_ = 0;
+};
+
+}  // namespace hover

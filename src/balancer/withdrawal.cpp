@@ -1,0 +1,50 @@
+#include "balancer/withdrawal.hpp"
+
+namespace hover {
+namespace {
+
+// It returns only below Losses::least_percent, so a loss near either limit does not move it in and out.
+constexpr uint8_t least_percent_to_leave = 15;
+
+// Beyond a round of polls, for peers to find that a gate has crashed and to say so.
+constexpr Duration patience_for_gates = 3s;
+
+// Waits count only while the balancer runs, since it hears nothing new during a pause.
+constexpr Duration longest_counted_step = 300ms;
+
+}  // namespace
+
+void Withdrawal::review(Measurements measured, Instant now) {
+  const Duration step = std::min(now - std::exchange(reviewed_at_, now), longest_counted_step);
+  const auto count = [&](Duration& time, bool holds) { time = holds ? time + step : Duration{}; };
+  const auto is_outdone = [&](const Losses& losses, size_t better) {
+    return must_leave({losses.delivered(), better, peers_.count() + 1});
+  };
+
+  const uint8_t least_percent = has_left_ ? Losses::least_percent : least_percent_to_leave;
+  handicap_ = measured.handicap.loss_percent >= least_percent ? std::move(measured.handicap) : Handicap{};
+  losses_ = std::move(measured.losses);
+  losses_.loss_percent = handicap_.loss_percent;
+  count(handicapped_for_, handicap_.loss_percent != 0);
+
+  // A few gates that come and go are lossy themselves, and no better reached from elsewhere.
+  if (std::exchange(regained_, measured.regained) != measured.regained && losses_.delivered() >= 0.5) doubt_losses();
+  const size_t better = std::max(peers_.count_better(losses_, now), peers_.told_better(now));
+  const bool is_behind = losses_.any() && is_outdone(losses_, better);
+  count(behind_for_, is_behind);
+
+  // If the handicap alone decides the matter, there is no need to wait for the peers' polls.
+  const Losses own{.members = losses_.members, .loss_percent = losses_.loss_percent};
+  count(behind_by_handicap_for_, is_outdone(own, peers_.count_better(own, now)));
+
+  has_left_ = is_behind && (has_left_ || behind_for_ > measured.round + patience_for_gates ||
+                            behind_by_handicap_for_ > handicap_.patience);
+}
+
+std::string Withdrawal::complaint() const {
+  const bool lacks_gates = has_left_ && !losses_.gates.empty() && behind_by_handicap_for_ == Duration{};
+  if (lacks_gates) return "it has no way to gates that another balancer reaches";
+  return has_left_ || handicapped_for_ > handicap_.patience ? handicap_.text : "";
+}
+
+}  // namespace hover

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fleet/channel.hpp"
+
+namespace hover {
+
+// What balancers tell a gate of themselves. From that the gate tells one that cannot hear its peers how many of them
+// deliver more, as a controller does, and answers one whose control port is shut at its data port.
+class Referee {
+ public:
+  explicit Referee(Channel& channel) : channel_(channel) {
+    channel.set_path_finder([this](Ipv4 node) { return KnownPath{.carries_packets = deaf_until_.contains(node)}; });
+  }
+  Referee(const Referee&) = delete;
+  Referee& operator=(const Referee&) = delete;
+
+  void hear(const Received& message, const Status& status, Instant now) {
+    if (status.is_deaf) deaf_until_[message.from] = now + lifetime;
+    if (status.fitness) balancers_[message.from] = {*status.fitness, now + lifetime};
+    if (status.fitness) router_test_.note(status.fitness->router);
+    if (!status.losses) return;
+    const auto better = std::ranges::count_if(balancers_, [&, &losses = *status.losses](const auto& entry) {
+      const auto& [fitness, good_until] = entry.second;
+      return entry.first != message.from && now < good_until && fitness.is_ready &&
+             router_test_.passes(fitness.router) && fitness.does_better_than(losses);
+    });
+    channel_.reply(message, Status{.better_balancers = static_cast<uint16_t>(better)});
+  }
+
+  void tick(Instant now) {
+    absl::erase_if(deaf_until_, [&](const auto& entry) { return now >= entry.second; });
+    absl::erase_if(balancers_, [&](const auto& entry) { return now >= entry.second.good_until; });
+  }
+
+ private:
+  static constexpr Duration lifetime = 2s;
+
+  struct Heard {
+    Fitness fitness;
+    Instant good_until;
+  };
+
+  Channel& channel_;
+  RouterTest router_test_;
+  absl::btree_map<Ipv4, Heard> balancers_;
+  absl::btree_map<Ipv4, Instant> deaf_until_;
+};
+
+}  // namespace hover
