@@ -36,6 +36,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [balancer-upkeep](balancer-upkeep.md) | XDP is the default, and a balancer repairs its host |
 | [announcing](announcing.md) | BIRD announces only while the balancer answers its BFD |
 | [hellos](hellos.md), [quick-hellos](quick-hellos.md) | The forwarding path answers the router's BFD; how short the interval can be |
+| [one-withdrawal-rule](one-withdrawal-rule.md) | One comparison of measured delivery decides whether a balancer leaves ECMP |
 | [when-to-withdraw](when-to-withdraw.md) | A balancer withdraws only in favour of sound peers |
 | [syn-shedding](syn-shedding.md) | What an overloaded balancer loses first |
 | [starved-balancer](starved-balancer.md) | Why a balancer short of CPU was withdrawn, or late with a change |

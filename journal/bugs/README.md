@@ -9,10 +9,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | Bug | What happened |
 | --- | --- |
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
-| [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
-| [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
-| [deaf_balancers_make_no_lookups](deaf_balancers_make_no_lookups.md) | With UDP 6081 shut on every balancer, phones without stamps hang |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
@@ -56,6 +53,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [backup_needs_a_quorum](backup_needs_a_quorum.md) | A backup needed a quorum |
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |
+| [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
 | [balancers_stateful_firewall](balancers_stateful_firewall.md) | A stateful firewall passed the probe and dropped phones |
 | [bench_phones_outlast_their_gate](bench_phones_outlast_their_gate.md) | The backend's benchmark lost its phones on a shared core |
 | [bench_puppets_speak_format_1](bench_puppets_speak_format_1.md) | The scale benchmark's puppets spoke only format 1 |
@@ -73,6 +71,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
 | [crossed_reset_stays_listed](crossed_reset_stays_listed.md) | A connection that its phone reset stayed among the living |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
+| [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
 | [cut_off_verdict_frees_last_server](cut_off_verdict_frees_last_server.md) | A wrong `cut_off` let the last server be drained |
 | [damaged_ack_resets_phone](damaged_ack_resets_phone.md) | One damaged bit in a last ACK resets a connected phone |
@@ -83,6 +82,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [dead_member_reads_ready](dead_member_reads_ready.md) | A controller with no member read as ready |
 | [dead_reply_link_stays_healthy](dead_reply_link_stays_healthy.md) | A backend whose reply link had died stayed healthy |
 | [dead_xdp_link_stays_trusted](dead_xdp_link_stays_trusted.md) | A busy balancer kept XDP on a link that lost everything |
+| [deaf_balancers_make_no_lookups](deaf_balancers_make_no_lookups.md) | With UDP 6081 shut on every balancer, phones without stamps hang |
 | [deaf_pair_ignores_old_peer](deaf_pair_ignores_old_peer.md) | Two deaf balancers stay in service beside a sound one of 0.4.0 |
 | [declined_sack_stalls_upload](declined_sack_stalls_upload.md) | An upload crawls where the host declines the SACK that its gate agreed to |
 | [detour_collapses_the_lab](detour_collapses_the_lab.md) | One detour collapsed the lab |

@@ -3,8 +3,8 @@
 - **Found by:** A model tester, from the limit of [partly_cut_balancer_stays](partly_cut_balancer_stays.md).
 - **How it showed:** Two balancers of three were cut off from one backend and from their peers. Both stayed in ECMP, and 21 of 100 connections hung. With one cut off, none did.
 - **Cause:** A balancer that had lost over half of the gates left for one better peer. With any fewer lost, even a third, half of the fleet had to do better.
-- **Fix:** The [number needed](../when-to-withdraw.md#cuts) falls evenly from half of the fleet to one, as the lost share of the gates rises to a half.
+- **Fix:** [A third of the fleet](../one-withdrawal-rule.md) is always enough to leave the phones to. A first fix, which asked for up to half, still left two of three in for one gate in eight.
 - **Cost:** Fewer than half of the balancers may have to carry everything.
-- **What is left:** Most balancers still stay for a small share of the gates: two of three do for one gate in eight, and that gate's phones on them wait. Leaving would stake all phones on a capacity that no node knows.
+- **What is left:** Over two thirds of the balancers still stay for a small share of the gates: three of four do for one gate in eight, and that gate's phones on them wait. Leaving would stake all phones on a capacity that no node knows.
   The present load is no guide, since the move itself brings lookups, and a flood can begin at any time.
-- **Test:** `tests/finds/balancer/test_cut_majority_stays.py`, whose second test is still expected to fail, and `Withdrawal.MostBalancers*`.
+- **Test:** `tests/finds/balancer/test_cut_majority_stays.py` and `Withdrawal.MostBalancers*`.

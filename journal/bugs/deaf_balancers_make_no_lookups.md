@@ -3,5 +3,6 @@
 - **Found by:** The author of the tagged messages, as what [an earlier fix](blocked_control_port_empties_ecmp.md) had left. A model tester reproduced it.
 - **How it showed:** After a rehash, 59 of 90 connections without timestamps were silent for 8 s. With the rule on one balancer, that one left and all were answered.
 - **Cause:** Gates answer lookups and polls to a balancer's control port only.
-- **Why it is open:** A balancer's data port would have to take messages from gates, which its XDP program does not trust, and gates would have to learn which port works.
+- **Fix:** A deaf balancer tells every gate so, once a second, and they answer at its data port. That port takes messages from any address while the balancer is deaf.
+- **What is left:** One that starts deaf cannot link with the gates.
 - **Test:** `tests/finds/balancer/test_deaf_balancers_make_no_lookups.py`.

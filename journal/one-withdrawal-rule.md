@@ -1,0 +1,44 @@
+# One rule for withdrawal
+
+It replaces the rules of [when-to-withdraw](when-to-withdraw.md).
+
+## The problem
+
+0.5.0 had one rule for a host's fault, two for lost gates and one for a shut control port, each with its own count of peers. A fault with no rule drew no response: a shut data port hung 13 of 160 phones, and a
+process with 1% of a core read as ready. A balancer that lost 30% of its packets was dropped and restored by BFD 6 to 9 times in 25 s.
+
+## The rule
+
+Each balancer measures the gates to which it has no way, and its own loss (`balancer/self_check.cpp`). A peer does better if it gets traffic and delivers more: it reaches the same gates and more, or loses under half as much.
+That is a strict order, so the best balancers stay. A balancer leaves if `3 * better >= delivered * balancers` (`must_leave`).
+
+| Own loss | Measured by | Counts as |
+| --- | --- | --- |
+| A lossy link | Polls missed in about the last second | That share |
+| A shut data port | Six probes in a row that peers announced, and that did not come | 30% |
+| A shut control port | Twelve greetings with no message in return | 30% |
+| Too little CPU | The share of time in ticks that come over 50 ms apart | Up to 20% |
+| A host that does not forward | Its own probes | 20%, or 100% if every port and family is hit |
+
+The fixed figures are choices, not measurements. They only say how much of a fleet may leave.
+
+## Options
+
+None of the losers was built. They lost by argument, or against cases that the unit tests already held.
+
+- **One number for each balancer.** It would take out the only balancer that reaches some gate (`OneThatAloneReachesAGateStays`). So lost gates stay a set.
+- **Judging a starved process by the lookups that it sheds.** That is real loss, but it ends when the balancer leaves, so it would return and leave again. It also comes too late for the phones of the first rehash.
+  Every measurement above goes on without traffic. So two thresholds, 15% to leave and 8% to return, are enough, and there is no hold-down timer.
+- **Half of the fleet must remain.** Two of three balancers then stay without one backend in eight, and its phones hang. A third is the cost of ending that.
+- **Gates probing the service's address** to show which balancers get traffic. Not built: BFD, BGP and forwarded packets still show that (`router_watch.hpp`).
+
+## Gates as referees
+
+A balancer that heard neither peers nor controllers could not learn that others did better. Each now tells eight gates of itself once a second, and asks them the question that it asks the controllers.
+All rank the gates alike, so their choices overlap. A 0.5.0 gate ignores this, and a 0.5.0 controller answers for the lost gates alone.
+
+## What is left
+
+- A balancer that hears nobody at all leaves with no comparison. Otherwise its phones hang whenever its way to the fleet fails and its way to the router does not.
+- Loss between a router and a balancer is seen only by BFD.
+- A balancer that starts with its control port already shut cannot link with the gates, whose hellos go there. If every balancer does, lookups fail.
