@@ -17,18 +17,19 @@ That is a strict order, so the best balancers stay. A balancer leaves if `3 * be
 | A lossy link | Polls missed in about the last second | That share |
 | A shut data port | Six probes in a row that peers announced, and that did not come | 30% |
 | A shut control port | Twelve greetings with no message in return | 30% |
-| Too little CPU | The share of time in ticks that come over 50 ms apart | Up to 20% |
 | A host that does not forward | Its own probes | 20%, or 100% if every port and family is hit |
 
 The fixed figures are choices, not measurements. They only say how much of a fleet may leave.
 
 ## Options
 
-None of the losers was built. They lost by argument, or against cases that the unit tests already held.
+Only the third was built. The others lost by argument, or against cases that the unit tests already held.
 
 - **One number for each balancer.** It would take out the only balancer that reaches some gate (`OneThatAloneReachesAGateStays`). So lost gates stay a set.
 - **Judging a starved process by the lookups that it sheds.** That is real loss, but it ends when the balancer leaves, so it would return and leave again. It also comes too late for the phones of the first rehash.
   Every measurement above goes on without traffic. So two thresholds, 15% to leave and 8% to return, are enough, and there is no hold-down timer.
+- **Judging it by its late ticks** ([the patch](experiments/starved-balancer-leaves.patch)). That needs no traffic. But an overloaded balancer is promised to stay, and the independent check `balancers_stay_in_service` holds it to that.
+  Lateness alone does not show that a phone is hurt.
 - **Half of the fleet must remain.** Two of three balancers then stay without one backend in eight, and its phones hang. A third is the cost of ending that.
 - **Gates probing the service's address** to show which balancers get traffic. Not built: BFD, BGP and forwarded packets still show that (`router_watch.hpp`).
 
@@ -40,5 +41,6 @@ All rank the gates alike, so their choices overlap. A 0.5.0 gate ignores this, a
 ## What is left
 
 - A balancer that hears nobody at all leaves with no comparison. Otherwise its phones hang whenever its way to the fleet fails and its way to the router does not.
+- A starved balancer stays, so `lab/scenarios/grey/starved.toml` is not mended.
 - Loss between a router and a balancer is seen only by BFD.
 - A balancer that starts with its control port already shut cannot link with the gates, whose hellos go there. If every balancer does, lookups fail.

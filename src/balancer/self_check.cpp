@@ -11,7 +11,6 @@ namespace {
 // A balancer cannot count the phones that these faults hurt, so each stands for a fixed loss. By the rule in
 // withdrawal.hpp, 20% lets up to 73% of a fleet leave, 30% up to 76%, and 100% all but one balancer.
 constexpr double some_doors_percent = 20;
-constexpr double starved_percent = 20;
 constexpr double shut_port_percent = 30;
 constexpr double every_door_percent = 100;
 
@@ -23,6 +22,7 @@ constexpr Duration memory_of_polls = 1s;
 constexpr Duration memory_of_lateness = 500ms;
 constexpr Duration longest_counted_tick = 200ms;  // So that one pause does not pass for starvation.
 constexpr double polls_taken_on_trust = 10;       // So that a few misses among a few polls are no high rate.
+constexpr double late_share_when_starved = 0.2;
 constexpr uint32_t probes_until_shut = 6;
 
 }  // namespace
@@ -36,8 +36,12 @@ void SelfCheck::tick(Duration elapsed, bool is_late, const PollTally& polls) {
   late_share_ = std::lerp(is_late ? 1.0 : 0.0, late_share_, kept_by(memory_of_lateness));
   recent_polls_ = recent_polls_ * kept_by(memory_of_polls) + static_cast<double>(polls.sent - polls_.sent);
   recent_misses_ *= kept_by(memory_of_polls);
-  // A process that is short of CPU misses answers that the network has delivered.
-  if (late_share_ < 0.5) recent_misses_ += static_cast<double>(polls.missed - polls_.missed);
+  // A process that is short of CPU misses messages that the network has delivered, and it stays in ECMP.
+  if (late_share_ < late_share_when_starved) {
+    recent_misses_ += static_cast<double>(polls.missed - polls_.missed);
+  } else {
+    missing_at_data_ = 0;
+  }
   polls_ = polls;
 }
 
@@ -59,7 +63,6 @@ Handicap SelfCheck::worst() const {
   }
   if (missing_at_data_ >= probes_until_shut)
     consider(shut_port_percent, patience_for_an_average, "nothing reaches its data port");
-  consider(starved_percent * late_share_, patience_for_an_average, "its process is short of CPU");
   return worst;
 }
 

@@ -13,7 +13,7 @@ struct Handicap {
   std::string text;
 };
 
-// Measures a balancer's own host, ports, link and share of a core. No measurement needs phones' traffic, so none
+// Measures a balancer's own host, ports and link. No measurement needs phones' traffic, so none
 // improves just because the balancer has left ECMP.
 class SelfCheck {
  public:
