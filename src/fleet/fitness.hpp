@@ -72,12 +72,15 @@ struct Fitness {
   std::optional<uint8_t> loss_percent;
   bool is_ready = false;
 
-  // Whether it delivers more than the other balancer, and not by chance or at some gate's cost: either it reaches all
-  // the other's gates and more, or all that it loses is under half of what the other loses by its own fault.
+  // Whether it delivers more than the other balancer. A small lead counts only if it reaches all the other's gates and
+  // more. A lead is large if it delivers most packets and the other does not, or if all that it loses is under half of
+  // what the other loses by its own fault.
   [[nodiscard]] bool does_better_than(const Losses& other) const {
     if ((!is_sound && !loss_percent) || version < other.members_since) return false;
     const uint8_t percent = loss_percent.value_or(0);
-    if (other.delivered_with(unproven.size(), percent) <= other.delivered()) return false;
+    const double delivered = other.delivered_with(unproven.size(), percent);
+    if (delivered <= other.delivered()) return false;
+    if (delivered >= 0.5 && other.delivered() < 0.5) return true;
     const double percent_in_all = percent + 100 * (1 - other.delivered_with(unproven.size(), 0));
     return 2 * percent_in_all < other.loss_percent ||
            (unproven.size() < other.gates.size() &&
