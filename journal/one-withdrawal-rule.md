@@ -42,6 +42,7 @@ All rank the gates alike, so their choices overlap. A 0.5.0 gate ignores this, a
 ## What is left
 
 - A balancer that hears nobody at all leaves with no comparison. Otherwise its phones hang whenever its way to the fleet fails and its way to the router does not.
+- `lab/scenarios/grey/balancer-30.toml` broke nothing, but its p99.9 wait was 1.1 s, against a target of 1 s. That is one run at `--scale 0.3`, on three busy cores.
 - A starved balancer stays, so `lab/scenarios/grey/starved.toml` is not mended.
 - Loss between a router and a balancer is seen only by BFD.
 - A balancer that starts with its control port already shut cannot link with the gates, whose hellos go there. If every balancer does, lookups fail.
