@@ -88,6 +88,16 @@ unsigned device_index(const std::string& device) {
   return index;
 }
 
+std::set<unsigned> devices_to_routers() {
+  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
+  const auto devices = list_whole<unsigned>("list the host's routes", ask, [](const nlmsghdr& answer, auto& found) {
+    const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
+    if (find(RTA_OIF) != nullptr && (find(RTA_GATEWAY) != nullptr || find(RTA_VIA) != nullptr))
+      found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
+  });
+  return {devices.begin(), devices.end()};
+}
+
 DeviceRouting::DeviceRouting(const std::string& device)
     : device_(device), index_(device_index(device)), netlink_(NETLINK_ROUTE) {}
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 
@@ -10,6 +11,9 @@ namespace hover {
 
 // Throws Error if there is no such device.
 [[nodiscard]] unsigned device_index(const std::string& device);
+
+// The devices by which a single-path route of the host's leads to a router.
+[[nodiscard]] std::set<unsigned> devices_to_routers();
 
 // What a rule takes of all that comes from an address. Neither of the first two takes a program's question for a route,
 // which is asked in a device's name and with no source port.

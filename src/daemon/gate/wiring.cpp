@@ -259,9 +259,10 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
     }
     const FilterPlace guard{link.index, Side::egress, guard_filter_priority};
     const bool is_fleets = is_among(devices, link);
-    if (!is_fleets && !plan_.ways_out.contains(link.index) && attached_filter(guard) == 0) continue;
+    const bool is_used = is_fleets || plan_.ways_out.contains(link.index) || attached_filter(guard) != 0;
+    if (!is_used && !likely_ways_out_.contains(link.index)) continue;
     if (const auto fault = egress_fault(link)) {
-      unguarded = fault;
+      if (is_used) unguarded = fault;
     } else {
       is_fleets ? detach_filter(guard) : attach(guard, GatePrograms::net);
     }

@@ -88,6 +88,7 @@ class Wiring {
   std::map<std::pair<unsigned, Side>, Fd> overtakers_;  // By device.
   std::atomic<uint32_t> device_mtu_ = UINT32_MAX;
   Outcome outcome_;
+  std::set<unsigned> likely_ways_out_ = devices_to_routers();  // These are guarded before their first reply.
   Plan plan_;
 };
 
