@@ -37,8 +37,11 @@ The machine is still only 44% busy. With 1.4 times its average CPU for each test
 - **Average CPU says nothing of bursts.** `claims_starve_a_detour` uses one core. Twice in two runs on a shared lane its whole lab stood still for about 4 s, and its flood fell 10% short. The second time, a neighbour was starting a large fleet. Compilers at idle priority ran there both times, so the neighbour is an inference.
 - **Each benchmark pins itself to the last core that it may use,** so those of one lane met on one core. The backend's then counted 2,351 answers for 2,332 phones, nine of them wrong. We infer retransmissions, which its scripted phones do not expect.
 - **Two control planes drew the same /24 of loopback,** as far as the log shows. That is one chance in 64,000 for a pair, and about one run in 70. Each now reserves its own.
-- **On four cores the lab opened its phones too early.** `control-amnesia` failed one run of three with a share 10.3% off. Its 20 gates took over 5 s to start, which used up the 3 s that the lab leaves for settling.
-  The SYN-ACKs show seven gates getting nothing for the first 0.3 s, when half of the 3,000 phones connected, and their shares after that. The lab now waits at least 1 s, over two rounds of polls in such a fleet, once all gates serve. The checker and the scenarios are unchanged.
+- **On four cores the lab opened its phones too early.** `control-amnesia` failed one run of three with a share 10.3% off. Its 20 gates took about 4 s to start, which used up the 3 s that the lab leaves for settling.
+  The SYN-ACKs show seven gates getting nothing for the first 0.3 s, when half of the 3,000 phones connected, and their shares after that. A gate reads as up 600 ms before it takes SYNs, so the lab now waits for that and two rounds of polls, 1.5 s in all. The checker and the scenarios are unchanged.
+- **Cores of its own do not keep a test from the kernel's network lock.** The test that cuts BIRD's links for 0.45 s failed two whole runs in a row, with waits of 13.3 s and over 20 s. It passed 226 cuts outside the queue.
+  We suspected the neighbour tables, the backlog queues, the overload scenario before it and a resonance with ARP's 5 s, and none was the cause. Its logs showed that one cut had lasted 6.5 s.
+  The next job in the queue was `change-storm`, and a probe that takes the lock waited for seconds while its 300 gates started. Mending a link needs that lock. That scenario now runs first, beside the linters only.
 - **One search hid most of the sanitizers' time.** The simulation first caught its trusting gate at seed 1,576 of the 2,000 allowed: 139 s, and about eleven times that under the sanitizers. Any change to the dice could have lost it.
   With faults chosen for it, as two other sabotages have, it shows at seed 15. Those faults without the sabotage break none of 400 seeds.
 - **clang-tidy took 45 CPU minutes,** since a clash between two system headers sent a whole folder back to be checked file by file. The compiler now looks for clashes first, and names the source that included the header: 32 minutes.

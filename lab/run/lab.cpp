@@ -166,8 +166,8 @@ void Lab::await_or_explain(const std::function<std::optional<Node>()>& laggard, 
 void Lab::begin() {
   // The checker leaves out a backend's first 3 s, and the starting connections are most of what it judges shares by.
   if (plan.checked) {
-    // On few cores the gates take all of that time to start, and the balancers then need a round of polls to hear them.
-    std::this_thread::sleep_for(1s);
+    // A gate that has just come up takes SYNs after 600 ms, and the balancers need two rounds of polls to hear of it.
+    std::this_thread::sleep_for(1500ms);
     std::this_thread::sleep_until(members_added_ + 3s);
   }
   tell("open");

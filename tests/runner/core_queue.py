@@ -26,7 +26,7 @@ class CoreQueue:
             return None  # pytest's own loop deals with both, and runs nothing.
         waiting = deque(plan_jobs(session.items))
         while waiting or self.running:
-            while waiting and (cores := self.lanes.take(waiting[0])):
+            while waiting and (cores := self.admit(waiting[0])):
                 job = waiting.popleft()
                 self.running[worker.start(job, cores, config._tmp_path_factory.mktemp("job"))] = job
             for pipe in wait(self.running):
@@ -36,6 +36,10 @@ class CoreQueue:
         if config.option.write_costs:
             write_costs(self.costs, config.rootpath)
         return True
+
+    def admit(self, job):
+        """Returns the job's cores, or none if it must wait."""
+        return self.lanes.take(job) if all(map(job.can_run_beside, self.running.values())) else []
 
     def hear(self, pipe, config):
         news = pipe.recv()

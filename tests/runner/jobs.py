@@ -22,6 +22,14 @@ class Job:
     seconds: float
     cores: float
 
+    @property
+    def holds_network_lock(self):
+        return any(item.get_closest_marker("holds_network_lock") for item in self.items)
+
+    def can_run_beside(self, other):
+        """Linux has one lock for the devices and routes of all namespaces. Only the linters never need it."""
+        return not other.holds_network_lock or self.name.startswith("tests/checks/lint.py")
+
 
 def job_name(item):
     """The tests that share a module's fleet are one job. Every other test is a job by itself."""
@@ -54,7 +62,7 @@ def cores_for(items, busy_cores):
 
 
 def plan_jobs(items):
-    """Whole lanes come first, then halves, so that no cores stand idle for a wider job. Of each, the longest first."""
+    """Those that others must wait for come first, then whole lanes, then halves. Of each kind, the longest first."""
     groups = defaultdict(list)
     for item in items:
         groups[job_name(item)].append(item)
@@ -63,4 +71,4 @@ def plan_jobs(items):
     for name, members in groups.items():
         seconds, cpu_seconds = costs.get(name, UNKNOWN_COST)
         jobs.append(Job(name, members, seconds, cores_for(members, cpu_seconds / seconds)))
-    return sorted(jobs, key=lambda job: (job.cores // HALF_LANE, job.seconds), reverse=True)
+    return sorted(jobs, key=lambda job: (job.holds_network_lock, job.cores // HALF_LANE, job.seconds), reverse=True)

@@ -47,7 +47,7 @@ def test_bench_gets_right_answers(tmp_path, group):
 
 @pytest.mark.apart
 @pytest.mark.parametrize("group", FLEET_ROWS)
-def test_bench_runs_fleets(tmp_path, group):
+def test_the_benchmark_measures_fleets(tmp_path, group):
     report = report_of(tmp_path, "bench", "--quick", "--rounds=1", f"--only={group}")
     rows = report["rows"]
     assert list(rows) == FLEET_ROWS[group]

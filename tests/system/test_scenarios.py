@@ -19,13 +19,14 @@ VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "
 EVERY_VARIANT = bool(os.environ.get("HOVER_EVERY_VARIANT"))
 CONNECTIONS = 3000
 # The first two start 100 gates or more, which takes every core for seconds. The third's waits leave no room for that.
-ALONE = {"change-storm", "deploy-skew", "lossy-full-size"}
+MARKS = {"change-storm": [pytest.mark.alone, pytest.mark.holds_network_lock], "deploy-skew": [pytest.mark.alone],
+         "lossy-full-size": [pytest.mark.alone]}
 
 
 def cases():
     for turn, name in enumerate(NAMES):
         for variant in VARIANTS if EVERY_VARIANT else [VARIANTS[turn % len(VARIANTS)]]:
-            yield pytest.param(name, *variant, marks=[pytest.mark.alone] if name in ALONE else [])
+            yield pytest.param(name, *variant, marks=MARKS.get(name, []))
 
 
 def run_scaled(run_scenario, text, *flags):
