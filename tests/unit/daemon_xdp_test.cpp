@@ -201,6 +201,13 @@ TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
             fold(add_words(protocol::tcp + packet.size() - tcp_at, &packet[addresses_at], tcp_at - addresses_at)));
     frame = in_ethernet(packet);
     EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_PASS);
+
+    // With this window the same field is the true checksum.
+    store16(&packet[tcp_at + 14], 0);
+    store16(&packet[tcp_at + 14],
+            checksum(add_words(load16(&packet[tcp_at + 16]), &packet[tcp_at], packet.size() - tcp_at)));
+    frame = in_ethernet(packet);
+    EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_TX);
   }
 }
 

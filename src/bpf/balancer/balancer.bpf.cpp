@@ -3,6 +3,7 @@
 #include "bpf/balancer/hello_frames.hpp"
 #include "bpf/balancer/layout.hpp"
 #include "bpf/balancer/usual_packet.hpp"
+#include "bpf/balancer/whole_checksum.hpp"
 #include "bpf/frame.hpp"
 #include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"
@@ -98,7 +99,7 @@ struct Job {
 };
 
 // A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
-// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
+// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same.
 HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
   const uint8_t* ip = job.packet();
   const uint8_t* tcp = ip + bounded(tcp_at, 256);
@@ -112,11 +113,13 @@ HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t le
   return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
 }
 
-// Only the kernel's stack can fragment a packet, or finish its checksum.
+// Only the kernel's stack can fragment a packet, or finish its checksum. Unless `is_exact`, a doubt counts as a yes.
+template <bool is_exact>
 HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint64_t length, bool ipv4) {
   const uint32_t link_mtu = job.pulse.link_mtu.get();
   if (tunnel_overhead + length > job.tables.mtu || (tunnel_overhead + length > link_mtu && link_mtu != 0)) return true;
-  return constants.virtual_link != 0 && may_be_unfinished(job, tcp_at, length, ipv4);
+  if (constants.virtual_link == 0 || !may_be_unfinished(job, tcp_at, length, ipv4)) return false;
+  return !is_exact || hover_is_finished(job.context, job.packet_at + tcp_at, length - tcp_at) == 0;
 }
 
 // Sends the phone's packet back to the router that it came from, now addressed to the next hop.
@@ -156,7 +159,7 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
   if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
   const bool ipv4 = packet.destination.is_ipv4();
-  if (needs_the_stack(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
+  if (needs_the_stack<true>(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
   if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq)) return job.drop(Drop::first_syn);
   return send_back(job, verdict, arrival.hash, packet.length, ipv4);
 }
@@ -222,7 +225,7 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   }
   UsualPacket packet;
   if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
-  if (needs_the_stack(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
+  if (needs_the_stack<false>(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
   const FlowHash hash = packet.flow.hash(tables.key);
   const XdpView view{&job.tables};
   if (!packet.opens()) [[likely]] {
