@@ -52,3 +52,10 @@ The machine is still only 44% busy. With 1.4 times its average CPU for each test
 
 A marked test used to be excused for any exception, so a lab that did not start looked like the known bug. One case of `syn_limit_counts_twice` had in fact been failing for another reason.
 Now only the test's last assertion, or one that its mark names, may fail. A lucky pass is still no failure, since several of these bugs depend on timing.
+
+## A packet lost in a restart
+
+The test that restarts a balancer under a trickle of packets lost one in one whole run, and none in 70 more restarts beside the queue. We did not catch it again.
+Reading found one way for it to happen. On a virtual link, XDP left to the process any packet whose checksum equals its pseudo-header's sum, as an unfinished one does. One true checksum in 65,536 does too,
+and the test's four cases send about 1,000 packets while no process runs, so about one run in 70 should fail. XDP now adds up such a packet, and forwards it if the checksum is true.
+The other suspect remains: a restart that takes over 5 s outlasts the old program's lease.
