@@ -5,6 +5,7 @@
 #include "balancer/budget.hpp"
 #include "balancer/claim_sync.hpp"
 #include "balancer/hearsay.hpp"
+#include "balancer/path_watch.hpp"
 #include "balancer/peers.hpp"
 #include "balancer/rota.hpp"
 #include "balancer/shares.hpp"
@@ -25,13 +26,14 @@ namespace hover {
 class Poller {
  public:
   Poller(Tables& tables, Channel& channel, ClaimSync& claims, const Peers& peers, HealthBoard& health,
-         ShareKeeper& shares, Rota rota)
+         ShareKeeper& shares, PathWatch& paths, Rota rota)
       : tables_(tables),
         channel_(channel),
         claims_(claims),
         peers_(peers),
         health_(health),
         shares_(shares),
+        paths_(paths),
         rota_(rota) {}
 
   void follow(SharedSet set, Instant now);
@@ -194,6 +196,7 @@ class Poller {
   const Peers& peers_;
   HealthBoard& health_;
   ShareKeeper& shares_;
+  PathWatch& paths_;
   Rota rota_;
   Hearsay hearsay_;
   SharedSet set_;

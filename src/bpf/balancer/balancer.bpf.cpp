@@ -20,8 +20,6 @@ extern "C" {
 namespace hover {
 namespace {
 
-constexpr uint32_t any_links_mtu = 576;
-
 struct XdpView {
   Tables* fixed;
 
@@ -124,6 +122,8 @@ HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint64_t leng
 
 // Sends the phone's packet back to the router that it came from, now addressed to the next hop.
 HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash, uint32_t length, bool ipv4) {
+  if (job.tables.paths.needs_a_thread(verdict.label.backend, length)) [[unlikely]]
+    return XDP_PASS;
   if (job.pulse.is_elsewhere(verdict.label.backend)) [[unlikely]]
     return XDP_PASS;
   const Frame before(job.context);
@@ -143,8 +143,9 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
 
   uint8_t* outer = frame.begin + ethernet_size;
   write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
-  if (length > any_links_mtu - tunnel_overhead) allow_fragments(outer, job.counts.frames + hash.low());
+  if (length > largest_small_packet) allow_fragments(outer, job.counts.frames + hash.low());
   write_label(outer + outer_size, verdict.label, ipv4);
+  store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
   ++job.counts.forwarded;
   return XDP_TX;
 }

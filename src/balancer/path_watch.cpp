@@ -1,0 +1,179 @@
+#include "balancer/path_watch.hpp"
+
+#include "fleet/text.hpp"
+
+namespace hover {
+namespace {
+
+constexpr Duration turn_length = 200ms;
+constexpr uint32_t steady_turns = 4;  // Longer than a round of polls in all but large fleets.
+
+// Counts travel as single bytes, so fewer than 256 packets may be counted between two answers.
+constexpr uint32_t samples_per_answer = 128;
+constexpr uint32_t small_probes_per_path = 4;
+constexpr uint32_t large_probes_per_path = 2;
+constexpr uint32_t small_probe_size = 40;
+
+constexpr Duration trial_interval = 1s;
+constexpr Duration review_interval = 100ms;
+constexpr Duration hearsay_lifetime = 1500ms;
+
+// Whether a peer that says this would be no better a way to the gate.
+bool is_no_way_to(Ipv4 gate, const SickPaths& paths) {
+  const auto found = std::ranges::find(paths.listed, gate, &SickPath::gate);
+  if (found == paths.listed.end()) return paths.total > paths.listed.size();
+  return found->loss_percent != 0 || found->loses_large;
+}
+
+}  // namespace
+
+void PathWatch::reassign(BackendId id, Ipv4 address) {
+  gates_.resize(std::max<size_t>(gates_.size(), index_of(id) + 1));
+  gates_[index_of(id)] = {.address = address};
+  sick_.erase(id);
+  PathTable::Gate& entry = tables_.paths.to(id);
+  entry.swaps.set(0);
+  entry.samples.set(0);
+  entry.relay.set(0);
+  entry.splits.set(0);
+  health_.set_shunned(id, false);
+}
+
+SentCounts PathWatch::sent_to(BackendId id) const {
+  SentCounts counts;
+  std::ranges::transform(tables_.paths.sent[index_of(id)], counts.begin(), &Shared<uint32_t>::get);
+  return counts;
+}
+
+void PathWatch::note_poll(BackendId id, uint32_t serial) { gates_[index_of(id)].ledger.note_poll(serial, sent_to(id)); }
+
+uint32_t PathWatch::unconfirmed(BackendId id) const {
+  return gates_[index_of(id)].counts ? samples_per_answer - tables_.paths.to(id).samples.left() : 0;
+}
+
+bool PathWatch::take(BackendId id, const PollAnswer& answer, bool came_directly, Instant now) {
+  Watched& gate = gates_[index_of(id)];
+  if (!answer.arrivals) {
+    if (gate.counts) reassign(id, gate.address);
+    return false;
+  }
+  gate.counts = true;
+  if (const auto deliveries = gate.ledger.settle(answer.serial, *answer.arrivals, sent_to(id)))
+    weigh(id, *deliveries, came_directly, now);
+
+  PathTable::Gate& entry = tables_.paths.to(id);
+  entry.samples.set(samples_per_answer);
+  const bool is_in_doubt = gate.has_lost || gate.faults.is_unsure();
+  // The way to a relay is not measured, so the flows that take it keep moving.
+  const bool is_steady = !is_in_doubt && came_directly && !gate.response.detours;
+  entry.steady_until.set(is_steady ? tables_.paths.turn.get() + steady_turns : 0);
+
+  const bool is_due = gate.faults.is_unsure() || ((gate.has_lost || gate.faults.held()) && now >= gate.next_trial_at);
+  // Known faults leave half of the budget to new ones.
+  gate.is_on_trial = is_due && came_directly && (!gate.faults.held() || trials_.is_ample()) && trials_.spend();
+  if (!gate.is_on_trial) return false;
+  gate.next_trial_at = now + trial_interval;
+  send_probes(id, small_probe_size, small_probes_per_path);
+  send_probes(id, tables_.mtu - tunnel_overhead, large_probes_per_path);
+  return !gate.faults.held();
+}
+
+void PathWatch::weigh(BackendId id, const Deliveries& deliveries, bool came_directly, Instant now) {
+  Watched& gate = gates_[index_of(id)];
+  PathTally total;
+  for (const PathTally& delivery : deliveries) total += delivery;
+  counted_ += total.sent;
+  lost_ += total.lost;
+  gate.has_lost = !gate.is_on_trial && (gate.has_lost || total.lost != 0);
+  // A whole cut stops the polls too. Poller has a detour for that, which ends as soon as the cut does.
+  if (!gate.is_on_trial || (!came_directly && total.lost == total.sent)) return;
+  gate.faults.note_trial(diagnose(deliveries), now);
+  if (gate.faults.held()) {
+    sick_.insert(id);
+    review_at_ = now;
+  } else if (sick_.erase(id) != 0) {
+    respond(id, now);
+  }
+}
+
+void PathWatch::send_probes(BackendId id, uint32_t size, uint32_t copies) {
+  const Label label{.backend = id, .table = LiveTable::unpack(tables_.live_table.get()).counter};
+  for (uint32_t probe = 0; probe < copies * path_count; ++probe) {
+    const uint8_t path = probe % path_count;
+    Bytes bytes(label_size + size);
+    write_label(bytes.data(), label, true);
+    tables_.paths.count(id, path, size, bytes.data());
+    outbox_.packets.push_back({gates_[index_of(id)].address, std::move(bytes), data_port, path});
+  }
+}
+
+void PathWatch::hear(Ipv4 peer, const SickPaths& paths, Instant now) { heard_[peer] = {paths, now + hearsay_lifetime}; }
+
+void PathWatch::tick(Duration elapsed, size_t members, Instant now) {
+  const auto turn = static_cast<uint32_t>(now.time_since_epoch() / turn_length);
+  if (tables_.paths.turn.get() != turn) tables_.paths.turn.set(turn);
+  trials_.earn(elapsed);
+  news_budget_.earn(elapsed);
+  members_ = members;
+  if (now < review_at_) return;
+  review_at_ = now + review_interval;
+  std::erase_if(heard_, [&](const auto& entry) { return now >= entry.second.until; });
+  lossy_ = std::ranges::count_if(sick_, [&](BackendId id) { return describe(id).loss_percent != 0; });
+  for (const BackendId id : sick_) respond(id, now);
+}
+
+// If most peers lose packets to the gate too, the fault is at its end, and the rest have just not noticed.
+Ipv4 PathWatch::relay_for(BackendId id, Instant now) const {
+  std::set<Ipv4> unfit;
+  for (const auto& [peer, heard] : heard_) {
+    if (is_no_way_to(gates_[index_of(id)].address, heard.paths)) unfit.insert(peer);
+  }
+  if (4 * unfit.size() > 3 * peers_.count()) return {};
+  const Ipv4 present{tables_.paths.to(id).relay.get()};
+  if (present && !unfit.contains(present) && peers_.reaches(present, id, now)) return present;
+  for (uint32_t turn = 0; turn <= unfit.size(); ++turn) {
+    if (const Ipv4 peer = peers_.relay_for(id, index_of(id) + turn, now); !unfit.contains(peer)) return peer;
+  }
+  return {};
+}
+
+void PathWatch::respond(BackendId id, Instant now) {
+  Watched& gate = gates_[index_of(id)];
+  const PathFaults& faults = gate.faults.held();
+  const Ipv4 relay = choose_response(faults, {.has_relay = true}).detours ? relay_for(id, now) : Ipv4{};
+  // When many gates seem lossy, the cause is more likely this balancer or a flood.
+  const bool are_few = lossy_ <= std::max<size_t>(members_ / 3, 1);
+  const PathResponse response = choose_response(faults, {bool{relay}, are_few && members_ > 1});
+  PathTable::Gate& entry = tables_.paths.to(id);
+  entry.swaps.set(swaps_avoiding(response.avoided_paths));
+  entry.relay.set(relay.value);
+  entry.splits.set(response.splits ? 1 : 0);
+  health_.set_shunned(id, response.shuns);
+  if (std::exchange(gate.response, response) == response || !news_budget_.spend()) return;
+  news_.push_back(faults ? explain(describe(id)) : fmt::format("the way to backend {} is sound again", gate.address));
+}
+
+SickPath PathWatch::describe(BackendId id) const {
+  const Watched& gate = gates_[index_of(id)];
+  const PathFaults& faults = gate.faults.held();
+  return {gate.address, faults.dead_paths, faults.loss_percent, faults.loses_large, gate.response.strongest()};
+}
+
+SickPaths PathWatch::sick_paths() const {
+  SickPaths paths{.total = static_cast<uint16_t>(sick_.size())};
+  for (const BackendId id : sick_) {
+    if (paths.listed.size() == SickPaths::max_listed) break;
+    paths.listed.push_back(describe(id));
+  }
+  return paths;
+}
+
+double PathWatch::delivered_share() const {
+  double lost = 0;
+  for (const BackendId id : sick_) {
+    if (!gates_[index_of(id)].response.detours) lost += describe(id).loss_percent / 100.0;
+  }
+  return 1 - lost / static_cast<double>(std::max<size_t>(members_, 1));
+}
+
+}  // namespace hover
