@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fleet/build_packet.hpp"
+
 namespace hover {
 namespace {
 

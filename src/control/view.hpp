@@ -40,6 +40,7 @@ struct NodeView {
   double forwarded_per_s = 0;
   double dropped_per_s = 0;
   double lookups_per_s = 0;
+  SickPaths sick_paths;
 };
 
 struct DoorView {
