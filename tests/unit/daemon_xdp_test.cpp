@@ -64,7 +64,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
       Bytes expected =
           in_ethernet(in_udp(self, verdict.next_hop, labelled(verdict.label, {packet.begin(), packet.end()})));
       std::rotate(expected.begin(), expected.begin() + 6, expected.begin() + 12);
-      store16(&expected[34], 0xc000 | arrival.hash.high());
+      store16(&expected[34], first_path_port + arrival.hash.high() % path_count);
       frame.resize(expected.size());  // What follows the IP packet is padding.
       ASSERT_EQ(frame, expected);
     }
