@@ -25,6 +25,10 @@ class SpreadSender {
     ports_[flow_bits % ports_.size()].batch.add(to, to_port_, bytes);
   }
 
+  void add(const Datagram& datagram) {
+    ports_[datagram.path % ports_.size()].batch.add(datagram.to, datagram.port, datagram.bytes);
+  }
+
   // Returns how many datagrams the kernel has refused since the last call.
   uint64_t flush() {
     uint64_t refused = 0;

@@ -29,7 +29,7 @@ uint64_t SendCrew::Outlet::send(const Load& load) {
   send_in_steps(load.messages, [&](std::span<const Datagram> some) { messages.send(some); });
   uint64_t refused = 0;
   send_in_steps(load.packets, [&](std::span<const Datagram> some) {
-    for (const Datagram& packet : some) packets.add(packet.to, packet.path, packet.bytes);
+    for (const Datagram& packet : some) packets.add(packet);
     refused += packets.flush();
   });
   return refused;
