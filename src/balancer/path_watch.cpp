@@ -47,10 +47,6 @@ SentCounts PathWatch::sent_to(BackendId id) const {
 
 void PathWatch::note_poll(BackendId id, uint32_t serial) { gates_[index_of(id)].ledger.note_poll(serial, sent_to(id)); }
 
-uint32_t PathWatch::unconfirmed(BackendId id) const {
-  return gates_[index_of(id)].counts ? samples_per_answer - tables_.paths.to(id).samples.left() : 0;
-}
-
 bool PathWatch::take(BackendId id, const PollAnswer& answer, bool came_directly, Instant now) {
   Watched& gate = gates_[index_of(id)];
   if (!answer.arrivals) {
@@ -63,12 +59,12 @@ bool PathWatch::take(BackendId id, const PollAnswer& answer, bool came_directly,
 
   PathTable::Gate& entry = tables_.paths.to(id);
   entry.samples.set(samples_per_answer);
-  const bool is_in_doubt = gate.has_lost || gate.faults.is_unsure();
+  const bool is_in_doubt = gate.is_suspect || gate.faults.is_unsure();
   // The way to a relay is not measured, so the flows that take it keep moving.
   const bool is_steady = !is_in_doubt && came_directly && !gate.response.detours;
   entry.steady_until.set(is_steady ? tables_.paths.turn.get() + steady_turns : 0);
 
-  const bool is_due = gate.faults.is_unsure() || ((gate.has_lost || gate.faults.held()) && now >= gate.next_trial_at);
+  const bool is_due = gate.faults.is_unsure() || ((gate.is_suspect || gate.faults.held()) && now >= gate.next_trial_at);
   // Known faults leave half of the budget to new ones.
   gate.is_on_trial = is_due && came_directly && (!gate.faults.held() || trials_.is_ample()) && trials_.spend();
   if (!gate.is_on_trial) return false;
@@ -84,7 +80,7 @@ void PathWatch::weigh(BackendId id, const Deliveries& deliveries, bool came_dire
   for (const PathTally& delivery : deliveries) total += delivery;
   counted_ += total.sent;
   lost_ += total.lost;
-  gate.has_lost = !gate.is_on_trial && (gate.has_lost || total.lost != 0);
+  gate.is_suspect = !gate.is_on_trial && (gate.is_suspect || total.lost != 0);
   // A whole cut stops the polls too. Poller has a detour for that, which ends as soon as the cut does.
   if (!gate.is_on_trial || (!came_directly && total.lost == total.sent)) return;
   gate.faults.note_trial(diagnose(deliveries), now);
@@ -107,7 +103,15 @@ void PathWatch::send_probes(BackendId id, uint32_t size, uint32_t copies) {
   }
 }
 
-void PathWatch::hear(Ipv4 peer, const SickPaths& paths, Instant now) { heard_[peer] = {paths, now + hearsay_lifetime}; }
+// A fault that a peer has newly found may be at the gate's end, so it is looked for here too.
+void PathWatch::hear(Ipv4 peer, const SickPaths& paths, Instant now) {
+  const Heard before = std::exchange(heard_[peer], {paths, now + hearsay_lifetime});
+  for (const SickPath& path : paths.listed) {
+    if (std::ranges::count(before.paths.listed, path.gate, &SickPath::gate) != 0) continue;
+    const auto gate = std::ranges::find(gates_, path.gate, &Watched::address);
+    if (gate != gates_.end() && is_no_way_to(path.gate, paths)) gate->is_suspect = true;
+  }
+}
 
 void PathWatch::tick(Duration elapsed, size_t members, Instant now) {
   const auto turn = static_cast<uint32_t>(now.time_since_epoch() / turn_length);
@@ -166,14 +170,6 @@ SickPaths PathWatch::sick_paths() const {
     paths.listed.push_back(describe(id));
   }
   return paths;
-}
-
-double PathWatch::delivered_share() const {
-  double lost = 0;
-  for (const BackendId id : sick_) {
-    if (!gates_[index_of(id)].response.detours) lost += describe(id).loss_percent / 100.0;
-  }
-  return 1 - lost / static_cast<double>(std::max<size_t>(members_, 1));
 }
 
 }  // namespace hover

@@ -28,12 +28,7 @@ class PathWatch {
   void hear(Ipv4 peer, const SickPaths& paths, Instant now);
   void tick(Duration elapsed, size_t members, Instant now);
 
-  // How many packets the gate has been sent since it last told what had arrived. It stops at a few hundred.
-  [[nodiscard]] uint32_t unconfirmed(BackendId id) const;
-
   [[nodiscard]] SickPaths sick_paths() const;
-  // The mean share of its packets that reach a gate that answers polls, once the remedies are applied.
-  [[nodiscard]] double delivered_share() const;
   [[nodiscard]] uint64_t counted() const { return counted_; }
   [[nodiscard]] uint64_t lost() const { return lost_; }
   [[nodiscard]] std::vector<std::string> take_news() { return std::exchange(news_, {}); }
@@ -45,7 +40,7 @@ class PathWatch {
     FaultMemory faults;
     PathResponse response;
     bool counts = false;  // A gate of 0.5.0 does not.
-    bool has_lost = false;
+    bool is_suspect = false;
     bool is_on_trial = false;
     Instant next_trial_at = Instant::min();
   };

@@ -64,7 +64,8 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
       Bytes expected =
           in_ethernet(in_udp(self, verdict.next_hop, labelled(verdict.label, {packet.begin(), packet.end()})));
       std::rotate(expected.begin(), expected.begin() + 6, expected.begin() + 12);
-      store16(&expected[34], first_path_port + arrival.hash.high() % path_count);
+      store16(&expected[34],
+              first_path_port + balancers[0].view.tables().paths.path_for(verdict.label.backend, arrival.hash));
       frame.resize(expected.size());  // What follows the IP packet is padding.
       ASSERT_EQ(frame, expected);
     }
