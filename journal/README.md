@@ -44,6 +44,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [finding-a-cut](finding-a-cut.md) | A poll's first retry goes by a peer |
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
+| [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
 | [blackouts](blackouts.md) | A balancer starts sooner when its peers are down |
 | [tagged-messages](tagged-messages.md) | Messages have tagged fields, and one function picks their way |
 
@@ -151,6 +152,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [gate-uploads](gate-uploads.md) | `gate-merge-unjudged.patch` |
 | [handshakes-in-a-flood](handshakes-in-a-flood.md) | `handshakes-in-a-flood.toml` |
 | [health-at-scale](health-at-scale.md) | `health_at_scale.cpp`, `other-watches.patch`, `shared-watch.toml` |
+| [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
 | [hellos](hellos.md) | `failure_waits.py`, `route_return.py`, `starved-balancers.toml` |
 | [kernel-answers-syns](kernel-answers-syns.md) | `handshake.patch`, which applies to 63c55b6 |
 | [lab-tunnel](lab-tunnel.md) | `judge_large.cpp`, `many_machines.sh`, `spare-late-machines.patch`, `steal.py` |
