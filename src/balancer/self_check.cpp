@@ -47,9 +47,9 @@ void SelfCheck::tick(Duration elapsed, bool is_late, const PollTally& polls) {
 
 Handicap SelfCheck::worst() const {
   Handicap worst;
-  const auto consider = [&](double percent, Duration patience, std::string_view text) {
+  const auto consider = [&](double percent, Duration patience, std::string_view text, bool is_sampled = false) {
     const auto rounded = static_cast<uint8_t>(std::lround(std::min(percent, 100.0)));
-    if (rounded > worst.loss_percent) worst = {rounded, patience, std::string(text)};
+    if (rounded > worst.loss_percent) worst = {rounded, patience, std::string(text), is_sampled};
   };
   if (host_.extent != HostFault::Extent::none) {
     const bool is_partial = host_.extent == HostFault::Extent::some_doors;
@@ -59,7 +59,7 @@ Handicap SelfCheck::worst() const {
     consider(shut_port_percent, patience_for_a_fault, "nothing reaches its control port");
   } else {
     consider(100 * recent_misses_ / (recent_polls_ + polls_taken_on_trust), patience_for_an_average,
-             "many of its packets to the gates are lost");
+             "many of its packets to the gates are lost", /*is_sampled=*/true);
   }
   if (missing_at_data_ >= probes_until_shut)
     consider(shut_port_percent, patience_for_an_average, "nothing reaches its data port");

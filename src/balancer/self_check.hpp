@@ -11,6 +11,7 @@ struct Handicap {
   uint8_t loss_percent = 0;  // Of its phones' packets.
   Duration patience{};       // How long peers may take to find that they have it too.
   std::string text;
+  bool is_sampled = false;  // As in Losses.
 };
 
 // Measures a balancer's own host, ports and link. No measurement needs phones' traffic, so none

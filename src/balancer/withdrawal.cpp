@@ -25,16 +25,17 @@ void Withdrawal::review(Measurements measured, Instant now) {
   handicap_ = measured.handicap.loss_percent >= least_percent ? std::move(measured.handicap) : Handicap{};
   losses_ = std::move(measured.losses);
   losses_.loss_percent = handicap_.loss_percent;
+  losses_.is_sampled = handicap_.is_sampled;
   count(handicapped_for_, handicap_.loss_percent != 0);
 
   // A few gates that come and go are lossy themselves, and no better reached from elsewhere.
-  if (std::exchange(regained_, measured.regained) != measured.regained && losses_.delivered() >= 0.5) doubt_losses();
+  if (std::exchange(regained_, measured.regained) != measured.regained && !losses_.are_most()) doubt_losses();
   const size_t better = std::max(peers_.count_better(losses_, now), peers_.told_better(now));
   const bool is_behind = losses_.any() && is_outdone(losses_, better);
   count(behind_for_, is_behind);
 
   // If the handicap alone decides the matter, there is no need to wait for the peers' polls.
-  const Losses own{.members = losses_.members, .loss_percent = losses_.loss_percent};
+  const Losses own{.members = losses_.members, .loss_percent = losses_.loss_percent, .is_sampled = losses_.is_sampled};
   count(behind_by_handicap_for_, is_outdone(own, peers_.count_better(own, now)));
 
   has_left_ = is_behind && (has_left_ || behind_for_ > measured.round + patience_for_gates ||
@@ -43,7 +44,8 @@ void Withdrawal::review(Measurements measured, Instant now) {
 
 std::string Withdrawal::complaint() const {
   const bool lacks_gates = has_left_ && !losses_.gates.empty() && behind_by_handicap_for_ == Duration{};
-  if (lacks_gates) return "it has no way to gates that another balancer reaches";
+  const bool has_fault = handicap_.loss_percent != 0 && !handicap_.is_sampled;
+  if (lacks_gates && !has_fault) return "it has no way to gates that another balancer reaches";
   return has_left_ || handicapped_for_ > handicap_.patience ? handicap_.text : "";
 }
 

@@ -27,7 +27,7 @@ struct Standing {
 class Withdrawal {
  public:
   struct Measurements {
-    Losses losses;  // review() fills in `loss_percent`.
+    Losses losses;  // review() fills in `loss_percent` and `is_sampled`.
     Handicap handicap;
     uint64_t regained = 0;  // How many times a lost gate has come back.
     Duration round{};       // Of polls.

@@ -36,9 +36,14 @@ struct Losses {
   uint16_t more_gates = 0;       // How many did not fit.
   uint16_t members = 0;
   uint8_t loss_percent = 0;  // Of the packets for the gates that it does reach.
+  bool is_sampled = false;   // That figure is a share of recent polls, so it is noisy. Otherwise it stands for a fault.
 
   [[nodiscard]] bool any() const { return !gates.empty() || loss_percent != 0; }
   [[nodiscard]] double delivered() const { return delivered_with(gates.size() + more_gates, loss_percent); }
+  // Whether it loses most packets, without counting a noisy figure.
+  [[nodiscard]] bool are_most() const {
+    return delivered_with(gates.size() + more_gates, is_sampled ? 0 : loss_percent) < 0.5;
+  }
 
   // The share of packets that a balancer of the same fleet delivers, if it has these losses.
   [[nodiscard]] double delivered_with(size_t lost_gates, uint8_t percent) const {
@@ -57,6 +62,7 @@ struct Losses {
     field(3, self.more_gates);
     field(4, self.members);
     field(5, self.loss_percent);
+    field(6, self.is_sampled);
   }
 };
 
@@ -77,14 +83,16 @@ struct Fitness {
   // what the other loses by its own fault.
   [[nodiscard]] bool does_better_than(const Losses& other) const {
     if ((!is_sound && !loss_percent) || version < other.members_since) return false;
-    const uint8_t percent = loss_percent.value_or(0);
+    // A sound balancer that does not count its missed polls may miss as many as the other.
+    const uint8_t percent = loss_percent.value_or(other.is_sampled ? other.loss_percent : 0);
     const double delivered = other.delivered_with(unproven.size(), percent);
     if (delivered <= other.delivered()) return false;
-    if (delivered >= 0.5 && other.delivered() < 0.5) return true;
-    const double percent_in_all = percent + 100 * (1 - other.delivered_with(unproven.size(), 0));
-    return 2 * percent_in_all < other.loss_percent ||
-           (unproven.size() < other.gates.size() &&
-            std::ranges::all_of(unproven, [&](BackendId gate) { return other.may_include(gate); }));
+    if (delivered >= 0.5 && other.are_most()) return true;
+    // A gate that both have lost is no excuse for a fault. It may well be the cause of missed polls.
+    const size_t lost_alone = std::ranges::count_if(unproven, [&](BackendId gate) { return !other.may_include(gate); });
+    const double reached = other.delivered_with(other.is_sampled ? unproven.size() : lost_alone, 0);
+    const double percent_in_all = percent + 100 * (1 - reached);
+    return 2 * percent_in_all < other.loss_percent || (lost_alone == 0 && unproven.size() < other.gates.size());
   }
 
   static void fields(auto& self, auto& field) {

@@ -28,6 +28,11 @@ struct Withdrawal : ::testing::Test, BalancerRig {
   void deafen(size_t count) {
     for (size_t node = 0; node < nodes.size(); ++node) nodes[node].blocked_port = node < count ? control_port : 0;
   }
+  void lose_to_every_gate(uint64_t percent) {
+    network = [percent, draws = uint64_t{0}](Ipv4 /*from*/, Ipv4 to) mutable {
+      return to.value >= gate_at(0).value && remix(++draws) % 100 < percent ? std::nullopt : std::optional(Duration{});
+    };
+  }
   void expect_all_stay() {
     for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 4);
   }
@@ -192,6 +197,44 @@ TEST_F(Withdrawal, OneWithALossyLinkLeavesOnceAndReturnsWhenItIsMended) {
   for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 3);
   percent = 0;
   EXPECT_EQ(ready_after(3s), 4);
+}
+
+TEST_F(Withdrawal, AFaultyBalancerStaysOutWhileGatesAreDownForAll) {
+  afflict(1, HostFault::Extent::some_doors);
+  gates[0].up = false;
+  EXPECT_EQ(ready_after(6s), 3);
+  afflict(1, HostFault::Extent::every_door);
+  for (size_t gate = 0; gate < 5; ++gate) gates[gate].up = false;
+  EXPECT_EQ(ready_after(6s), 3);
+}
+
+TEST_F(Withdrawal, AFaultyBalancerStaysOutWhileAllLoseAFewPackets) {
+  afflict(1, HostFault::Extent::some_doors);
+  run_for(2s);
+  lose_to_every_gate(8);
+  for (int spell = 0; spell < 300; ++spell) ASSERT_EQ(ready_after(100ms), 3);
+}
+
+TEST_F(Withdrawal, NobodyLeavesForALossThatAllShare) {
+  for (const uint64_t percent : {10, 15, 20, 30, 40, 50, 60}) {
+    SCOPED_TRACE(percent);
+    lose_to_every_gate(percent);
+    for (int spell = 0; spell < 3; ++spell) expect_all_stay();
+  }
+}
+
+TEST_F(Withdrawal, OneThatLosesMostPacketsStaysOut) {
+  network = [draws = uint64_t{0}](Ipv4 from, Ipv4 /*to*/) mutable {
+    return from == balancer_at(0) && remix(++draws) % 100 < 65 ? std::nullopt : std::optional(Duration{});
+  };
+  run_for(4s);
+  for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 3);
+}
+
+// One of 0.5.0 says that it is sound however many polls it misses.
+TEST(Fitness, APeerThatMeasuresNoLossIsNoBetterThanALossyBalancer) {
+  EXPECT_FALSE(Fitness{.is_sound = true}.does_better_than({.members = 8, .loss_percent = 20, .is_sampled = true}));
+  EXPECT_FALSE(Fitness{.is_sound = true}.does_better_than({.members = 8, .loss_percent = 60, .is_sampled = true}));
 }
 
 // The gates' programs go on carrying connections.
