@@ -216,3 +216,12 @@ dead backends would fill it. It takes from about 15 to 100 s for 9 million conne
 
 For a while, among 20 machines or more, phones whose turns passed 250 ms sent a fifth of their rate for 3 s. In the run of `flood-aftermath` that prompted it, that picked out 94 s on the slow machine and 8 s on the other 43. Its gain was not measured, and [it was taken out](kestrel-peak.md#what-we-would-not-do).
 All of these lower only what is sent, which the report still holds to 95%.
+
+## Light phones
+
+A lost zone needs 5 million connections on one machine, and the clients' sockets were the larger half of the lab's memory. A light phone is a small TCP (`LightTcp`) inside the
+crowd's process. A TCP inside the router would save a copy, but would need conversations, records and a final check of its own; it was not built. Crowds and routers exchange
+packets in datagrams of up to 60 KB, and the router delays, loses and watches them like any others.
+
+`zone/lost.toml --scale 0.04` on three cores of a busy machine: 200,000 connections opened in 46 s, none broke, the lab dropped nothing, and the largest phone process, with
+190,000 light phones, held 88 MB. The product did not yet tell a dead backend's phones, so all 66,923 stayed offline until the end. The full size has not been run.

@@ -54,6 +54,11 @@ inline constexpr std::string_view phone_prefix6 = "2001:db8:1::";
 [[nodiscard]] constexpr std::uint32_t router_of_phone(std::uint32_t address) {
   return (address - first_phone_block) / (2 * phone_block_size);
 }
+// Each of a router's phone processes has a few addresses of both blocks.
+inline constexpr std::uint32_t addresses_per_worker = 8;
+[[nodiscard]] constexpr int worker_of_phone(std::uint32_t address) {
+  return static_cast<int>(address % phone_block_size / addresses_per_worker) - 1;
+}
 
 // The files of one lab on one machine.
 struct Folder {

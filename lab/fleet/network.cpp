@@ -163,7 +163,7 @@ void Network::configure(const FabricHost& host) const {
     space.set("ipv6/conf/eth0/disable_ipv6", "1");
   }
   space.set("core/somaxconn", "65535");
-  space.set("ipv4/tcp_reflect_tos", "1");  // See lab/wire/marks.hpp.
+  space.set("ipv4/tcp_reflect_tos", "1");  // See lab/check/marks.hpp.
   space.ip(
       fmt::format("link set lo up\naddress add {0}/32 dev eth0\nlink set eth0 up\n"
                   "neighbour add {1} lladdr {2} dev eth0 nud permanent\nroute add default via {1} dev eth0 onlink\n",

@@ -39,6 +39,7 @@ struct RoleSetup {
 
 inline constexpr int with_timestamps_fd = 3;
 inline constexpr int without_timestamps_fd = 4;
+inline constexpr int router_space_fd = 5;  // For phones, whose light ones talk to the router there.
 inline constexpr int operator_space_fd = 3;
 
 }  // namespace hover::lab

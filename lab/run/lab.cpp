@@ -87,7 +87,7 @@ void Lab::start_roles() {
     const NetNamespace& space = network.space_of(router);
     wire.emplace_back(programs, "router", router.index, space, std::vector{with.tun.get(), without.tun.get()});
     phones.emplace_back(programs, "phones", router.index, space,
-                        std::vector{with.space.descriptor(), without.space.descriptor()});
+                        std::vector{with.space.descriptor(), without.space.descriptor(), space.descriptor()});
     phone_spaces.emplace(std::pair(router.index, true), std::move(with.space));
     phone_spaces.emplace(std::pair(router.index, false), std::move(without.space));
   }

@@ -16,6 +16,7 @@ constexpr double router_packets_per_s = 12'500;  // It is preempted by whatever 
 // Between machines a router hands most packets to the tunnel, and runs no balancer's or gate's program for them.
 constexpr double linked_router_packets_per_s = 25'000;
 constexpr double router_connections = 100'000;
+constexpr double light_saving = 0.75;  // A router runs no kernel's TCP for a light phone.
 constexpr double daemon_packets_per_s = 60'000;
 constexpr double core_packets_per_s = 1'500;              // From phone to server and back.
 constexpr double receiving_core_packets_per_s = 100'000;  // From a balancer's device to the server's socket.
@@ -81,7 +82,7 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
   for (const Event& event : scenario.events) connections += static_cast<double>(event.connections);
   const double need =
       std::max(traffic.packets_per_s / (plan.machines > 1 ? linked_router_packets_per_s : router_packets_per_s),
-               connections / router_connections);
+               connections * (1 - (traffic.light_share * light_saving)) / router_connections);
   plan.socket_buckets =
       std::max(plan.socket_buckets, enough_for(connections / scenario.fleet.backends, most_socket_buckets));
   plan.receive_threads = traffic.packets_per_s > receiving_core_packets_per_s &&

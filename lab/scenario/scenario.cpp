@@ -12,6 +12,7 @@ namespace hover::lab {
 namespace {
 
 constexpr int max_payload_bytes = 1 << 20;
+constexpr double most_light_share = 0.95;  // Only the kernel's TCP can show what the lab's own gets wrong.
 constexpr double max_round_trip_ms = 5000;
 
 // Something that was asked for never scales down to nothing.
@@ -74,7 +75,7 @@ FleetPlan read_fleet(const TomlValue& value, double scale) {
 TrafficPlan read_traffic(const TomlValue& value, double scale) {
   const TomlTable table = value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes",
                                        "ipv6_share", "no_timestamps_share", "bare_keepalive_share", "idle_share",
-                                       "vanish_share", "loss", "rtt_ms", "patience_s"});
+                                       "vanish_share", "loss", "rtt_ms", "patience_s", "light_share"});
   const auto up_to = [&](std::string_view key, double most) {
     const auto amount = table.find(key);
     return amount ? amount->number(0, most) : 0;
@@ -89,6 +90,7 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   traffic.bare_keepalive_share = up_to("bare_keepalive_share", 1);
   traffic.idle_share = up_to("idle_share", 1);
   traffic.vanish_share = up_to("vanish_share", 1);
+  traffic.light_share = std::min(up_to("light_share", 1), most_light_share);
   traffic.loss = up_to("loss", 1);
   if (const auto patience = table.find("patience_s")) traffic.patience_s = patience->number(1, max_seconds);
   if (const auto bytes = table.find("payload_bytes")) {

@@ -116,6 +116,7 @@ struct TrafficPlan {
   double bare_keepalive_share = 0;
   double idle_share = 0;
   double vanish_share = 0;
+  double light_share = 0;
   double loss = 0;
   std::optional<double> patience_s;
   Between<double> rtt_ms;

@@ -1,5 +1,7 @@
 #include "lab/traffic/crowd.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -48,6 +50,11 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
       stalls_(role.folder.records()),
       waits_(role.folder.records()) {
   const TrafficPlan& traffic = scenario.traffic;
+  if (plan.light) {
+    checked(setns(router_space_fd, CLONE_NEWNET), "enter the router's namespace");
+    light_ = std::make_unique<LightStack>(
+        role, plan.worker, [this](size_t owner, const LightTcp::News& news) { hear(phones_[owner], news); });
+  }
   double popularity = 0;
   for (Phone& phone : phones_) {
     phone.handset = {.ipv6 = random_.chance(traffic.ipv6_share),
@@ -75,11 +82,35 @@ void Crowd::run() {
     }
     if (phase_ == RunPhase::final_check && !check_done_ && has_room) check_some();
     sweep();
+    if (light_) poll_light();
     const std::span<const epoll_event> events = epoll_.wait(turn - (now() % turn));
     for (const epoll_event& event : events) prefetch(phones_[event.data.u64]);
     for (const epoll_event& event : events) handle(phones_[event.data.u64], event.events);
   }
+  if (light_) return;
   for (Phone& phone : phones_) vanish(std::move(phone.line.socket));
+}
+
+void Crowd::poll_light() {
+  cues_.light_sent += light_->poll();
+  const uint32_t before = std::exchange(light_drops_, light_->drops());
+  cues_.light_dropped += light_drops_ - before;
+}
+
+void Crowd::hear(Phone& phone, const LightTcp::News& news) {
+  if (phone.state == State::checked) return;
+  if (news.connected) connected(phone);
+  std::optional<Ending> fault = phone.conversation.hear(news.bytes, [&](Micros due) { answered(phone, due); });
+  if (!fault) fault = news.ending;
+  if (!fault && send(phone)) return settle(phone);
+  end(phone, fault.value_or(Ending::reset));
+}
+
+// False if the connection has failed.
+bool Crowd::send(Phone& phone) {
+  if (!light_) return send_some(phone.line.socket, phone.unsent);
+  if (!phone.unsent.empty()) light_->send(phone.line.flow, std::exchange(phone.unsent, {}));
+  return true;
 }
 
 // The starting connections slow down when the fleet does. A surge does not.
@@ -193,13 +224,18 @@ void Crowd::inspect(Phone& phone) {
 
 void Crowd::dial(Phone& phone, FlowId reuse) {
   phone.call = {.at = now()};
-  phone.line = dialer_.dial(phone.handset, reuse);
+  if (light_) {
+    phone.line.flow = dialer_.free_flow(phone.handset, reuse, [&](FlowId flow) { return light_->is_taken(flow); });
+    light_->dial(phone.line.flow, phone.handset, &phone - phones_.data());
+  } else {
+    phone.line = dialer_.dial(phone.handset, reuse);
+    epoll_.add(phone.line.socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &phone - phones_.data());
+  }
   phone.call.flow = phone.line.flow;
   phone.conversation = Conversation(random_.next(), scenario_.traffic.payload_bytes);
   phone.unsent.clear();
   phone.state = State::connecting;
   ++live_;
-  epoll_.add(phone.line.socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &phone - phones_.data());
 }
 
 void Crowd::handle(Phone& phone, uint32_t events) {
@@ -217,7 +253,7 @@ void Crowd::handle(Phone& phone, uint32_t events) {
     }
   }
   std::optional<Ending> fault = receive(phone, events);
-  if (!fault && !send_some(phone.line.socket, phone.unsent)) fault = Ending::reset;
+  if (!fault && !send(phone)) fault = Ending::reset;
   if (fault) {
     end(phone, *fault);
   } else {
@@ -231,7 +267,7 @@ void Crowd::connected(Phone& phone) {
   phone.last_due = phone.call.connected_at() - least_message_gap;
   if (!std::exchange(phone.has_connected, true) && ++have_connected_ == phones_.size()) ++cues_.crowds_open;
   if (!phone.was_cut_off || !scenario_.traffic.patience_s) return note_comeback(phone);
-  // Like an app that fetches what it missed, even a silent phone speaks once. handle() sends it.
+  // Like an app that fetches what it missed, even a silent phone speaks once. The caller sends it.
   compose(phone, now());
 }
 
@@ -301,7 +337,7 @@ void Crowd::compose(Phone& phone, Micros due) {
 
 void Crowd::say(Phone& phone, Micros due) {
   compose(phone, due);
-  if (!send_some(phone.line.socket, phone.unsent)) end(phone, Ending::reset);
+  if (!send(phone)) end(phone, Ending::reset);
 }
 
 // Completes a hang-up or a final check that was waiting for answers.
@@ -328,8 +364,13 @@ void Crowd::end(Phone& phone, Ending ending) {
     phone.ended.push_back(phone.call.flow);
     phone.was_cut_off = ending != Ending::hung_up && ending != Ending::vanished;
   }
-  if (ending == Ending::vanished) vanish(std::move(phone.line.socket));
-  if (ending == Ending::hung_up) set_abortive_close(phone.line.socket, false);
+  if (light_) {
+    light_->close(phone.line.flow, ending);
+  } else if (ending == Ending::vanished) {
+    vanish(std::move(phone.line.socket));
+  } else if (ending == Ending::hung_up) {
+    set_abortive_close(phone.line.socket, false);
+  }
   phone.line.socket = Fd();
   phone.state = State::off;
   // A phone that was refused tries again at the next sweep, so that it cannot spin.

@@ -13,6 +13,7 @@
 #include "lab/scenario/random.hpp"
 #include "lab/traffic/conversation.hpp"
 #include "lab/traffic/dialer.hpp"
+#include "lab/traffic/light_stack.hpp"
 #include "lab/traffic/outlook.hpp"
 #include "lab/traffic/sockets.hpp"
 
@@ -30,6 +31,8 @@ struct Cues {
   std::atomic<Micros> longest_turn = 0;    // Of any crowd, since it was last read.
   std::atomic<int64_t> check_answers = 0;  // Likewise.
   std::atomic<int64_t> late_check_answers = 0;
+  std::atomic<int64_t> light_sent = 0;  // The packets that no kernel counts.
+  std::atomic<int64_t> light_dropped = 0;
   std::atomic<int> crowds_open = 0;
   std::atomic<int> crowds_checked = 0;
 };
@@ -42,6 +45,7 @@ struct CrowdPlan {
   size_t phones = 0;
   double dials_per_s = 0;  // For each phone's first connection.
   std::optional<Micros> surge_until;
+  bool light = false;
 };
 
 // Spaces occurrences evenly at a rate that may change. They fall due on whole milliseconds, to save wake-ups.
@@ -55,8 +59,8 @@ class Metronome {
   double credit_ = 0;
 };
 
-// The phones of one process, on the kernel's TCP. It follows the cues until the phase is over, and writes down how
-// each connection went.
+// The phones of one process, on the kernel's TCP or all on a LightStack. It follows the cues until the phase is over,
+// and writes down how each connection went.
 class Crowd {
  public:
   Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& plan, Cues& cues);
@@ -99,6 +103,9 @@ class Crowd {
 
   void dial(Phone& phone, FlowId reuse = 0);
   void handle(Phone& phone, uint32_t events);
+  void poll_light();
+  void hear(Phone& phone, const LightTcp::News& news);
+  [[nodiscard]] bool send(Phone& phone);
   void connected(Phone& phone);
   [[nodiscard]] std::optional<Ending> receive(Phone& phone, uint32_t events);
   void answered(Phone& phone, Micros due);
@@ -119,6 +126,8 @@ class Crowd {
   Random random_;
   Dialer dialer_;
   Epoll epoll_;
+  std::unique_ptr<LightStack> light_;
+  uint32_t light_drops_ = 0;  // As last read.
   RouterLag router_lag_{role_.folder, role_.index};
   RunPhase phase_ = RunPhase::opening;
 

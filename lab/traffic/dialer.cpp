@@ -12,7 +12,6 @@
 namespace hover::lab {
 namespace {
 
-constexpr uint32_t addresses_per_worker = 8;
 constexpr uint32_t first_port = 1024;
 constexpr uint32_t port_count = 65536 - first_port;
 constexpr int keepalive_seconds = 10;
@@ -65,12 +64,18 @@ void vanish(Fd socket) {
 
 Dialer::Dialer(int router, int worker) : router_(router), worker_(worker) { enter_phone_namespace(true); }
 
-Line Dialer::dial(Handset handset, FlowId reuse) {
-  Line line{open_socket(handset), reuse == 0 ? next_flow(handset) : reuse};
-  for (int attempt = 0; !bind_to(line.socket, line.flow); ++attempt) {
+FlowId Dialer::free_flow(Handset handset, FlowId reuse, const std::function<bool(FlowId)>& is_taken) {
+  FlowId flow = reuse == 0 ? next_flow(handset) : reuse;
+  for (int attempt = 0; is_taken(flow); ++attempt) {
     if (attempt == bind_attempts) throw Error("the phones have run out of ports; lower the rate of new connections");
-    line.flow = next_flow(handset);
+    flow = next_flow(handset);
   }
+  return flow;
+}
+
+Line Dialer::dial(Handset handset, FlowId reuse) {
+  Line line{open_socket(handset)};
+  line.flow = free_flow(handset, reuse, [&](FlowId flow) { return !bind_to(line.socket, flow); });
   connect_to_service(line.socket, handset.ipv6);
   return line;
 }

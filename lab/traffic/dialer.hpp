@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "lab/check/records.hpp"
 #include "os/fd.hpp"
@@ -33,10 +34,12 @@ class Dialer {
 
   // Uses the address and port of `reuse`, unless that is 0 or still taken.
   [[nodiscard]] Line dial(Handset handset, FlowId reuse);
+  // The same choice, for a phone with no socket.
+  [[nodiscard]] FlowId free_flow(Handset handset, FlowId reuse, const std::function<bool(FlowId)>& is_taken);
 
  private:
-  [[nodiscard]] Fd open_socket(Handset handset);
   [[nodiscard]] FlowId next_flow(Handset handset);
+  [[nodiscard]] Fd open_socket(Handset handset);
 
   int router_;
   int worker_;

@@ -23,6 +23,7 @@ namespace {
 // What one process carries with room to spare.
 constexpr double packets_per_crowd_second = 25'000;
 constexpr double dials_per_crowd_second = 5'000;
+constexpr size_t light_phones_per_crowd = 200'000;
 // How fast a machine opens the starting connections, for each core.
 constexpr double dials_per_core_second = 1'500;
 // The same where the tunnel between machines has its share of the cores.
@@ -106,7 +107,7 @@ class Conductor {
   }
 
   void begin(Micros at) {
-    pace_.emplace(packets_per_s(), scenario_.traffic.payload_bytes, now(), meter_.sent());
+    pace_.emplace(packets_per_s(), scenario_.traffic.payload_bytes, now(), packets_sent());
     paced_at_ = now();
     share_out_messages();
     cues_.began_at = at;
@@ -141,9 +142,20 @@ class Conductor {
     return per_core * CPU_COUNT(&cores_) / routers_here;
   }
 
-  void fork_crowds(int64_t phones, double crowds_for_load, const CrowdPlan& whole) {
+  void fork_crowds(int64_t phones, double crowds_for_load, CrowdPlan whole) {
+    const double share = scenario_.traffic.light_share;
+    const auto light = static_cast<int64_t>(static_cast<double>(phones) * share);
+    const double dials_per_s = std::exchange(whole.dials_per_s, whole.dials_per_s * (1 - share));
+    fork_alike(phones - light, crowds_for_load * (1 - share), whole);
+    whole.light = true;
+    whole.dials_per_s = dials_per_s * share;
+    fork_alike(light, crowds_for_load * share, whole);
+  }
+
+  void fork_alike(int64_t phones, double crowds_for_load, const CrowdPlan& whole) {
     phones_ += phones;
-    const double for_descriptors = static_cast<double>(phones) / static_cast<double>(connection_capacity());
+    const size_t capacity = whole.light ? light_phones_per_crowd : connection_capacity();
+    const double for_descriptors = static_cast<double>(phones) / static_cast<double>(capacity);
     const auto count =
         static_cast<int>(std::min<double>(std::ceil(std::max(for_descriptors, crowds_for_load)), phones));
     for (int crowd = 0; crowd < count; ++crowd) {
@@ -171,7 +183,7 @@ class Conductor {
   void keep_pace() {
     if (!pace_ || now() - paced_at_ < pace_interval) return;
     paced_at_ = now();
-    pace_->adjust(paced_at_, meter_.sent());
+    pace_->adjust(paced_at_, packets_sent());
     share_out_messages();
     if (!check_pace_) return;
     check_pace_->adjust(cues_.check_answers.exchange(0), cues_.late_check_answers.exchange(0));
@@ -198,7 +210,7 @@ class Conductor {
   void note_hindrance() {
     if (now() - noted_at_ < one_second) return;
     noted_at_ = now();
-    const int64_t before = std::exchange(dropped_, meter_.dropped());
+    const int64_t before = std::exchange(dropped_, meter_.dropped() + cues_.light_dropped);
     hindrances_.write({.at = noted_at_,
                        .machine = static_cast<uint32_t>(role_.plan.machine),
                        .place = Hindrance::Place::phones,
@@ -206,6 +218,7 @@ class Conductor {
                        .longest_hold = cues_.longest_turn.exchange(0)});
   }
 
+  [[nodiscard]] int64_t packets_sent() const { return meter_.sent() + cues_.light_sent; }
   [[nodiscard]] double packets_per_s() const { return scenario_.traffic.packets_per_s / role_.plan.routers; }
 
   const RoleSetup& role_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/check/marks.hpp"
 #include "lab/fleet/layout.hpp"
-#include "lab/wire/marks.hpp"
 
 namespace hover::lab {
 

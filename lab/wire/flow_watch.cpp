@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "lab/wire/marks.hpp"
+#include "lab/check/marks.hpp"
 #include "packet/checksum.hpp"
 
 namespace hover::lab {

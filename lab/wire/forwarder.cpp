@@ -8,8 +8,8 @@
 
 #include "bpf/frame.hpp"
 #include "fleet/ports.hpp"
+#include "lab/check/marks.hpp"
 #include "lab/fleet/steady_time.hpp"
-#include "lab/wire/marks.hpp"
 #include "os/socket.hpp"
 #include "os/wait.hpp"
 #include "packet/hash.hpp"
@@ -85,6 +85,7 @@ Forwarder::Forwarder(const RoleSetup& role, const Scenario& scenario)
   for (const int tun : {with_timestamps_fd, without_timestamps_fd}) {
     checked(fcntl(tun, F_SETFL, O_NONBLOCK), "use the phones' TUN device");
   }
+  if (scenario.traffic.light_share > 0) light_ = std::make_unique<LightLink>(address_, LightLink::router_end);
   write_ecmp(role.folder, role.index, {});
   lag_.note_emptied(now_);
 }
@@ -110,6 +111,10 @@ void Forwarder::run(const std::stop_token& stop) {
     more |= role_.plan.machines > 1 && read_bundles();
     for (const int tun : {with_timestamps_fd, without_timestamps_fd}) {
       more |= repeat(phone_batches_per_round, [&] { return read_phones(tun); });
+    }
+    if (light_) {
+      more |= read_light_phones();
+      light_->flush();
     }
     if (more) continue;
     lag_.note_emptied(now_);
@@ -243,8 +248,8 @@ void Forwarder::write_tally() {
 
 // No packet has been held for longer than the router has gone without emptying all its queues.
 void Forwarder::write_hindrance() {
-  const uint32_t drops =
-      data_socket_.drops() + bundle_socket_.drops() + control_socket_.drops() + hello_socket_.drops();
+  const uint32_t drops = data_socket_.drops() + bundle_socket_.drops() + control_socket_.drops() +
+                         hello_socket_.drops() + (light_ ? light_->drops() : 0);
   const uint32_t overflowed = drops - std::exchange(socket_drops_, drops);
   hindrances_.write({.at = micros(role_.clock.at(now_)),
                      .machine = static_cast<uint32_t>(role_.plan.machine),
@@ -259,19 +264,33 @@ bool Forwarder::read_phones(int tun) {
     const std::span<uint8_t> buffer = tun_buffers_[count];
     const ssize_t size = read(tun, buffer.data(), buffer.size());
     if (size <= 0) break;
-    const std::span<uint8_t> bytes = buffer.first(size);
-    const auto parsed = parse_phone_packet(bytes, Way::from_phone);
-    if (!parsed) continue;
-    ++phone_packets_;
-    if (lose(parsed->flow)) continue;
-    if (const Duration delay = one_way(parsed->flow); delay > 0s) {
-      upward_.hold(bytes, now_ + delay);
-    } else {
-      take_from_phone(bytes, *parsed);
-    }
+    admit(buffer.first(size));
   }
   uplink_.flush();
   return count == batch_size;
+}
+
+bool Forwarder::read_light_phones() {
+  for (size_t count = 0; count < phone_batches_per_round * batch_size;) {
+    const auto& packets = light_->receive();
+    if (packets.empty()) return false;
+    for (const std::span<uint8_t> packet : packets) admit(packet);
+    uplink_.flush();
+    count += packets.size();
+  }
+  return true;
+}
+
+void Forwarder::admit(std::span<uint8_t> bytes) {
+  const auto parsed = parse_phone_packet(bytes, Way::from_phone);
+  if (!parsed) return;
+  ++phone_packets_;
+  if (lose(parsed->flow)) return;
+  if (const Duration delay = one_way(parsed->flow); delay > 0s) {
+    upward_.hold(bytes, now_ + delay);
+  } else {
+    take_from_phone(bytes, *parsed);
+  }
 }
 
 bool Forwarder::read_gates() {
@@ -328,6 +347,7 @@ void Forwarder::send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed)
 
 void Forwarder::send_to_phone(ByteView bytes, FlowId flow) {
   const uint32_t tail = address_tail_of(flow);
+  if (light_ && light_->has_heard(worker_of_phone(tail))) return light_->add(worker_of_phone(tail), bytes);
   const bool timestamps = tail < phone_block(static_cast<int>(router_of_phone(tail)), false);
   if (write(timestamps ? with_timestamps_fd : without_timestamps_fd, bytes.data(), bytes.size()) < 0) ++failed_writes_;
 }

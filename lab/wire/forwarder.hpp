@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "lab/check/record_file.hpp"
+#include "lab/fleet/light_link.hpp"
 #include "lab/fleet/role.hpp"
 #include "lab/fleet/router_lag.hpp"
 #include "lab/wire/delay_line.hpp"
@@ -59,9 +60,11 @@ class Forwarder {
 
   // These return whether there may be more.
   bool read_phones(int tun);
+  bool read_light_phones();
   bool read_gates();
   bool read_bundles();
 
+  void admit(std::span<uint8_t> bytes);
   void take_from_gate(ByteView bytes, uint32_t sender);
   void pass_on_replies();
   void take_from_phone(std::span<uint8_t> bytes, const Parsed& parsed);
@@ -88,6 +91,7 @@ class Forwarder {
   ReceiveBatch received_;
   PacketBuffers tun_buffers_;
   Uplink uplink_;
+  std::unique_ptr<LightLink> light_;                           // If the scenario has light phones.
   std::vector<std::pair<std::span<uint8_t>, Parsed>> rising_;  // The batch that has left upward_.
   std::vector<Reply> replies_;                                 // The batch in received_.
 

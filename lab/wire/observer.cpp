@@ -7,10 +7,10 @@
 
 #include "fleet/channel.hpp"
 #include "fleet/ports.hpp"
+#include "lab/check/marks.hpp"
 #include "lab/check/record_file.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "lab/wire/capture.hpp"
-#include "lab/wire/marks.hpp"
 #include "packet/hash.hpp"
 #include "packet/paths.hpp"
 

@@ -17,6 +17,7 @@ connections = 600
 packets_per_s = 1200
 ipv6_share = 0.5
 patience_s = 10
+light_share = 0.9
 """
 
 
@@ -27,3 +28,25 @@ def test_a_lost_zones_phones_are_counted_until_they_are_back(run_scenario):
     assert 140 < offline["phones"] == report["lost_with_backend"] < 260
     assert 1000 < offline["p50"] < 14000
     assert report["peak_load"] >= 1
+
+
+def test_light_phones_outlast_loss_reused_ports_and_a_rehash(run_scenario):
+    report = run_scenario("""
+        duration_s = 5
+        event = [{at_s = 2, do = "rehash"}]
+        fleet = {balancers = 2, backends = 3}
+
+        [traffic]
+        connections = 1000
+        packets_per_s = 3000
+        light_share = 1
+        mean_lifetime_s = 5
+        vanish_share = 0.3
+        payload_bytes = [40, 4000]
+        ipv6_share = 0.5
+        no_timestamps_share = 0.5
+        idle_share = 0.3
+        loss = 0.01
+        rtt_ms = [5, 30]
+    """)
+    assert report["ok"] and report["calls"] > 1500 and report["moved"] > 100, report["output"]

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "fleet/text.hpp"
+#include "lab/check/marks.hpp"
 #include "lab/fleet/layout.hpp"
 #include "lab/wire/flood.hpp"
 #include "lab/wire/flow_watch.hpp"
-#include "lab/wire/marks.hpp"
 #include "packet/checksum.hpp"
 
 namespace hover::lab {

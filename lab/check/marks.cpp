@@ -1,4 +1,4 @@
-#include "lab/wire/marks.hpp"
+#include "lab/check/marks.hpp"
 
 #include <array>
 
@@ -70,6 +70,11 @@ bool is_probe(const uint8_t* bytes, const Packet& packet) {
 Address fake_address(bool ipv6, uint32_t tail) {
   static const Address prefix = parse_address(fake_prefix6).value();
   return ipv6 ? with_tail(prefix, tail) : address4(fake_block + tail % fake_block_size);
+}
+
+Address phone_address(FlowId flow) {
+  static const Address prefix = parse_address(phone_prefix6).value();
+  return is_ipv6(flow) ? with_tail(prefix, address_tail_of(flow)) : address4(address_tail_of(flow));
 }
 
 Address service_address(bool ipv6) {
