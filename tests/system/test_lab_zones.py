@@ -9,8 +9,7 @@ balancers = 3
 backends = 6
 zones = 3
 firewall = true
-max_connections = 1000
-settings = "--slow-start-s 1"
+settings = "--drain-deadline-s 600"
 
 [traffic]
 connections = 600

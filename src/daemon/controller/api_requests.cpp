@@ -149,11 +149,10 @@ Names fields_of(Op op) {
   Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
   if (op == Op::settings) {
     names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
-    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s"});
   }
   names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
-  if (op == Op::drain || op == Op::remove) names.insert(names.end(), {"deadline_s", "spread_s"});
+  if (op == Op::drain || op == Op::remove) names.emplace_back("deadline_s");
   return names;
 }
 
@@ -175,7 +174,7 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   Names names = {"address"};
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::apply) names.emplace_back("state");
-  if (op == Op::add || op == Op::apply) names.insert(names.end(), {"zone", "max_connections"});
+  if (op == Op::add || op == Op::apply) names.emplace_back("zone");
   allow_only(entry, names);
 
   const Ipv4 address = node_address(boost::trim_copy(text_in(entry, "address")));
