@@ -87,6 +87,8 @@ class DuePerWeight {
   std::map<Micros, Epoch> epochs_;
 };
 
+bool includes(const Stint& stint, Micros time) { return time >= stint.span.from && time < stint.span.to; }
+
 // By weight, and then by address.
 using Accounts = std::map<uint32_t, std::map<uint32_t, Account>>;
 
@@ -107,10 +109,10 @@ Accounts settle_accounts(const Run& run) {
     if (connection.syn_ack == nullptr || !std::ranges::all_of(connection.syns, went_by_reachable)) continue;
     const Micros time = connection.syn_ack->at;
     for (const Stint& stint : stints[connection.backend]) {
-      if (time >= stint.span.from && time < stint.span.to) due.add_connection(time);
+      if (includes(stint, time)) due.add_connection(time);
     }
     for (const Stint& stint : accounted[connection.backend]) {
-      if (time >= stint.span.from && time < stint.span.to) ++accounts[stint.weight][connection.backend].landed;
+      if (includes(stint, time)) ++accounts[stint.weight][connection.backend].landed;
     }
   }
 

@@ -112,10 +112,7 @@ void Forwarder::run(const std::stop_token& stop) {
     for (const int tun : {with_timestamps_fd, without_timestamps_fd}) {
       more |= repeat(phone_batches_per_round, [&] { return read_phones(tun); });
     }
-    if (light_) {
-      more |= read_light_phones();
-      light_->flush();
-    }
+    more |= serve_light_phones();
     if (more) continue;
     lag_.note_emptied(now_);
     std::this_thread::sleep_until(now_ + std::max<Duration>(shortest_round, gathering));
@@ -270,7 +267,9 @@ bool Forwarder::read_phones(int tun) {
   return count == batch_size;
 }
 
-bool Forwarder::read_light_phones() {
+bool Forwarder::serve_light_phones() {
+  if (!light_) return false;
+  light_->flush();
   for (size_t count = 0; count < phone_batches_per_round * batch_size;) {
     const auto& packets = light_->receive();
     if (packets.empty()) return false;

@@ -60,7 +60,7 @@ class Forwarder {
 
   // These return whether there may be more.
   bool read_phones(int tun);
-  bool read_light_phones();
+  bool serve_light_phones();
   bool read_gates();
   bool read_bundles();
 
