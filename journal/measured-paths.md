@@ -29,3 +29,8 @@ In `backend-large` the balancers detoured to each other for 3.6 s before the fir
 - The change of path and the measurement were not run apart, and neither reordering nor the cost per packet was measured.
 - Counts come with polls, so a large fleet learns of a loss only after a round of up to 3.2 s.
 - False alarms in long floods have not been looked for. No rule that infers health from polls was removed.
+
+## Why it is a patch
+
+The code is [measured-paths.patch](experiments/measured-paths.patch). With it every system test passed in a whole run, but Linux 6.1 and 6.12 refused the XDP program, and two seeds of the sanitized simulation failed.
+[Another change](one-queue.md#a-packet-lost-in-a-restart) to that program was in the same run, so both were taken out.

@@ -90,11 +90,6 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has withdrawn, since its host cannot forward."}
-      - alert: WindhoverSickPath
-        expr: hover_balancer_sick_path > 0
-        for: 5m
-        labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} loses packets to {{ $labels.backend }}. Its remedy: {{ $labels.remedy }}."}
       - alert: WindhoverBalancerDetours
         expr: hover_balancer_detoured_backends > 0
         for: 5m

@@ -49,7 +49,6 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       view_(view),
       channel_(identity.address, keys.control, identity.seed),
       exchange_(channel_, keys.set),
-      outbox_{&view.tables()},
       allowances_(view.tables()),
       syn_throttle_(view.tables().syn_sieve),
       claims_(view),
@@ -57,9 +56,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       uplink_(identity.address, config.controllers, channel_, peers_),
       health_(view.tables()),
       shares_(view.tables()),
-      paths_(view.tables(), peers_, health_, outbox_),
-      poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, paths_,
-              {identity.seed, identity.least_round}),
+      poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, {identity.seed, identity.least_round}),
       lookups_(view, claims_, poller_, peers_, channel_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
@@ -123,7 +120,6 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.greeting) hear_greeting(message, *status.greeting, now);
   if (status.is_deaf) peers_.note_deaf(from, now);
   if (status.has_bfd) router_watch_.note_peer_with_bfd(now);
-  if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
   if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
   if (status.roll) peers_.hear(*status.roll, now);
@@ -281,7 +277,6 @@ void Balancer::tick(Instant now) {
   poller_.note_vouched(uplink_.vouched_at(exchange_.version()), now);
   claim_sync_.make_way_for(lookups_.take_rescues());
   poller_.tick(paid, now);
-  paths_.tick(paid, poller_.members(), now);
   health_.tick(elapsed);
   follow_moves(now);
   if (exchange_.set()) shares_.tick(exchange_.set()->set.backends, poller_.interval(), now);
@@ -452,7 +447,6 @@ void Balancer::greet(Instant now) {
 void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   const std::vector<Ipv4> peers = peers_.addresses();
   const std::vector<Reach> pages = poller_.reach();
-  const SickPaths sick_paths = paths_.sick_paths();
   Hints news = poller_.take_hints();
   const Fitness own = fitness();
   news.has_fault = !own.is_sound;
@@ -466,7 +460,6 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
     if (is_briefed || is_news) status.hints = news;
     if (is_briefed || retells) status.fitness = own;
     if (is_briefed) status.reach = pages;
-    if (sick_paths.total != 0) status.sick_paths = sick_paths;
     status.probes_data_port = peer == peers[next_probed_ % peers.size()];
     channel_.send(peer, status);
     if (status.probes_data_port) channel_.send(peer, Status{}, {}, Aim::data_path);
@@ -500,7 +493,6 @@ void Balancer::report(Instant now) {
                 .fitness = fitness(),
                 .reach = poller_.reach(),
                 .wants_roll = exchange_.version()};
-  status.sick_paths = paths_.sick_paths();
   for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
 }
 
@@ -527,7 +519,6 @@ Explanation Balancer::explain(const Explain& request) const {
 
 std::vector<std::string> Balancer::take_news() {
   std::vector<std::string> news = health_.take_news();
-  std::ranges::move(paths_.take_news(), std::back_inserter(news));
   std::ranges::move(exchange_.take_news(), std::back_inserter(news));
   return news;
 }

@@ -89,7 +89,6 @@ class Balancer {
   void set_sessions(RouterWatch::Sessions sessions) { router_watch_.set_sessions(sessions); }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
-  [[nodiscard]] const PathWatch& paths() const { return paths_; }
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 
  private:
@@ -140,7 +139,6 @@ class Balancer {
   Uplink uplink_;
   HealthBoard health_;
   ShareKeeper shares_;
-  PathWatch paths_;
   Poller poller_;
   Lookups lookups_;
   Reassembler reassembler_;

@@ -11,7 +11,7 @@ namespace {
 // A door's SYNs go to all the backends of the best rank that any has. So if none is well, health is ignored: the fault
 // is more likely the observer's. Even then a backend with no listener is no use, and one that has not crashed is a
 // better bet than one that may have.
-enum class Rank : uint8_t { well, lossy, answers, may_listen, deaf };
+enum class Rank : uint8_t { well, answers, may_listen, deaf };
 
 Rank rank_at(Door door, const Condition& condition) {
   const auto ailment = std::ranges::find(condition.ailments, door, &Ailment::door);
@@ -47,11 +47,6 @@ void HealthBoard::set(const Backend& backend, Condition condition) {
   } else {
     news_.push_back(fmt::format("backend {} is unhealthy: {}", backend.address, complaint));
   }
-}
-
-void HealthBoard::set_shunned(BackendId id, bool is_shunned) {
-  stale_ = stale_ || shunned_[index_of(id)] != is_shunned;
-  shunned_[index_of(id)] = is_shunned;
 }
 
 void HealthBoard::follow(SharedSet set) {
@@ -99,8 +94,7 @@ void HealthBoard::publish() {
     best.clear();
     for (const Backend& backend : backends) {
       if (backend.state != BackendState::active) continue;
-      const Rank rank =
-          std::max(rank_at(door, of(backend.id)), shunned_[index_of(backend.id)] ? Rank::lossy : Rank::well);
+      const Rank rank = rank_at(door, of(backend.id));
       if (rank < best_rank) best.clear();
       best_rank = std::min(best_rank, rank);
       if (rank == best_rank) best.push_back(backend);

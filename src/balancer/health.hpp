@@ -34,8 +34,6 @@ class HealthBoard {
 
   [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
   void set(const Backend& backend, Condition condition);
-  // Too many packets are lost on every way to the gate, so it is to get no SYNs while others can take them.
-  void set_shunned(BackendId id, bool is_shunned);
   void forget(BackendId id) { conditions_[index_of(id)] = {}; }
 
   // Call after the set or the service's ports have changed.
@@ -61,7 +59,6 @@ class HealthBoard {
   Tables& tables_;
   SharedSet set_;
   std::vector<Condition> conditions_{max_backends};
-  std::vector<bool> shunned_ = std::vector<bool>(max_backends);
   std::vector<std::string> news_;
   Budget news_budget_{10, 100};
   uint64_t untold_ = 0;

@@ -32,9 +32,6 @@ constexpr Duration proof_grace = 1500ms;
 // A gate that is told of a change needs a round trip to fetch it.
 constexpr Duration fetch_time = 20ms;
 
-// Probes have this long to arrive before the gate is asked about them.
-constexpr Duration trial_time = 20ms;
-
 // A change reaches a balancer that is in touch within this time.
 constexpr Duration out_of_touch_after = 3s;
 
@@ -99,7 +96,6 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
   if (departs) departed_[id] = {gate.address, now + time_to_tell_departed};
   health_.forget(id);
   hearsay_.forget(id);
-  paths_.reassign(id, address);
   gate = {.address = address, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
   if (!address) return;
   gate.joined_at = now;
@@ -218,7 +214,6 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.sealing = tables_.sealing(id);
   if (is_confirmed(gate) && gate.lacks_confirmation) request.confirmed_life = gate.life;
   claims_.fill(id, request);
-  paths_.note_poll(id, request.serial);
   if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
   if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);
   if (gate.misses != 0 && gate.misses % ways_in_a_round == 0) knock(gate);
@@ -295,8 +290,6 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   shares_.note_opened(*id, status.opened, now);
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
-  if (paths_.take(*id, answer, by_phones_way && !message.via, now))
-    plan_retry(*id, std::min(gate.retry_at, now + trial_time));
   claims_.take(*id, answer, sent ? std::optional(sent->at) : std::nullopt);
   poll_queued(now);
 }

@@ -5,7 +5,6 @@
 #include "balancer/budget.hpp"
 #include "balancer/claim_sync.hpp"
 #include "balancer/hearsay.hpp"
-#include "balancer/path_watch.hpp"
 #include "balancer/peers.hpp"
 #include "balancer/rota.hpp"
 #include "balancer/shares.hpp"
@@ -26,14 +25,13 @@ namespace hover {
 class Poller {
  public:
   Poller(Tables& tables, Channel& channel, ClaimSync& claims, const Peers& peers, HealthBoard& health,
-         ShareKeeper& shares, PathWatch& paths, Rota rota)
+         ShareKeeper& shares, Rota rota)
       : tables_(tables),
         channel_(channel),
         claims_(claims),
         peers_(peers),
         health_(health),
         shares_(shares),
-        paths_(paths),
         rota_(rota) {}
 
   void follow(SharedSet set, Instant now);
@@ -196,7 +194,6 @@ class Poller {
   const Peers& peers_;
   HealthBoard& health_;
   ShareKeeper& shares_;
-  PathWatch& paths_;
   Rota rota_;
   Hearsay hearsay_;
   SharedSet set_;

@@ -10,7 +10,6 @@
 #include "cli/api_client.hpp"
 #include "cli/bird.hpp"
 #include "cli/gate_checks.hpp"
-#include "cli/path_check.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
@@ -95,8 +94,6 @@ class Doctor {
       findings_.add("announcement",
                     [&] { return check_announcement(config_.service, scrape(patient_.address).value_or("")); });
     }
-    if (patient_.role == "balancer")
-      findings_.add("paths to backends", [&] { return check_paths(scrape(patient_.address).value_or("")); });
     check("process", &Doctor::process);
     check("other nodes", &Doctor::reach);
     if (keys_ && !scrapes_.empty()) check("other nodes' keys", &Doctor::shared_keys);

@@ -105,9 +105,6 @@ std::string balancer_faults(const json::array& balancers) {
     if (const json::value fault = field(balancer, "fault"); !fault.is_null()) {
       text += fmt::format("{} cannot forward: {}\n", name, cell(fault));
     }
-    if (const json::value paths = field(balancer, "sick_paths"); paths.is_array()) {
-      for (const json::value& path : paths.get_array()) text += fmt::format("{}: {}\n", name, cell(path.at("text")));
-    }
     if (const json::value blocked = field(balancer, "blocked_backends");
         blocked.is_array() && !blocked.get_array().empty()) {
       text += fmt::format("{} cannot reach the data port of {}\n", name,

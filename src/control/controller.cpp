@@ -170,7 +170,6 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 void Controller::handle_status(const Received& message, const Status& status, Instant now) {
   const Ipv4 from = message.from;
   if (status.report) handle_report(from, *status.report);
-  if (status.sick_paths) balancers_.handle(from, *status.sick_paths);
   if (status.fitness) balancers_.handle(from, *status.fitness, now);
   if (status.greeting) handle_greeting(message, *status.greeting, now);
   for (const Reach& page : status.reach) gates_.handle(page, balancers_.note_reach(from, now), now);

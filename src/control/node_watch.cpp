@@ -48,10 +48,6 @@ bool NodeWatch::handle(Ipv4 from, const NodeReport& report) {
   return node != nodes_.end() && std::exchange(node->second.view.report, report).fault != report.fault;
 }
 
-void NodeWatch::handle(Ipv4 from, const SickPaths& paths) {
-  if (const auto node = nodes_.find(from); node != nodes_.end()) node->second.view.sick_paths = paths;
-}
-
 uint64_t NodeWatch::note_reach(Ipv4 from, Instant now) {
   const auto node = nodes_.find(from);
   if (node == nodes_.end()) return 0;

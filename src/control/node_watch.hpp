@@ -19,7 +19,6 @@ class NodeWatch {
   void handle(Ipv4 from, const Greeting& greeting, Instant now);
   // Returns whether the node is listed here and its fault has changed.
   bool handle(Ipv4 from, const NodeReport& report);
-  void handle(Ipv4 from, const SickPaths& paths);
   // Notes that the node says which gates it reaches. Returns the counter of its set, or 0.
   uint64_t note_reach(Ipv4 from, Instant now);
   // The nodes that have been heard. Controllers tell each other of the configured ones, and recall all after a restart.

@@ -40,7 +40,6 @@ struct NodeView {
   double forwarded_per_s = 0;
   double dropped_per_s = 0;
   double lookups_per_s = 0;
-  SickPaths sick_paths;
 };
 
 struct DoorView {

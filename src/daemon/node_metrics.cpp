@@ -1,6 +1,5 @@
 #include "balancer/balancer.hpp"
 #include "daemon/role_metrics.hpp"
-#include "fleet/text.hpp"
 #include "gate/gate.hpp"
 
 namespace hover {
@@ -16,17 +15,6 @@ void describe(Metrics& metrics, const BalancerStats& stats) {
   metrics.counter("forwarded_packets_total", "Packets sent on to backends.", state.load.forwarded);
   metrics.counter("lookups_total", "Second-chance lookups started.", state.load.lookups);
   metrics.drops(stats.drops);
-}
-
-void describe(Metrics& metrics, const PathWatch& paths) {
-  const SickPaths sick = paths.sick_paths();
-  metrics.counter("measured_packets_total", "Sampled packets and probes that gates were asked about.", paths.counted());
-  metrics.counter("lost_packets_total", "Measured packets that did not arrive.", paths.lost());
-  metrics.gauge("sick_paths", "Backends on the way to which it loses packets.", sick.total);
-  for (const SickPath& path : sick.listed) {
-    metrics.gauge("sick_path", "Such a backend, and what is done about it.", 1,
-                  {{"backend", fmt::format("{}", path.gate)}, {"remedy", to_string(path.remedy)}});
-  }
 }
 
 void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts) {

@@ -48,7 +48,6 @@ struct Datagram {
   Ipv4 to;
   Bytes bytes;
   uint16_t port = control_port;
-  uint8_t path = 0;  // For a phone's packet or a probe (packet/paths.hpp).
 };
 
 struct Received {

@@ -140,13 +140,11 @@ struct PollAnswer {
   GateStatus status;
   ClaimPage claims;
   std::optional<Checkup> checkup;  // Without one, the last still holds.
-  std::optional<ArrivalCounts> arrivals;
 
   // How many claims fit in the datagram. An ailment takes the room of three, and so do the status's rare fields.
   [[nodiscard]] size_t room_for_claims() const {
     const size_t rare = status.is_counting || status.rebalanced != 0 ? 3 : 0;
-    constexpr size_t for_arrivals = path_counters / 4 + 4;
-    return ClaimPage::max_claims - (arrivals ? for_arrivals : 0) - rare - (checkup ? 3 * checkup->ailments.size() : 0);
+    return ClaimPage::max_claims - rare - (checkup ? 3 * checkup->ailments.size() : 0);
   }
 
   static void fields(auto& self, auto& field) {
@@ -155,7 +153,6 @@ struct PollAnswer {
     field(3, self.status);
     field(4, self.claims);
     field(5, self.checkup);
-    field(25, self.arrivals);
   }
 };
 

@@ -3,7 +3,6 @@
 
 #include "fleet/checkup.hpp"
 #include "fleet/fitness.hpp"
-#include "fleet/path_messages.hpp"
 #include "fleet/role.hpp"
 
 namespace hover {
@@ -140,7 +139,6 @@ struct Status {
   std::optional<ServedDoors> served_doors;
   bool probes_data_port = false;          // The sender has just sent an empty status to the receiver's data port.
   std::vector<BackendId> programs_heard;  // Silent gates whose programs answer the sender's knocks.
-  std::optional<SickPaths> sick_paths;    // Sent again and again while there are any.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -157,7 +155,6 @@ struct Status {
     field(12, self.served_doors);
     field(20, self.probes_data_port);
     field(13, self.programs_heard);
-    field(25, self.sick_paths);
   }
 };
 

@@ -165,8 +165,6 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     lonely_at_ = now + lonely_after;
     unmet_.erase(message.from);
     members_ = poll.members;
-    if (Arrivals* arrivals = host_.arrivals())
-      answer.arrivals = ArrivalCounts::of(arrivals->read(message.from, host_.clock_ms()));
     answer.claims = claims_.page_after(poll.cursor, answer.room_for_claims());
   }
   channel_.reply(message, std::move(answer));

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "fleet/time.hpp"
-#include "packet/gate/arrivals.hpp"
 #include "packet/gate/bare_segment.hpp"
 #include "packet/gate/examination.hpp"
 #include "packet/gate/socket_view.hpp"
@@ -34,9 +33,6 @@ class Host {
 
   // What the programs would see for the flow's next packet to `service`.
   [[nodiscard]] virtual SocketView socket(const Address& service, const Flow& flow) = 0;
-
-  // Where the programs count the packets that balancers have marked. Null if they do not.
-  [[nodiscard]] virtual Arrivals* arrivals() { return nullptr; }
 
   // Those since the last call, in order.
   [[nodiscard]] virtual std::vector<Notice> take_notices() = 0;

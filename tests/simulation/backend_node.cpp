@@ -49,7 +49,7 @@ bool BackendNode::intercept(Port port, Ipv4 source, Bytes& bytes) {
   if (port != Port::data) return false;
   if (!host_ || data_port_blocked) return true;
   if (bytes.at(0) == Envelope::current_format) return host_->answer_knock(source, bytes);
-  if (host_->count_arrival(source, bytes)) host_->receive(source, bytes);
+  host_->receive(source, bytes);
   return true;
 }
 

@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "balancer/departure.hpp"
-
 namespace hover::sim {
 namespace {
 
@@ -76,8 +74,8 @@ void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
 
   const ByteView packet = std::span(datagram).subspan(arrival.packet_at, arrival.packet.length);
   if (verdict.next_hop) {
-    Outbox outbox{&view_.tables()};
-    outbox.send(with_detour(view_.tables(), verdict, arrival), packet);
+    Outbox outbox;
+    outbox.send(verdict, packet);
     send(Port::data, std::move(outbox.packets));
   }
   if (verdict.errand == Errand::none) return;

@@ -55,13 +55,6 @@ SocketView GatedHost::socket(const Address& /*service*/, const Flow& flow) {
   return socket;
 }
 
-bool GatedHost::count_arrival(Ipv4 source, const Bytes& datagram) {
-  const uint8_t* label = datagram.data();
-  if (CountMark::is_in(label) && gate_.tables->balancers.contains(source))
-    arrivals_->count(source, counter_for(CountMark::path_in(label), datagram.size() - label_size));
-  return !CountMark::is_probe(label);
-}
-
 bool GatedHost::answer_knock(Ipv4 source, const Bytes& datagram) {
   GateTables& tables = *gate_.tables;
   if (datagram.size() < Knock::read_size || !Knock::is_in(datagram.data(), tables.key, source, tables.self))

@@ -19,10 +19,6 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
   // Returns false if the control message is for the process.
   [[nodiscard]] bool answer_knock(Ipv4 source, const Bytes& datagram);
 
-  // Counts a datagram that has just come, if it is marked. Returns false for a probe, which goes no further.
-  [[nodiscard]] bool count_arrival(Ipv4 source, const Bytes& datagram);
-  [[nodiscard]] Arrivals* arrivals() override { return arrivals_.get(); }
-
   [[nodiscard]] GateView tables() const { return gate_; }
   [[nodiscard]] ServerKernel& kernel() { return kernel_; }
 
@@ -51,7 +47,6 @@ class GatedHost : public Host, public std::enable_shared_from_this<GatedHost> {
   GateMemory memory_;
   GateView gate_ = memory_.view();
   std::unique_ptr<PassedSyns> passed_syns_ = std::make_unique<PassedSyns>();
-  std::unique_ptr<Arrivals> arrivals_ = std::make_unique<Arrivals>();
   std::vector<Notice> notices_;
   Splices splices_{gate_};
   Firewall firewall_;

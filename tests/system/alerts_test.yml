@@ -48,7 +48,6 @@ tests:
       - {series: 'up{job="windhover",instance="g9"}', values: 0x30}
       - {series: 'hover_balancer_ready{instance="b1"}', values: 0x30}
       - {series: 'hover_balancer_detoured_backends{instance="b1"}', values: 3x30}
-      - {series: 'hover_balancer_sick_path{instance="b1",backend="g1",remedy="split"}', values: 1x30}
       - {series: 'hover_balancer_fault{instance="b1",reason="forwarding is off"}', values: 1x30}
       - {series: 'hover_balancer_drops_total{instance="b1",reason="queue_full"}', values: 0+10x30}
       - {series: 'hover_balancer_drops_total{instance="b1",reason="no_backend"}', values: 0+10x30}
@@ -103,7 +102,6 @@ tests:
           - {labels: '{alertname="WindhoverCopyRefused"}', value: 1}
           - {labels: '{alertname="WindhoverNoBackend",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerCannotForward",instance="b1"}', value: 1}
-          - {labels: '{alertname="WindhoverSickPath",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerDetours",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerBehind"}', value: 1}
           - {labels: '{alertname="WindhoverShareOff",instance="g3"}', value: 1}

@@ -64,8 +64,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
       Bytes expected =
           in_ethernet(in_udp(self, verdict.next_hop, labelled(verdict.label, {packet.begin(), packet.end()})));
       std::rotate(expected.begin(), expected.begin() + 6, expected.begin() + 12);
-      store16(&expected[34],
-              first_path_port + balancers[0].view.tables().paths.path_for(verdict.label.backend, arrival.hash));
+      store16(&expected[34], 0xc000 | arrival.hash.high());
       frame.resize(expected.size());  // What follows the IP packet is padding.
       ASSERT_EQ(frame, expected);
     }
@@ -202,13 +201,6 @@ TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
             fold(add_words(protocol::tcp + packet.size() - tcp_at, &packet[addresses_at], tcp_at - addresses_at)));
     frame = in_ethernet(packet);
     EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_PASS);
-
-    // With this window the same field is the true checksum.
-    store16(&packet[tcp_at + 14], 0);
-    store16(&packet[tcp_at + 14],
-            checksum(add_words(load16(&packet[tcp_at + 16]), &packet[tcp_at], packet.size() - tcp_at)));
-    frame = in_ethernet(packet);
-    EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_TX);
   }
 }
 

@@ -3,7 +3,6 @@
 #include "bpf/balancer/hello_frames.hpp"
 #include "bpf/balancer/layout.hpp"
 #include "bpf/balancer/usual_packet.hpp"
-#include "bpf/balancer/whole_checksum.hpp"
 #include "bpf/frame.hpp"
 #include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"
@@ -19,6 +18,8 @@ extern "C" {
 
 namespace hover {
 namespace {
+
+constexpr uint32_t any_links_mtu = 576;
 
 struct XdpView {
   Tables* fixed;
@@ -97,7 +98,7 @@ struct Job {
 };
 
 // A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
-// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same.
+// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
 HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
   const uint8_t* ip = job.packet();
   const uint8_t* tcp = ip + bounded(tcp_at, 256);
@@ -111,19 +112,15 @@ HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t le
   return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
 }
 
-// Only the kernel's stack can fragment a packet, or finish its checksum. Unless `is_exact`, a doubt counts as a yes.
-template <bool is_exact>
+// Only the kernel's stack can fragment a packet, or finish its checksum.
 HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint64_t length, bool ipv4) {
   const uint32_t link_mtu = job.pulse.link_mtu.get();
   if (tunnel_overhead + length > job.tables.mtu || (tunnel_overhead + length > link_mtu && link_mtu != 0)) return true;
-  if (constants.virtual_link == 0 || !may_be_unfinished(job, tcp_at, length, ipv4)) return false;
-  return !is_exact || hover_is_finished(job.context, job.packet_at + tcp_at, length - tcp_at) == 0;
+  return constants.virtual_link != 0 && may_be_unfinished(job, tcp_at, length, ipv4);
 }
 
 // Sends the phone's packet back to the router that it came from, now addressed to the next hop.
 HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash, uint32_t length, bool ipv4) {
-  if (job.tables.paths.needs_a_thread(verdict.label.backend, length)) [[unlikely]]
-    return XDP_PASS;
   if (job.pulse.is_elsewhere(verdict.label.backend)) [[unlikely]]
     return XDP_PASS;
   const Frame before(job.context);
@@ -143,9 +140,8 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
 
   uint8_t* outer = frame.begin + ethernet_size;
   write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
-  if (length > largest_small_packet) allow_fragments(outer, job.counts.frames + hash.low());
+  if (length > any_links_mtu - tunnel_overhead) allow_fragments(outer, job.counts.frames + hash.low());
   write_label(outer + outer_size, verdict.label, ipv4);
-  store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
   ++job.counts.forwarded;
   return XDP_TX;
 }
@@ -160,7 +156,7 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
   if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
   const bool ipv4 = packet.destination.is_ipv4();
-  if (needs_the_stack<true>(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
+  if (needs_the_stack(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
   if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq)) return job.drop(Drop::first_syn);
   return send_back(job, verdict, arrival.hash, packet.length, ipv4);
 }
@@ -226,7 +222,7 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   }
   UsualPacket packet;
   if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
-  if (needs_the_stack<false>(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
+  if (needs_the_stack(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
   const FlowHash hash = packet.flow.hash(tables.key);
   const XdpView view{&job.tables};
   if (!packet.opens()) [[likely]] {

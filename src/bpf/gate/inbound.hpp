@@ -140,19 +140,6 @@ extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
   return send(buffer, Address::of(balancer), {});
 }
 
-// For a datagram with a CountMark. A probe goes no further.
-// NOLINTNEXTLINE(misc-definitions-in-headers)
-extern "C" [[gnu::noinline]] int hover_count_arrival(__sk_buff* buffer) {
-  auto* local = only_value<GateLocal>(&local_map);
-  const Frame frame = reach(buffer, tunnelled_at + 1);
-  if (local == nullptr || frame.begin + tunnelled_at + 1 > frame.end || buffer->tc_index == counted) return TC_ACT_OK;
-  buffer->tc_index = counted;
-  const uint8_t* label = frame.begin + datagram_at;
-  local->arrivals.count({load32(frame.begin + ethernet_size + 12)},
-                        counter_for(CountMark::path_in(label), buffer->len - tunnelled_at));
-  return CountMark::is_probe(label) ? TC_ACT_SHOT : TC_ACT_OK;
-}
-
 HOVER_INLINE void take_from_process(__sk_buff* buffer) {
   call<long>(BPF_FUNC_skb_change_type, buffer, PACKET_HOST);
   if (auto* local = only_value<GateLocal>(&local_map))
@@ -172,8 +159,7 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
   if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
   if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
   if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
-  if (label.leg != Leg::to_gate) return drop(Drop::bad_tunnel);
-  return CountMark::is_in(outer + outer_size) ? hover_count_arrival(buffer) : TC_ACT_OK;
+  return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
 }
 
 HOVER_STEP(place_inbound) {

@@ -2,7 +2,6 @@
 // What the gate's programs and their loader agree on, beyond the tables.
 #pragma once
 
-#include "packet/gate/arrivals.hpp"
 #include "packet/gate/examination.hpp"
 #include "packet/gate/passed_syns.hpp"
 #include "packet/gate/tables.hpp"
@@ -38,8 +37,6 @@ struct GateLocal {
   uint32_t merger_device;
   uint32_t merger_queues;
   Shared<uint64_t> merges_until_ms;  // The process renews this while the merger is whole.
-
-  Arrivals arrivals;
 };
 
 // The frame that the process runs through hover_gate_look, to see a socket as the programs do.

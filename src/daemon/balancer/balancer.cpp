@@ -195,7 +195,6 @@ class BalancerDaemon {
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
-      describe(metrics, balancer_.paths());
       forwarding_.describe(metrics);
       if (const std::string fault = balancer_.fault(); !fault.empty())
         metrics.gauge("fault", "Why it has left ECMP, or would if its peers did better.", 1, {{"reason", fault}});

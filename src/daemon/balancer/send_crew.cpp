@@ -18,21 +18,17 @@ constexpr size_t longest_step = 32;
 }  // namespace
 
 uint64_t SendCrew::Outlet::send(const Load& load) {
-  const auto send_in_steps = [&](std::span<const Datagram> rest, const auto& send_some) {
+  const auto send_in_steps = [&](SendBatch& batch, std::span<const Datagram> rest) {
     while (!rest.empty()) {
       const size_t step = std::min(rest.size(), longest_step);
-      send_some(rest.first(step));
+      batch.send(rest.first(step));
       rest = rest.subspan(step);
       progress();
     }
   };
-  send_in_steps(load.messages, [&](std::span<const Datagram> some) { messages.send(some); });
-  uint64_t refused = 0;
-  send_in_steps(load.packets, [&](std::span<const Datagram> some) {
-    for (const Datagram& packet : some) packets.add(packet);
-    refused += packets.flush();
-  });
-  return refused;
+  send_in_steps(messages, load.messages);
+  send_in_steps(packets, load.packets);
+  return packets.take_failures();
 }
 
 SendCrew::Hand::Hand(Ipv4 address, int control_socket, const Progress& progress)

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "os/spread_sender.hpp"
+#include "os/udp.hpp"
 
 namespace hover {
 
@@ -35,16 +35,15 @@ class SendCrew {
 
   struct Outlet {
     Outlet(Ipv4 address, int control_socket, Progress on_progress)
-        : progress(std::move(on_progress)),
-          messages(control_socket),
-          packets(address, data_port, first_path_port, path_count) {}
+        : progress(std::move(on_progress)), packet_socket(address, 0), messages(control_socket) {}
 
     // Returns how many packets were refused.
     uint64_t send(const Load& load);
 
     Progress progress;
+    UdpSocket packet_socket;
     SendBatch messages;
-    SpreadSender packets;
+    SendBatch packets{packet_socket};
   };
 
   class Hand {

@@ -1,6 +1,5 @@
 #include "daemon/balancer/socket_engine.hpp"
 
-#include "balancer/departure.hpp"
 #include "daemon/balancer/monotonic.hpp"
 #include "os/socket.hpp"
 #include "packet/balancer/ecn.hpp"
@@ -39,7 +38,7 @@ SocketEngine::Worker::Worker(Ipv4 address, ServiceDevice* device, size_t index, 
       device_(device),
       plain_(device != nullptr ? &device->queue(index) : nullptr),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
-      out_(address, data_port, first_path_port, path_count),
+      out_(address, data_port),
       age_(most_queued_datagrams, longest_wait, now()),
       plain_age_(ServiceDevice::queue_length, longest_wait, now()),
       last_ran_ns_(monotonic_ns()),
@@ -113,23 +112,15 @@ void SocketEngine::Worker::act(const Verdict& verdict, const Arrival& arrival, s
   if (verdict.errand != Errand::none) referrals_.push_back({verdict.errand, arrival, {packet.begin(), packet.end()}});
   if (!verdict.next_hop) return;
 
-  send(with_detour(view_.tables(), verdict, arrival), arrival.hash, packet);
-  ++counts_.forwarded;
-}
-
-void SocketEngine::Worker::send(const Verdict& verdict, FlowHash hash, std::span<uint8_t> packet) {
-  const auto add = [&](std::span<uint8_t> datagram) {
-    out_.add(verdict.next_hop, label_for_path(view_.tables(), verdict.label, hash, datagram), datagram);
-  };
-  std::vector<Bytes> pieces = split_for(view_.tables(), verdict.label, packet);
   static_assert(PacketBuffers::headroom >= label_size);
-  if (pieces.empty()) add({packet.data() - label_size, label_size + packet.size()});
-  for (Bytes& piece : pieces) add(pieces_.emplace_back(std::move(piece)));
+  uint8_t* label = packet.data() - label_size;
+  write_label(label, verdict.label, arrival.packet.destination.is_ipv4());
+  out_.add(verdict.next_hop, arrival.hash.low(), {label, label_size + packet.size()});
+  ++counts_.forwarded;
 }
 
 void SocketEngine::Worker::end_batch() {
   counts_.drops.count(Drop::send_failed, out_.flush());
-  pieces_.clear();
   if (!referrals_.empty()) counts_.drops.count(Drop::queue_full, queue_.push(referrals_));
   last_ran_ns_ = monotonic_ns();
   const std::scoped_lock lock(published_mutex_);

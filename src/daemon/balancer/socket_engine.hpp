@@ -36,7 +36,6 @@ class SocketEngine {
     size_t take_datagrams();
     size_t take_plain_packets();
     void act(const Verdict& verdict, const Arrival& arrival, std::span<uint8_t> datagram, const Backlog& backlog);
-    void send(const Verdict& verdict, FlowHash hash, std::span<uint8_t> packet);
     void end_batch();
 
     TableView view_;
@@ -47,7 +46,6 @@ class SocketEngine {
     UdpSocket listener_;
     ReceiveBatch in_;
     SpreadSender out_;
-    std::vector<Bytes> pieces_;  // Of split packets, until `out_` has sent them.
     Backlog backlog_;
     Backlog plain_backlog_;
     QueueAge age_;

@@ -117,10 +117,6 @@ json::object node_json(const NodeView& node) {
           {"heard_ms", known_if(node.greeting.has_value(), node.silent_for / 1ms)}};
 }
 
-json::object sick_path_json(const SickPath& path) {
-  return {{"backend", to_string(path.gate)}, {"remedy", to_string(path.remedy)}, {"text", explain(path)}};
-}
-
 json::object balancer_json(const NodeView& node) {
   const Greeting greeting = node.greeting.value_or(Greeting{});
   json::object object = node_json(node);
@@ -128,7 +124,6 @@ json::object balancer_json(const NodeView& node) {
   const std::string fault = node.is_passed_over ? "no router sends to it" : node.report.fault;
   object["fault"] = text_json(node.up ? fault : "");
   object["blocked_backends"] = list_of(node.up ? node.report.data_path : std::vector<Ipv4>(), address_json);
-  object["sick_paths"] = list_of(node.up ? node.sick_paths.listed : std::vector<SickPath>(), sick_path_json);
   object["table"] = known_if(node.greeting.has_value(), short_hex(greeting.table_digest));
   object["packets_per_s"] = known_if(node.up, std::llround(node.forwarded_per_s));
   object["drops_per_s"] = known_if(node.up, std::llround(node.dropped_per_s));

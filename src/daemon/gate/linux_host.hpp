@@ -17,7 +17,6 @@ class LinuxHost final : public Host {
   [[nodiscard]] uint32_t device_mtu() override { return wiring_.device_mtu(); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
-  [[nodiscard]] Arrivals* arrivals() override { return &programs_.local().arrivals; }
   [[nodiscard]] std::vector<Notice> take_notices() override { return programs_.take_notices(); }
   bool destroy_socket(const Address& service, const Flow& flow) override;
   void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override;

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "packet/balancer/moves.hpp"
-#include "packet/balancer/path_table.hpp"
 #include "packet/balancer/recent_syns.hpp"
 #include "packet/balancer/syn_sieve.hpp"
 #include "packet/claim.hpp"
@@ -245,7 +244,6 @@ struct Tables {
   ForeignFlows foreign_flows;
   RecentSyns recent_syns;
   Moves moves;
-  PathTable paths;
 
   [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
     const uint64_t index = bounded(index_of(id), max_backends);
