@@ -44,7 +44,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [finding-a-cut](finding-a-cut.md) | A poll's first retry goes by a peer |
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
-| [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
+| [measured-paths](measured-paths.md) | `measured-paths.patch` |
 | [blackouts](blackouts.md) | A balancer starts sooner when its peers are down |
 | [tagged-messages](tagged-messages.md) | Messages have tagged fields, and one function picks their way |
 
@@ -174,4 +174,7 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [reply-paths](reply-paths.md) | `reply-paths.patch` |
 | [tagged-messages](tagged-messages.md) | `message_codecs.cpp` |
 | [the-real-mix](the-real-mix.md) | `asm-rounds.patch` |
+| [wills](wills.md) | `wills.patch`, then `wills-heirs.patch` |
+| [balancing-by-load](balancing-by-load.md) | `balancing.patch` |
+| [paced-closing](paced-closing.md) | `paced-closing.patch` |
 | [xdp](xdp.md) | `usual-segment.patch` |

@@ -32,5 +32,5 @@ In `backend-large` the balancers detoured to each other for 3.6 s before the fir
 
 ## Why it is a patch
 
-The code is [measured-paths.patch](experiments/measured-paths.patch). With it every system test passed in a whole run, but Linux 6.1 and 6.12 refused the XDP program, and two seeds of the sanitized simulation failed.
-[Another change](one-queue.md#a-packet-lost-in-a-restart) to that program was in the same run, so both were taken out.
+The code is [measured-paths.patch](experiments/measured-paths.patch). With it every system test passed in a whole run, but seeds 121 and 174 of the sanitized simulation broke promise 5: one backend got no SYNs, and another 2.5 times its share.
+clang-tidy also refuses `HealthBoard::publish`, and the name `Arrivals`, which `set_delivery.cpp` has too.

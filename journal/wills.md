@@ -1,5 +1,7 @@
 # Telling a dead backend's phones
 
+This is a draft, [wills.patch](experiments/wills.patch), and is not in the product. It was written on top of `measured-paths.patch` and `new-options.patch`.
+
 **The problem.** A reset needed a no from every gate, and only the old gate sent it. On 0.5.0 a forced removal of crashed backends told 0 of 196,095 phones, and a silent phone could never be told.
 
 **The choice.** Each gate copies its connections to two heirs, which reset them on a quorum's fresh word that the boot is over. Only this was built. The others lost on paper.

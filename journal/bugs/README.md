@@ -77,6 +77,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [damaged_ack_resets_phone](damaged_ack_resets_phone.md) | One damaged bit in a last ACK resets a connected phone |
 | [damaged_disk_wedges](damaged_disk_wedges.md) | A damaged disk stopped changes for good |
 | [damaged_keepalive_hangs](damaged_keepalive_hangs.md) | A damaged keepalive hung a new connection |
+| [dead_backend_excuses_a_fault](dead_backend_excuses_a_fault.md) | A dead backend brought a faulty balancer back |
 | [dead_gate_loses_detour](dead_gate_loses_detour.md) | A detour was dropped when the gate's process died |
 | [dead_gate_loses_its_route](dead_gate_loses_its_route.md) | IPv6 connections wait for a dead gate on a host that ignores dead links |
 | [dead_member_reads_ready](dead_member_reads_ready.md) | A controller with no member read as ready |
@@ -297,6 +298,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
+| [shared_loss_moves_balancers](shared_loss_moves_balancers.md) | A loss that all balancers shared moved them in and out of ECMP |
 | [shrunk_buffer_shuts_window](shrunk_buffer_shuts_window.md) | A spliced phone stops sending once its server has shrunk its buffer |
 | [shut_control_port_stops_resets](shut_control_port_stops_resets.md) | A rebooted backend whose control port is shut resets nobody |
 | [silent_gate_draws_next_call](silent_gate_draws_next_call.md) | A port's next connection followed the entry of a silent gate |
