@@ -100,6 +100,7 @@ foreach(source IN LISTS experiments)
   cmake_path(GET source STEM name)
   add_executable(experiment-${name} EXCLUDE_FROM_ALL ${source})
   target_link_libraries(experiment-${name} PRIVATE hover_lab)
+  target_include_directories(experiment-${name} PRIVATE tests)
 endforeach()
 
 enable_testing()

@@ -23,6 +23,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [stamp-layout](stamp-layout.md) | A stamp counts timeouts, and carries a check |
 | [stamps-that-heal](stamps-that-heal.md) | A stamp catches up with a phone that is ahead of it |
 | [id-reuse](id-reuse.md) | Which id a new backend gets |
+| [balancing-by-load](balancing-by-load.md) | Signed weights and bounds at the gates keep a deploy level |
 | [shares-and-reuse](shares-and-reuse.md) | Why reused 5-tuples skew the shares, and how gates make up for it |
 | [starved-gates](starved-gates.md) | Why a gate that is behind skips lookups, and a regression that was noise |
 | [ten-times](ten-times.md) | What grows with the fleet |
@@ -32,6 +33,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | Entry | Decision |
 | --- | --- |
 | [xdp](xdp.md) | One decision, compiled for XDP and for threads |
+| [following-routes](following-routes.md) | XDP sends by the host's routes, on every uplink; a gate on a balancer's host |
 | [the-real-mix](the-real-mix.md) | A short path for usual packets, which [xdp](xdp.md) had rejected |
 | [balancer-upkeep](balancer-upkeep.md) | XDP is the default, and a balancer repairs its host |
 | [announcing](announcing.md) | BIRD announces only while the balancer answers its BFD |
@@ -42,9 +44,10 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [starved-balancer](starved-balancer.md) | Why a balancer short of CPU was withdrawn, or late with a change |
 | [control-budget](control-budget.md) | Control work has fixed budgets |
 | [finding-a-cut](finding-a-cut.md) | A poll's first retry goes by a peer |
+| [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | Spread the copy over cores, stream it, and fall back in groups |
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
-| [measured-paths](measured-paths.md) | `measured-paths.patch` |
+| [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
 | [blackouts](blackouts.md) | A balancer starts sooner when its peers are down |
 | [tagged-messages](tagged-messages.md) | Messages have tagged fields, and one function picks their way |
 
@@ -67,8 +70,12 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-wiring](gate-wiring.md) | Where its programs sit |
 | [gate-races](gate-races.md) | Reading a socket with no lock |
 | [resetting-phones](resetting-phones.md) | Reset a phone only on proof |
+| [wills](wills.md) | Two heirs keep a copy of a gate's connections, and reset its phones when it dies |
 | [health](health.md) | Health checks that a well server never sees |
+| [serving-health](serving-health.md) | A backend is healthy only if it serves its share of phones |
+| [reply-paths](reply-paths.md) | A gate probes the way that its replies take, and relays them if they are lost |
 | [gate-cost](gate-cost.md) | What a SYN and a connection cost |
+| [whole-path](whole-path.md) | What a backend pays for each kind of work, and what made it less |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What correctness cost a packet, a SYN and a connection |
 | [gate-uploads](gate-uploads.md) | Merge an upload's segments after judging them |
 
@@ -90,6 +97,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [settings-in-the-set](settings-in-the-set.md) | Settings travel in the set's own entries |
 | [fresh-word](fresh-word.md) | A drain ends only on a quorum's fresh word |
 | [calling-off-a-drain](calling-off-a-drain.md) | An undrain is answered once nothing more can be reset |
+| [paced-closing](paced-closing.md) | A spread closes what is left over the time that is left, and a rebalance is a lease |
+| [dense-gates](dense-gates.md) | A restarted gate answers before it has counted, and threads close its sockets |
 | [http-limits](http-limits.md) | Every byte from an HTTP peer counts |
 | [control-channel](control-channel.md) | No replay, with neither clock nor disk |
 | [keys](keys.md) | Changing keys under traffic |
@@ -106,6 +115,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [several-machines](several-machines.md) | One scenario on many machines |
 | [flood-aftermath](flood-aftermath.md) | A flood at Kestrel's size |
 | [kestrel-peak](kestrel-peak.md) | The full rate, the attack and the soak, and why the lab spares no machine |
+| [hundred-million](hundred-million.md) | Whether a fleet of 100 million connections survives the loss of a zone |
 | [simulation](simulation.md) | A deterministic simulation, and what it found |
 | [independent-check](independent-check.md) | A checker written without reading the code |
 | [loosened-checks](loosened-checks.md) | Which looser rules were right, and which are strict again |
@@ -120,7 +130,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 
 ## Replaced
 
-These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
+These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 
 | Entry | Decision | Replaced by |
 | --- | --- | --- |
@@ -141,18 +151,21 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | For | Files |
 | --- | --- |
 | [announcing](announcing.md) | `announce_waits.py` |
+| [balancing-by-load](balancing-by-load.md) | `balancing.cpp`, `balancing.svg`, `plot_balancing.py` |
+| [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | `zone_claims.cpp` |
 | [claims-at-scale](claims-at-scale.md) | `ack_flood.cpp`, `claim_turnover.cpp`, `claims-by-patch.patch`, `claims-no-outline.patch` |
 | [commands](commands.md) | `serial_failover.py` |
 | [control-budget](control-budget.md) | `aftermath.cpp` |
+| [dated-requests](dated-requests.md) | `dated_requests.cpp` |
 | [etcd](etcd.md), [disposable-etcd](disposable-etcd.md) | `control_speed.py` |
 | [flood-aftermath](flood-aftermath.md) | `flood_cost.py`, `too-few-machines.toml` |
 | [full-copy](full-copy.md) | `full_copy.cpp` |
 | [gate-cost](gate-cost.md) | `gate-fetch-rows.patch`, `gate-main-table.patch`, `gate-no-rule.patch` |
 | [gate-races](gate-races.md) | `first_bytes.py` |
+| [whole-path](whole-path.md) | `gate-stop-early.patch` |
 | [gate-uploads](gate-uploads.md) | `gate-merge-unjudged.patch` |
 | [handshakes-in-a-flood](handshakes-in-a-flood.md) | `handshakes-in-a-flood.toml` |
 | [health-at-scale](health-at-scale.md) | `health_at_scale.cpp`, `other-watches.patch`, `shared-watch.toml` |
-| [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
 | [hellos](hellos.md) | `failure_waits.py`, `route_return.py`, `starved-balancers.toml` |
 | [kernel-answers-syns](kernel-answers-syns.md) | `handshake.patch`, which applies to 63c55b6 |
 | [lab-tunnel](lab-tunnel.md) | `judge_large.cpp`, `many_machines.sh`, `spare-late-machines.patch`, `steal.py` |
@@ -160,6 +173,8 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [lookup-by-claims](lookup-by-claims.md) | `deploy_history.cpp` |
 | [lookup-speed](lookup-speed.md) | `lookup_floor.cpp` |
 | [lost-tails](lost-tails.md) | `lost_tails.py` |
+| [main-job](main-job.md) | `main-job.toml` |
+| [one-withdrawal-rule](one-withdrawal-rule.md) | `starved-balancer-leaves.patch` |
 | [overload](overload.md) | `gate-churn.toml`, `late_handshake.py` |
 | [quick-hellos](quick-hellos.md) | `behind_bird.py`, `behind_bird_roles.py`, `flood_link.cpp` |
 | [records-in-a-tree](records-in-a-tree.md) | `record_costs.cpp`, `wide_set.cpp`, `control_speed.py` |
@@ -169,12 +184,10 @@ These describe the gate of 0.3.0, whose code is at the tag `v0.3.0`.
 | [settings-in-the-set](settings-in-the-set.md) | `mixed_controllers.py` |
 | [shares-and-reuse](shares-and-reuse.md) | `share-accounts.patch`, `share-reuse.toml` |
 | [stamps-against-lookups](stamps-against-lookups.md) | `stamps_tcp.py` |
-| [starved-balancer](starved-balancer.md) | `discard-stale-queue.patch`, `starved-changes.toml` |
+| [starved-balancer](starved-balancer.md) | `backlog-by-time.patch`, `discard-stale-queue.patch`, `starved-changes.toml` |
+| [starved-gates](starved-gates.md) | `later-socket.patch` |
 | [syn-shedding](syn-shedding.md) | `where_lost.py` |
-| [reply-paths](reply-paths.md) | `reply-paths.patch` |
 | [tagged-messages](tagged-messages.md) | `message_codecs.cpp` |
 | [the-real-mix](the-real-mix.md) | `asm-rounds.patch` |
-| [wills](wills.md) | `wills.patch`, then `wills-heirs.patch` |
-| [balancing-by-load](balancing-by-load.md) | `balancing.patch` |
-| [paced-closing](paced-closing.md) | `paced-closing.patch` |
+| [dense-gates](dense-gates.md) | `closing_sockets.cpp` |
 | [xdp](xdp.md) | `usual-segment.patch` |

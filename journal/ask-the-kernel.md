@@ -1,6 +1,6 @@
 # The gate asks its kernel, and keeps no timers
 
-> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+> This is about the gate of 0.3.0, whose code is at commit 5bf14ee. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
 
 ## The problem
 
@@ -18,7 +18,7 @@ A gate must also start under sockets that it has never seen, and the kernel's so
 | Dump all sockets now and then | 137-142 ms for 5,000 | it walks the kernel's whole hash table, which other namespaces had filled; packets wait meanwhile |
 | Ask about one socket at a time | 5.0-5.2 µs each, 26 ms for 5,000 | chosen |
 
-The figures are five rounds of `experiments/ask_the_kernel.cpp`, which is at the tag `v0.3.0` with the gate that it drives, on a machine that was
+The figures are five rounds of `experiments/ask_the_kernel.cpp`, which is at commit 5bf14ee with the gate that it drives, on a machine that was
 running other fleets. On an idle one the dump would be far quicker. What decides is that single questions can be spread
 out: a sweep asks 128 at most between batches of packets, and skips any connection that has spoken since the last sweep.
 

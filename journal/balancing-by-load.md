@@ -1,46 +1,102 @@
 # Balancing by load
 
-This is a draft, [balancing.patch](experiments/balancing.patch), and is not in the product. It was written on top of `measured-paths.patch` and `new-options.patch`.
-
 ## The problem
 
 In a model tester's rolling deploy the fullest backend held 2.04 to 2.10 times the mean, and 1.18 behind HAProxy's `leastconn`. The target was 1.12.
 That deploy has 40 Mosquitto backends and 40,000 connections that last an hour on average. Each minute two backends begin a 10-minute drain, and a minute is scaled to 6 s.
+In a second deploy, *in turn*, nobody hangs up and each batch waits for the last.
 
 ## The design
 
 | Part | How | Why |
 | --- | --- | --- |
-| Weights | The lowest controller with a quorum pours 18 s of expected arrivals over the backends, emptiest first, and signs the result every 9 s | The horizon exceeds the period plus the age of the counts, which should prevent overshoot |
-| Tables | The weights multiply Maglev's, at an unchanged size. A balancer takes new ones at most every 8 s, and drops them after 30 s | Weights then move a slot at most once while copies of a SYN are in flight |
-| Bounds | A gate that is 2% over the level bounces SYNs, except in their last round or a flood | A drain's phones come back faster than weights may change |
+| Weights | The lowest controller with a quorum pours 18 s of expected arrivals over the backends, emptiest first, and signs the result every 9 s | The horizon exceeds the period plus the age of the counts, so nothing overshoots |
+| Tables | The weights multiply Maglev's, by 8 at most. A balancer takes new ones at most every 8 s, and drops them after 30 s | Weights then move a slot at most once while copies of a SYN are in flight |
+| Bounds | A gate that is 1% over the mean passes SYNs on, for one more round with each further 0.5%, up to 15 | A drain's clients come back faster than weights may change. Counts are old, so in a burst all gates are over, and degrees still rank them |
+| Credit | A gate may pass a SYN on only if its label allows it, and a balancer allows 40,000 a second | A flood must not multiply itself |
+| Leaks | A backend under half the mean is favoured only while it fills | One that drops its clients stays empty, and would draw them all |
 | Load | A ready check's body, such as `load=0.73`, slowly scales the backend's weight, from half to twice | Load lags behind connections, and a server may lie |
-| Slow start | A ceiling on the weight, which rises from a sixteenth | |
-| Cap | The gate's programs count each socket before they make it | It then holds on every core, and without the process |
+| Slow start | A ceiling on the weight, which rises from a sixteenth. Such a backend is left out of the mean | Otherwise the bounds would pass it every SYN |
+| Cap | The gate's programs count each socket before they make it, and each answered SYN books a place for 2 s | It then holds on every core, and without the process |
 
-## What was seen
+## Weights, bounds or both
+
+[A model](experiments/balancing.cpp) runs the real leveller, tables, placement and bounds without packets. Each cell is the peak, and then the resets for each client.
+
+| | Scaled time | Real time | In turn | Gates that a SYN visits |
+| --- | --- | --- | --- | --- |
+| Neither | 2.10, 1.08 | 2.05, 1.08 | 2.76, 1.70 | 1 |
+| Weights alone | 1.28, 0.94 | 1.35, 0.89 | 1.21, 1.16 | 1 |
+| Bounds alone | 1.19, 0.90 | 1.17, 0.90 | 1.15, 1.13 | 4.8 to 6.4 |
+| Both | **1.17**, 0.90 | **1.17**, 0.89 | **1.11**, 1.10 | 2.5 to 3.7 |
+
+We expected weights to be enough in real time. They are not, since a deadline moves a batch's clients within seconds at any pace.
+Bounds do most of the levelling. Weights halve its cost, and are all that is left in a flood.
+
+## The real programs
 
 Each row is one run, on a busy machine.
 
-| | Fullest over the mean, at its peak | At the end | Resets a phone |
-| --- | --- | --- | --- |
-| Plain weights | 2.02 | 2.00 | 1.08 |
-| `--balance connections` | **1.31** | 1.16 | 0.94 |
-| The same, one batch after another, with nobody hanging up and a minute of 0.8 s | **1.15** | 1.14 | 1.10 |
+| | Peak | Resets | In turn: peak | Resets |
+| --- | --- | --- | --- | --- |
+| Plain weights | 2.02 | 1.08 | 2.71 | 1.71 |
+| First try: one bound at the level expected in 18 s, and four rounds | 1.31 | 0.94 | 1.15 | 1.10 |
+| Bounds by degrees, and weights up to 32 | 1.18 | 0.90 | 1.09 | 1.05 |
+| Weights up to 8, and rounds in neighbouring slots | 1.30 | 0.89 | 1.09 | 1.06 |
+| **And handshakes under way count against the bound** | 1.20 | 0.91 | | |
+| The same, with a minute of 3 s | 1.19 | 0.90 | | |
+| HAProxy's `leastconn`, in runs of its own with 8,000 connections | 1.17 | 0.90 | 1.05 | 1.05 |
 
-| Minute of the second run | 3 | 9 | 12 | 15 | 18 | 21 | 25 | 31 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Fullest over the mean | 1.09 | 1.09 | 1.20 | 1.29 | 1.31 | 1.25 | 1.18 | 1.16 |
+The 1.30 came from three bursts, in each of which an empty backend shot past the mean. In two that we traced it gained 370 connections in a quarter of a second, and the bound counted only open sockets.
+With the fix and a minute of 3 s, no backend passed 1.11 once the first batch's peak had faded.
 
-The first row was meant to be the second. The API accepted the setting and the edit left it out of the records, while we suspected the choice of a controller.
+After a scale-out by a quarter, the new backends held 90% of their share in 13 minutes. The arrivals allow 11.9, and plain weights took 133.
 
-## Why it misses the target
+One call failed in the first try, and one with a minute of 3 s, by a reset after its first message. The script undrains a backend without waiting for its old server to exit, which could explain that. We did not confirm it.
 
-Both of these are estimates, and neither was tested.
+**1.12 is out of reach in the overlapping deploy.** When the first batch closes, 18 backends are active. They held 1.067 each in our run, and the batch's 1,668 clients add 0.093.
+That makes 1.16 for any balancer that keeps the active backends level. The target's floor of 1.09 needs the deploy's order beforehand, so as to overfill the backends that are about to drain.
 
-- The bound is the level that the water would reach in 18 s, which is three scaled minutes. It allows neither for connections that end nor for the six empty backends that return meanwhile, so it is too high to bind. A bound that follows the present mean is the next thing to try.
-- When the first two backends close, 18 others are draining with about 0.95 of the mean each. The remaining 20 then hold about 1.14 each. So 1.12 may be out of reach with 40 backends, unless the deploy's order is known beforehand.
+## Swings and herds
 
-## Not yet measured
+The model plays five hard cases on 40 backends whose connections last six minutes. Green is the backend that was disturbed, and red and blue are the fullest and emptiest of the rest.
 
-Weights and bounds each alone; HAProxy in the same run; a scale-out; slow start; reported load; stale counts, overload, a liar, a herd or a flood; and the cost of tables and claims on 10,000 backends.
+![Connections over the mean, in five cases](experiments/balancing.svg)
+
+A backend that returns empty never passes 1.02, and the liar stops at 1.97. From 330 s on, all others stay between 0.94 and 1.04. Unit tests hold all five cases.
+
+`lab/scenarios/load/flood.toml` brings half of the real backends back empty in a SYN flood. Nothing broke and every client connected. Before handshakes were counted its peak was 2.32, where draining half forces 2.
+
+## Claims
+
+The model gave 10,000 backends 50 million connections, for 30 quiet minutes and then the deploy in real time.
+
+| | Gates that claim a bucket: at rest | After the deploy | A patch | Slots that move in 9 s | Peak |
+| --- | --- | --- | --- | --- | --- |
+| Plain weights | 5.0 | 11 | 4.9 | 1.8% | 2.05 |
+| Weights up to 32, alone | 6.8 | 57 | 22 | 9.5% | 1.36 |
+| With bounds, and a new hash for each round | 6.8 | 88 | 29 | 9.3% | 1.17 |
+| Weights up to 4, and rounds in neighbouring slots | 6.8 | 59 | 26 | 6.7% | 1.17 |
+| **Weights up to 8, and rounds in neighbouring slots** | 6.8 | 70 | 27 | 8.5% | 1.17 |
+
+So a deploy does scatter the claims, which we had meant to avoid. Much of that comes with the aim: if each of 20 batches takes nearly all arrivals for a while, every bucket gains at least 20 gates.
+We chose 8 since 4 missed the target in turn, with 1.12 and 1.10. We have not measured what the scatter costs real balancers in memory and lookups.
+
+## Caps
+
+`lab/scenarios/load/caps.toml` sends two of six backends twice what their cap allows, with round trips of up to 200 ms. No option let a backend exceed its cap.
+
+| Option | Handshakes that ended in a reset, of about 6,000 |
+| --- | --- |
+| Count sockets only | 807 |
+| Book a place for each answered SYN | 1 |
+| And leave booked gates out of the standby list, which takes the last four rounds | 1 |
+| And drop the first ACK, in the hope of a close. Not kept | 1 and 20, on overloaded cores |
+| And keep 1% of the places for clients without a booking | 0, in three runs |
+
+Fakes can hold every booking, so a SYN that may not be passed on needs none. With four rounds and plain weights, 29 of 100 clients also failed to find the one backend of six that had room. So caps now turn on the signed weights too.
+
+## Copies of a SYN
+
+A crowded gate keeps its slots, so it sees every copy and [is their witness](syn-copies.md), within that rule's limits. A quarter of the simulation's seeds in format 2 balance by connections,
+under the same checks as the rest, and their balancers must come to one table.

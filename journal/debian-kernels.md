@@ -25,6 +25,20 @@ The balancer's refusals were the more dangerous. By default it then forwards in 
 
 The first is in `make test`, the second in CI, and the third is for releases. The times are from a busy 32-core machine.
 
+## Room in the verifier
+
+A loop that added up a segment's checksum made both kernels refuse the balancer. We guessed that the program had grown close to the limit. It had not:
+
+| Steps, of 1,000,000 | 6.1 | 6.12 |
+| --- | --- | --- |
+| The balancer without the loop | 312,003 | 290,287 |
+| With the loop and its body in one global function | Refused: the compiler hid the bounds of a size | Over the limit |
+| With the body as a global function of its own. Chosen | 316,485 | 296,566 |
+| The same, with hellos and the general way out global too | 306,608 | 286,812 |
+
+The last row gains 1% of the limit and costs calls, so we left it out. The stack is tighter: the balancer's deepest chain takes 448 of 512 bytes. The gate's ingress takes 491,078 steps on 6.12.
+`make kernels` prints these counts.
+
 ## Where a backend's sysctls are set
 
 A file in `/usr/lib/sysctl.d` would switch Multipath TCP off and change ARP on every host with the package, operators' machines included. So the gate's

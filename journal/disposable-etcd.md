@@ -90,6 +90,19 @@ The controllers now replicate the store themselves, and that takes the room that
 - **Loading the disk's copy into the controller at its start.** It then answered, marked stale, from a disk of any age.
 - Two failures of the random test looked like wedged recoveries. Both were the rig's: it lost a question without reporting a failure.
 
+## From three controllers to one
+
+The two that were dropped were still a majority of the old list, and took changes for as long as they ran. In a trial they were stopped just after one, and it was lost.
+
+| Option | Verdict |
+| --- | --- |
+| Tell the operator to stop them first, and to restore a backup | What the manual said. A warning is no fix |
+| The one that stays waits until they have stopped | Not built. It ends the split, but still lacks what they took while it restarted |
+| A controller that sees itself left out of a peer's list makes its copy unsure, and hands it over | Chosen (`store/leavers.hpp`). An unsure pair needs the third, so the fence outlasts their restarts and needs no new field |
+
+The price is that one controller with a mistaken list stops changes on the other two. When its list is put back, the three join their copies and nothing is lost.
+A model tester found that the first version waited for ever for leavers that were down. A failed question arrives as an empty report, which the unit tests' rig never sends.
+
 ## etcd's versions
 
 The tests of disks, power cuts and the handover ran on Debian 12's 3.4.23 and Debian 13's 3.5.16. So did a roll of all three members under writes, from 3.4 to 3.5, back again, and back onto empty disks.
@@ -104,7 +117,7 @@ The tests of disks, power cuts and the handover ran on Debian 12's 3.4.23 and De
 ## What is left
 
 - If two controllers cannot reach each other and both reach the third, one of them may stay out of the quorum until they can ([why](bugs/broken_etcd_pauses_the_others.md)).
-- If the list shrinks from three to one, the two that were dropped take changes for as long as they run. In a trial they were stopped just after one, and it was lost.
+- If the list shrinks to one controller while it is cut off from the other two, they take changes until they hear it. It cannot tell them from dead ones, and the new list is the operator's word that they are.
 - If two controllers start afresh without the third, and the clock that counts is behind, their first changes lose to the old store's when that returns. Restoring a backup first avoids it.
 - A machine that is resumed from a snapshot of its memory takes its mark along, and passes for sure.
 - With commits and reads decided by the controllers themselves, etcd only settles races between writers. A term's founder could do that, at the price of a recovery for every lost leader.

@@ -1,6 +1,6 @@
 # Making a gate in user space fast
 
-> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+> This is about the gate of 0.3.0, whose code is at commit 5bf14ee. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The gate reads the kernel's socket, and keeps no copy
 
-The code that lost is the tag `v0.3.0`: `src/gate`, `src/packet/{loan,shortcut,position}.hpp` and `src/daemon/gate`.
+The code that lost is commit 5bf14ee: `src/gate`, `src/packet/{loan,shortcut,position}.hpp` and `src/daemon/gate`.
 
 ## The problem, and how we knew
 

@@ -47,3 +47,26 @@ floor are mostly the wakings of threads. Past four senders the one thread that k
 for each thread at every gate, and a claim index that threads can share.
 
 Losing a Kestrel balancer moves about 15,000 connections that have no stamp, onto 47 others (calculated), so we stopped here.
+
+## A rehash, in 0.6.0
+
+Stopping was a mistake. When 400,000 flows without timestamps move to one balancer, lookups that it cannot make are dropped, TCP backs off, and phones wait for seconds. Three things changed.
+
+- **Questions for one gate share a datagram,** up to 24. We had ruled that out by the average gap between them, but a thread that is behind can let them gather, for up to 50 ms. One that keeps up sends at once. A gate of 0.5.0 still gets one in each datagram.
+- **A late answer draws few further questions.** Every lookup that was 35 ms old used to ask the table's choice too, so overload doubled the work. Such questions now share 2,000 a second.
+- **The control thread no longer waits for its senders after every 128 packets.** On a busy host it spent most of its time doing so.
+
+These runs had light phones against 16 real gates, with four threads, on 14 cores of a machine whose load was 130 to 180. Each figure is one run of 10 s. The first two changes were not measured apart.
+
+| | 50,000 messages a second: p99.9 wait | Thousands of lookups a second | 100,000: p99.9 wait | Thousands of lookups |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 4.8 s, with 114,000 still waiting | 21-40 | | |
+| Shared datagrams, and few further questions | 43 ms | all 50 | 9.3 s | 13-18 |
+| and no wait for the senders | 47 ms; 310 ms | all 50 | 9.2 s | 17-48 |
+
+At 100,000 the lab could not carry the messages even before the rehash, so that rate is **not shown** to work.
+
+`hover-lab bench-scale` now has a phase `rehash`, in which 16,384 packets wait at once. On that machine it made 31,000 lookups a second for each core with 1,800 gates, 19,000 with 10,000 and 50,000 with 100. **The target of 200,000 is missed.**
+With thousands of gates few questions share a datagram, and sending and receiving were still 55% of a profile. Each packet still crosses the kernel's stack twice, so AF_XDP remains the lead. Answers from the gate's programs were not tried.
+
+Fake SYNs that match a claim reach the process at 2,000 a second at most, whatever the flood. `tests/unit/balancer_rehash_test.cpp` holds that.

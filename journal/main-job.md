@@ -53,9 +53,22 @@ counters, since a balancer that misroutes a packet does not know that it did.
 
 ## The baseline
 
-The tag `first-working` is the first version that carried real connections through a balancer crash and a backend change, with lookups and sockets but neither stamps nor XDP. On `balancer-loss` it held 200,000
+Commit 22dce7f is the first version that carried real connections through a balancer crash and a backend change, with lookups and sockets but neither stamps nor XDP. On `balancer-loss` it held 200,000
 connections at 99,906 packets/s with none broken, and the 38,217 that moved waited 671 ms at p99.9. It made 464,013 lookups for 251,284 calls, one at each handshake and each move. Stamps set out to remove those.
 
 ## What we left out
 
 UDP and QUIC services, TLS termination, routing by request and balancing by measured load. None helps with the main job.
+
+## Against the first working version
+
+`experiments/main-job.toml` was played by 22dce7f and by 67b801e5 in turn, on a quiet machine of 32 cores. Each used its own lab and defaults. No connection broke in any run.
+
+| Run | 22dce7f | 67b801e5 |
+| --- | --- | --- |
+| Added wait at p99.9, ms | 893, 934, 1,032 | 12.3, 12.7, 12.2 |
+| The longest, ms | 3,207, 3,058, 3,907 | 19, 119, 18 |
+| The median, ms | 4.3, 5.6, 6.5 | 7.0, 7.0, 7.0 |
+| CPU seconds of the whole machine, lab included | 837, 839, 837 | 591, 619, 580 |
+
+The median is worse because today's lab batches its work at this rate. Part of the saving in CPU is the lab's too.

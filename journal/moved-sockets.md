@@ -9,7 +9,7 @@ A server can close a socket with `TCP_REPAIR`, which sends nothing, and restore 
 
 ## Options
 
-Only the last was built. The others were ruled out by reading.
+The last was built first, and [then the first as well](#tcps-own-word). The others were ruled out by reading.
 
 | Option | Why not |
 | --- | --- |
@@ -30,6 +30,19 @@ and gives up the flows that have been away for five minutes.
 
 The list also replaced a socket lookup: a firewall's RST finds an old connection's splice there.
 
+## TCP's own word
+
+The packets' signs were wrong both ways. A socket that is moved while it times out [was reset](bugs/slow_move_resets_phone.md), and one whose RST a firewall dropped [passed for away](bugs/unseen_end_passes_for_move.md), which 0.5.0 got right.
+We had turned the tracepoint down because it ends with the process. That was a reason not to rely on it alone, and no reason to do without it.
+
+A small program now runs at `inet_sock_set_state`. When a socket of the service closes, it lists the flow if `TCP_REPAIR` was on, and otherwise strikes it off. The signs remain for when the process is down, or the kernel has no tracepoints.
+
+| To outlive the process | Why not |
+| --- | --- |
+| Pin the link | It needs a BPF filesystem that the unit may write, and somebody to clean up |
+| A `sockops` program on the root cgroup | 64 at most, and it would outlive the gate's namespace too |
+| A perf event, held by one of the filters' maps | It needs tracefs, and a tracepoint takes 64 such programs |
+
 ## A closed socket's splice
 
 Once its server has closed it, a socket shrinks to a TIME_WAIT that has no storage, so it too depended on the table of recent splices. It needs no record. The phone has acknowledged everything by then, so the ACK in its FIN and the
@@ -41,7 +54,6 @@ Calculated, not measured: 32 MB of buckets at the default size, 128 bytes for ea
 
 ## What is left
 
-- A socket that is moved while it is timing out [cannot be told](bugs/slow_move_resets_phone.md) from one that gave up.
-- A socket whose every sign of ending is dropped before the gate, as by a firewall's rule on the way out, [passes for away](bugs/unseen_end_passes_for_move.md). Its phone is reset five minutes and up to two censuses late.
+- While the process is down, a socket that is moved as it times out [cannot be told](bugs/slow_move_resets_phone.md) from one that gave up.
+- Likewise, a socket whose every sign of ending is dropped before the gate, as by a firewall's rule on the way out, [passes for away](bugs/unseen_end_passes_for_move.md). Its phone is reset five minutes and up to two censuses late.
 - Beyond twice the configured number of connections the list is full, and further ones are as in 0.5.0, but that a firewall's RST reaches only recent ones.
-- About 2 in 10,000 connections that are aborted as they open [stay listed](bugs/crossed_reset_stays_listed.md) for those five minutes.

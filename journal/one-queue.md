@@ -57,5 +57,5 @@ Now only the test's last assertion, or one that its mark names, may fail. A luck
 
 The test that restarts a balancer under a trickle of packets lost one in one whole run, and none in 70 more restarts beside the queue. We did not catch it again.
 Reading found one way for it to happen. On a virtual link, XDP left to the process any packet whose checksum equals its pseudo-header's sum, as an unfinished one does. One true checksum in 65,536 does too,
-and the test's four cases send about 1,000 packets while no process runs, so about one run in 70 should fail. [true-checksum.patch](experiments/true-checksum.patch) has XDP add up such a packet, and forward it if the checksum is true. Its unit test passes, but Linux 6.1 and 6.12 refused a program that had it.
+and the test's four cases send about 1,000 packets while no process runs, so about one run in 70 should fail. XDP now adds up such a packet, and forwards it if the checksum is true. [debian-kernels.md](debian-kernels.md#room-in-the-verifier) says why the first try did not load.
 The other suspect remains: a restart that takes over 5 s outlasts the old program's lease.

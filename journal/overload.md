@@ -86,7 +86,7 @@ Now any lookup may hold 32, and more while under half of the 12 MB is in use.
 
 [`experiments/gate-churn.toml`](experiments/gate-churn.toml) kills, stops or freezes two gates every 0.6 s, with kept, old and
 empty disks, under 1% loss and reused 5-tuples. We ran it on both engines, and again with 400 phones sending 20 to 60 kB messages.
-Nothing broke. `docs/scenarios.md` at the tag `v0.3.0` has the other runs.
+Nothing broke. `docs/scenarios.md` at commit 5bf14ee has the other runs.
 
 ## Left
 

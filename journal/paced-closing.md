@@ -1,33 +1,29 @@
-# Paced drains, rebalancing and dense gates
-
-**Status: a draft, in [experiments/paced-closing.patch](experiments/paced-closing.patch).** Its five new system tests and 200 simulation seeds pass.
-The existing system tests have not been run on it, and it has no manual. Without it, gates ignore `--spread-s`.
+# Paced drains and rebalancing
 
 ## The problem
 
-A drain resets all its phones within seconds of its deadline. With 2 M connections that instead took 72 s, on the thread that answers polls, and a restarted gate was silent for 5 s.
+A drain reset all its phones within seconds of its deadline, and where nobody hangs up, new backends never filled. [Dense gates](dense-gates.md) covers how fast a gate can close.
 
-## The draft
+## The design
 
 - **A spread drain** closes at the rate of what is left over the time that is left, longest silent first. So it needs no state, and allows for hang-ups and outages. Each close needs a quorum's fresh word.
 - **The hook** posts once for each drain and gate process, after a word, since a server that says goodbye ends connections too. An undrain sends nothing: a handler that ignored the body would hang up on everyone.
 - **A rebalance** is a 2 s lease in one controller, which the command renews. A stored record was rejected because it would outlive the command. The word carries each gate's floor and rate.
   It ends when no backend has over 1.05 times its share. It gives up once it has closed as many as there are, or makes no progress. Closed phones count until they are back, or slow redials would lower every share.
-- **A restarted gate** takes in its claims in steps. Meanwhile it answers polls with a page that follows no cursor, so balancers keep their old claims and prove nothing by them.
-  The first version stored half-counted claims; a unit test caught that.
-- **Closing** runs on threads, in netlink batches that name sockets by the cookies of a census made before the deadline.
 
-## Aborts a second
+## Measurements
 
-From the patch's `closing_sockets.cpp`: one run of 9,000 loopback sockets on three cores, with no gate and no server to wake.
+`lab/scenarios/closing/spread-deploy.toml` deploys 10 backends with 20,000 phones that never hang up. It ran on three cores, and the target is a busiest second of 1.5 times the mean.
 
-| Threads | Batches of 1 | Batches of 32 |
-| --- | --- | --- |
-| 1 | 86,000 | 153,000 |
-| 2 | 215,000 | 247,000 |
-| 3 | 233,000 | 321,000 |
+| `--balance` | Reconnects a second: mean, peak | Ratio | The lab's longest stall |
+| --- | --- | --- | --- |
+| `connections` | 246, 276 | 1.12 | 65 ms |
+| `connections` | 246, 277 | 1.13 | 36 ms |
+| `connections` | 251, 499 | 1.99 | 706 ms |
+| `weight` | 333, 698 | 2.10 | 385 ms |
 
-## What is left
+Stalled phones see their resets in a bunch, which accounts for most of the third row. We expected the spread alone to be enough, but under `weight` the fullest backend held 2.57 times its share,
+so its drain runs at about 1.5 times the mean even with no stall. The scenario therefore balances by connections, as the manual recommends.
 
-Nothing was measured at 2 M connections, nor a deploy's busiest second. A BPF iterator with `bpf_sock_destroy` was not built.
-A new balancer waits for a gate that is still counting, where it used to pass over a silent one. A socket that enters TIME_WAIT after the census is destroyed at the deadline, and counted as closed.
+`rebalance.toml` doubles a pool, and rebalances at 500 a second while a gate, a controller and a balancer fail. In one run it ended even after about 41 s, at a mean of 467, and broke nothing.
+It closed 18,950 where 10,000 had to move, since under `weight` half of the phones return to the full backends.

@@ -201,3 +201,67 @@ for [surplus SYNs](bugs/surplus_syn_finds_no_backend.md) and [leaps](bugs/leaps_
 
 - **Folder lost.** These phones were not reset after a reboot. In each case the backend's gate later started with an old or empty folder, and all three balancers restarted.
 - **Refused.** The checker's mistake. The wire shows that backend 1 answered and reset that call 0.5 s after it was told to stop. For a call whose `connect` fails, even `wire_check.py` guesses the backend from who heard the SYN.
+
+## 0.6.0
+
+A model tester who wrote none of the code [listed the new promises](../tests/finds/promises.md#n-new-in-060) and ran 41 new seeds, each once, on four builds from 254d1bef to 8b9a4e01.
+Each had one core of a busy machine, but for 20035 with three, and 40 to 65 s of faults. That gave 2,000 to 9,000 calls a seed, a third of what earlier runs had.
+No live connection was reset, nothing strayed or was read twice, and no change was lost. Four phones of dead backends were not reset, and two live ones waited over 10 s.
+
+`mixed_check.py` is new. To the wire check it adds lossy paths, lost large packets and replies, a zone's reboot, forced removals, spread drains, rebalances, caps, slow starts and `--balance connections`.
+An *upgrade* run begins on 0.5.0, rolls every node and finishes the upgrade under load, and then has those faults.
+
+| Check | Seeds that held; an asterisk means firewalls | Seeds that did not |
+| --- | --- | --- |
+| `record_check.py` | 20001, 20006 | |
+| `wire_check.py` | 20002\*, 20004, 20007\*, 20009 | |
+| The same, with storms | 20003, 20005\*, 20008, 20010\* | |
+| `mixed_check.py` | 20011\*, 20015\*, 20017\*, 20018, 20021\*, 20023\*, 20024, 20027\*, 20028, 20029\*, 20030, 20032, 20041\*, 20101\* | 20012, 20014, 20020, 20026, 20038\* |
+| The same, with an upgrade | 20013\*, 20016, 20019\*, 20022, 20036, 20037\*, 20039, 20040\* | 20102 |
+| `tests/independent`, at a quarter of its load | 20035 | 20025, 20031 |
+
+| Seed | What broke | By the tester's reading |
+| --- | --- | --- |
+| 20102 | 2 phones not reset after a reboot | [A bug in the upgrade](bugs/upgrade_hides_ends.md), now fixed. Seeds 20035 to 20041 ran after the fix |
+| 20020, 20038 | 1 phone each not reset after a reboot | [An open bug](bugs/unaccepted_outlives_its_slot.md): no server had accepted it |
+| 20026 | An answer took 45 s, of which 17 s had no excuse | Not traced. The phone had no timestamps, and links from the router to balancers were losing 30%, which is a known issue |
+| 20012 | 22 phones reset by another backend | The checker's mistake: those were heirs, after a forced removal. The record holds by the corrected checker |
+| 20014 | 1 call refused | The checker's mistake: a backend that was stopping answered it. This record holds too |
+| 20025, 20031 | The checker crashed, and once mended counted too many repeats, and in 20025 late SYNs | Its mistakes: it could not read several lookups in a datagram, and took gates' reply probes for fake flows and SYNs. The tap does that counting, so these records cannot be judged again |
+| 20025 | A fake SYN drew 15 packets, where the check allows 12 | Its gate restarted five times, and each restart begins the backoff anew. Not fixed |
+| 20025 | One packet was dropped in no fault | A balancer did not ask the owner, 3.5 s after that gate's restart and 7 s after its own. Not traced |
+
+Seed 20019 held by the checker's limit of 15 s, but had a wait of 10.4 s, which the brief counts as broken. Its phones were losing 2% of their packets.
+
+The mixed check judges that none of the new things resets, strays or hangs a live connection. It also judges N6, N12, N16, the way up of N15, the start and end of N8, the rate of N10, and N5 for a phone that speaks.
+It does not judge how soon a sick path is avoided or a silent phone is told, or how level the load is. It does not use eviction, `--on-drain`, `--balance load`, a drain by `--zone` or several services.
+
+### Fuzzing
+
+Twelve fuzzers ran for ten minutes each under ASan and UBSan, from an empty corpus and at idle priority. None found a fault.
+
+| Fuzzer | Inputs | Minutes of user CPU |
+| --- | --- | --- |
+| `api_requests` | 899,136 | 2.9 |
+| `balancer` | 159,004 | 6.6 |
+| `balancer_frames` | 20,090,873 | 6.7 |
+| `control_backup` | 1,016,726 | 2.9 |
+| `control_store` | 125,705 | 2.9 |
+| `copy_exchange` | 280,072 | 3.0 |
+| `firewall_rule` | 1,069,776 | 0.8 |
+| `gate` | 197,227 | 5.9 |
+| `messages` | 1,422,713 | 6.7 |
+| `operator_files` | 390,508 | 1.3 |
+| `records` | 83,657 | 2.9 |
+| `scenario` | 1,595,637 | 6.4 |
+
+## After the last fix
+
+Seeds 21001 to 21024 ran once each on 4fe42505, with two cores apiece. Sixteen held. None of the rest was fixed.
+
+| Seed | What the check found |
+| --- | --- |
+| 21005, 21011, 21019 | 2, 5 and 2 phones were not reset after their backend's reboot, in runs with SYN floods. Some had timestamps. This was not traced |
+| 21010, 21015, 21022 | 2, 1 and 1 phones were not reset after a reboot. They had just or never been accepted, or their gate was down or had lost its folder |
+| 21013 | One reset. The wire shows that backend 2 answered its SYN, and was removed by force 0.7 s before the reset and added again 0.4 s before it. The check blamed two other backends, so this is probably its mistake |
+| 21020 | One stray: a packet of a connection that had closed came to the backend of its port's next connection |

@@ -1,7 +1,7 @@
 # What reading the code taught
 
 For each release, models that had written none of the product read it against its sources, or followed a packet through it as a newcomer would. The full lists
-of what they compared and found are in `review.md`, `against-the-sources.md` and `reading-as-a-newcomer.md` at the tag `v0.3.0`.
+of what they compared and found are in `review.md`, `against-the-sources.md` and `reading-as-a-newcomer.md` at commit 5bf14ee.
 
 ## Read the text, and read the defaults
 

@@ -51,4 +51,7 @@ Ten times a second the gate asks nftables whether its rules have changed, and if
 so the walk ends at the rule that accepts those. A limit for another protocol or port, or on logging alone, does not count.
 
 A refused phone is a broken connection, and a slow download is not. So every doubt means one SYN: tables of `iptables-legacy`, a queue to user space, or any limit at all if the SYN meets a verdict map or a rule that stops tracking.
-The gate does not look into sets, so `ct state { established, related }` does not end the walk. For a tenth of a second after a limit is added, it can still count a phone twice. With over 500 rules that [takes longer](bugs/firewall_is_misread.md): ten seconds for 50,000.
+The gate looks into a set or map only if it is one of states, as in `ct state { established, related } accept`, which ends the walk. For a tenth of a second after a limit is added, it can still count a phone twice. With over 500 rules that [takes longer](bugs/firewall_is_misread.md): ten seconds for 50,000.
+
+Only root may list the tables of `iptables-legacy`, so the packaged gate first assumed some wherever the kernel could have them. That was every firewall on a kernel with them built in. Giving the unit a capability to read any file
+would have mended it. Instead the programs look at the hooks that the SYN will pass: one that carries rules, and is neither nftables' nor NAT's, means one SYN. That needs no rights and is never out of date.

@@ -84,8 +84,8 @@ The count of periods was only on the backend's disk. After a reboot with an empt
 | Keep it in the backend set | A commit for each boot, and no reboot without a quorum |
 | **Hear it from the balancers, which keep it to check cookies** | |
 
-Each poll carries the sealing that its balancer last heard. A gate with no file goes on from the first that it is told, unless it has answered a SYN by then. If every balancer has restarted too, no node knows the old seals.
-New ones that are drawn at random then pass 2 of 1,024, and the test still shows that. The other options above would each mend some of it, at their costs.
+Each poll carries the sealing that its balancer last heard. A gate with no file goes on from the first that it is told, unless it has answered a SYN by then. Controllers poll too, so they do the same, and keep the seals in their [recollection](recollection.md), which needs no commit.
+If no node in reach knows them, new ones that are drawn at random pass 2 of 1,024, and the test still shows that.
 
 ## Cookies that are forgotten
 
@@ -97,5 +97,22 @@ New ones that are drawn at random then pass 2 of 1,024, and the test still shows
 | The same, with only the last two good | Refuses a real phone that a flood pushed out and that was silent for two turns |
 | Open only for a segment that comes twice | The network that made one copy can make two |
 
-None was built. At the default size the chance is under one in a billion until 500,000 later connections. A backend that opens under 120 a second never gets that far in a cookie's 70 minutes, and one that opens 4,000 a second
+None of these was built. At the default size the chance is under one in a billion until 500,000 later connections. A backend that opens under 120 a second never gets that far in a cookie's 70 minutes, and one that opens 4,000 a second
 needs a copy older than TCP's two minutes.
+
+## Seals that turn
+
+We had taken those three for all the options, and were wrong. The second fails only for handshakes that were pending at a turn, and until a flood comes the cache lists every one of them.
+
+So the gate now ends a period early whenever an eighth of the table has been replaced, and writes a *reprieve* for each pending handshake into the same table, where no flood reaches. A cookie is void after two turns, by which time one row in 10^9 has forgotten it.
+A copy of its SYN gets another cookie after one turn. The gate writes the reprieves again at each eighth, since spent cookies push them out too.
+
+| | Before | After |
+| --- | --- | --- |
+| A copy of a SYN and first segment, after a million later connections | One in 2,000 opens | None |
+| The same after 4 million | Nearly all | None. The seals come round after 250 million, if those open within 35 minutes |
+| Seals that a blind ACK may have, of 1,024 | 2 | 2.00003, counting false reprieves |
+
+These are calculated. While a row has lost a handshake, that one's cookie is unknown, so the seals stand still and the first proof applies. For one round of polls after a turn, a handshake without timestamps needs a lookup.
+At first only the process held the list of reprieves, and a model tester had a phone reset by restarting it. The list is now in the file of seals too, and a new process also reads the cache.
+A pending handshake is still refused if it waits through two turns, a flood comes, the gate then loses both its process and its folder, and over a million more connections open, all within 35 minutes.

@@ -1,6 +1,6 @@
 # Stamps that can start on a live connection
 
-> This is about the gate of 0.3.0, whose code is at the tag `v0.3.0`. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
+> This is about the gate of 0.3.0, whose code is at commit 5bf14ee. [gate-without-a-copy.md](gate-without-a-copy.md) says why it was replaced.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 ## The question
 
 Lookups keep every promise by themselves. Stamps rewrite a TCP option in every segment, so they have to earn their place. We
-ran the same scenarios both ways; `docs/stamps.md` at the tag `v0.3.0` has the tables, and
+ran the same scenarios both ways; `docs/stamps.md` at commit 5bf14ee has the tables, and
 [full-copy.md](full-copy.md) the third option.
 
 ## What stamps buy

@@ -24,6 +24,18 @@ Figures are from a virtual machine of 8 cores that ran nothing else, on a shared
 The worst run of the second row had a profiler attached. The last row's three worst ran while the host was busier; beside the others, the code without the last change below had a longest wait of 2.1 s twice, against 2.1 to 4.8.
 `hover_balancer_stalls_total` now counts each lapse, so a withdrawal without one is not the process's doing in XDP.
 
+## Slow is not stuck
+
+At 1.5 to 2% of a core it was still withdrawn at times. Smaller pieces of work only move the share at which one takes a second. Also the control thread alone renewed the pulse, so its delay and the packet thread's added up.
+
+The thread that answers hellos now renews the pulse too. A thread that has finished nothing for 100 ms is judged by its CPU clock (`vital_sign.hpp`). If the clock creeps, the thread is starved, and counts as at work for up to 4 s.
+If it stands still the thread is blocked, and if it gains 25 ms it is spinning. Those two still end the pulse in about a second.
+
+In the flood of `test_flood_delays_change.py`, at 0.8% of a core, false withdrawals fell from 8 to 0. That is one run each on three busy cores, and the second sent only 1.1 M fakes against 1.8 M. The two changes were not measured apart.
+At that share a change still took 3.1 and 4.6 s. At the test's 1.5% it took 0.17 s.
+
+A profile showed 13% of a starved process's time going on the search of the host's UDP sockets. A search that takes long is now repeated after up to 5 s. That saved about 1 ms in each second without XDP, and nothing that we could see with it.
+
 ## Why a change was late
 
 The independent check saw a starved balancer use a set that was 3.07 s out of date, and we suspected the table's build. That took 0.7 to 1.3 s, but a change also waited 2.6 s to be read, and the finished table 0.5 to 3.4 s to be taken: each is one turn of the loop.
@@ -39,14 +51,26 @@ need a lookup, which is why a punctual balancer does not do it. It also reads ch
 
 A queue for sets alone, apart from greetings, was not built.
 
+## Its lookups go to its peers
+
+In `grey/starved.toml` one balancer's process has 1% of a core when the routers rehash, and 339 connections waited over 10 s for lookups. It may not withdraw, since its XDP program still forwards everything else.
+So while a fifth of its time is spent in late ticks, it names deputies, and XDP sends them each packet that needs a lookup. Then none broke, and the p99.9 wait fell from 27 s to 0.12 s (one run each).
+Deputies are named only if half of the peers are sound and not starved, so an overload of the whole fleet moves no work.
+
+Put inside `decide_arrival`, that one step took the verifier of Linux 6.1 from 316,000 steps to 872,000. As a global function of its own it costs next to none.
+
 ## Without XDP it still fails
 
 At 3% of a core a thread forwards about 200 packets a second, and overload.toml gives it 2,000 to 2,700, to the end. So 5,016 connections wait over 10 s (5,146 before), and 1,345 in `starved-balancers.toml`. 0.3.0 had 472 there, and
-was withdrawn more; we keep a balancer in, for the reason in [hellos.md](hellos.md). Two things did not help:
+was withdrawn more; we keep a balancer in, for the reason in [hellos.md](hellos.md). Three things did not help:
 
 - **Throwing a stale queue away** ([the patch](experiments/discard-stale-queue.patch)). A full socket is 40 s of such a thread's work. Long waits fell from 1,450 to 1,009 in `starved-balancers.toml`, but rose from 5,007 to 7,870 in the flood. One run each.
 - **Moving a search of the host's sockets off the thread that answers hellos.** It takes 2 ms, so we kept the move, but `starved-changes.toml` had 11 to 15 false withdrawals with it and 10 to 15 without. Those remain, 3 to 14 a run, and are not traced further than
   this: the one run that was sampled showed no stall, so that thread was probably late.
+- **Shedding SYNs once the queue has stood for 100 ms,** however short it is ([the patch](experiments/backlog-by-time.patch)). Long waits fell from 1,430 to 1,208, but the share that connected fell from 95% to 90%. One run each, at `--scale 0.25`.
+
+No order of work can mend this case. Before the flood, and before the brakes take hold, the packet thread alone uses 43 to 47 ms a second, and the whole process is then given 30. Its largest cost is `sendmmsg`, which on a veth also runs the receiver's stack.
+Phones already wait over a second before the first fake comes. These figures are from a machine with a load of about 100.
 
 ## Too few machines
 

@@ -60,6 +60,13 @@ Only a number that the gate draws after the socket opened, and that the rival ec
 
 | Echo | Why not |
 | --- | --- |
-| A timestamp | Nothing for phones without them, or whose middlebox rewrites them. And a phone then refuses any earlier stamp |
 | A duplicate SACK of a byte at a random place | Optional in TCP, so its absence proves nothing |
 | Never replacing a socket | Hangs the real rival, which the simulation saw in 20 of a million seeds |
+
+## A fresh echo
+
+We first ruled out a timestamp too, since a phone refuses any earlier one afterwards. But one value lies between every SYN-ACK's and every socket's first: the handshake's stamp plus one.
+With each challenge the gate now also *hails* the rival with that value, in a bare ACK at the rival's own numbers. A question would not do, since a phone takes no timestamp from a segment before its window.
+A packet that still echoes its SYN-ACK cannot win. A live rival waits no longer than before, unless both hails are lost.
+
+A rival whose echo is anything else, as behind a middlebox that rewrites it, is judged as one without timestamps. The cost falls on a stack that takes no timestamp from a bare ACK, against RFC 7323: it cannot win, and must dial again.

@@ -39,3 +39,11 @@ A balancer already asks the controllers twice a second when a quorum last knew o
 - **The gate says how long it has run.** The first version counted from when the balancer first heard of the boot. The test cut the balancer off 0.1 s after it started, so the sound backend was unconfirmed too, and the old disk opened 14 of 40 connections.
 - A gate of 0.5.0 counts as confirmed.
 - **A balancer asks a controller as soon as their link is up.** Its first question only brought the link up, and the next came 0.5 s later. A balancer that was cut off in between confirmed nobody, and the test failed one run in two.
+
+## Why the rest cannot be fixed
+
+Take two runs. In one, a backend was drained, its disk was put back, every backend in its balancer's reach rebooted, and the nodes that heard of the drain are cut off. In the other there was no drain, and a power cut rebooted the same hosts while the same nodes stay down.
+Every node that is up has the same disk and gets the same bytes in both, so it acts alike. The second run must let phones in, since forwarding may not wait for the controllers. So the first does.
+
+There are no odds to this: given those four faults at once the backend takes its full share, until one poll or greeting from a node that knows of the drain reaches it. Its phones are served, and are drained again then.
+The second test of `tests/finds/gate/test_old_disk_on_an_island.py` stays marked.

@@ -28,7 +28,7 @@ ranked by age. After 0.5.0, which has no such map, it reads the ring.
 A SYN's *look* is its options and one of three kinds of source. Each look has a backlog, and every other turn goes to the shortest.
 
 - **Crowded:** its address has over 32 handshakes unfinished.
-- **Familiar:** a handshake from its /20, or IPv6 /40, has finished here. A spoofer cannot finish one from another's network, but [can from its own](bugs/flood_imitates_addresses.md). The gate keeps the last 8,192 to 16,384 such networks in 64 KiB.
+- **Familiar:** a handshake from its /20, or IPv6 /40, has finished here. A spoofer cannot finish one from another's network, but [can from its own](bugs/flood_imitates_addresses.md), so a network with 500 handshakes unfinished is struck off. The gate keeps the last 8,192 to 16,384 such networks in 64 KiB.
 - **Strange:** the rest.
 
 The programs read the familiar networks too, and have 200 more notices a second for them. In a flood, one overdue familiar handshake goes first in each tick. The budget has not changed.

@@ -1,7 +1,5 @@
 # Telling a dead backend's phones
 
-This is a draft, [wills.patch](experiments/wills.patch), and is not in the product. It was written on top of `measured-paths.patch` and `new-options.patch`.
-
 **The problem.** A reset needed a no from every gate, and only the old gate sent it. On 0.5.0 a forced removal of crashed backends told 0 of 196,095 phones, and a silent phone could never be told.
 
 **The choice.** Each gate copies its connections to two heirs, which reset them on a quorum's fresh word that the boot is over. Only this was built. The others lost on paper.
@@ -20,12 +18,38 @@ This is a draft, [wills.patch](experiments/wills.patch), and is not in the produ
 - An unprompted pair of resets has its number once in 2^31, or lands in a 64 KiB window once in 2^16.
 - A packet is shown to heirs only if no member that there is evidence for may own it. Without a stamp it then fits a line once in 2^34. For a device that always starts from the same number that is 2^17, and worse between gates with neighbouring ids.
 - With a stamp the numbers may be 64 MiB off, and a stranger passes once in 2^34.
+- With every member's no, the line's 5-tuple or the boot's stamp is enough. That is [0.5.0's proof](resetting-phones.md), with the heir in the old gate's place, and it tells stamped phones that were too new to be copied.
 
-**Cost, calculated.** A line takes 32 bytes at the gate and at each heir, and about 25 more in the gate's index. A change sends 30 to 45 bytes to each heir. Each opening and closing costs one look at the socket, and rereading at most 5,000 looks a second.
+## What was wrong at first
 
-**Left.** The proof by every gate's no is still there, for handshakes, aborted connections and lines that no will has. It now waits in a room of its own. A gate with 2 M connections rereads each only every 400 s, and has only two heirs.
+| Fault | How it showed | Fix |
+| --- | --- | --- |
+| A clone that ran the server passed for a reboot | Reading | The will names its machine by its Ethernet address and firmware, and an heir asks about a reboot only if the new gate names the same. Anything on the disk is cloned with it. A clone that copies those too is, to every observer, a reboot |
+| Each phone was told once | At 5 M connections on six overloaded machines, 10,658 of 1.67 M were never told | Each heir goes through both halves twice. That also removed all talk between the heirs, and gives a reused 5-tuple four draws in place of one |
+| A small will went at 1,000 phones a second, so its four passes ended together | At 200,000 connections on three cores, 11,650 of 66,500 were still untold when they had | The floor is 100 a second |
+| A gate's restart erased the heirs' copies | Reading: at 2 M connections a new copy takes 39 s | Heirs keep the fullest earlier edition until the new one is whole |
+| Every socket was read every 5 s | An idle gate with 10,000 took 28 to 35 ms a second, against 13 to 17 on 0.5.0 | Lines that move are read every 2 s, and the rest every 30 s. The gain was not measured |
+| A backend that was heard only by a detour was evicted | A model tester: 115 live connections were reset | Balancers report those too |
 
-**Measured once,** on three busy cores: 60,000 light phones, half without timestamps, on 9 backends, of which 3 crashed and were removed by force, in a rehash. 204 phones were never told, for a cause that is not known. Those of the rest that were still open when the phones began to speak were reset within 2 s. No live phone waited over 43 ms.
-Phones were still dialling at that crash, so the 204 may have been too new to be copied.
+## Cost
 
-In one run of `zone/lost.toml` at `--scale 0.002`, the lost zone's 3,347 phones were offline for 6.4 s at p99.9, and no other connection broke.
+A line takes 32 bytes at the gate and at each heir, and about 25 more in the gate's index. Each opening and closing costs one look at the socket.
+`experiments/dense_will.cpp` runs a gate with 2 M IPv6 connections and its two heirs on modelled hosts, so it leaves out the system calls. From one run:
+
+| Step | Simulated time | CPU, all three | Longest tick | On the wire |
+| --- | --- | --- | --- | --- |
+| A whole copy to both heirs | 39 s | 3.2 s | 69 ms | 89 bytes a connection |
+| Telling every phone once | 28 s | 1.7 s | 64 ms | two RSTs a phone |
+
+## Results
+
+- The stress script for orphans ran once for each fate, with 60,000 phones on 9 backends, in a rehash. Nobody was left waiting after `removed` or `reboot`, where 204 had been. No live phone waited over 18 ms. In the `reboot` run only 45,284 had connected.
+- It fails for `all-but-1`: 6,613 waited, which is the share of the backend that stays down and in the set. Only eviction or a removal may tell those.
+- `hover-sim --deaths` ran 21,000 new seeds, and no heir reset a live call. Seven failed because a rebalance or a paced drain closed a half-open socket, which the checker now allows. Sixteen failed on shares or detours, and do not on a later build, which has the fixes to [measured paths](measured-paths.md).
+- `zone/lost.toml` ran once at 200,000 connections, on three cores that it had to share. All 66,419 phones came back, in 46.6 s at p99.9. The run failed all the same: 937 live phones waited over 10 s, while the lab's routers dropped 105,515 packets and held one for 10.8 s.
+- With half the phones lacking timestamps and an ACK flood, and before the floor was lowered, about 200 of 66,800 were not back after 68 s. That run was stopped before its verdict.
+
+## The proof by every gate's no stays
+
+The plan was to delete most of it, and none could go. Each part serves a case that no will has: a handshake, a connection that was aborted in a boot that goes on, a line that is too new or too stale, and any fleet in format 1.
+It now waits in a room of its own, so it delays no live phone.

@@ -161,6 +161,9 @@ void add_bench(CLI::App& app, BenchOptions& options) {
   bench->add_option("--only", options.only, "Only these groups of rows")
       ->delimiter(',')
       ->check(CLI::IsMember(bench_groups()));
+  bench->add_option("--work", options.work, "Only these kinds of work in the group whole-path")
+      ->delimiter(',')
+      ->check(CLI::IsMember(whole_path_works()));
   CLI::Option* beside =
       bench->add_option("--beside", options.beside, "Another balancer's pinned XDP program, to time in turn with ours");
   bench->add_option("--beside-in-floods", options.beside_in_floods, "Its program for the floods, if that differs")

@@ -44,6 +44,10 @@ groups:
 
   - name: windhover-recoveries-are-looked-at
     rules:
+      - alert: WindhoverPoolFull
+        expr: max(hover_controller_full_pools) > 0
+        labels: {severity: page}
+        annotations: {summary: "Every backend is at its cap, so new connections are refused."}
       - alert: WindhoverPoolEmptied
         expr: max(hover_controller_emptied_pools) > 0
         labels: {severity: page}
@@ -90,6 +94,21 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has withdrawn, since its host cannot forward."}
+      - alert: WindhoverSickPath
+        expr: hover_balancer_sick_path > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} loses packets to {{ $labels.backend }}. Its remedy: {{ $labels.remedy }}."}
+      - alert: WindhoverRepliesRelayed
+        expr: hover_gate_reply_relays > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} loses its {{ $labels.family }} replies, and sends them through balancers."}
+      - alert: WindhoverPhonesNotServed
+        expr: max_over_time(hover_gate_unserved{reason=~"unanswered|dropping|hanging_up|slow"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} fails new connections ({{ $labels.reason }}), and gets them only on trial."}
       - alert: WindhoverBalancerDetours
         expr: hover_balancer_detoured_backends > 0
         for: 5m
@@ -127,6 +146,7 @@ groups:
         expr: |
           abs(hover:opened_per_weight:increase10m / scalar(quantile(0.5, hover:opened_per_weight:increase10m)) - 1) > 0.1
             and hover_gate_weight * scalar(quantile(0.5, hover:opened_per_weight:increase10m)) >= 2500
+            unless on () hover_controller_balances_by_load == 1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is over 10% off its share of new connections."}

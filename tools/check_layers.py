@@ -18,13 +18,14 @@ LAYERS = [
     ["cli"],
     ["lab/scenario"],
     ["lab/fleet"],
-    ["lab/check", "lab/rivals", "lab/bench"],
+    ["lab/check", "lab/rivals"],
     ["lab/traffic", "lab/wire"],
+    ["lab/bench"],
     ["lab/run"],
     ["lab"],
 ]
 ROW_OF = {folder: row for row, folders in enumerate(LAYERS) for folder in folders}
-PART_OF = {"fleet/records": "fleet"}
+PART_OF = {"fleet/records": "fleet", "lab/bench/whole_path": "lab/bench"}
 GENERATED = "embedded"
 PROJECT_INCLUDE = re.compile(r'\s*#\s*include\s*"([^"]+)"')
 

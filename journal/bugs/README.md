@@ -8,25 +8,22 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 
 | Bug | What happened |
 | --- | --- |
-| [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that cannot reach the phones stays healthy |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [flood_withdraws_balancer](flood_withdraws_balancer.md) | A flood withdraws a starved balancer that still forwards |
 | [forgotten_cookie_read_twice](forgotten_cookie_read_twice.md) | After very many connections, late copies reopen a closed one |
-| [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [lost_folder_reads_twice](lost_folder_reads_twice.md) | After a reboot with an empty disk and a flood, first messages are read again |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
-| [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
-| [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [single_syn_slows_bbr](single_syn_slows_bbr.md) | TCP takes the gate's handshake for the phone's round trip, now only behind a firewall that may limit SYNs |
-| [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if that socket was timing out |
+| [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if it was timing out and the gate's process was down |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
-| [unseen_end_passes_for_move](unseen_end_passes_for_move.md) | A connection whose end the gate did not see passes for a moved one |
+| [unaccepted_outlives_its_slot](unaccepted_outlives_its_slot.md) | A phone that was never accepted is not reset after a reboot, once its slot has moved |
+| [unseen_end_passes_for_move](unseen_end_passes_for_move.md) | A connection whose end the gate did not see passes for a moved one, now only while the gate's process is down |
 
 ## Retired
 
@@ -49,6 +46,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [adding_ipv6_stops_ipv4](adding_ipv6_stops_ipv4.md) | Adding an IPv6 address stopped IPv4 |
 | [apply_revives_leaving](apply_revives_leaving.md) | `apply` called off a removal |
 | [apply_shortens_drain](apply_shortens_drain.md) | A retried `apply` shortened other drains |
+| [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that could not reach the phones stayed healthy |
 | [backup_after_a_loss_erases_the_last](backup_after_a_loss_erases_the_last.md) | A backup after a loss of disks erases the one before it |
 | [backup_needs_a_quorum](backup_needs_a_quorum.md) | A backup needed a quorum |
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
@@ -97,6 +95,8 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
 | [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
 | [draining_gate_invites_phones](draining_gate_invites_phones.md) | A draining gate connected new phones |
+| [driver_refuses_with_enomem](driver_refuses_with_enomem.md) | A driver's ENOMEM left a balancer announced and not forwarding |
+| [drivers_reason_is_hidden](drivers_reason_is_hidden.md) | The log dropped a driver's reason for refusing XDP |
 | [earlier_etcd_never_rejoins](earlier_etcd_never_rejoins.md) | A host with an earlier etcd never joins |
 | [earlier_mark_rule_skips_gate](earlier_mark_rule_skips_gate.md) | A routing rule for a firewall's mark takes replies round the gate |
 | [earlier_vpn_rule_skips_gate](earlier_vpn_rule_skips_gate.md) | A VPN's routing rule takes replies round the gate |
@@ -130,6 +130,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [foreign_backup_restored](foreign_backup_restored.md) | Another fleet's backup was restored |
 | [forgotten_removal_comes_back](forgotten_removal_comes_back.md) | A gate's copy brought back a backend whose tombstone was erased |
 | [forgotten_socket_shuts_port](forgotten_socket_shuts_port.md) | A port's next phone cannot connect once a firewall has forgotten the last |
+| [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [former_gate_takes_offers](former_gate_takes_offers.md) | A 0.4.0 gate took the SYNs that were only offered to it |
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
 | [fragmented_reply_shows_clock](fragmented_reply_shows_clock.md) | A fragmented reply carried the socket's real clock |
@@ -138,6 +139,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
 | [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
+| [gate_withdraws_its_hosts_balancer](gate_withdraws_its_hosts_balancer.md) | A gate made its host's balancer withdraw |
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
@@ -153,6 +155,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [interrupted_founding_wedges](interrupted_founding_wedges.md) | An interrupted first start never finished |
 | [interrupted_keys_step](interrupted_keys_step.md) | An interrupted step of a rotation kept the old control key |
 | [ipv6_address_withdraws_all](ipv6_address_withdraws_all.md) | Adding an IPv6 address withdrew every balancer |
+| [ipv6_bfd_needs_ipv6_service](ipv6_bfd_needs_ipv6_service.md) | Threads answered IPv6 BFD only for an IPv6 service |
 | [ipv6_off_for_new_devices](ipv6_off_for_new_devices.md) | `hover0` was made without IPv6 |
 | [island_ignores_drain](island_ignores_drain.md) | `drain` succeeded while its backend went on taking phones |
 | [kept_id_needs_the_gates_process](kept_id_needs_the_gates_process.md) | Phones with a contested id hung while their gate's process was down |
@@ -168,6 +171,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [late_first_try_undoes_undrain](late_first_try_undoes_undrain.md) | A drain's first try undid a later undrain |
 | [late_gate_passes_for_a_fork](late_gate_passes_for_a_fork.md) | A gate that fetched late passed for a lost history |
 | [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
+| [late_probe_crashes_gate](late_probe_crashes_gate.md) | A reply probe that came back late crashed its gate |
 | [late_roll_withdraws_last](late_roll_withdraws_last.md) | A controller's late answer withdrew the last balancer |
 | [late_syn_breaks_phone_behind_nat](late_syn_breaks_phone_behind_nat.md) | A late SYN broke a connection on a draining backend |
 | [late_syn_read_twice](late_syn_read_twice.md) | Late copies of a SYN and a first segment were read again |
@@ -188,6 +192,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
 | [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
 | [multipath_fin_goes_round](multipath_fin_goes_round.md) | A phone's FIN goes round and round in the gate of a Multipath server |
+| [neighbour_gets_its_frames_back](neighbour_gets_its_frames_back.md) | XDP returned the tunnel to a client on its subnet |
 | [old_store_resets_returned_backend](old_store_resets_returned_backend.md) | A store from old disks reset the phones of a backend that had been added again |
 | [one_id_for_two_gates](one_id_for_two_gates.md) | Two histories give one id to two serving backends, and one's phones hang |
 | [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |
@@ -231,6 +236,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [power_cut_hides_a_founding](power_cut_hides_a_founding.md) | After a founding and a power cut, the old fleet's backup undoes later requests |
 | [power_cut_stops_new_signature](power_cut_stops_new_signature.md) | After a power cut, a rotation never signs the set afresh |
 | [previous_phone_resets_accepted](previous_phone_resets_accepted.md) | A previous phone's late packets reset an accepted connection |
+| [priority_tags_need_the_process](priority_tags_need_the_process.md) | Frames with a priority tag went through the gate's process |
 | [probe_trips_rate_limit](probe_trips_rate_limit.md) | The probe tripped a firewall's rate limit |
 | [pushed_out_phone_never_greeted](pushed_out_phone_never_greeted.md) | A phone whose handshake a flood has pushed out is never greeted |
 | [queued_syn_meets_host_cookie](queued_syn_meets_host_cookie.md) | No phone is accepted where NFQUEUE meets the kernel's own cookies |
@@ -294,6 +300,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
 | [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
 | [second_offer_is_passed_over](second_offer_is_passed_over.md) | While a balancer is down, only the first returning gate's set is merged |
+| [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |
 | [second_segment_follows_silent_gate](second_segment_follows_silent_gate.md) | A reused port's first flight followed a silent gate's entry |
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
@@ -302,6 +309,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [shrunk_buffer_shuts_window](shrunk_buffer_shuts_window.md) | A spliced phone stops sending once its server has shrunk its buffer |
 | [shut_control_port_stops_resets](shut_control_port_stops_resets.md) | A rebooted backend whose control port is shut resets nobody |
 | [silent_gate_draws_next_call](silent_gate_draws_next_call.md) | A port's next connection followed the entry of a silent gate |
+| [silent_gate_stops_resets](silent_gate_stops_resets.md) | One silent gate stops the resets of phones without stamps |
 | [silent_gate_stops_stamped_resets](silent_gate_stops_stamped_resets.md) | One silent gate stopped the resets of stamped phones |
 | [silent_gates_entry_strays](silent_gates_entry_strays.md) | A new connection followed a silent gate's entry |
 | [silent_socket_draws_a_reset](silent_socket_draws_a_reset.md) | A gate could answer a segment of a live socket with a RST |
@@ -340,17 +348,21 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [tcx_program_on_own_device](tcx_program_on_own_device.md) | A tcx program on one of the gate's own devices hangs connections |
 | [timeout_leaves_no_grave](timeout_leaves_no_grave.md) | A short `TCP_USER_TIMEOUT` left no grave |
 | [tombstones_outgrow_etcd](tombstones_outgrow_etcd.md) | Tombstones outgrew etcd, and the next reboot wedged the store |
+| [tunnel_leaves_by_public_link](tunnel_leaves_by_public_link.md) | XDP sent the tunnel out of a public link |
 | [two_backends_one_handshake](two_backends_one_handshake.md) | Two backends answered one handshake |
 | [two_cookies_one_handshake](two_cookies_one_handshake.md) | A SYN repeated without ECN got another number |
 | [two_cores_show_one_handshake](two_cores_show_one_handshake.md) | A firewall resets a phone whose handshake two cores show it |
 | [two_of_five_never_rejoin](two_of_five_never_rejoin.md) | Two of five controllers never rejoin |
 | [two_servers_read_one_message](two_servers_read_one_message.md) | A crashed backend's successor read its messages |
+| [two_uplinks_get_no_xdp](two_uplinks_get_no_xdp.md) | A balancer with two uplinks got no XDP |
 | [unaccepted_never_reset](unaccepted_never_reset.md) | A phone that had not been accepted was never told of a deadline or a reboot |
 | [undrain_after_old_disks](undrain_after_old_disks.md) | After a boot from old disks, an earlier drain can still undo an undrain |
 | [undrain_does_not_stop_resets](undrain_does_not_stop_resets.md) | Phones were reset after an acknowledged `undrain` |
 | [undrain_wait_forgets_a_port](undrain_wait_forgets_a_port.md) | `undrain --wait` forgot a port when the controllers restarted |
 | [undrain_wait_passes_bad_build](undrain_wait_passes_bad_build.md) | `undrain --wait` passed a build that served nobody |
 | [unlisted_balancers_never_meet](unlisted_balancers_never_meet.md) | Balancers that no file lists never met |
+| [unnumbered_backend_is_blocked](unnumbered_backend_is_blocked.md) | The gate's own setting blocked unnumbered links |
+| [upgrade_hides_ends](upgrade_hides_ends.md) | A connection that ends in its gate's upgrade passes for a moved one |
 | [useless_balancer_stays](useless_balancer_stays.md) | A balancer that could deliver nothing stayed in ECMP |
 | [viewers_block_operator](viewers_block_operator.md) | Viewers kept the operator out |
 | [wait_asks_a_cut_off_controller](wait_asks_a_cut_off_controller.md) | `--wait` believes the one controller that is cut off |
@@ -362,6 +374,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [withdrawn_balancer_joins_island](withdrawn_balancer_joins_island.md) | A drain succeeded beside a balancer that had returned unheard |
 | [wrong_flow_key_erases_the_store](wrong_flow_key_erases_the_store.md) | One start with a wrong flow key erased the store |
 | [wrong_flow_key_hangs_phones](wrong_flow_key_hangs_phones.md) | A start with the wrong flow key hung phones for good |
+| [xdp_drops_vlan_tag](xdp_drops_vlan_tag.md) | XDP answered a tagged VLAN without the tag |
 | [xdp_on_a_narrow_link](xdp_on_a_narrow_link.md) | XDP sent frames that its own link dropped |
 | [xdp_way_is_not_polled](xdp_way_is_not_polled.md) | Polls took another device than XDP's frames |
 | [yielding_ends_the_only_detour](yielding_ends_the_only_detour.md) | A balancer yielded to peers that depended on it |

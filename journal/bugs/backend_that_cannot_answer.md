@@ -4,7 +4,7 @@
 - **How it showed:** Cut off from the router alone, a backend answers polls, and its share of new phones cannot connect.
 - **Cause:** Health is asked by the way that packets come in. Nothing tries the way that replies go out.
 - **What failed:** Calling a backend mute when its SYN-ACKs draw no ACKs. It was suspected of skewing shares in the simulation, and fake SYNs look the same.
-- **Why watching cannot fix it:** Real SYNs whose answers are lost, and repeated fakes whose answers arrive, give every node of the fleet the same packets. A rule that leaves the backend out for the first
+- **Why we thought that watching could not fix it:** Real SYNs whose answers are lost, and repeated fakes whose answers arrive, give every node of the fleet the same packets. A rule that leaves the backend out for the first
   lets a forger do so. And once it is out, only more stranded phones could show that it has recovered.
 - **Considered, and not built:**
 
@@ -15,6 +15,7 @@
   | Probe with a TTL of 1 | Routers limit or drop those answers, so silence proves nothing |
   | An echo from beyond the router | This is sound, but the operator must supply the responder |
 
-- **Meanwhile:** `--ready-check` can name a local URL whose handler tries such a responder.
+- **Fix:** The fleet is its own responder: a gate probes the service's address, and [sends its replies through balancers](../reply-paths.md) while only that way works. Where none does, the backend is left out for [serving fewer phones than its pool](../serving-health.md).
+  The argument above missed that a count of finished handshakes, unlike a ratio, cannot be lowered by fakes.
 - **Test:** `tests/finds/balancer/test_backend_that_cannot_answer.py`.
-- **Status:** Open.
+- **Status:** Fixed.

@@ -7,4 +7,4 @@
 - **Cause:** Each change was followed by a whole listing. A rule's test of state was ignored. Legacy tables were known by their modules, which a kernel that has them built in does not show.
 - **Test:** `tests/unit/firewall_watch_test.cpp`.
 - **Status:** Fixed. The reader rests 200 microseconds for each rule, and the whole gate takes 7% of a core. Its last verdict holds meanwhile, or such a host would never play a second SYN.
-  Where legacy tables are built in, a gate that is not root now plays one SYN behind any firewall.
+  The gate's programs now find legacy tables among the kernel's hooks, which takes no rights. `test_single_syn_slows_bbr.py` tests that.

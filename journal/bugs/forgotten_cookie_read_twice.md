@@ -4,5 +4,5 @@
 - **How it showed:** At a gate sized for 4,000 connections, copies of a SYN and first segment that came 60,000 connections later were read again.
 - **Cause:** The table of spent cookies is bounded. At the default size it has forgotten under one in a billion after 500,000 later connections, and one in 2,000 after a million.
 - **Test:** `tests/finds/record/test_forgotten_cookie_read_twice.py`.
-- **Status:** Open. [Bounded memory must accept some copies or refuse some phones](../spent-cookies.md#what-cannot-be-done), and [three more options](../spent-cookies.md#cookies-that-are-forgotten) lost.
-  That proof needs a flood. The test has none, and a copy of the SYN comes too, so a new seal would mend its case. It is left because blind ACKs would then pass more often.
+- **Fix:** [The seals turn](../spent-cookies.md#seals-that-turn) before a spent cookie is forgotten.
+- **Status:** Fixed where there is no flood. Within 35 minutes of one, [bounded memory must accept some copies or refuse some phones](../spent-cookies.md#what-cannot-be-done), at the odds above. That is the test's case `flood`.

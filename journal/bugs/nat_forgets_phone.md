@@ -11,6 +11,7 @@
   | Try the stamp under each of the 65,536 ports | A stamp has 24 bits. With 1,800 backends, seven ports pass for any timestamp |
   | The same, and ask for a claim too | It costs 65,536 hashes for each unknown packet, misses a new address and phones without stamps, and lets a flood use up the balancer |
   | Look the socket up by its two numbers | That needs a second copy of every socket's numbers, kept current, and a question to every gate |
+  | The same, now that [wills](../wills.md) are that copy | Nothing in the packet says whose will to search, so each unknown ACK still costs 1,800 questions. A balancer's 20,000 a second would tell 11 phones, and 11 fakes would use them up |
 
 - **What helps:** Keepalives that are more frequent than the NAT's timeout, and a `TCP_USER_TIMEOUT` on the phone.
 - **Test:** `tests/finds/clients/test_nat_forgets_phone.py`.

@@ -14,6 +14,7 @@
 - **Why the disk cannot supply the proof:** A grave names one connection because it holds both numbers as they were at the end. A crash leaves no time to write those, and they move with each packet.
   A file could hold the numbers of its last writing, which fit a phone that has been idle since. That would need a census with numbers and a new format, and has not been built.
   A phone that has spoken since fits only within a window, which is the chance that the second row was taken out for.
-- **Why it is left:** Without such proof, the packet is the same whether the silent gate holds the 5-tuple's next connection or not. The wait ends when that gate answers or is removed. A wrong reset is for good.
+- **Why it was left:** Without such proof, the packet is the same whether the silent gate holds the 5-tuple's next connection or not. The wait ends when that gate answers or is removed. A wrong reset is for good.
+- **Fix:** The backend's [heirs](../wills.md) hold its connections' numbers, and need no other gate's answer.
 - **Test:** `tests/finds/record/test_silent_gate_stops_resets.py`.
-- **Status:** Open.
+- **Status:** Fixed.

@@ -6,4 +6,4 @@
 - **Cause:** A splice played its SYN once behind any firewall, so the kernel timed that handshake.
 - **Fix:** The gate reads the firewall's rules, and plays the SYN twice unless the second could reach a limit. See [second-syn](../second-syn.md).
 - **Test:** `tests/finds/clients/test_single_syn_slows_bbr.py`.
-- **Status:** Open where a limit comes before the rule for established connections, or the gate cannot tell that none does. Linux skips the sample only for a second SYN, which that limit would count.
+- **Status:** Open where a limit comes before the rule for established connections, or the host has rules that the gate does not read, as in `iptables-legacy`. It costs time and gives no wrong answer. Linux skips the sample only for a second SYN, which that limit would count.

@@ -6,5 +6,6 @@
 - **Cause:** The gate's filter comes before the firewall, and finds no socket. No gate then owns the packet, so `reset_orphan` (`src/gate/ownership.cpp`) resets the phone, as C4 asks for a connection that has gone. The gate cannot tell that the socket will return.
 - **Test:** `tests/finds/clients/test_slow_move_resets_phone.py`.
 - **Fix:** A connection that has given no sign of ending is not reset for five minutes after its socket goes. See [moved-sockets](../moved-sockets.md).
-- **Status:** Open for one case, `test_a_socket_that_is_timing_out_may_be_moved`: the socket has had two retransmissions unanswered (one, with a `TCP_USER_TIMEOUT`) when it is moved, and the phone comes back during the move.
-  A socket that gives up sends nothing either, so the gate has seen the same packets in both stories, and C4 says that such a phone is reset at once. Only a hook inside TCP could tell them apart, and that entry says why there is none.
+  A socket that was timing out had given such a sign, so [TCP's own word](../moved-sockets.md#tcps-own-word) lists it again.
+- **Status:** Open if three things meet: the gate's process is down when the socket is closed, the socket has had two retransmissions unanswered (one, with a `TCP_USER_TIMEOUT`), and the phone comes back during the move.
+  A socket that gives up sends nothing either, so the filters have seen the same packets in both stories, and C4 says that such a phone is reset at once. With a restart of 1 s a week, one move in 600,000 meets the first condition.

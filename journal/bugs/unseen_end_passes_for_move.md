@@ -6,5 +6,6 @@
   On the other three hosts 1 of 69 was not: its server had set `TCP_USER_TIMEOUT` only after the window had shut, so it can give up without another probe.
 - **Cause:** The [list of living connections](../moved-sockets.md) goes by the packets that pass the gate. A socket that goes with none looks the same as one that is closed with `TCP_REPAIR`.
 - **Test:** `tests/finds/clients/test_unseen_end_passes_for_move.py`.
-- **Status:** Open. The phone can be reset once five minutes have passed. Only a hook inside TCP could always tell the two apart.
-  A netfilter program ahead of the firewall would see the dropped RSTs, at a cost to every packet that the host sends. It was not built. A shorter wait would reset connections that are being moved.
+- **Fix:** [TCP itself says](../moved-sockets.md#tcps-own-word) how each socket closed.
+- **Status:** Open for a socket that ends so while the gate's process is down, since the tracepoint goes with the process. The next process finds the same list and the same sockets as after a move,
+  and a reset needs proof, so it waits five minutes. With a restart of 1 s a week, that is one unseen end in 600,000.

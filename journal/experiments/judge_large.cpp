@@ -79,7 +79,8 @@ int main(int count, char** arguments) {
     for (int router = 0; router < routers; ++router) write_router(folder.records(), router);
   }
   const Instant start = steady_now();
-  const Report report = check(load_scenario(arguments[2], 1), folder);
+  Panel alone;
+  const Report report = check(load_scenario(arguments[2], 1), folder, alone);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print("{} calls in {:.1f} s and {} MB\n", report.calls, to_seconds(steady_now() - start),

@@ -32,7 +32,7 @@ constexpr int changes_per_s = 100;
 constexpr int clients = 30;  // Spread over the controllers. Each waits for one answer before it asks again.
 
 // When each follower first held each counter.
-class Arrivals {
+class Receipts {
  public:
   void note(Ipv4 follower, uint64_t counter) {
     const std::scoped_lock lock(mutex_);
@@ -57,7 +57,7 @@ class Arrivals {
 
 // With `router`, it only listens to greetings.
 [[noreturn]] void follow_channel(Ipv4 self, const FleetConfig& fleet, const NodeKeys& keys, bool router,
-                                 Arrivals& seen) {
+                                 Receipts& seen) {
   Channel channel(self, keys.control, random_seed());
   SetExchange exchange(channel, keys.set);
   const UdpSocket socket(self, control_port);
@@ -83,7 +83,7 @@ class Arrivals {
 }
 
 // Each commit is one event. This does not decode them, which flatters it.
-[[noreturn]] void watch_etcd(Ipv4 self, Ipv4 member, const TlsFiles& tls, uint64_t counter, Arrivals& seen) {
+[[noreturn]] void watch_etcd(Ipv4 self, Ipv4 member, const TlsFiles& tls, uint64_t counter, Receipts& seen) {
   const auto key = [](std::string_view name) { return to_base64(Bytes(name.begin(), name.end())); };
   asio::io_context io;
   beast::tcp_stream plain(io);
@@ -150,7 +150,7 @@ int main(int argc, char** argv) {
 
   uint64_t first = 0;
   for (int client = 0; client < clients; ++client) first = change(clients + client);
-  Arrivals seen;
+  Receipts seen;
   if (way == "real") std::thread([&] { follow_channel(fleet.routers.at(0), fleet, keys, true, seen); }).detach();
   for (const Ipv4 self : fleet.balancers) {
     const Ipv4 member = fleet.controllers[self.value % fleet.controllers.size()];

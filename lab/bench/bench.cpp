@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 #include <fstream>
 #include <future>
+#include <list>
 
 #include "embedded/balancer_loss_toml.hpp"
 #include "embedded/gate_dense_toml.hpp"
@@ -18,7 +19,9 @@
 #include "lab/bench/socket_bench.hpp"
 #include "lab/bench/upload_bench.hpp"
 #include "lab/bench/veth_loop.hpp"
+#include "lab/bench/whole_path/timed_backend.hpp"
 #include "lab/fleet/child.hpp"
+#include "lab/traffic/sockets.hpp"
 
 namespace hover::lab {
 namespace {
@@ -80,9 +83,11 @@ class Bench {
   using Group = std::pair<const char*, void (Bench::*)()>;
 
   static std::vector<Group> groups() {
-    return {{"mix", &Bench::time_mixes},       {"xdp", &Bench::time_xdp_rows},     {"veth", &Bench::time_veth},
-            {"sockets", &Bench::time_sockets}, {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits},
-            {"gate", &Bench::measure_gate},    {"backend", &Bench::time_backends}, {"upload", &Bench::time_uploads}};
+    return {{"mix", &Bench::time_mixes},        {"xdp", &Bench::time_xdp_rows},
+            {"veth", &Bench::time_veth},        {"sockets", &Bench::time_sockets},
+            {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits},
+            {"gate", &Bench::measure_gate},     {"backend", &Bench::time_backends},
+            {"upload", &Bench::time_uploads},   {"whole-path", &Bench::time_whole_path}};
   }
 
   // The report is written after each group, so that an interrupt or an error loses only the one in hand.
@@ -110,21 +115,31 @@ class Bench {
   [[nodiscard]] unsigned fleet_rounds() const { return (options_.rounds - 1) / rounds_for_each_fleet + 1; }
 
   // Measures the entrants in turn, round after round, since only interleaved figures can be compared on a shared
-  // machine. Returns their medians.
+  // machine. Returns their medians. With an entrant named "decapsulator", each also gets the median of its ratios to
+  // that.
   std::vector<double> race(const std::string& row, const char* unit, const std::vector<Entrant>& entrants,
                            unsigned most_rounds = UINT_MAX) {
     std::vector<std::vector<double>> samples(entrants.size());
     for (unsigned round = 0; round < std::min(options_.rounds, most_rounds); ++round) {
       for (size_t i = 0; i < entrants.size(); ++i) samples[i].push_back(entrants[i].measure());
     }
+    const auto base = std::ranges::find(entrants, "decapsulator", &Entrant::name);
+    const std::vector<double> base_samples =
+        base != entrants.end() ? samples[base - entrants.begin()] : std::vector<double>{};
     std::vector<double> medians;
     boost::json::object results{{"unit", unit}};
     fmt::print("{:<20}", row);
     for (size_t i = 0; i < entrants.size(); ++i) {
+      std::vector<double> ratios;
+      std::ranges::transform(samples[i], base_samples, std::back_inserter(ratios), std::divides());
+      std::ranges::sort(ratios);
       std::ranges::sort(samples[i]);
       const double median = medians.emplace_back(samples[i][samples[i].size() / 2]);
       results[entrants[i].name] = {{"median", median}, {"min", samples[i].front()}, {"max", samples[i].back()}};
-      fmt::print("  {} {:.4g} ({:.4g}-{:.4g})", entrants[i].name, median, samples[i].front(), samples[i].back());
+      fmt::print("  {} {:.5g} ({:.5g}-{:.5g})", entrants[i].name, median, samples[i].front(), samples[i].back());
+      if (ratios.empty()) continue;
+      results[entrants[i].name].as_object()["times_decapsulator"] = ratios[ratios.size() / 2];
+      fmt::print(" x{:.2f}", ratios[ratios.size() / 2]);
     }
     fmt::print("  {}\n", unit);
     std::fflush(stdout);
@@ -256,6 +271,35 @@ class Bench {
     }
   }
 
+  void time_whole_path() {
+    for (const bool firewall : {false, true}) on_first_cpu([&] { time_whole_path_behind(firewall); });
+  }
+
+  void time_whole_path_behind(bool firewall) {
+    using enum TimedBackend::Front;
+    const uint32_t connections = std::min<size_t>(options_.quick ? 1000 : 10'000, connection_capacity() * 3 / 4);
+    std::list<std::pair<std::string, TimedBackend>> backends;
+    const auto add = [&](const char* name, TimedBackend::Front front, const std::filesystem::path& hover = {}) {
+      backends.emplace_back(
+          name, TimedBackend::Setup{front, hover, firewall, connections, cpus_.front(), cpus_.at(1 % cpus_.size())});
+    };
+    add("windhover", gate, program_path("hover"));
+    add("decapsulator", decapsulator);
+    if (!options_.beside_gate.empty()) add("beside", gate, options_.beside_gate);
+    if (!options_.quick) add("floor", floor), add("plain", plain);
+    wait_its_turn();
+    for (const TimedBackend::Work& work : TimedBackend::works()) {
+      const std::string row = fmt::format("path_{}{}", work.name, firewall ? "_firewall" : "");
+      if (!options_.work.empty() && std::ranges::count(options_.work, work.name) == 0) continue;
+      std::vector<Entrant> entrants;
+      for (auto& [name, backend] : backends) {
+        if (backend.does(work)) entrants.push_back({name, [&] { return backend.measure(work); }});
+        if (backend.does(work) && !work.is_paced) std::ignore = backend.measure(work);  // To warm it up.
+      }
+      race(row, fmt::format("ns for {}", work.unit).c_str(), entrants);
+    }
+  }
+
   // A quick run has fleets only if their groups are named, and then small ones.
   [[nodiscard]] bool runs_fleets() const { return !options_.quick || !options_.only.empty(); }
 
@@ -310,6 +354,12 @@ class Bench {
 std::vector<std::string> bench_groups() {
   std::vector<std::string> names;
   std::ranges::transform(Bench::groups(), std::back_inserter(names), &Bench::Group::first);
+  return names;
+}
+
+std::vector<std::string> whole_path_works() {
+  std::vector<std::string> names;
+  std::ranges::transform(TimedBackend::works(), std::back_inserter(names), &TimedBackend::Work::name);
   return names;
 }
 

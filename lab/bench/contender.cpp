@@ -5,6 +5,7 @@
 
 #include "balancer/allowances.hpp"
 #include "balancer/balancer.hpp"
+#include "bpf/balancer/pulse.hpp"
 #include "fleet/text.hpp"
 #include "os/wait.hpp"
 
@@ -79,6 +80,10 @@ ShippedProgram::ShippedProgram(Workload& workload)
     : engine_(TableLayout(workload.config())), memory_(engine_.map_tables()) {
   const TableView view = TableLayout(workload.config()).view(memory_.bytes());
   workload.fill(view);
+  // The reflector leaves a frame's addresses as they are, so the router has the balancer's own.
+  const Mapping pulse = engine_.map_pulse();
+  const uint64_t mac = mac_in(load<uint64_t>(Frames(tcp::ack).usual().data()));
+  reinterpret_cast<Pulse*>(pulse.bytes().data())->exits.assume_one_router(mac, mac);
   renew_lease(view.tables());
   tending_ = std::jthread([view](const std::stop_token& stop) {
     for (Allowances allowances(view.tables()); !stop.stop_requested();) {

@@ -93,6 +93,7 @@ extern "C" [[gnu::section("tc")]] int play_phones(__sk_buff* buffer) {
   const Frame frame(buffer);
   const uint8_t* ip = frame.begin + ethernet_size;
   if (ip + 52 > frame.end || ip[0] != 0x45 || ip[9] != protocol::tcp) return TC_ACT_SHOT;
+  if (load32(ip + 12) == load32(ip + 16)) return TC_ACT_SHOT;  // A gate's probe of its replies' way is for no phone.
   const uint8_t flags = ip[33];
   const uint32_t payload = load16(ip + 2) - 20 - (ip[32] >> 4) * 4;
   Segment reply{{load32(ip + 16), load16(ip + 22)}, load32(ip + 24), load32(ip + 28), load32(ip + 44)};

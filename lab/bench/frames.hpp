@@ -10,7 +10,7 @@ namespace hover::lab {
 inline constexpr uint16_t service_port = 443;
 inline constexpr Ipv4 first_backend{0x7f02'0001};
 
-[[nodiscard]] inline BackendId id_of(Ipv4 backend) { return backend_id(backend.value - first_backend.value); }
+[[nodiscard]] inline BackendId id_of(Ipv4 address) { return backend_id(address.value - first_backend.value); }
 
 // 203.0.113.1 and 2001:db8::1.
 [[nodiscard]] Service bench_service();

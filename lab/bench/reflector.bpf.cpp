@@ -33,12 +33,14 @@ HOVER_INLINE bool renew(xdp_md* context) {
   const uint8_t* outer = sent.begin + ethernet_size;
   if (loop == nullptr || loop->running == 0 || outer + 29 > sent.end) return false;
   const uint32_t destination = load32(outer + 16);
+  const auto balancers_mac = load<uint64_t>(sent.begin);
   if (call<long>(BPF_FUNC_xdp_adjust_head, context, is_labelled(outer[28]) ? tunnel_overhead : outer_size) != 0)
     return false;
 
   const Frame frame(context);
   uint8_t* ip = frame.begin + ethernet_size;
   if (frame.begin + frame_size > frame.end) return false;
+  store(frame.begin, balancers_mac);  // It takes no frame that is for another card.
   store16(frame.begin + 12, ethertype_ipv4);
   loop->misplaced += destination == load32(ip + Draw::backend_at) ? 0 : 1;
   loop->draws[loop->forwarded++ % Loop::size].write(ip);

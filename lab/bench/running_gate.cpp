@@ -28,9 +28,9 @@ Fd listen_for_phones() {
   return listener;
 }
 
-RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& device)
+RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& device, bool with_ipv6)
     : folder_(std::filesystem::temp_directory_path() / fmt::format("hover-bench-{:x}", random_seed())),
-      keys_(make_fleet(hover)),
+      keys_(make_fleet(hover, with_ipv6)),
       channel_(balancer, keys_.control, random_seed()),
       exchange_(channel_, keys_.set),
       gate_(start_logged({{hover, "gate", "--config", config(), "--address", to_string(backend), "--interface", device,
@@ -47,30 +47,46 @@ RunningGate::~RunningGate() {
 }
 
 void RunningGate::await_accepting() {
-  const UdpSocket control(balancer, control_port);
-  SendBatch out(control);
-  ReceiveBatch in;
-  for (uint32_t serial = 1; !accepting_; ++serial) {
-    if (gate_.poll() || serial > 1000) throw Error("the gate takes no connections: {}", tail_of(folder_ / "log"));
-    Poll poll = poll_for(*exchange_.set(), exchange_.set()->set.backends.front());
-    poll.serial = serial;
-    channel_.send(backend, poll);
-    out.send(channel_.take_outgoing());
+  SendBatch out(control_);
+  accepting_ = false;
+  for (int tries = 0; !accepting_; ++tries) {
+    if (gate_.poll() || tries == 1000) throw Error("the gate takes no connections: {}", tail_of(folder_ / "log"));
+    out.send(poll());
     std::this_thread::sleep_for(20ms);
-    receive_messages(control, in, *this);
+    receive_messages(control_, answers_, *this);
   }
+}
+
+std::vector<Datagram> RunningGate::poll() {
+  receive_messages(control_, answers_, *this);
+  Poll poll = poll_for(*exchange_.set(), exchange_.set()->set.backends.front());
+  poll.serial = ++serial_;
+  poll.wants_claims = true;
+  poll.cursor = cursor_;
+  poll.members = 1800;  // Kestrel's backends, which decide the size of a claim.
+  channel_.send(backend, poll);
+  return channel_.take_outgoing();
 }
 
 void RunningGate::handle_message(Ipv4 source, ByteView datagram, Instant /*now*/) {
   const auto received = channel_.receive(source, datagram);
   if (!received) return;
   exchange_.handle(*received, now());
-  if (const auto* answer = std::get_if<PollAnswer>(&received->message)) accepting_ = answer->status.accepting;
+  if (const auto* answer = std::get_if<PollAnswer>(&received->message)) {
+    accepting_ = answer->status.accepting && !answer->claims.more;
+    cursor_ = answer->claims.next;
+  }
 }
 
-NodeKeys RunningGate::make_fleet(const std::filesystem::path& hover) const {
-  run_tool({hover, "init", "--dir", folder_, "--ipv4", to_string(service), "--ports", std::to_string(port),
-            "--controllers", "10.2.0.3", "--balancers", to_string(balancer)});
+NodeKeys RunningGate::make_fleet(const std::filesystem::path& hover, bool with_ipv6) const {
+  std::vector<std::string> command{hover,           "init",
+                                   "--dir",         folder_,
+                                   "--ipv4",        to_string(service),
+                                   "--ports",       std::to_string(port),
+                                   "--controllers", "10.2.0.3",
+                                   "--balancers",   fmt::format("{},{}", balancer, far_balancer)};
+  if (with_ipv6) command.insert(command.end(), {"--ipv6", to_string(service_ipv6)});
+  run_tool(command);
   return load_node_keys(KeyFolder(config()));
 }
 

@@ -10,6 +10,7 @@
 #include "fleet/records/view.hpp"
 #include "fleet/set_exchange.hpp"
 #include "fleet/text.hpp"
+#include "gate/claim_log.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/net_namespace.hpp"
 #include "os/udp.hpp"
@@ -116,7 +117,7 @@ class Puppet {
   void answer(const Received& received) {
     if (part_ == Role::gate && index_ < stage_.strings->crashed) return;
     if (received.via) ++stage_.strings->relayed;
-    std::visit(Match{[&](const Poll& poll) { channel_.reply(received, answer_to(poll)); },
+    std::visit(Match{[&](const Poll& poll) { channel_.reply(received, answer_to(received, poll)); },
                      [&](const Query& query) {
                        if (!query.lookups.empty()) channel_.reply(received, answer_to(query));
                      },
@@ -167,14 +168,16 @@ class Puppet {
     return answers;
   }
 
-  PollAnswer answer_to(const Poll& poll) {
+  PollAnswer answer_to(const Received& received, const Poll& poll) {
     ++stage_.strings->polls;
     const GateStatus status{.accepting = poll.drain.drain == 0,
                             .listening = true,
                             .applied = poll.concerns,
                             .drain = poll.drain,
                             .connections = stage_.population ? stage_.population->connections_of(index_) : 0};
-    return {poll.serial, {}, status, poll.wants_claims ? page_after(poll.cursor) : ClaimPage{}, Checkup{}};
+    const auto next_page = [&](const ClaimCursor& cursor) { return page_after(cursor); };
+    const auto send = [&](PollAnswer early) { channel_.reply(received, std::move(early)); };
+    return {poll.serial, {}, status, poll.wants_claims ? stream_pages(poll, next_page, send) : ClaimPage{}, Checkup{}};
   }
 
   [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) {

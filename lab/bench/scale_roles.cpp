@@ -1,6 +1,7 @@
 // What each role is put through.
 #include <boost/json.hpp>
 
+#include "balancer/questions.hpp"
 #include "cli/api_client.hpp"
 #include "fleet/build_packet.hpp"
 #include "fleet/ports.hpp"
@@ -15,13 +16,15 @@ namespace hover::lab {
 namespace {
 
 constexpr double storm_per_s = 150'000;       // New connections.
+constexpr uint64_t rehash_window = 16'384;    // Packets that wait at once.
 constexpr double overload_per_s = 5'000'000;  // More than a balancer can follow, to find how much it can.
 
-// Packets of connections that the balancer has never seen, as if a peer had died: a window of them for each of its
-// threads. It forwards them to addresses that only this listens on.
+// Packets of connections that the balancer has never seen, as if a peer had died: a window of them at a time.
+// It forwards them to addresses that only this listens on.
 class Rescue {
  public:
-  Rescue(const ScaleFleet& fleet, const Population& population) : fleet_(fleet), population_(population) {
+  Rescue(const ScaleFleet& fleet, const Population& population, size_t window)
+      : fleet_(fleet), population_(population), window_(window) {
     for (uint32_t i = 0; i < fleet.threads; ++i) {
       threads_.emplace_back([this, i](const std::stop_token& stop) { feed(stop, i); });
     }
@@ -40,7 +43,7 @@ class Rescue {
     SpreadSender out(config_.routers[0], data_port);
     std::vector<Bytes> packets(batch_size);
     for (Instant moved_at = now(); !stop.stop_requested();) {
-      if (waiting_ + batch_size > window_size * fleet_.threads) {
+      if (waiting_ + batch_size > window_) {
         if (now() - moved_at > 100ms) waiting_ = 0;  // They were lost.
         std::this_thread::sleep_for(50us);
         continue;
@@ -73,6 +76,7 @@ class Rescue {
   ScaleFleet fleet_;
   FleetConfig config_ = fleet_.config();
   const Population& population_;
+  size_t window_;
   std::atomic<size_t> waiting_;
   std::atomic<uint64_t> rescued_;
   std::atomic<uint64_t> astray_;
@@ -157,9 +161,9 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
   balancer.measure("deploy", churn(strings, fleet.connections_per_s()));
   balancer.measure("storm", churn(strings, storm_per_s), {{"claims", claims}});
 
-  {
-    const Rescue rescue(fleet, balancer.population());
-    balancer.measure("rescue", churn(strings, 0), {{"lookups", [&] { return rescue.rescued(); }}});
+  for (const auto& [name, window] : {std::pair{"rescue", window_size * fleet.threads}, {"rehash", rehash_window}}) {
+    const Rescue rescue(fleet, balancer.population(), window);
+    balancer.measure(name, churn(strings, 0), {{"lookups", [&] { return rescue.rescued(); }}});
   }
 
   Wire wire(config.routers[0], config.routers[0], checkers_port);
@@ -175,6 +179,7 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
                    {{"packets", [&] { return fakes; }}});
   balancer.note_memory("most_mb");
   balancer.measure("overload", churn(strings, overload_per_s), {{"claims", claims}});
+  balancer.note_memory("overload_mb");
   return balancer.figures;
 }
 
@@ -196,17 +201,24 @@ boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem:
   Channel channel(asker, gate.keys.control, random_seed());
   uint32_t asked = 0;
   uint64_t owned = 0;
+  size_t per_datagram = 0;
   const auto question = [&] {
-    channel.send(address, Query{.lookups = {{.flow = ScaleFleet::flow(0, asked++ % (sockets.size() - 1))}}});
+    Query query{.lookups = std::vector<Lookup>(per_datagram)};
+    for (Lookup& lookup : query.lookups) lookup.flow = ScaleFleet::flow(0, asked++ % (sockets.size() - 1));
+    channel.send(address, query);
     return channel.take_outgoing().back().bytes;
   };
   const auto count_answer = [&](Ipv4 source, ByteView bytes) {
     const auto received = channel.receive(source, bytes);
     const auto* answer = received ? std::get_if<Answers>(&received->message) : nullptr;
-    if (answer != nullptr && answer->lookups.at(0).ownership == Ownership::established) ++owned;
+    if (answer != nullptr)
+      owned += std::ranges::count(answer->lookups, Ownership::established, &LookupAnswer::ownership);
   };
-  gate.measure("rescue", [&](double) { wire.exchange(address, control_port, question, count_answer); },
-               {{"lookups", [&] { return owned; }}});
+  for (const auto& [name, size] : {std::pair{"rescue", size_t{1}}, {"rehash", Questions::per_datagram}}) {
+    per_datagram = size;
+    gate.measure(name, [&](double) { wire.exchange(address, control_port, question, count_answer); },
+                 {{"lookups", [&] { return owned; }}});
+  }
   gate.note_memory("most_mb");
   return gate.figures;
 }

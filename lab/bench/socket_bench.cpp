@@ -78,7 +78,8 @@ double forward_by_sockets(Forwarder forwarder, Workload& workload, const TableVi
   Sink sink;
   ReferralQueue referrals;
   std::optional<SocketEngine> engine;
-  if (forwarder == Forwarder::windhover) engine.emplace(Workload::balancer, threads, nullptr, view, referrals);
+  if (forwarder == Forwarder::windhover)
+    engine.emplace(Workload::balancer, std::vector<Ipv4>{}, threads, nullptr, view, referrals);
   std::vector<std::jthread> others;
   for (unsigned i = 0; i < threads; ++i) {
     if (forwarder == Forwarder::bare) others.emplace_back(forward_barely);

@@ -5,12 +5,12 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <fstream>
 #include <future>
 
 #include "embedded/upload_wire_bpf.hpp"
 #include "fleet/text.hpp"
 #include "lab/bench/contender.hpp"
+#include "lab/bench/cpu_clocks.hpp"
 #include "lab/bench/running_gate.hpp"
 #include "lab/bench/upload_wire.hpp"
 #include "lab/fleet/steady_time.hpp"
@@ -34,32 +34,6 @@ const uint8_t* upload_from(uint64_t offset) {
     return all;
   }();
   return &bytes[offset % period];
-}
-
-// A veth's packets are taken in by the core that sent them, unless it has a thread for that. Returns the thread.
-pid_t poll_on(const std::string& device, unsigned cpu) {
-  run_tool({"unshare", "--mount", "sh", "-c",
-            fmt::format("mount -t sysfs sysfs /sys && echo 1 > /sys/class/net/{}/threaded", device)});
-  for (const pid_t pid : all_processes()) {
-    std::string name;
-    std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
-    if (!name.starts_with(fmt::format("napi/{}-", device))) continue;
-    run_tool({"taskset", "--pid", "--cpu-list", std::to_string(cpu), std::to_string(pid)});
-    return pid;
-  }
-  throw Error("cannot see the kernel's thread for {}; run this outside a container", device);
-}
-
-double cpu_ns(clockid_t clock) {
-  timespec used{};
-  checked(clock_gettime(clock, &used), "read a thread's clock");
-  return static_cast<double>(used.tv_sec * 1'000'000'000 + used.tv_nsec);
-}
-
-clockid_t clock_of(pid_t process) {
-  clockid_t clock = 0;
-  if (const int error = clock_getcpuclockid(process, &clock)) fail("find a process's clock", error);
-  return clock;
 }
 
 // Three hosts in a row. The devices' names are the machine's only, so that their threads can be found.

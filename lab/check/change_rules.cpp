@@ -73,6 +73,7 @@ void judge_new_on_draining(const Run& run, Report& report) {
     if (++report.new_on_draining <= max_examples)
       report.examples.push_back("new on draining: " + run.describe(connection));
   }
+  run.panel.add_up({&report.new_on_draining});
 }
 
 void judge_open_past_deadline(const Run& run, Report& report) {
@@ -81,6 +82,12 @@ void judge_open_past_deadline(const Run& run, Report& report) {
     inspections[address] = inspections_of(backend, backend.out | backend.unconfirmed, run.history.restored);
   }
   count_held(inspections, run.evidence.server_events.all());
+  std::vector<int64_t*> counts;
+  for (const auto& [address, backend] : run.history.backends) {
+    for (Inspection& inspection : inspections[address]) counts.push_back(&inspection.held);
+  }
+  run.panel.add_up(counts);
+
   int64_t offenders = 0;
   for (const auto& [address, of_backend] : inspections) {
     for (const Inspection& inspection : of_backend) {

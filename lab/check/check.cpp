@@ -1,4 +1,6 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <sstream>
 
 #include "lab/check/rules.hpp"
 #include "lab/scenario/random.hpp"
@@ -15,6 +17,7 @@ void give_verdict(Report& report) {
   at_most("new_on_draining", report.new_on_draining, 0);
   at_most("open_past_deadline", report.open_past_deadline, 0);
   at_most("closed_ahead_of_pace", report.closed_ahead_of_pace, 0);
+  at_most("left_uneven", report.left_uneven, 0);
   at_most("over_cap", report.over_cap, 0);
   at_most("lost_changes", report.lost_changes, 0);
   at_most("worst_propagation_ms", report.worst_propagation_ms, settling_time / one_millisecond);
@@ -25,11 +28,23 @@ void give_verdict(Report& report) {
   }
 }
 
+// An example about the fleet is found on every machine, and is kept once.
+void pool_examples(Panel& panel, std::vector<std::string>& examples) {
+  constexpr size_t enough = 60;
+  for (const std::string& message : panel.to_first(fmt::format("{}", fmt::join(examples, "\n")))) {
+    std::istringstream lines(message);
+    for (std::string line; examples.size() < enough && std::getline(lines, line);) {
+      if (std::ranges::count(examples, line) == 0) examples.push_back(line);
+    }
+  }
+}
+
 }  // namespace
 
-Run::Run(const Scenario& run_scenario, const RunEvidence& run_evidence)
+Run::Run(const Scenario& run_scenario, const RunEvidence& run_evidence, Panel& run_panel)
     : scenario(run_scenario),
       evidence(run_evidence),
+      panel(run_panel),
       history(evidence, micros(scenario.fleet.drain_deadline_s)),
       connections(join_connections(evidence)) {}
 
@@ -48,26 +63,30 @@ std::string Run::describe(const JoinedConnection& connection) const {
                      when(call.ended_at()), call.bytes_sent);
 }
 
-Report judge(const Scenario& scenario, const RunEvidence& evidence) {
-  Run run(scenario, evidence);
+Report judge(const Scenario& scenario, const RunEvidence& evidence, Panel& panel) {
+  Run run(scenario, evidence, panel);
   for (const JoinedConnection& connection : run.connections) {
     if (!connection.connected()) continue;
     const Call& call = *connection.call;
     run.occupancy.add(connection.backend,
                       {call.connected_at(), lost_by_server(connection, run).value_or(call.ended_at())});
   }
-  run.occupancy.sum_up(run.history);
+  run.occupancy.sum_up(run.history, panel);
   Report report{.name = scenario.name,
                 .lab_itself = {evidence.plan.machines, run.history.began, evidence.hindrances, evidence.loads}};
-  for (const auto rule : {judge_endings, judge_connects, judge_strays, judge_new_on_draining, judge_open_past_deadline,
-                          judge_lost_changes, judge_propagation, judge_shares, judge_occupancy, judge_paced_drains,
-                          measure_offline, measure_load, measure_moves, measure_withdrawals, measure_waits}) {
+  for (const auto rule :
+       {judge_endings, judge_connects, judge_strays, judge_new_on_draining, judge_open_past_deadline,
+        judge_lost_changes, judge_propagation, judge_shares, judge_occupancy, judge_paced_drains, judge_rebalances,
+        measure_reconnects, measure_offline, measure_load, measure_moves, measure_withdrawals, measure_waits}) {
     rule(run, report);
   }
+  pool_examples(panel, report.examples);
   give_verdict(report);
   return report;
 }
 
-Report check(const Scenario& scenario, const Folder& folder) { return judge(scenario, RunEvidence::read(folder)); }
+Report check(const Scenario& scenario, const Folder& folder, Panel& panel) {
+  return judge(scenario, RunEvidence::read(folder), panel);
+}
 
 }  // namespace hover::lab

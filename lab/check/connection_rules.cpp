@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "lab/check/rules.hpp"
 #include "lab/check/wait_histogram.hpp"
 
@@ -117,11 +119,8 @@ const JoinedConnection* connection_of(const Delivery& packet, const Run& run) {
   return latest;
 }
 
-// Whether its backend's crash or deadline allows for the mishap.
 bool is_allowed(const JoinedConnection& connection, Micros mishap_at, const Run& run) {
-  const BackendHistory& backend = run.history.backend(connection.backend);
-  return backend.crashed.overlaps(connection.held_from(), mishap_at) ||
-         is_past_deadline(connection, backend, mishap_at);
+  return is_ended_by_backend(connection, mishap_at, run) || rebalance_behind(connection, mishap_at, run) != nullptr;
 }
 
 Strain::LongWait place_wait(const JoinedConnection& connection, Micros until, const Run& run) {
@@ -139,7 +138,6 @@ void count_broken(const JoinedConnection& connection, const Mishap& mishap, cons
   const Call& call = *connection.call;
   ++report.broken;
   int64_t alike = ++report.broken_by_cause[std::string(mishap.cause)];
-  if (mishap.cause == long_wait) report.lab_itself.add(place_wait(connection, mishap.at, run));
   std::string story;
   if (call.ending == Ending::reset &&
       !is_allowed(connection, lost_by_server(connection, run).value_or(call.ended_at()), run)) {
@@ -152,20 +150,46 @@ void count_broken(const JoinedConnection& connection, const Mishap& mishap, cons
       fmt::format("broken, {} at {}: {}{}", mishap.cause, run.when(mishap.at), run.describe(connection), story));
 }
 
+void pool_causes(Panel& panel, std::map<std::string, int64_t>& causes) {
+  std::string own;
+  for (const auto& [cause, count] : std::exchange(causes, {})) own += fmt::format("{} {}\n", cause, count);
+  for (const std::string& message : panel.to_first(own)) {
+    std::istringstream lines(message);
+    std::string cause;
+    for (int64_t count = 0; lines >> cause >> count;) causes[cause] += count;
+  }
+}
+
 }  // namespace
 
+std::optional<Micros> reset_at(const JoinedConnection& connection, const Run& run) {
+  if (const auto lost = lost_by_server(connection, run)) return lost;
+  return connection.call->ending == Ending::reset ? std::optional(connection.call->ended_at()) : std::nullopt;
+}
+
+bool is_ended_by_backend(const JoinedConnection& connection, Micros time, const Run& run) {
+  const BackendHistory& backend = run.history.backend(connection.backend);
+  return backend.crashed.overlaps(connection.held_from(), time) || is_past_deadline(connection, backend, time);
+}
+
 void judge_endings(const Run& run, Report& report) {
+  std::vector<Strain::LongWait> long_waits;
   for (const JoinedConnection& connection : run.connections) {
     const auto mishap = connection.connected() ? first_mishap(connection, run) : std::nullopt;
     if (!mishap) continue;
     if (!is_allowed(connection, mishap->at, run)) {
       count_broken(connection, *mishap, run, report);
+      if (mishap->cause == long_wait) long_waits.push_back(place_wait(connection, mishap->at, run));
     } else if (run.history.backend(connection.backend).crashed.overlaps(connection.held_from(), mishap->at)) {
       ++report.lost_with_backend;
-    } else if (cause_of(connection.call->ending)) {
+    } else if (cause_of(connection.call->ending) && is_ended_by_backend(connection, mishap->at, run)) {
       ++report.closed_at_deadline;
     }
   }
+  run.panel.add_up({&report.broken, &report.lost_with_backend, &report.closed_at_deadline});
+  pool_causes(run.panel, report.broken_by_cause);
+  pool_causes(run.panel, report.resets_by_cause);
+  for (const Strain::LongWait& wait : run.panel.collect(long_waits)) report.lab_itself.add(wait);
 }
 
 void measure_offline(const Run& run, Report& report) {
@@ -178,7 +202,9 @@ void measure_offline(const Run& run, Report& report) {
     const auto back = run.evidence.comebacks.of(call.flow, call.ended_at(), end_of_time);
     offline.add((back.empty() ? run.history.restored : back.front().at) - death->from);
   }
-  report.offline_ms = offline.summary();
+  WaitHistogram all;
+  for (const WaitBin& bin : run.panel.collect(offline.bins())) all.add(bin.added, bin.messages);
+  report.offline_ms = all.summary();
 }
 
 void judge_connects(const Run& run, Report& report) {
@@ -197,6 +223,7 @@ void judge_connects(const Run& run, Report& report) {
     if (!excused && ++failed <= max_examples) report.examples.push_back("did not connect: " + run.describe(connection));
   }
   report.calls = std::ssize(run.connections);
+  run.panel.add_up({&report.calls, &succeeded, &failed});
   if (failed > 0) report.connect_success = static_cast<double>(succeeded) / static_cast<double>(succeeded + failed);
 }
 
@@ -209,6 +236,7 @@ void judge_strays(const Run& run, Report& report) {
     report.examples.push_back(fmt::format("stray to {} at {}: {}", ipv4_text(packet.backend), run.when(packet.at),
                                           run.describe(*connection)));
   }
+  run.panel.add_up({&report.strays});
 }
 
 }  // namespace hover::lab

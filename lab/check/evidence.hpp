@@ -36,7 +36,7 @@ class ByFlow {
   std::vector<Record> records_;
 };
 
-// Everything that was written down in one run, on all its machines.
+// What one machine needs of all that was written down in a run (parcels.hpp).
 struct RunEvidence {
   [[nodiscard]] static RunEvidence read(const Folder& folder);
 

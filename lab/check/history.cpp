@@ -147,6 +147,9 @@ History::History(const RunEvidence& evidence, Micros drain_deadline)
   std::map<uint32_t, std::vector<Fact>> facts_by_backend;
   for (const Fact& fact : evidence.facts) {
     if (fact.node.kind == NodeKind::backend && fact.address != 0) facts_by_backend[fact.address].push_back(fact);
+    if (fact.kind == FactKind::rebalancing)
+      rebalances.push_back({{.from = micros(fact.time)}, static_cast<int64_t>(fact.value)});
+    if (fact.kind == FactKind::rebalanced && !rebalances.empty()) rebalances.back().span.to = micros(fact.time);
     const bool is_new = commits.empty() || commits.back().counter != fact.value;
     if (fact.kind == FactKind::acknowledged && micros(fact.time) >= began && is_new) {
       commits.push_back({micros(fact.time), fact.value});

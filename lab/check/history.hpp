@@ -70,6 +70,12 @@ struct Commit {
   uint64_t counter = 0;
 };
 
+// One rebalance, for as long as the operator kept asking for it.
+struct Rebalance {
+  Span span;
+  int64_t rate = 0;
+};
+
 // The facts of a run, arranged as the states that the report's rules speak of. Nodes are keyed by address.
 struct History {
   History(const RunEvidence& evidence, Micros drain_deadline);
@@ -84,6 +90,7 @@ struct History {
   absl::btree_map<uint32_t, BackendHistory> backends;
   absl::btree_map<uint32_t, BalancerHistory> balancers;
   std::vector<Commit> commits;  // Since `began`.
+  std::vector<Rebalance> rebalances;
 };
 
 }  // namespace hover::lab

@@ -44,17 +44,36 @@ void judge_paced_drains(const Run& run, Report& report) {
       if (drain.paced_from >= drain.deadline || connection.call->ended_at() < drain.paced_from) continue;
       if (connection.held_from() >= drain.end_requested) continue;
       ++drains[&drain].held;
-      const Call& call = *connection.call;
-      const Micros lost =
-          lost_by_server(connection, run).value_or(call.ending == Ending::reset ? call.ended_at() : end_of_time);
+      const Micros lost = reset_at(connection, run).value_or(end_of_time);
       const bool paced = lost >= drain.paced_from && lost < std::min(drain.deadline, drain.forced);
       if (paced && !run.history.backend(connection.backend).crashed.contains(lost))
         drains[&drain].closes.push_back(lost);
     }
   }
-  for (auto& [drain, progress] : drains) {
-    report.closed_ahead_of_pace += ahead_of_pace(*drain, progress.held, std::move(progress.closes));
+  for (const auto& [address, backend] : run.history.backends) {
+    for (const Drain& drain : backend.drains) {
+      if (drain.paced_from >= drain.deadline) continue;
+      Progress& progress = drains[&drain];
+      run.panel.add_up({&progress.held});
+      report.closed_ahead_of_pace += ahead_of_pace(drain, progress.held, run.panel.collect(progress.closes));
+    }
   }
+}
+
+// A phone dials again as soon as it is reset. The busiest second may begin at any moment.
+void measure_reconnects(const Run& run, Report& report) {
+  std::vector<Micros> times;
+  for (const Call& call : run.evidence.calls.all()) {
+    if (call.ending == Ending::reset && call.ended_at() < run.history.finished) times.push_back(call.ended_at());
+  }
+  times = run.panel.collect(times);
+  if (times.empty()) return;
+  std::ranges::sort(times);
+  for (auto first = times.begin(), last = first; last != times.end(); ++last) {
+    while (*last - *first >= one_second) ++first;
+    report.reconnects_per_s.peak = std::max<int64_t>(report.reconnects_per_s.peak, last - first + 1);
+  }
+  report.reconnects_per_s.mean = std::ssize(times) * one_second / std::max(times.back() - times.front(), one_second);
 }
 
 }  // namespace hover::lab

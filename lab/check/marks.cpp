@@ -38,6 +38,13 @@ void mark_owner(uint8_t* bytes, const Packet& packet, uint32_t backend) {
   if (packet.source.is_ipv4()) seal_ipv4_header(bytes, packet.transport_at);
 }
 
+uint32_t take_marked_sender(uint8_t* bytes) {
+  const bool ipv4 = bytes[0] >> 4 == 4;
+  const MarkOffsets at = ipv4 ? marks4 : marks6;
+  if (ipv4) seal_ipv4_header(bytes, 20);
+  return 10U << 24 | bytes[at.hops] << 16 | load16(bytes + at.host);
+}
+
 void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries) {
   const uint32_t shift = dscp_shift(packet);
   store16(bytes, (load16(bytes) & ~(dscp_mask << shift)) | std::min(earlier_tries, dscp_mask) << shift);

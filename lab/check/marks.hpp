@@ -27,6 +27,8 @@ inline constexpr MarkOffsets marks4 = {.hops = 8, .host = 4};
 inline constexpr MarkOffsets marks6 = {.hops = 7, .host = 2};
 
 void mark_owner(uint8_t* bytes, const Packet& packet, uint32_t backend);
+// The backend of a reply that a balancer has relayed, by the fabric's marks. It mends the header's checksum.
+[[nodiscard]] uint32_t take_marked_sender(uint8_t* bytes);
 
 void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries);
 [[nodiscard]] uint32_t marked_try(const uint8_t* bytes, const Packet& packet);

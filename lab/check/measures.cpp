@@ -11,23 +11,36 @@
 namespace hover::lab {
 namespace {
 
-int64_t most_open_at_once(const std::vector<JoinedConnection>& connections) {
+// It counts all connections at the moment of each machine's own peak, so on several machines it may be a little low.
+int64_t most_open_at_once(const Run& run) {
   std::vector<Micros> opened;
   std::vector<Micros> ended;
-  for (const JoinedConnection& connection : connections) {
+  for (const JoinedConnection& connection : run.connections) {
     if (!connection.connected()) continue;
     opened.push_back(connection.call->connected_at());
     ended.push_back(connection.call->ended_at());
   }
   std::ranges::sort(opened);
   std::ranges::sort(ended);
+  std::vector<Micros> peaks;
   int64_t most = 0;
   auto next_to_end = ended.begin();
   for (auto opening = opened.begin(); opening != opened.end(); ++opening) {
     while (*next_to_end < *opening) ++next_to_end;
-    most = std::max(most, (opening - opened.begin()) + 1 - (next_to_end - ended.begin()));
+    const int64_t open = (opening - opened.begin()) + 1 - (next_to_end - ended.begin());
+    if (open > std::exchange(most, std::max(most, open))) peaks = {*opening};
   }
-  return most;
+
+  peaks = run.panel.agree_on(run.panel.collect(peaks));
+  std::vector<int64_t> totals(peaks.size());
+  std::vector<int64_t*> counts(peaks.size());
+  for (size_t i = 0; i < peaks.size(); ++i) {
+    totals[i] = (std::ranges::upper_bound(opened, peaks[i]) - opened.begin()) -
+                (std::ranges::lower_bound(ended, peaks[i]) - ended.begin());
+    counts[i] = &totals[i];
+  }
+  run.panel.add_up(counts);
+  return totals.empty() ? 0 : std::ranges::max(totals);
 }
 
 // An event that outlasts the scenario is asked for only in part.
@@ -67,8 +80,9 @@ void measure_load(const Run& run, Report& report) {
   const double duration_s = static_cast<double>(history.finished - history.began) / one_second;
   report.packets_per_s = duration_s > 0 ? static_cast<double>(packets) / duration_s : 0;
   report.least_packets_per_s = least_packets_per_s(run);
-  report.connections = most_open_at_once(run.connections);
+  report.connections = most_open_at_once(run);
   report.surge_connections = std::ranges::count_if(run.evidence.calls.all(), &Call::surge);
+  run.panel.add_up({&report.surge_connections});
 
   const auto compare = [&](std::string_view key, auto reached, auto asked) {
     if (static_cast<double>(reached) >= 0.95 * static_cast<double>(asked)) return;
@@ -90,6 +104,7 @@ void measure_moves(const Run& run, Report& report) {
     if (run.evidence.lookups.of(call.flow, call.at, call.ended_at()).empty()) ++report.moved_without_lookup;
   }
   report.lookups = std::ssize(run.evidence.lookups.all());
+  run.panel.add_up({&report.moved, &report.moved_without_lookup, &report.lookups});
 }
 
 void measure_withdrawals(const Run& run, Report& report) {
@@ -125,7 +140,8 @@ void measure_waits(const Run& run, Report& report) {
 
 std::vector<MovedWaitBin> moved_waits(const Scenario& scenario, const RunEvidence& evidence,
                                       std::span<const Wait> waits) {
-  const Run run(scenario, evidence);
+  Panel alone;
+  const Run run(scenario, evidence, alone);
   std::vector<std::pair<Micros, uint32_t>> failures;
   for (const auto& [address, balancer] : run.history.balancers) {
     for (const Micros time : balancer.failures) failures.emplace_back(time, address);

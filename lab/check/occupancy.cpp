@@ -43,7 +43,12 @@ void Occupancy::add(uint32_t backend, Span held) {
   count(&Sample::lasting, next_sample(held.from), next_sample(held.to) - 1);
 }
 
-void Occupancy::sum_up(const History& history) {
+void Occupancy::sum_up(const History& history, Panel& panel) {
+  std::vector<int64_t*> counts;
+  for (auto& [address, samples] : samples_) {
+    for (Sample& sample : samples) counts.insert(counts.end(), {&sample.held, &sample.lasting});
+  }
+  panel.add_up(counts);
   for (auto& [address, samples] : samples_) {
     for (int64_t second = 1; second < seconds_; ++second) {
       samples[second].held += samples[second - 1].held;

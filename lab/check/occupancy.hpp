@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/check/history.hpp"
+#include "lab/check/panel.hpp"
 
 namespace hover::lab {
 
@@ -21,9 +22,13 @@ class Occupancy {
 
   void add(uint32_t backend, Span held);
   // After the last connection has been added.
-  void sum_up(const History& history);
+  void sum_up(const History& history, Panel& panel);
 
   [[nodiscard]] const std::map<uint32_t, std::vector<Sample>>& by_backend() const { return samples_; }
+  // The last sample by then, or else the first.
+  [[nodiscard]] const Sample& at(uint32_t backend, Micros time) const {
+    return samples_.at(backend)[std::clamp<int64_t>((time - began_) / one_second, 0, seconds_ - 1)];
+  }
 
   // The seconds that begin with a sample which passes the test.
   [[nodiscard]] Spans when(uint32_t backend, auto passes) const {

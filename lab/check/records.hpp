@@ -28,8 +28,8 @@ inline constexpr Micros phone_patience = 10 * one_second;
 // A phone's end of a 5-tuple. The last 32 bits of their addresses tell the lab's phones of one family apart.
 using FlowId = uint64_t;
 
-[[nodiscard]] constexpr FlowId flow_id(bool ipv6, uint32_t address_tail, uint16_t port) {
-  return (static_cast<FlowId>(ipv6) << 48U) | (FlowId{address_tail} << 16U) | port;
+[[nodiscard]] constexpr FlowId flow_id(bool ipv6, uint32_t address_tail, uint16_t phone_port) {
+  return (static_cast<FlowId>(ipv6) << 48U) | (FlowId{address_tail} << 16U) | phone_port;
 }
 
 [[nodiscard]] constexpr bool is_ipv6(FlowId flow) { return flow >> 48U != 0; }

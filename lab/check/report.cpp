@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <cmath>
 
 namespace hover::lab {
 namespace {
@@ -50,6 +51,10 @@ json::object rows_of(const Report& report) {
       {"peak_load", report.peak_load},
       {"over_cap", report.over_cap},
       {"closed_ahead_of_pace", report.closed_ahead_of_pace},
+      {"closed_by_rebalance", report.closed_by_rebalance},
+      {"left_uneven", report.left_uneven},
+      {"reconnects_per_s",
+       json::object{{"mean", report.reconnects_per_s.mean}, {"peak", report.reconnects_per_s.peak}}},
       {"calls", report.calls},
       {"least_packets_per_s", std::llround(report.least_packets_per_s)},
       {"lost_with_backend", report.lost_with_backend},
@@ -102,6 +107,17 @@ std::string to_text(const Report& report) {
   for (const std::string& line : report.broken_promises) text += fmt::format("FAILED: {}\n", line);
   if (report.ok()) text += "OK: every promise held\n";
   return text;
+}
+
+std::string to_summary(const Report& report) {
+  if (!report.ok()) return to_text(report);
+  return fmt::format(
+      "\nUp to {} connections were open at once, and {} had to move to another balancer. None broke.\n"
+      "Of their messages, 99.9% waited at most {:.0f} ms beyond their round trip.\n"
+      "Every change to the backends reached every balancer within {:.0f} ms.\n"
+      "OK: every promise held\n",
+      report.connections, report.moved, std::ceil(report.added_wait_ms.p999),
+      std::floor(report.worst_propagation_ms) + 1);
 }
 
 }  // namespace hover::lab

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/check/growth.hpp"
+#include "lab/check/panel.hpp"
 #include "lab/check/records.hpp"
 #include "lab/check/strain.hpp"
 #include "lab/fleet/layout.hpp"
@@ -20,6 +21,12 @@ struct WaitSummary {
   double p99 = 0;
   double p999 = 0;
   double max = 0;
+};
+
+// How many a second, from the first to the last, and in the busiest second.
+struct RateSummary {
+  int64_t mean = 0;
+  int64_t peak = 0;
 };
 
 // The verdict on one run. docs/lab.md defines the fields.
@@ -47,6 +54,9 @@ struct Report {
   double peak_load = 0;
   int64_t over_cap = 0;
   int64_t closed_ahead_of_pace = 0;
+  int64_t closed_by_rebalance = 0;
+  int64_t left_uneven = 0;
+  RateSummary reconnects_per_s;
 
   int64_t calls = 0;               // Connections that phones attempted.
   double least_packets_per_s = 0;  // Over any 5 s. The mean hides phones that gave way during a fault.
@@ -79,11 +89,13 @@ inline constexpr std::chrono::seconds time_to_close{15};
 // every machine's facts.
 void condense_waits(const Scenario& scenario, const Folder& folder);
 
-// Judges a run from the records in its folder.
-[[nodiscard]] Report check(const Scenario& scenario, const Folder& folder);
+// Judges a run from the records in its folder, with the panel's other machines.
+[[nodiscard]] Report check(const Scenario& scenario, const Folder& folder, Panel& panel);
 
 [[nodiscard]] std::string to_json(const Report& report);
 // A table for the terminal that ends with the verdict.
 [[nodiscard]] std::string to_text(const Report& report);
+// A few sentences if every promise held, and otherwise that table.
+[[nodiscard]] std::string to_summary(const Report& report);
 
 }  // namespace hover::lab

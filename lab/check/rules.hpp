@@ -15,7 +15,7 @@ namespace hover::lab {
 
 // A run, ready to be judged.
 struct Run {
-  Run(const Scenario& run_scenario, const RunEvidence& run_evidence);
+  Run(const Scenario& run_scenario, const RunEvidence& run_evidence, Panel& run_panel);
 
   [[nodiscard]] Micros round_trip(FlowId flow) const;
   // Such as "12.345 s", counted from the scenario's time 0.
@@ -25,8 +25,9 @@ struct Run {
 
   const Scenario& scenario;
   const RunEvidence& evidence;
+  Panel& panel;
   History history;
-  std::vector<JoinedConnection> connections;  // In order of flow, and then of time.
+  std::vector<JoinedConnection> connections;  // This machine's phones', in order of flow and then of time.
   Occupancy occupancy{history};               // Empty until judge() fills it.
 };
 
@@ -39,6 +40,10 @@ inline constexpr double least_connect_success = 0.999;
 // connection_rules.cpp
 // When the server lost the connection, if it did. A quiet phone finds out much later, or never.
 [[nodiscard]] std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run);
+// When it was reset, by its server's record or else its phone's.
+[[nodiscard]] std::optional<Micros> reset_at(const JoinedConnection& connection, const Run& run);
+// Whether its backend's crash or drain allows for a mishap at that time.
+[[nodiscard]] bool is_ended_by_backend(const JoinedConnection& connection, Micros time, const Run& run);
 void measure_offline(const Run& run, Report& report);
 void judge_endings(const Run& run, Report& report);
 void judge_connects(const Run& run, Report& report);
@@ -61,6 +66,12 @@ void judge_propagation(const Run& run, Report& report);
 // load_rules.cpp
 void judge_occupancy(const Run& run, Report& report);
 void judge_paced_drains(const Run& run, Report& report);
+void measure_reconnects(const Run& run, Report& report);
+
+// rebalance_rules.cpp
+// The rebalance that may have reset the connection at that time, or null.
+[[nodiscard]] const Rebalance* rebalance_behind(const JoinedConnection& connection, Micros lost, const Run& run);
+void judge_rebalances(const Run& run, Report& report);
 
 // share_rule.cpp
 void judge_shares(const Run& run, Report& report);
@@ -75,6 +86,6 @@ void measure_waits(const Run& run, Report& report);
                                                     std::span<const Wait> waits);
 
 // Applies them all.
-[[nodiscard]] Report judge(const Scenario& scenario, const RunEvidence& evidence);
+[[nodiscard]] Report judge(const Scenario& scenario, const RunEvidence& evidence, Panel& panel);
 
 }  // namespace hover::lab

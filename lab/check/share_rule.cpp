@@ -18,7 +18,7 @@ constexpr double least_judged = 2500;
 // What one backend got while it had one weight, or what a pool of them did.
 struct Account {
   double due = 0;
-  double landed = 0;
+  int64_t landed = 0;
 };
 
 bool goes_by_weight(const Run& run) { return run.scenario.fleet.setting("--balance").value_or("weight") == "weight"; }
@@ -62,7 +62,12 @@ class DuePerWeight {
   void add_connection(Micros time) { ++std::prev(epochs_.upper_bound(time))->second.connections; }
 
   // After the last connection has been added.
-  void sum_up() {
+  void sum_up(Panel& panel) {
+    std::vector<int64_t*> counts;
+    counts.reserve(epochs_.size());
+    for (auto& [from, epoch] : epochs_) counts.push_back(&epoch.connections);
+    panel.add_up(counts);
+
     int64_t weight = 0;
     double due = 0;
     for (auto& [from, epoch] : epochs_) {
@@ -92,6 +97,14 @@ bool includes(const Stint& stint, Micros time) { return time >= stint.span.from 
 // By weight, and then by address.
 using Accounts = std::map<uint32_t, std::map<uint32_t, Account>>;
 
+void pool_landings(Panel& panel, Accounts& accounts) {
+  std::vector<int64_t*> counts;
+  for (auto& [weight, of_weight] : accounts) {
+    for (auto& [address, account] : of_weight) counts.push_back(&account.landed);
+  }
+  panel.add_up(counts);
+}
+
 Accounts settle_accounts(const Run& run) {
   absl::flat_hash_map<uint32_t, std::vector<Stint>> stints;
   absl::flat_hash_map<uint32_t, std::vector<Stint>> accounted;  // The parts of them for which a backend answers.
@@ -116,10 +129,11 @@ Accounts settle_accounts(const Run& run) {
     }
   }
 
-  due.sum_up();
+  due.sum_up(run.panel);
   for (const auto& [address, of_backend] : accounted) {
     for (const Stint& stint : of_backend) accounts[stint.weight][address].due += stint.weight * due.during(stint.span);
   }
+  pool_landings(run.panel, accounts);
   return accounts;
 }
 
@@ -135,7 +149,7 @@ void judge_shares(const Run& run, Report& report) {
       if (!stands_alone && pool.due < least_judged) continue;
 
       const Account judged = stands_alone ? account : std::exchange(pool, {});
-      const double excess = (judged.landed - judged.due) / judged.due;
+      const double excess = (static_cast<double>(judged.landed) - judged.due) / judged.due;
       const double error = goes_by_weight(run) ? std::abs(excess) : excess;
       ++report.share_pools;
       if (error <= report.worst_share_error) continue;

@@ -32,6 +32,8 @@ enum class FactKind : std::uint8_t {
   restored,      // after the final check: the lab has started and woken every controller
   listed,        // after the final check: the control plane lists `node` at `address`, in the state that `change`
                  // leads to (add: active; drain: draining or drained; remove: leaving), with `weight`
+  rebalancing,   // a rebalance was first asked for; `value` is its rate
+  rebalanced,    // the operator has stopped asking for it
 };
 
 enum class LossKind : std::uint8_t {

@@ -85,8 +85,10 @@ struct Folder {
   [[nodiscard]] std::filesystem::path lab_log() const { return logs() / "lab.log"; }
   // Where a lab that is up hears `do`, `exec` and `down`.
   [[nodiscard]] std::filesystem::path socket() const { return root / "lab.socket"; }
-  // What the checker reads. The machines' folders are merged into one, so a name must be unique among them.
+  // What the checker reads. Machines copy files into each other's, so a name must be unique among them.
   [[nodiscard]] std::filesystem::path records() const { return root / "records"; }
+  // Records on their way to the machines that will judge them.
+  [[nodiscard]] std::filesystem::path parcels() const { return root / "parcels"; }
 };
 
 }  // namespace hover::lab

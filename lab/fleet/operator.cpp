@@ -2,7 +2,9 @@
 
 #include <boost/json.hpp>
 #include <random>
+#include <thread>
 
+#include "control/rebalancer.hpp"
 #include "fleet/text.hpp"
 #include "lab/fleet/tasks.hpp"
 
@@ -14,6 +16,11 @@ namespace json = boost::json;
 constexpr std::size_t longest_filter = 100;  // Addresses in one URL.
 
 std::uint32_t address_in(const json::value& text) { return parse_ipv4(text.as_string()).value().value; }
+
+std::string new_request_id() {
+  std::random_device random;
+  return fmt::format("lab-{:08x}{:08x}", random(), random());
+}
 
 }  // namespace
 
@@ -67,12 +74,30 @@ void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, Man
 }
 
 json::object Operator::insist(json::object request) {
-  std::random_device random;
-  request["request_id"] = fmt::format("lab-{:08x}{:08x}", random(), random());
+  request["request_id"] = new_request_id();
   const Instant first_sent = hover::now();
   while (true) {
     if (auto answer = ask([&](ApiClient& client) { return client.change(request, first_sent); })) return *answer;
   }
+}
+
+void Operator::rebalance(std::uint32_t rate, const std::atomic<bool>& stop) {
+  const std::scoped_lock lock(rebalancing_);
+  const std::string request = json::serialize(json::object{{"request_id", new_request_id()}, {"rate", rate}});
+  const NetNamespace::Visit visit(space_);
+  ApiClient client(
+      access_);  // It keeps to the controller that last answered, which is the one that runs the rebalance.
+  facts_.note({.kind = FactKind::rebalancing, .value = rate});
+  const auto has_ended = [&] {
+    try {
+      const json::value state = client.post("/v1/rebalance", request).at("state");
+      return state == "even" || state == "futile";
+    } catch (const HttpFailure&) {
+      return false;
+    }
+  };
+  while (!stop && !has_ended()) std::this_thread::sleep_for(Rebalancer::lease / 4);
+  facts_.note({.kind = FactKind::rebalanced});
 }
 
 bool Operator::is_idle() {

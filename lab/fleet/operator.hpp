@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/json/object.hpp>
 #include <future>
 #include <map>
@@ -46,6 +47,9 @@ class Operator {
   // Whether every change so far has had its answer.
   [[nodiscard]] bool is_idle();
 
+  // Keeps a rebalance going, after any earlier one, until the control plane ends it or `stop` is set.
+  void rebalance(std::uint32_t rate, const std::atomic<bool>& stop);
+
   // Sends a request to /v1/changes until it is answered.
   boost::json::object insist(boost::json::object request);
 
@@ -64,6 +68,7 @@ class Operator {
   const NetNamespace& space_;
   FactLog& facts_;
   const FleetPlan& fleet_;
+  std::mutex rebalancing_;
   std::mutex mutex_;
   std::map<Node, std::shared_future<void>> latest_;
 };

@@ -25,6 +25,9 @@ Command yielding(Command command) {
 // processes that it wakes would take its core, with the rest of its packets waiting.
 Command hurried(Command command) {
   command.arguments.insert(command.arguments.begin(), {"nice", "-n", "-10"});
+  // Among sessions only the session's priority counts, on kernels that have one.
+  constexpr const char* hurry_session = R"(echo -10 2>/dev/null >/proc/self/autogroup; exec "$@")";
+  if (command.own_session) command.arguments.insert(command.arguments.begin(), {"sh", "-c", hurry_session, "sh"});
   return command;
 }
 
@@ -51,6 +54,8 @@ void Programs::init(const FleetPlan& fleet) const {
             std::to_string(std::lround(std::ceil(fleet.drain_deadline_s))),
             "--mtu",
             std::to_string(lab_mtu),
+            "--fleet-connections",
+            std::to_string(fleet_connections),
             "--backend-connections",
             std::to_string(backend_connections)});
 }

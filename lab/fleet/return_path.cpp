@@ -5,13 +5,22 @@
 #include <vector>
 
 #include "bpf/frame.hpp"
+#include "fleet/text.hpp"
 #include "lab/fleet/layout.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover::lab {
+namespace {
+
+std::uint32_t vip6_tail() {
+  static const Address address = parse_address(vip6).value();
+  return load32(address.data() + 12);
+}
+
+}  // namespace
 
 // Offsets are in bits from the UDP header. They reach the inner IP version and the last 32 bits of the inner
-// destination.
+// destination. A reply on its way to a balancer is marked with its backend, as in lab/check/marks.hpp.
 std::string return_path_rules(const Plan& plan) {
   // On one machine it is enough to pick the socket that gets the packet.
   const std::string_view steer = plan.machines > 1 ? "ip daddr set" : "meta l4proto udp tproxy to";
@@ -27,23 +36,33 @@ table ip return_path {{
   chain readdress {{
     @th,64,8 & 0xf0 == 0x40 {steer} @th,192,32 & {mask:#x} map @router_of accept
     @th,64,8 & 0xf0 == 0x60 {steer} @th,352,32 & {mask:#x} map @router_of accept
+    @th,64,8 & 0xf0 == 0x40 @th,192,32 == {service4:#x} accept
+    @th,64,8 & 0xf0 == 0x60 @th,352,32 == {service6:#x} accept
     drop
+  }}
+  chain mark_sender {{
+    @th,160,8 & 0xf0 == 0x40 @th,224,8 set @nh,104,8 @th,192,16 set @nh,112,16
+    @th,160,8 & 0xf0 == 0x60 @th,216,8 set @nh,104,8 @th,176,16 set @nh,112,16
   }}
   chain arrive {{
     type filter hook prerouting priority 1;
     ip daddr {first}-{last} udp dport {port} goto readdress
+    udp dport {port} @th,64,8 == 2 @th,112,8 == {reply:#x} goto mark_sender
   }}
 }}
 )",
                      fmt::arg("blocks", fmt::join(blocks, ", ")), fmt::arg("mask", ~(2 * phone_block_size - 1)),
                      fmt::arg("first", addresses.front()), fmt::arg("last", addresses.back()), fmt::arg("steer", steer),
-                     fmt::arg("port", data_port));
+                     fmt::arg("port", data_port), fmt::arg("reply", static_cast<int>(Leg::reply) << 4),
+                     fmt::arg("service4", vip4), fmt::arg("service6", vip6_tail()));
 }
 
 bool readdress_reply(std::span<std::uint8_t> packet, const Plan& plan) {
   const std::size_t tail_at = outer_size + (packet[outer_size] >> 4U == 4 ? 16 : 36);
   if (packet.size() < tail_at + 4) return false;
-  const std::uint32_t router = router_of_phone(load32(&packet[tail_at]));
+  const std::uint32_t tail = load32(&packet[tail_at]);
+  if (tail == vip4 || tail == vip6_tail()) return true;  // Any router turns a gate's probe back.
+  const std::uint32_t router = router_of_phone(tail);
   if (router >= static_cast<std::uint32_t>(plan.routers)) return false;
   store32(&packet[16], address_of({NodeKind::router, static_cast<int>(router)}));
   seal_ipv4_header(packet.data(), 20);

@@ -43,6 +43,8 @@ std::string amounts(const Event& event) {
       return fmt::format(" of {} fake {} flows", event.flows, name_of(event.kind));
     case Action::surge:
       return fmt::format(" of {} phones", event.connections);
+    case Action::rebalance:
+      return fmt::format(" at {} connections a second", event.rate);
     default:
       return "";
   }

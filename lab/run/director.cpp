@@ -149,6 +149,9 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
     case Action::surge:
       lab_.tell(fmt::format("surge {} {:f}", event.connections, *event.for_s));
       break;
+    case Action::rebalance:
+      if (lab_.plan.machine == 0) in_background([this, rate = event.rate] { lab_.api->rebalance(rate, over_); });
+      break;
     default:
       // A range in a scenario may take in spares, which have no drain or weight to change.
       if (lab_.plan.checked && event.action != Action::add) event.targets = rollout_.members(event.targets);

@@ -101,6 +101,7 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
       .balancer_threads = options.balancer_threads > 0
                               ? options.balancer_threads
                               : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
+      .fleet_connections = std::max(Programs{}.fleet_connections, static_cast<std::uint64_t>(connections)),
       .backend_connections = std::max(least_backend_connections,
                                       enough_for(4 * connections / scenario.fleet.backends, most_backend_connections)),
       .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores()};

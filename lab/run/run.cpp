@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "embedded/demo_toml.hpp"
+#include "lab/check/parcels.hpp"
 #include "lab/check/report.hpp"
 #include "lab/fleet/tasks.hpp"
 #include "lab/run/costs.hpp"
@@ -31,8 +32,8 @@ class Run {
  public:
   explicit Run(Lab& lab) : lab_(lab), director_(lab) {}
 
-  // Plays the scenario, and leaves all machines' records on the first.
-  void record();
+  // Plays the scenario. Only the first machine's report is whole.
+  Report play_and_judge();
 
  private:
   void meter_strain(const std::stop_token& stop);
@@ -42,7 +43,7 @@ class Run {
   void final_check();
   void restore_control_plane();
   void list_backends();
-  void complete_records();
+  Report judge();
 
   Lab& lab_;
   Director director_;
@@ -50,7 +51,7 @@ class Run {
   std::map<std::string, double> figures_;
 };
 
-void Run::record() {
+Report Run::play_and_judge() {
   const Instant serving = steady_now();
   figures_["most_start_s"] = to_seconds(lab_.clock.now());
   if (lab_.plan.machine == 0)
@@ -63,7 +64,7 @@ void Run::record() {
   metering = {};
   restore_control_plane();
   list_backends();
-  complete_records();
+  return judge();
 }
 
 void Run::meter_strain(const std::stop_token& stop) try {
@@ -183,7 +184,7 @@ void Run::list_backends() {
 }
 
 // The routers go first, so that no server sees the phones hang up.
-void Run::complete_records() {
+Report Run::judge() {
   for (auto* roles : {&lab_.wire, &lab_.phones}) {
     for (RoleProcess& role : *roles) role.dismiss();
     for (RoleProcess& role : *roles) role.await_exit();
@@ -191,26 +192,32 @@ void Run::complete_records() {
   const int senders = lab_.plan.machines - 1 - static_cast<int>(lab_.machines->lost().size());
   Transfers transfers(lab_.plan, lab_.operator_space(), senders);
   const fs::path records = lab_.folder.records();
-  transfers.gather(records, is_facts_file);
-  transfers.spread(records, is_facts_file);
+  transfers.gather(records, is_history_file);
+  transfers.spread(records, is_history_file);
   lab_.hosts.abandon();  // Now that no machine has a router left to see its balancers go.
   condense_waits(lab_.scenario, lab_.folder);
-  transfers.gather(records, std::not_fn(is_facts_file));
+  transfers.gather(records, is_summary_file);
+  if (lab_.plan.machines > 1) {
+    pack_parcels(lab_.plan, records, lab_.folder.parcels());
+    transfers.deal(lab_.folder.parcels(), records);
+  }
+  Report report = check(lab_.scenario, lab_.folder, transfers);
+  transfers.part();
+  return report;
 }
 
-int judge(Lab& lab, std::ofstream& json) {
-  Report report = check(lab.scenario, lab.folder);
+int announce(Report report, Lab& lab, std::ofstream& json, Detail detail) {
   report.costs = read_costs(lab.folder);
   report.growth = measure_growth(read_records<Footprint>(lab.folder.records()));
   for (const std::string& crash : lab.crashes()) report.examples.push_back(crash);
-  fmt::print("{}", to_text(report));
+  fmt::print("{}", detail == Detail::table ? to_text(report) : to_summary(report));
   if (json.is_open() && !(json << to_json(report) << std::flush)) throw Error("--report: cannot write the file");
   return report.exit_code();
 }
 
 }  // namespace
 
-int run_scenario(const fs::path& file, LabOptions options, const fs::path& report) {
+int run_scenario(const fs::path& file, LabOptions options, const fs::path& report, Detail detail) {
   const Scenario scenario = load_scenario(file, options.scale);
   const bool temporary = options.dir.empty();
   if (temporary) options.dir = fs::temp_directory_path() / fmt::format("hover-lab-{:08x}", std::random_device()());
@@ -226,8 +233,8 @@ int run_scenario(const fs::path& file, LabOptions options, const fs::path& repor
                         std::ofstream(programs.folder.scenario()) << text.str();
                         Lab& lab = make_lasting<Lab>(programs, scenario);
                         lab.start(sandbox, options);
-                        make_lasting<Run>(lab).record();
-                        return options.machine == 0 ? judge(lab, json) : 0;
+                        Report verdict = make_lasting<Run>(lab).play_and_judge();
+                        return options.machine == 0 ? announce(std::move(verdict), lab, json, detail) : 0;
                       });
 }
 
@@ -237,7 +244,7 @@ int run_demo() {
              "backends are added and drained and balancers are killed. A checker then judges every connection.\n\n");
   const Fd file(checked(::memfd_create("demo", MFD_CLOEXEC), "make a temporary file"));
   write_all(file.get(), embedded::demo_toml());
-  return run_scenario(fmt::format("/proc/self/fd/{}", file.get()), {}, {});
+  return run_scenario(fmt::format("/proc/self/fd/{}", file.get()), {}, {}, Detail::summary);
 }
 
 }  // namespace hover::lab

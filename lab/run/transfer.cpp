@@ -6,8 +6,10 @@
 #include <sys/socket.h>
 
 #include <future>
+#include <thread>
 #include <vector>
 
+#include "lab/fleet/sandbox.hpp"
 #include "lab/fleet/tasks.hpp"
 #include "os/socket.hpp"
 #include "os/wait.hpp"
@@ -19,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint16_t transfer_port = 7000;
+constexpr std::uint16_t parcel_port = 7001;
 constexpr Duration transfer_patience = 5min;
 
 void send_folder(Stream& stream, const fs::path& folder, const Transfers::Choice& chosen) {
@@ -55,24 +58,51 @@ void receive_folder(Stream& stream, const fs::path& folder) {
   stream.write_line("");
 }
 
-}  // namespace
+void send_message(const Stream& stream, std::string_view message) {
+  write_all(stream.descriptor(), fmt::format("{}\n{}", message.size(), message));
+}
 
-Fd socket_to_first_machine(const NetNamespace& space, int type, int machine) {
+std::string receive_message(Stream& stream) {
+  const Error silent("another machine did not finish its part of the verdict. See what it printed");
+  const auto header = stream.read_line(transfer_patience);
+  if (!header) throw Error(silent);
+  std::string message;
+  for (const std::size_t size = std::stoull(*header); message.size() < size;) {
+    const std::string bytes = stream.read_some(size - message.size(), transfer_patience);
+    if (bytes.empty()) throw Error(silent);
+    message += bytes;
+  }
+  return message;
+}
+
+// Machine `host` binds the port, and any other `machine` connects to it there.
+Fd socket_to(const NetNamespace& space, int type, int machine, int host, std::uint16_t port) {
   const NetNamespace::Visit visit(space);
-  const sockaddr_in first = socket_address(Ipv4{address_of({NodeKind::operator_host, 0})}, transfer_port);
-  const auto* address = reinterpret_cast<const sockaddr*>(&first);
+  const sockaddr_in place = socket_address(Ipv4{address_of({NodeKind::operator_host, host})}, port);
+  const auto* address = reinterpret_cast<const sockaddr*>(&place);
   Fd socket(checked(::socket(AF_INET, type | SOCK_CLOEXEC, 0), "make a socket"));
-  if (machine == 0) {
+  if (machine == host) {
     set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-    checked(::bind(socket.get(), address, sizeof first), "bind the operator's address");
+    checked(::bind(socket.get(), address, sizeof place), "bind the operator's address");
     if (type == SOCK_STREAM) checked(::listen(socket.get(), SOMAXCONN), "listen for the other machines");
-  } else if (!await(transfer_patience, [&] { return ::connect(socket.get(), address, sizeof first) == 0; }, 200ms)) {
-    fail("reach machine 0");
+  } else if (!await(transfer_patience, [&] { return ::connect(socket.get(), address, sizeof place) == 0; }, 200ms)) {
+    fail(fmt::format("reach machine {}", host));
   }
   return socket;
 }
 
-Transfers::Transfers(const Plan& plan, const NetNamespace& space, int others) : first_(plan.machine == 0) {
+Fd accept_call(const Fd& listener) {
+  return Fd(checked(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept a machine's call"));
+}
+
+}  // namespace
+
+Fd socket_to_first_machine(const NetNamespace& space, int type, int machine) {
+  return socket_to(space, type, machine, 0, transfer_port);
+}
+
+Transfers::Transfers(const Plan& plan, const NetNamespace& space, int others)
+    : first_(plan.machine == 0), plan_(plan), space_(space) {
   if (plan.machines == 1) return;
   Fd socket = socket_to_first_machine(space, SOCK_STREAM, plan.machine);
   if (!first_) {
@@ -81,14 +111,62 @@ Transfers::Transfers(const Plan& plan, const NetNamespace& space, int others) : 
   }
   while (std::ssize(streams_) < others) {
     if (wait_readable({socket.get()}, transfer_patience) == 0) throw Error("a machine did not call for its files");
-    streams_.emplace_back(
-        Fd(checked(::accept4(socket.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept a machine's call")));
+    streams_.emplace_back(accept_call(socket));
   }
 }
 
 void Transfers::spread(const fs::path& folder, const Choice& chosen) { copy(first_, folder, chosen); }
 
 void Transfers::gather(const fs::path& folder, const Choice& chosen) { copy(!first_, folder, chosen); }
+
+void Transfers::deal(const fs::path& parcels, const fs::path& folder) {
+  const Fd listener = socket_to(space_, SOCK_STREAM, plan_.machine, plan_.machine, parcel_port);
+  const std::jthread receiver([&](const std::stop_token& stop) {
+    try {
+      while (!stop.stop_requested()) {
+        if (wait_readable({listener.get()}, 100ms) == 0) continue;
+        Stream stream(accept_call(listener));
+        receive_folder(stream, folder);
+      }
+    } catch (const std::exception& error) {
+      Sandbox::fail(error);
+    }
+  });
+  add_up({});  // Now all listen.
+  // Each begins with its own neighbour, so that they do not all call one machine at once.
+  for (int step = 0; step < plan_.machines; ++step) {
+    const int host = (plan_.machine + step) % plan_.machines;
+    const fs::path parcel = parcels / std::to_string(host);
+    if (!fs::exists(parcel)) continue;
+    if (step == 0) {
+      fs::copy(parcel, folder);
+    } else {
+      Stream stream(socket_to(space_, SOCK_STREAM, plan_.machine, host, parcel_port));
+      send_folder(stream, parcel, {});
+    }
+  }
+  fs::remove_all(parcels);
+  add_up({});  // Now all have sent theirs.
+}
+
+std::vector<std::string> Transfers::to_first(std::string message) {
+  std::vector<std::string> messages = {std::move(message)};
+  for (Stream& stream : streams_) {
+    first_ ? messages.push_back(receive_message(stream)) : send_message(stream, messages.front());
+  }
+  return messages;
+}
+
+std::string Transfers::from_first(std::string message) {
+  if (!first_) return receive_message(streams_.front());
+  for (const Stream& stream : streams_) send_message(stream, message);
+  return message;
+}
+
+void Transfers::part() {
+  from_first({});
+  if (first_ && !streams_.empty()) std::this_thread::sleep_for(1s);  // For that message to get through, in turn.
+}
 
 void Transfers::copy(bool sending, const fs::path& folder, const Choice& chosen) {
   std::vector<std::future<void>> copies;

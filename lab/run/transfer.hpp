@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "lab/check/panel.hpp"
 #include "lab/fleet/net_namespace.hpp"
 #include "lab/fleet/plan.hpp"
 #include "lab/fleet/stream.hpp"
@@ -16,7 +17,7 @@ namespace hover::lab {
 [[nodiscard]] Fd socket_to_first_machine(const NetNamespace& space, int type, int machine);
 
 // The first machine's connections with the `others`, or another's with the first. All must make the same calls.
-class Transfers {
+class Transfers final : public Panel {
  public:
   // Chooses files by their names. An empty one takes all.
   using Choice = std::function<bool(const std::string& name)>;
@@ -27,11 +28,21 @@ class Transfers {
   void spread(const std::filesystem::path& folder, const Choice& chosen = {});
   // Merges into the first machine's folder those of the others.
   void gather(const std::filesystem::path& folder, const Choice& chosen = {});
+  // Moves what is in `parcels`/N straight into machine N's `folder`. It returns once every machine has all of its own.
+  void deal(const std::filesystem::path& parcels, const std::filesystem::path& folder);
+
+  std::vector<std::string> to_first(std::string message) override;
+  std::string from_first(std::string message) override;
+
+  // The last call. A machine's tunnel ends with its process, so it must stay until the first has its last message.
+  void part();
 
  private:
   void copy(bool sending, const std::filesystem::path& folder, const Choice& chosen);
 
   bool first_;
+  const Plan& plan_;
+  const NetNamespace& space_;
   std::deque<Stream> streams_;
 };
 

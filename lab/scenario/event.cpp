@@ -7,6 +7,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 
+#include "control/rebalancer.hpp"
 #include "fleet/backend_set.hpp"
 #include "lab/scenario/targets.hpp"
 
@@ -36,15 +37,16 @@ const std::vector<Form>& forms() {
       {"lose", {"target"}, {"from", "share", "over_bytes", "by_path", "for_s"}},
       {"lag", {"target", "delay_s"}, {"for_s"}},
       {"add", {"target"}, {}, NodeKind::backend},
-      {"drain", {"target"}, {}, NodeKind::backend},
+      {"drain", {"target"}, {"spread_s"}, NodeKind::backend},
       {"undrain", {"target"}, {}, NodeKind::backend},
-      {"remove", {"target"}, {"force"}, NodeKind::backend},
+      {"remove", {"target"}, {"force", "spread_s"}, NodeKind::backend},
       {"weight", {"target", "weight"}, {}, NodeKind::backend},
-      {"deploy", {"target", "percent_per_min", "step_s"}, {"replace"}, NodeKind::backend},
+      {"deploy", {"target", "percent_per_min", "step_s"}, {"replace", "spread_s"}, NodeKind::backend},
       {"patch", {"target", "every_s"}, {}, NodeKind::balancer},
       {"rehash", {}, {}},
       {"flood", {"kind", "flows", "for_s"}, {}},
       {"surge", {"connections", "for_s"}, {}},
+      {"rebalance", {"rate"}, {}},
   };
   return all;
 }
@@ -108,9 +110,11 @@ void read_amounts(const TomlTable& table, Event& event) {
   if (auto value = table.find("step_s")) event.step_s = value->number(least, max_seconds);
   if (auto value = table.find("replace")) event.replace = value->boolean();
   if (auto value = table.find("force")) event.force = value->boolean();
+  if (auto value = table.find("spread_s")) event.spread_s = static_cast<int>(value->integer(0, UINT16_MAX));
   if (auto value = table.find("every_s")) event.every_s = value->number(0, max_seconds);
   if (auto value = table.find("flows")) event.flows = value->integer(1, max_count);
   if (auto value = table.find("connections")) event.connections = value->integer(1, max_count);
+  if (auto value = table.find("rate")) event.rate = value->integer(1, RebalanceRequest::max_rate);
   if (auto value = table.find("kind")) {
     event.kind = static_cast<FloodKind>(value->choice({flood_kinds.begin(), flood_kinds.end()}));
   }

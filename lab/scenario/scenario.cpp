@@ -41,9 +41,10 @@ std::vector<std::string> read_options(const TomlValue& value) {
   return words;
 }
 
-FleetPlan read_fleet(const TomlValue& value) {
-  const TomlTable table = value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights",
-                                       "drain_deadline_s", "ecmp", "hello_ms", "zones", "firewall", "settings"});
+FleetPlan read_fleet(const TomlValue& value, double scale) {
+  const TomlTable table =
+      value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp",
+                   "hello_ms", "zones", "firewall", "max_connections", "settings"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;
@@ -66,6 +67,7 @@ FleetPlan read_fleet(const TomlValue& value) {
     fleet.hello_ms = static_cast<int>(hello->integer(least_hello_ms, most_hello_ms));
   if (const auto zones = table.find("zones")) fleet.zones = static_cast<int>(zones->integer(1, fleet.backends));
   if (const auto firewall = table.find("firewall")) fleet.firewall = firewall->boolean();
+  if (const auto cap = table.find("max_connections")) fleet.max_connections = scaled(cap->integer(0, max_count), scale);
   if (const auto settings = table.find("settings")) fleet.settings = read_options(*settings);
   return fleet;
 }
@@ -136,7 +138,7 @@ Scenario load_scenario(const std::filesystem::path& path, double scale) {
   scenario.name = file.find("name") ? file.at("name").text() : path.stem().string();
   if (const auto seed = file.find("seed")) scenario.seed = seed->integer(0, std::numeric_limits<int64_t>::max());
   scenario.duration_s = file.at("duration_s").number(0, max_seconds);
-  scenario.fleet = read_fleet(file.at("fleet"));
+  scenario.fleet = read_fleet(file.at("fleet"), scale);
   scenario.traffic = read_traffic(file.at("traffic"), scale);
   if (const auto events = file.find("event")) scenario.events = read_events(*events, scenario, scale);
   return scenario;

@@ -40,6 +40,7 @@ enum class Action : uint8_t {
   rehash,
   flood,
   surge,
+  rebalance,
 };
 
 // Whether its targets go down.
@@ -75,6 +76,7 @@ struct Event {
   FloodKind kind = FloodKind::syn;
   int64_t flows = 0;
   int64_t connections = 0;
+  uint32_t rate = 0;  // Connections a second.
 };
 
 // The `[fleet]` table.

@@ -302,7 +302,9 @@ bool Forwarder::read_gates() {
 bool Forwarder::read_bundles() {
   const size_t count = received_.receive(bundle_socket_);
   for (size_t i = 0; i < count; ++i) {
-    for_each_packet(received_.bytes(i), [&](ByteView packet) {
+    const std::span<uint8_t> bundle = received_.bytes(i);
+    for_each_packet(bundle, [&](ByteView part) {
+      const std::span<uint8_t> packet = bundle.subspan(part.data() - bundle.data(), part.size());
       if (packet.size() > outer_size) take_from_gate(packet.subspan(outer_size), load32(&packet[12]));
     });
     pass_on_replies();
@@ -310,11 +312,25 @@ bool Forwarder::read_bundles() {
   return count == batch_size;
 }
 
-void Forwarder::take_from_gate(ByteView bytes, uint32_t sender) {
+void Forwarder::take_from_gate(std::span<uint8_t> bytes, uint32_t sender) {
+  const std::optional<Node> host = host_at(sender);
+  const bool is_relayed = host && host->kind == NodeKind::balancer && bytes.size() >= 40;
+  if (is_relayed) sender = take_marked_sender(bytes.data());
   const auto parsed = parse_phone_packet(bytes, Way::to_phone);
-  if (!parsed || lose(parsed->flow)) return;
+  if (!parsed) return turn_back(bytes);
+  if (lose(parsed->flow)) return;
   watch_.expect(parsed->flow);
   replies_.push_back({bytes, *parsed, sender});
+}
+
+// What a host of the fleet sends to the service's address goes to a balancer, as a phone's packet does.
+void Forwarder::turn_back(ByteView bytes) {
+  Packet packet;
+  if (parse(bytes.data(), bytes.data() + bytes.size(), packet) != Drop::none) return;
+  if (packet.destination != service_address(!packet.destination.is_ipv4())) return;
+  const FlowId flow = flow_id(!packet.destination.is_ipv4(), 0, packet.source_port);
+  if (const uint32_t balancer = group_.pick(flow)) uplink_.add(balancer, remix(flow), bytes);
+  uplink_.flush();
 }
 
 void Forwarder::pass_on_replies() {

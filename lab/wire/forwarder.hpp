@@ -65,7 +65,8 @@ class Forwarder {
   bool read_bundles();
 
   void admit(std::span<uint8_t> bytes);
-  void take_from_gate(ByteView bytes, uint32_t sender);
+  void take_from_gate(std::span<uint8_t> bytes, uint32_t sender);
+  void turn_back(ByteView bytes);
   void pass_on_replies();
   void take_from_phone(std::span<uint8_t> bytes, const Parsed& parsed);
   void send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed);

@@ -12,6 +12,7 @@
 #include "lab/fleet/steady_time.hpp"
 #include "lab/wire/capture.hpp"
 #include "packet/hash.hpp"
+#include "packet/paths.hpp"
 
 namespace hover::lab {
 namespace {
@@ -84,7 +85,7 @@ class Observer {
     if (parse(whole_.data(), whole_.data() + whole_.size(), packet) != Drop::none) return;
 
     if (is_probe(inner, packet)) {
-      if (packet.seq == from) table_uses_.write({at, from, label.table});
+      if (packet.seq == from) table_uses_.write({at, from, label.table & CountMark::table_mask});
     } else if (const auto flow = id_of(packet.inbound_flow()); flow && !packet.opens()) {
       deliveries_.write({at, *flow, packet.seq, to});
     }

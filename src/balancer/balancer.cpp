@@ -27,7 +27,13 @@ constexpr Duration time_to_try_service = 6s;
 // Until then a new process has not tried its host, and must not pass for sound.
 constexpr Duration time_to_try_host = 2500ms;
 
+// Gates go on answering at the data port for less than this after they were last told to.
+constexpr Duration memory_of_deafness = 3s;
+
 constexpr uint32_t tellings_of_a_change = 3;
+
+// So many claims take about two seconds to fetch (journal/claims-in-a-lost-zone.md).
+constexpr uint64_t most_connections_by_outline = 20'000'000;
 
 // Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.
 constexpr Duration longest_paid_tick = 3 * Balancer::tick_interval;
@@ -49,6 +55,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       view_(view),
       channel_(identity.address, keys.control, identity.seed),
       exchange_(channel_, keys.set),
+      outbox_{&view.tables()},
       allowances_(view.tables()),
       syn_throttle_(view.tables().syn_sieve),
       claims_(view),
@@ -56,7 +63,9 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       uplink_(identity.address, config.controllers, channel_, peers_),
       health_(view.tables()),
       shares_(view.tables()),
-      poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, {identity.seed, identity.least_round}),
+      paths_(view.tables(), peers_, health_, outbox_),
+      poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, paths_,
+              {identity.seed, identity.least_round}),
       lookups_(view, claims_, poller_, peers_, channel_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
@@ -92,11 +101,14 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
                  },
                  [&](const Status& status) { hear_status(*received, status, now); },
                  [&](const PollAnswer& answer) {
-                   hear_version(*received, answer.version, false, now);
+                   if (!answer.is_early_page) hear_version(*received, answer.version, false, now);
                    poller_.take(*received, answer, now);
                  },
                  [&](const Query& query) { answer_query(*received, query); },
                  [&](const Answers& answers) { take_answers(from, answers, now); },
+                 [&](const Wills& wills) {
+                   if (wills.obituary && poller_.member_at(from)) lookups_.take(from, *wills.obituary, now);
+                 },
                  [](const auto& /*other*/) {},
              },
              received->message);
@@ -119,11 +131,14 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.fitness) peers_.hear(from, *status.fitness, now);
   if (status.greeting) hear_greeting(message, *status.greeting, now);
   if (status.is_deaf) peers_.note_deaf(from, now);
+  if (status.is_starved) peers_.note_starved(from, now);
   if (status.has_bfd) router_watch_.note_peer_with_bfd(now);
+  if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
   if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
   if (status.roll) peers_.hear(*status.roll, now);
   if (status.probes_data_port) self_check_.expect_at(data_port);
+  if (status.weights) weights_.take(*status.weights, exchange_.keys(), now);
 }
 
 void Balancer::answer_query(const Received& message, const Query& query) {
@@ -161,7 +176,7 @@ void Balancer::hear_version(const Received& message, const Version& version, boo
 }
 
 void Balancer::follow_set(Instant now) {
-  new_set_ = exchange_.set();
+  new_set_ = weights_.applied_to(exchange_.set());
   poller_.follow(new_set_, now);
   const Service before = view_.tables().service;
   install_settings(view_.tables(), in_force(new_set_.get(), config_));
@@ -180,9 +195,10 @@ void Balancer::offer_kept_copies(Instant now) {
 }
 
 void Balancer::handle_table(const BuiltTable& table) {
-  if (table.version <= table_version_) return;
+  if (std::tie(table.version, table.load_serial) <= std::tie(table_version_, table_load_serial_)) return;
   if (table.version >= stopgap_version_) install_table(view_.tables(), table);
   table_version_ = table.version;
+  table_load_serial_ = table.load_serial;
   table_digest_ = table.digest;
 }
 
@@ -265,22 +281,27 @@ void Balancer::tick(Instant now) {
   const Duration elapsed = now - std::exchange(last_tick_, now);
   const Duration paid = std::min(elapsed, longest_paid_tick);
   if (elapsed > starved_after) stop_gap();
-  allowances_.tick(elapsed, engine_ == "xdp" ? Engine::xdp : Engine::sockets);
+  allowances_.tick(elapsed, engine_.starts_with("xdp") ? Engine::xdp : Engine::sockets);
   syn_throttle_.tick(elapsed, poller_.tally(), engine_counts_);
   view_.tables().recent_syns.set_second(now.time_since_epoch() / 1s);
   view_.tables().moves.set_second(now.time_since_epoch() / 1s);
   relays_.earn(paid);
   if (exchange_.tick(now)) follow_set(now);
+  if (weights_.tick(now) && exchange_.set() && needs_load_weights(*exchange_.set()))
+    new_set_ = weights_.applied_to(exchange_.set());
   offer_kept_copies(now);
   const bool gate_wants_vouch = poller_.take_wants_vouch();
   uplink_.tick(now, lookups_.take_wants_vouch() || gate_wants_vouch);
   poller_.note_vouched(uplink_.vouched_at(exchange_.version()), now);
+  claims_.tick();  // Before the poller takes those claims for known.
   claim_sync_.make_way_for(lookups_.take_rescues());
+  if (!self_check_.is_starved()) poller_.watch_for_cuts(paid, now);
   poller_.tick(paid, now);
+  paths_.tick(paid, poller_.members(), self_check_.is_starved(), now);
   health_.tick(elapsed);
   follow_moves(now);
+  if (view_.tables().is_by_load.get() != 0) shares_.stand_down();
   if (exchange_.set()) shares_.tick(exchange_.set()->set.backends, poller_.interval(), now);
-  claims_.tick();
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
   reassembler_.tick(now);
@@ -291,7 +312,7 @@ void Balancer::tick(Instant now) {
   }
   if (const bool awaits = must_await_filter(now); awaits != std::exchange(awaits_filter_, awaits))
     greet_routers_at_ = greet_peers_at_ = now;
-  self_check_.tick(elapsed, elapsed > starved_after, poller_.tally());
+  self_check_.tick(elapsed, elapsed > starved_after, paths_.link_loss());
   router_watch_.note_forwarded(engine_counts_.forwarded, now);
   if (const RouterSign sign = router_watch_.sign(now); sign != std::exchange(router_sign_, sign)) {
     peers_.note_own(sign);
@@ -317,9 +338,10 @@ void Balancer::follow_moves(Instant now) {
 }
 
 // Outlines cannot tell a phone from a fake. So from the first news of a flood a balancer leaves the phones to its peers
-// until its claims have come, unless it is needed.
+// until its claims have come, unless it is needed. It does the same in a large fleet, where they would wait seconds.
 bool Balancer::must_await_filter(Instant now) const {
-  return view_.tables().unfiltered_buckets.get() != 0 && (awaits_filter_ || peers_.are_flooded(now)) &&
+  const bool is_large = config_.fleet_connections > most_connections_by_outline;
+  return view_.tables().unfiltered_buckets.get() != 0 && (awaits_filter_ || is_large || peers_.are_flooded(now)) &&
          !peers_.most_are_out(now);
 }
 
@@ -356,7 +378,9 @@ Fitness Balancer::fitness() const {
 void Balancer::review_standing(Instant now) {
   self_check_.expect_at(control_port);
   Shared<uint32_t>& is_deaf = view_.tables().is_deaf;
-  if ((is_deaf.get() != 0) != self_check_.may_be_deaf()) is_deaf.set(self_check_.may_be_deaf() ? 1 : 0);
+  if (self_check_.is_deaf()) thought_deaf_until_ = now + memory_of_deafness;
+  const bool listens_at_data_port = self_check_.may_be_deaf() || now < thought_deaf_until_;
+  if ((is_deaf.get() != 0) != listens_at_data_port) is_deaf.set(listens_at_data_port ? 1 : 0);
   const bool was_fit = is_fit();
 
   // One that hears no gate and no peer has nothing to compare. It takes the fault for its own, if it has peers at all.
@@ -375,6 +399,13 @@ void Balancer::review_standing(Instant now) {
   tell_of_change();
 }
 
+void Balancer::appoint_deputies(Instant now) {
+  const std::vector<Ipv4> able =
+      self_check_.is_starved() ? peers_.deputies(poller_.unproven(now), now) : std::vector<Ipv4>();
+  for (uint32_t place = 0; place < Deputies::count; ++place)
+    view_.tables().deputies.peers[place].set(able.empty() ? 0 : able[place * able.size() / Deputies::count].value);
+}
+
 void Balancer::tell_of_change() {
   retellings_ = tellings_of_a_change;
   greet_routers_at_ = greet_peers_at_ = report_at_ = compared_at_ = Instant::min();
@@ -389,14 +420,18 @@ void Balancer::compare_through_referees(Instant now) {
     status.losses = withdrawal_.losses();
     for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
   }
-  if (!exchange_.set() || peers_.count() == 0) return;
+  if (!exchange_.set()) return;
+  const std::vector<BackendId> referees = choose_referees(exchange_.set()->set, poller_.unproven(now));
+  paths_.set_witnesses(referees);
+  if (peers_.count() == 0) return;
   status.fitness = fitness();
-  for (const BackendId gate : choose_referees(exchange_.set()->set, poller_.unproven(now))) poller_.send(gate, status);
+  for (const BackendId gate : referees) poller_.send(gate, status);
 }
 
 void Balancer::handle_lost_answers() {
   withdrawal_.doubt_losses();
   poller_.excuse_misses();
+  paths_.excuse_answers(poller_.interval());
   self_check_.hear_at(control_port);
 }
 
@@ -440,13 +475,15 @@ void Balancer::greet(Instant now) {
     greet_peers_at_ = now + peer_greeting_interval;
     for (const Ipv4 peer : peers_.take_retired(now)) view_.tables().trusted.remove(peer);
     greet_peers(greeting, now);
-    if (self_check_.is_deaf()) tell_gates_of_deafness();
+    appoint_deputies(now);
+    if (self_check_.is_deaf()) tell_of_deafness();
   }
 }
 
 void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   const std::vector<Ipv4> peers = peers_.addresses();
   const std::vector<Reach> pages = poller_.reach();
+  const SickPaths sick_paths = paths_.sick_paths();
   Hints news = poller_.take_hints();
   const Fitness own = fitness();
   news.has_fault = !own.is_sound;
@@ -459,7 +496,9 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
     Status status{.greeting = greeting, .has_bfd = is_briefed && router_watch_.has_had_bfd_beside_bgp()};
     if (is_briefed || is_news) status.hints = news;
     if (is_briefed || retells) status.fitness = own;
+    status.is_starved = self_check_.is_starved();
     if (is_briefed) status.reach = pages;
+    if (sick_paths.total != 0) status.sick_paths = sick_paths;
     status.probes_data_port = peer == peers[next_probed_ % peers.size()];
     channel_.send(peer, status);
     if (status.probes_data_port) channel_.send(peer, Status{}, {}, Aim::data_path);
@@ -475,9 +514,11 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   ++next_probed_;
 }
 
-// They then answer at the data port. A quarter are told at each greeting, so each is told once a second.
-void Balancer::tell_gates_of_deafness() {
+// Controllers and gates then say hello at the data port, and gates answer there. A quarter of the gates are told at
+// each greeting, so each is told once a second.
+void Balancer::tell_of_deafness() {
   constexpr size_t turns = report_interval / peer_greeting_interval;
+  for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, Status{.is_deaf = true});
   if (!exchange_.set()) return;
   const std::vector<Backend>& backends = exchange_.set()->set.backends;
   for (size_t index = next_told_of_deafness_++ % turns; index < backends.size(); index += turns) {
@@ -493,6 +534,12 @@ void Balancer::report(Instant now) {
                 .fitness = fitness(),
                 .reach = poller_.reach(),
                 .wants_roll = exchange_.version()};
+  status.sick_paths = paths_.sick_paths();
+  for (uint32_t index = 0; exchange_.set() && index < exchange_.set()->set.backends.size(); ++index) {
+    // `reach` leaves out a gate that is heard by a detour, and its relay may be cut off from the controllers.
+    const Route route = view_.tables().route(backend_id(index));
+    if (route.programs_run || (route.detour && !route.silent)) status.programs_heard.push_back(backend_id(index));
+  }
   for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
 }
 
@@ -503,7 +550,8 @@ Explanation Balancer::explain(const Explain& request) const {
   Explanation explanation{request.serial, exchange_.version()};
   const auto name = [&](std::vector<Ipv4>& list, BackendId id) {
     if (exchange_.set() && tables.route(id).next_hop && list.size() < max_named) {
-      list.push_back(exchange_.set()->set.backends.at(index_of(id)).address);
+      const Ipv4 address = exchange_.set()->set.backends.at(index_of(id)).address;
+      if (std::ranges::count(list, address) == 0) list.push_back(address);
     }
   };
   if (const Verdict placed = place_syn(tables, hash, tables.door_of(request.flow)); placed.next_hop) {
@@ -517,8 +565,19 @@ Explanation Balancer::explain(const Explain& request) const {
   return explanation;
 }
 
+std::vector<Datagram> Balancer::take_datagrams(bool is_behind) {
+  lookups_.send_questions(is_behind, last_ran_);
+  std::vector<Datagram> messages = channel_.take_outgoing();
+  for (Datagram& message : messages) {
+    if (message.port == data_port && message.bytes[1] != Knock::type)
+      message.path = poller_.message_path_to(message.to);
+  }
+  return messages;
+}
+
 std::vector<std::string> Balancer::take_news() {
   std::vector<std::string> news = health_.take_news();
+  std::ranges::move(paths_.take_news(), std::back_inserter(news));
   std::ranges::move(exchange_.take_news(), std::back_inserter(news));
   return news;
 }

@@ -7,6 +7,7 @@
 #include "balancer/router_watch.hpp"
 #include "balancer/steering.hpp"
 #include "balancer/uplink.hpp"
+#include "balancer/weights_in_force.hpp"
 #include "balancer/withdrawal.hpp"
 #include "fleet/set_exchange.hpp"
 
@@ -71,7 +72,8 @@ class Balancer {
   // Not while an earlier process's program would forward the packets, by the tables that it was left with.
   void set_in_charge(bool is_in_charge);
 
-  [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
+  // `is_behind` says that more referrals or messages are waiting.
+  [[nodiscard]] std::vector<Datagram> take_datagrams(bool is_behind = false);
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
   [[nodiscard]] std::optional<Holdings> take_to_store() { return exchange_.take_to_store(); }
@@ -85,10 +87,12 @@ class Balancer {
   [[nodiscard]] std::string fault() const;
 
   void set_keys(const NodeKeys& keys);
+  void set_spread(ClaimIndex::Spread spread) { claims_.set_spread(std::move(spread)); }
   void set_engine(std::string_view name) { engine_ = name; }
   void set_sessions(RouterWatch::Sessions sessions) { router_watch_.set_sessions(sessions); }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
+  [[nodiscard]] const PathWatch& paths() const { return paths_; }
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 
  private:
@@ -111,12 +115,13 @@ class Balancer {
   }
   [[nodiscard]] Fitness fitness() const;
   void review_standing(Instant now);
+  void appoint_deputies(Instant now);
   void tell_of_change();
   void compare_through_referees(Instant now);
   void start_over(Instant now);
   void greet(Instant now);
   void greet_peers(const Greeting& greeting, Instant now);
-  void tell_gates_of_deafness();
+  void tell_of_deafness();
   void report(Instant now);
   void run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void offer_to_claimant(const Arrival& arrival, ByteView syn);
@@ -139,12 +144,15 @@ class Balancer {
   Uplink uplink_;
   HealthBoard health_;
   ShareKeeper shares_;
+  PathWatch paths_;
   Poller poller_;
   Lookups lookups_;
   Reassembler reassembler_;
   std::optional<CatchUp> catch_up_;
   SharedSet new_set_;
+  WeightsInForce weights_;
   Version table_version_;
+  uint32_t table_load_serial_ = 0;
   Version stopgap_version_;
   Digest table_digest_{};
   uint32_t moves_seen_ = 0;
@@ -160,6 +168,7 @@ class Balancer {
   Instant report_at_;
   Instant compared_at_;
   Instant heard_at_data_port_ = Instant::min();
+  Instant thought_deaf_until_ = Instant::min();
   std::string engine_;
   Instant started_at_;
   Instant service_changed_at_ = Instant::min();

@@ -57,6 +57,16 @@ class ClaimBucket {
     }
   }
 
+  // Calls `visit(holder, exact)` for each that has this claim, and each that claims the whole bucket.
+  void for_each_holder(Claim claim, auto visit) const {
+    for (size_t at = 0; at < size_;) {
+      const Run run = run_at(at);
+      if (run.gaps.front() == 0) visit(run.holder, false);
+      if (seek(run.gaps, mark_of(claim)).mark == mark_of(claim)) visit(run.holder, true);
+      at += run.size();
+    }
+  }
+
   HOVER_INLINE void prefetch_end() const { __builtin_prefetch(data() + size_); }
   HOVER_INLINE void prefetch() const {
     for (size_t at = 0; at < size_; at += 64) __builtin_prefetch(data() + at);
@@ -87,6 +97,17 @@ class ClaimBucket {
   };
   class RunWriter;
 
+  // The first claim of a run that is not below some mark. Its gap is the bytes from `begin` to `end`.
+  struct Place {
+    static constexpr uint32_t none = UINT32_MAX;
+
+    uint32_t mark = none;
+    uint32_t mark_before = 0;
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+  static Place seek(ByteView gaps, Mark mark);
+
   [[nodiscard]] Run run_at(size_t at) const {
     const uint8_t* run = data() + at;
     const uint32_t header = run[0] | run[1] << 8 | run[2] << 16;
@@ -98,8 +119,7 @@ class ClaimBucket {
   void free_room() const {
     if (is_allocated()) delete[] room_.allocated;
   }
-  [[nodiscard]] std::optional<size_t> find_run(Holder holder, auto test) const;
-  [[nodiscard]] std::optional<size_t> find(Holder holder, Mark mark) const;
+  void rewrite_gaps(size_t at, size_t begin, size_t end, ByteView with);
   void replace(size_t at, size_t size, ByteView with);
   void reallocate(size_t capacity);
 

@@ -1,9 +1,12 @@
 #pragma once
 
-#include <deque>
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
 #include <vector>
 
-#include "balancer/claim_bucket.hpp"
+#include "balancer/claim_shard.hpp"
 #include "balancer/outline.hpp"
 #include "fleet/messages.hpp"
 #include "packet/balancer/tables.hpp"
@@ -14,28 +17,33 @@ namespace hover {
 // A claim that has outlived its connection costs one needless question, so stale ones are removed at leisure.
 class ClaimIndex {
  public:
-  explicit ClaimIndex(const TableView& view) : view_(view) {}
+  explicit ClaimIndex(const TableView& view);
+
+  // Calls `work(part)` for each part below `parts`, on any threads, and returns when all have ended. Without one, the
+  // caller's thread does all the work.
+  using Spread = std::function<void(size_t parts, absl::FunctionRef<void(size_t)> work)>;
+  void set_spread(Spread spread) { spread_ = std::move(spread); }
 
   // Calls for a snapshot, and returns the cursor that asks for it. The first gates that are awaited give outlines too,
   // and until their claims have come the packet path is told that the filter lacks them.
   [[nodiscard]] ClaimCursor await(BackendId gate);
 
+  // Its claims can be found by the end of the next tick.
   void apply(BackendId gate, const ClaimPage& page);
 
   // Voids all of one gate's claims.
   void forget(BackendId gate);
 
-  // Does a bounded part of what the other methods have left to do.
+  // Takes in the pages that have come, and removes a bounded number of stale claims.
   void tick();
 
   // Calls `visit(gate, exact)` for each gate that claims this hash exactly, or claims its whole bucket.
   void for_each_claimant(uint32_t hash_high, auto visit) const {
     const Claim wanted = Claim::exact(hash_high);
-    const ClaimBucket& bucket = buckets_[wanted.bucket()];
+    const ClaimBucket& bucket = shard_of(wanted).bucket_of(wanted);
     bucket.prefetch();
-    bucket.for_each([&, exact = ClaimBucket::mark_of(wanted)](ClaimBucket::Holder holder, ClaimBucket::Mark mark) {
-      if (mark == exact || mark == 0) visit(backend_id(holder / generations), mark != 0);
-    });
+    bucket.for_each_holder(wanted,
+                           [&](ClaimShard::Holder holder, bool exact) { visit(ClaimShard::gate_of(holder), exact); });
   }
 
   // Calls `visit(gate, weight)` for each gate whose outline has this hash, and whose snapshot has not come as far.
@@ -47,46 +55,34 @@ class ClaimIndex {
   }
 
   // Changes whenever the bucket of this hash gains a claim.
-  [[nodiscard]] uint16_t edition(uint32_t hash_high) const { return editions_[Claim::bucket_for(hash_high)]; }
+  [[nodiscard]] uint16_t edition(uint32_t hash_high) const { return shard_of({hash_high}).edition({hash_high}); }
 
   // Whether all of an outline that has come was kept.
   [[nodiscard]] bool keeps_outlines() const { return outline_.is_whole(); }
 
-  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] size_t size() const;
   // How many bytes it has for claims. It visits every bucket.
   [[nodiscard]] size_t capacity() const;
 
  private:
-  static constexpr uint32_t generations = 16;
-
   struct Claimant {
     uint64_t told_below = ClaimCursor::complete;
-    uint8_t generation = 0;
     bool has_claimed = false;
   };
 
-  [[nodiscard]] ClaimBucket::Holder holder_for(BackendId gate) const;
-  void prefetch(std::span<const Claim> claims) const;
-  void append(BackendId gate, std::span<const Claim> claims);
-  void hold(BackendId gate, Claim claim);
-  void release(BackendId gate, Claim claim);
-  void note_added(BackendId gate, std::span<const Claim> claims);
+  [[nodiscard]] ClaimShard& shard_of(Claim claim) const { return *shards_[claim.bucket() / ClaimShard::buckets]; }
+  void void_claims(BackendId gate);
+  void settle(absl::FunctionRef<void(ClaimShard&)> and_then = [](ClaimShard& /*shard*/) {});
   void narrow_outline();
-  void mark_untidy(uint32_t bucket);
-  void rewrite_filter(uint32_t bucket);
 
   TableView view_;
-  std::vector<ClaimBucket> buckets_{Claim::buckets};
+  Spread spread_;
+  std::vector<std::unique_ptr<ClaimShard>> shards_;
   std::vector<Claimant> claimants_{max_backends};
+  std::vector<uint8_t> generations_ = std::vector<uint8_t>(max_backends);
   Outline outline_;
-  std::deque<uint32_t> untidy_;  // Buckets whose part of the filter is to be written again.
-  // For each bucket, how many claims it has lost since that was last done.
-  std::vector<uint8_t> losses_ = std::vector<uint8_t>(Claim::buckets);
-  std::vector<uint16_t> editions_ = std::vector<uint16_t>(Claim::buckets);
-  std::vector<Claim> unpacked_;
-  size_t size_ = 0;
-  uint32_t sweep_cursor_ = 0;
-  uint32_t buckets_to_sweep_ = 0;
+  size_t queued_ = 0;                                     // Claims that the shards have yet to settle.
+  std::vector<std::pair<BackendId, uint64_t>> progress_;  // Each gate's `told_below` once they have.
 };
 
 }  // namespace hover

@@ -4,7 +4,7 @@ namespace hover {
 namespace {
 
 // This keeps the answers within the socket's buffer when thousands of gates have snapshots to send. A gate
-// has one page on its way at most, and then goes to the back of the queue.
+// has one poll's pages on their way at most, and then goes to the back of the queue.
 constexpr uint32_t max_hurried = 1024;
 
 // A tick reads every answer that has come, and lookups wait meanwhile. So many pages take about 10 ms.
@@ -29,20 +29,35 @@ void ClaimSync::fill(BackendId id, Poll& poll) {
   // While others are still giving their outlines, a page of this one's claims would only put off being ready.
   poll.wants_claims = !gate.can_wait() || !has_urgent();
   poll.cursor = gate.cursor;
+  poll.early_pages = early_pages_;
+  gate.last_poll = poll.serial;
 }
 
 void ClaimSync::take(BackendId id, const PollAnswer& answer, std::optional<Instant> asked_at) {
   Source& gate = gates_[index_of(id)];
+  const bool ends_stream = gate.pages_awaited > 1 && answer.serial == gate.last_poll;
   end_hurry(gate);
   const ClaimPage& page = answer.claims;
   if (page.follows == ClaimCursor{} && gate.can_wait()) ask_soon(id);
-  if (page.follows != gate.cursor) return;
+  if (!apply(id, page)) {
+    if (ends_stream && page.follows.log != 0) ask_soon(id);  // An early page was lost or overtaken.
+  } else if (page.more) {
+    ask_soon(id);
+  } else if (asked_at) {
+    gate.complete_at = *asked_at;
+  }
+}
+
+// Returns false if it is not the gate's next page.
+bool ClaimSync::apply(BackendId id, const ClaimPage& page) {
+  Source& gate = gates_[index_of(id)];
+  if (page.follows != gate.cursor) return false;
   index_.apply(id, page);
   gate.cursor = page.next;
+  gate.has_more = page.more;
   const bool ends_outline = page.kind == PageKind::outline && !page.next.is_outlining() && index_.keeps_outlines();
   if (ends_outline || page.kind == PageKind::delta || !page.more) gate.has_enough = true;
-  if (page.more) return ask_soon(id);
-  if (asked_at) gate.complete_at = *asked_at;
+  return true;
 }
 
 void ClaimSync::tick(Instant now, absl::FunctionRef<bool(BackendId)> is_excused) {
@@ -86,14 +101,26 @@ std::optional<BackendId> ClaimSync::take_queued() {
   return std::nullopt;
 }
 
+// The gates that have more to tell share the room, so a few dense ones fill it as thousands of small ones do.
+uint8_t ClaimSync::spare_pages(BackendId id) const {
+  if (!gates_[index_of(id)].has_more) return 0;
+  const size_t sharing = gates_hurried_ + queues_[0].size() + queues_[1].size() + 1;
+  return std::clamp<size_t>(max_hurried / sharing, 1, ClaimPage::max_early + 1) - 1;
+}
+
 void ClaimSync::begin_hurry(Source& gate) {
   gate.hurried = std::exchange(gate.queued, std::nullopt);
-  ++hurried_.at(gate.hurried.value());
-  pages_left_ -= *gate.hurried ? 0 : 1;
+  gate.pages_awaited = std::exchange(early_pages_, 0) + 1;
+  hurried_.at(gate.hurried.value()) += gate.pages_awaited;
+  ++gates_hurried_;
+  pages_left_ -= *gate.hurried ? 0 : std::min<uint32_t>(gate.pages_awaited, pages_left_);
 }
 
 void ClaimSync::end_hurry(Source& gate) {
-  if (const auto urgent = std::exchange(gate.hurried, std::nullopt)) --hurried_.at(*urgent);
+  const auto urgent = std::exchange(gate.hurried, std::nullopt);
+  if (!urgent) return;
+  hurried_.at(*urgent) -= std::exchange(gate.pages_awaited, 0);
+  --gates_hurried_;
 }
 
 }  // namespace hover

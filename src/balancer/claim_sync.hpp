@@ -22,6 +22,7 @@ class ClaimSync {
   // poll was sent, if that is known.
   void fill(BackendId id, Poll& poll);
   void take(BackendId id, const PollAnswer& answer, std::optional<Instant> asked_at);
+  void take_early(BackendId id, const ClaimPage& page) { apply(id, page); }
   void tick(Instant now, absl::FunctionRef<bool(BackendId)> is_excused);
   // Call before each tick, with how many lookups have found an owner since the last. Phones go before pages.
   void make_way_for(uint32_t rescues);
@@ -34,6 +35,7 @@ class ClaimSync {
   // Calls `poll(id)` for as many gates from the queue as there is room for.
   void ask_queued(auto poll) {
     while (const auto id = take_queued()) {
+      early_pages_ = spare_pages(*id);
       poll(*id);
       begin_hurry(gates_[index_of(*id)]);
     }
@@ -55,6 +57,9 @@ class ClaimSync {
   struct Source {
     Instant complete_at = Instant::max();  // When the last poll was sent whose answer left no claim untold.
     ClaimCursor cursor;
+    uint32_t last_poll = 0;
+    uint8_t pages_awaited = 0;  // If it is hurried.
+    bool has_more = false;      // So its last page said.
     bool has_enough = false;
     // Whether it is urgent: the gate had not given enough when it joined the queue.
     std::optional<bool> queued;
@@ -66,6 +71,8 @@ class ClaimSync {
   [[nodiscard]] bool has_urgent() const { return hurried_[1] != 0 || !queues_[1].empty(); }
   [[nodiscard]] bool has_room(bool urgent) const;
   [[nodiscard]] std::optional<BackendId> take_queued();
+  [[nodiscard]] uint8_t spare_pages(BackendId id) const;
+  bool apply(BackendId id, const ClaimPage& page);
   void begin_hurry(Source& gate);
   void end_hurry(Source& gate);
 
@@ -73,8 +80,10 @@ class ClaimSync {
   std::vector<Source> gates_;  // By id.
   // The next two are by whether they are urgent.
   std::array<std::deque<BackendId>, 2> queues_;  // Gates to poll as soon as there is room.
-  std::array<uint32_t, 2> hurried_{};            // Polls from the queues that are in flight.
-  uint32_t pages_left_ = 0;                      // In this tick, of those that are not urgent.
+  std::array<uint32_t, 2> hurried_{};            // Pages that polls from the queues may yet bring.
+  uint8_t early_pages_ = 0;                      // For the poll that ask_queued() is sending.
+  uint32_t gates_hurried_ = 0;
+  uint32_t pages_left_ = 0;  // In this tick, of those that are not urgent.
   Instant complete_at_ = Instant::min();
   Instant heard_at_ = Instant::min();
 };

@@ -11,7 +11,7 @@ namespace {
 // A door's SYNs go to all the backends of the best rank that any has. So if none is well, health is ignored: the fault
 // is more likely the observer's. Even then a backend with no listener is no use, and one that has not crashed is a
 // better bet than one that may have.
-enum class Rank : uint8_t { well, answers, may_listen, deaf };
+enum class Rank : uint8_t { well, lossy, answers, may_listen, deaf };
 
 Rank rank_at(Door door, const Condition& condition) {
   const auto ailment = std::ranges::find(condition.ailments, door, &Ailment::door);
@@ -49,6 +49,11 @@ void HealthBoard::set(const Backend& backend, Condition condition) {
   }
 }
 
+void HealthBoard::set_shunned(BackendId id, bool is_shunned) {
+  stale_ = stale_ || shunned_[index_of(id)] != is_shunned;
+  shunned_[index_of(id)] = is_shunned;
+}
+
 void HealthBoard::follow(SharedSet set) {
   set_ = std::move(set);
   publish();
@@ -84,25 +89,37 @@ void HealthBoard::leave_out_unconfirmed(std::vector<Backend>& backends) const {
   if (2 * total_weight(confirmed) >= total_weight(backends)) backends = std::move(confirmed);
 }
 
+std::vector<Backend> HealthBoard::best_at(Door door) const {
+  std::vector<Backend> best;
+  Rank best_rank = is_informed_ ? Rank::deaf : Rank::well;
+  for (const Backend& backend : set_->set.backends) {
+    if (backend.state != BackendState::active) continue;
+    const Rank rank =
+        std::max(rank_at(door, of(backend.id)), shunned_[index_of(backend.id)] ? Rank::lossy : Rank::well);
+    if (rank < best_rank) best.clear();
+    best_rank = std::min(best_rank, rank);
+    if (rank == best_rank) best.push_back(backend);
+  }
+  if (is_out_of_touch_) leave_out_unconfirmed(best);
+  return best;
+}
+
+// A gate at its cap fills and empties many times a second. It keeps its slots, so that every copy of a SYN meets it,
+// and is left out only of the standby list, where a SYN ends that has found no room.
+std::vector<Backend> HealthBoard::those_with_room(const std::vector<Backend>& backends) const {
+  std::vector<Backend> roomy = backends;
+  std::erase_if(roomy, [&](const Backend& backend) { return of(backend.id).is_booked; });
+  return roomy.empty() ? backends : roomy;
+}
+
 void HealthBoard::publish() {
   stale_ = false;
-  const std::vector<Backend>& backends = set_->set.backends;
   std::vector<uint32_t> doors_open(max_backends);
-  std::vector<Backend> best;
   for (const Door door : doors_of(tables_.opening)) {
-    Rank best_rank = is_informed_ ? Rank::deaf : Rank::well;
-    best.clear();
-    for (const Backend& backend : backends) {
-      if (backend.state != BackendState::active) continue;
-      const Rank rank = rank_at(door, of(backend.id));
-      if (rank < best_rank) best.clear();
-      best_rank = std::min(best_rank, rank);
-      if (rank == best_rank) best.push_back(backend);
-    }
-    if (is_out_of_touch_) leave_out_unconfirmed(best);
+    const std::vector<Backend> best = best_at(door);
     const DoorIndex index = tables_.door_at(door.port, door.ipv6);
     for (const Backend& backend : best) doors_open[index_of(backend.id)] |= index.bit();
-    install_standby(tables_, index, best);
+    install_standby(tables_, index, those_with_room(best));
   }
   for (size_t id = 0; id < max_backends; ++id) {
     if (tables_.open_doors[id].get() == doors_open[id]) continue;

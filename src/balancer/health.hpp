@@ -20,6 +20,7 @@ struct Condition {
   bool accepting = false;
   bool listening = true;
   bool unconfirmed = false;  // No quorum has confirmed its entry since it booted, so its disk may be an old one.
+  bool is_booked = false;    // It has no place left under its cap.
   std::vector<Ailment> ailments;
 
   // What is wrong, for people. Empty if nothing is known to be.
@@ -34,6 +35,8 @@ class HealthBoard {
 
   [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
   void set(const Backend& backend, Condition condition);
+  // Too many packets are lost on every way to the gate, so it is to get no SYNs while others can take them.
+  void set_shunned(BackendId id, bool is_shunned);
   void forget(BackendId id) { conditions_[index_of(id)] = {}; }
 
   // Call after the set or the service's ports have changed.
@@ -54,11 +57,14 @@ class HealthBoard {
 
  private:
   void leave_out_unconfirmed(std::vector<Backend>& backends) const;
+  [[nodiscard]] std::vector<Backend> best_at(Door door) const;
+  [[nodiscard]] std::vector<Backend> those_with_room(const std::vector<Backend>& backends) const;
   void publish();
 
   Tables& tables_;
   SharedSet set_;
   std::vector<Condition> conditions_{max_backends};
+  std::vector<bool> shunned_ = std::vector<bool>(max_backends);
   std::vector<std::string> news_;
   Budget news_budget_{10, 100};
   uint64_t untold_ = 0;

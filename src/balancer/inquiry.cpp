@@ -117,6 +117,12 @@ std::optional<BackendId> Inquiry::weak_owner() const {
   return owner == candidates_.end() ? std::nullopt : std::optional(owner->gate);
 }
 
+bool Inquiry::is_cookie_against_claim() const {
+  const auto owner = weak_owner();
+  return any([&](const Candidate& one) { return one.gate == owner && one.half_open && !one.has_evidence(); }) &&
+         any(&Candidate::claims);
+}
+
 // Another silent gate counts against it only if there is evidence for that one too.
 std::optional<BackendId> Inquiry::silent_owner(const TableView& view) const {
   const auto speaks_against = [&](const Candidate& one) {
@@ -158,6 +164,12 @@ bool Inquiry::all_rivals_answered(const TableView& view) const {
   });
 }
 
+bool Inquiry::is_denied(const TableView& view) const {
+  return !unsure_ && !any([&](const Candidate& one) {
+    return one.answered ? one.remnant : one.has_evidence() || one.outlined || !view.tables().route(one.gate).silent;
+  });
+}
+
 bool Inquiry::may_be_orphan() const {
   return expects_reply_ && any([&](const Candidate& candidate) { return is_told_of_orphan(candidate); });
 }
@@ -165,8 +177,9 @@ bool Inquiry::may_be_orphan() const {
 void Inquiry::report_orphan(Poller& poller) const {
   for (const Candidate& candidate : candidates_) {
     if (!is_told_of_orphan(candidate)) continue;
-    poller.tell(candidate.gate,
-                Orphan{question_.flow, question_.seq, question_.ack, stamp_, candidate.tracked && !unsure_});
+    Orphan report = orphan();
+    report.tracked = candidate.tracked && !unsure_;
+    poller.tell(candidate.gate, report);
   }
 }
 

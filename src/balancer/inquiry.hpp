@@ -64,6 +64,10 @@ class Inquiry {
   // with better evidence may still own the connection.
   [[nodiscard]] std::optional<BackendId> weak_owner() const;
 
+  // Whether a cookie that no cache knows would win over the claim of a backend that has left or lost the connection.
+  // One of the two is chance, and only the entry of the balancer that carried that connection can say which.
+  [[nodiscard]] bool is_cookie_against_claim() const;
+
   // The silent gate whose entry is within a window of the question, or that bears its contested stamp, once the other
   // candidates have denied it.
   [[nodiscard]] std::optional<BackendId> silent_owner(const TableView& view) const;
@@ -74,6 +78,11 @@ class Inquiry {
   // Of the candidates that are only outlined. Null if there is none.
   [[nodiscard]] const Candidate* heaviest_unasked() const;
 
+  // The question, as it is shown to a gate that may reset its phone.
+  [[nodiscard]] Orphan orphan() const { return {question_.flow, question_.seq, question_.ack, stamp_}; }
+  // Whether every candidate has said no, but for silent ones that only the table or a bucket points to.
+  [[nodiscard]] bool is_denied(const TableView& view) const;
+  [[nodiscard]] bool is_unsure() const { return unsure_; }
   // Tells each gate that there is evidence for that nobody owns the connection.
   void report_orphan(Poller& poller) const;
 

@@ -16,6 +16,7 @@ constexpr uint8_t weak_owner_rounds = 3;
 constexpr uint8_t rounds_until_long_shot = 4;
 constexpr std::array<uint8_t, Inquiry::max_asks> rounds_until_ask = {0, 1, 12};  // From a candidate's first.
 constexpr size_t max_rounds_per_tick = 2'048;
+constexpr Duration longest_gathering = 50ms;
 
 // By then the phone has sent the packet again, and its connection may have ended. Only a pause holds one so long.
 constexpr Duration longest_hold = 3s;
@@ -28,6 +29,8 @@ constexpr Duration reopen_after = 150ms;
 constexpr double repeats_per_second = 2'000;
 constexpr double proofs_per_second = 20'000;
 constexpr double long_shots_per_second = 1'000;
+// And to a less likely gate while a live one has yet to answer. In an overload every answer is that late.
+constexpr double impatient_questions_per_second = 2'000;
 // With less left, as in a flood, a bucket's claimants are not even counted.
 constexpr double least_to_widen = 64;
 // Questions a second to peers. They are spared while so many lookups have nothing to speak for them, as in a flood.
@@ -76,6 +79,7 @@ Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller
       by_gate_(max_backends),
       by_flow_(flow_slots),
       repeats_(repeats_per_second),
+      impatience_(impatient_questions_per_second),
       proofs_(proofs_per_second),
       long_shots_(long_shots_per_second),
       recalls_(recalls_per_second),
@@ -122,21 +126,67 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   fresh.likely_real = errand == Errand::reserved_lookup;
   const bool came_again_early = fresh.likely_real && inquiry.any(&Candidate::outlined);
   fresh.reserved = claimed || came_again_early || inquiry.ends_handshake() || arrival.bounced;
+  if (is_of_removed_backend(inquiry) && refer_to_heirs(inquiry)) fresh.reserved = false;
   const auto candidates = inquiry.candidates();
   if (!candidates.empty()) fresh.likeliest = std::ranges::max(candidates, {}, &Candidate::has_evidence).gate;
   if (const Drop refusal = admit(fresh, errand); refusal != Drop::none) return refusal;
   if (!is_over_share) ++begun;
   fresh.number = ++started_;
-  ++rooms_.at(fresh.reserved).lookups;
+  ++room_of(fresh).lookups;
   ++by_gate_[index_of(fresh.likeliest)];
   keep(fresh, bytes, came_at);
   if (const auto former = pending_.find(key); former != pending_.end()) {
     for (const Held& packet : release(former)) keep(fresh, packet.bytes, packet.came_at);
   }
-  timers_.push_back({now + round_time, key, fresh.number});
+  unstarted_timers_.push_back({.key = key, .number = fresh.number});
   const auto placed = pending_.emplace(key, std::move(fresh)).first;
   if (!finish_if_settled(placed, now)) ask(placed->second);
   return Drop::none;
+}
+
+// Whether all that speaks for the packet is of backends that have left the set. A lost zone sends millions of these, so
+// they get only the lookups that live phones leave.
+bool Lookups::is_of_removed_backend(const Inquiry& inquiry) const {
+  return inquiry.expects_reply() && !inquiry.ends_handshake() && !inquiry.any([&](const Candidate& one) {
+    return (one.has_evidence() || one.outlined) && !poller_.has_departed(one.gate);
+  });
+}
+
+// Returns whether any gate that there is evidence for has heirs.
+bool Lookups::refer_to_heirs(Inquiry& inquiry, bool is_proved) {
+  Orphan orphan = inquiry.orphan();
+  orphan.tracked = is_proved;
+  bool has_heirs = false;
+  for (const Candidate& one : inquiry.candidates()) {
+    if (!one.has_evidence() || !obituaries_.has_heirs(one.gate)) continue;
+    obituaries_.refer(one.gate, orphan);
+    has_heirs = true;
+  }
+  return has_heirs;
+}
+
+// Moves a lookup to the orphans' room, to wait for its proof. Returns false if it should end instead. One that an heir
+// has been shown needs that proof only if the will lacks it, so it gets little of the room.
+bool Lookups::set_aside(Pending& pending) {
+  const size_t most = orphans_room_.most_lookups / (refer_to_heirs(pending.inquiry) ? 64 : 1);
+  if (orphans_room_.lookups >= most || orphans_room_.bytes >= orphans_room_.most_bytes) return false;
+  Room& former = room_of(pending);
+  for (const Held& packet : pending.held) {
+    former.bytes -= packet.bytes.size();
+    orphans_room_.bytes += packet.bytes.size();
+  }
+  --former.lookups;
+  ++orphans_room_.lookups;
+  return pending.is_orphan = true;
+}
+
+// A packet that fits a grave is not sent there while a silent gate may own it. The grave's gate may still reset its
+// phone, if the packet has the very number at which that connection ended.
+void Lookups::show_to_grave(Inquiry& inquiry) {
+  if (!inquiry.expects_reply() || inquiry.is_unsure()) return;
+  for (const Candidate& one : inquiry.candidates()) {
+    if (one.remnant && proofs_.spend()) poller_.send(one.gate, Query{.unowned = {inquiry.orphan()}});
+  }
 }
 
 // The phone's own packets then follow an entry, and need no lookup.
@@ -153,7 +203,7 @@ void Lookups::take(BackendId gate, const Located& place) {
 }
 
 Drop Lookups::admit(const Pending& pending, Errand errand) {
-  const Room& room = rooms_.at(pending.reserved);
+  const Room& room = room_of(pending);
   const size_t own = by_gate_[index_of(pending.likeliest)];
   // Nothing speaks for a best-effort lookup, so its gate is no party to be fair to.
   const bool fits = has_fair_room(room.lookups, room.most_lookups, pending.reserved ? own : 0, lookups_per_gate);
@@ -187,7 +237,7 @@ void Lookups::join(Pending& pending, Errand errand, const Arrival& arrival, Byte
 }
 
 bool Lookups::keep(Pending& pending, ByteView bytes, Instant came_at) {
-  Room& room = rooms_.at(pending.reserved);
+  Room& room = room_of(pending);
   if (!has_fair_room(room.bytes, room.most_bytes, pending.held.size(), pending.is_extra ? 0 : packets_per_lookup)) {
     outbox_.drops.count(Drop::queue_full);
     return false;
@@ -200,7 +250,7 @@ bool Lookups::keep(Pending& pending, ByteView bytes, Instant came_at) {
 std::vector<Lookups::Held> Lookups::release(PendingMap::iterator found) {
   Pending& pending = found->second;
   std::vector<Held> held = std::move(pending.held);
-  Room& room = rooms_.at(pending.reserved);
+  Room& room = room_of(pending);
   for (const Held& packet : held) room.bytes -= packet.bytes.size();
   --room.lookups;
   --by_gate_[index_of(pending.likeliest)];
@@ -216,21 +266,43 @@ bool Lookups::may_yet_own(const Candidate& one) const {
 // round has passed.
 const Candidate* Lookups::next_outlined(const Pending& pending, bool is_new_round) {
   const auto is_awaited = [&](const Candidate& one) { return may_yet_own(one) && (one.asked || one.claims); };
-  if (!is_new_round && pending.inquiry.any(is_awaited)) return nullptr;
+  const bool awaits_another = pending.inquiry.any(is_awaited);
+  if (!is_new_round && awaits_another) return nullptr;
   const Candidate* next = pending.inquiry.heaviest_unasked();
-  return next != nullptr && (pending.likely_real || long_shots_.spend()) ? next : nullptr;
+  if (next == nullptr || (awaits_another && !impatience_.spend())) return nullptr;
+  return pending.likely_real || long_shots_.spend() ? next : nullptr;
 }
 
-// Asks the candidates that are new, and again those whose answer is overdue. A claimant is nearly always the owner, so
-// the table's choice waits for its no, or for a round.
+// A claimant is nearly always the owner, so the table's choice waits for its no, or for a round.
+bool Lookups::may_ask_long_odds(const Pending& pending) {
+  if (!pending.inquiry.any([&](const Candidate& one) { return may_yet_own(one); })) return true;
+  return pending.rounds != 0 && impatience_.spend();
+}
+
+// Returns false if the gate is no member.
+bool Lookups::put_question(BackendId gate, const Lookup& question, bool is_repeat) {
+  if (is_repeat) return poller_.send(gate, Query{.lookups = {question}}, Aim::arrive);
+  if (!view_.tables().route(gate).next_hop) return false;
+  questions_.add(gate, question);
+  return true;
+}
+
+void Lookups::send_questions(bool is_behind, Instant now) {
+  if (is_behind && now < questions_sent_at_ + longest_gathering) return;
+  questions_sent_at_ = now;
+  questions_.send_all();
+  for (const Timer& timer : unstarted_timers_) timers_.push_back({now + round_time, timer.key, timer.number});
+  unstarted_timers_.clear();
+}
+
+// Asks the candidates that are new, and again those whose answer is overdue.
 void Lookups::ask(Pending& pending, bool is_new_round) {
-  const bool awaits_claimant =
-      pending.rounds == 0 && pending.inquiry.any([&](const Candidate& one) { return may_yet_own(one); });
   const Candidate* outlined = next_outlined(pending, is_new_round);
   for (Candidate& candidate : pending.inquiry.candidates()) {
     if (candidate.answered || candidate.asks == Inquiry::max_asks) continue;
     if (candidate.is_only_outlined() && !candidate.asked && &candidate != outlined) continue;
-    if (awaits_claimant && candidate.long_odds && !candidate.has_evidence() && !candidate.outlined) continue;
+    const bool is_guess = candidate.long_odds && !candidate.has_evidence() && !candidate.outlined;
+    if (is_guess && !candidate.asked && !may_ask_long_odds(pending)) continue;
     const bool is_repeat = candidate.asked;
     if (is_repeat) {
       const bool overdue = pending.rounds >= candidate.first_asked_in + rounds_until_ask.at(candidate.asks);
@@ -238,8 +310,7 @@ void Lookups::ask(Pending& pending, bool is_new_round) {
     }
     if (candidate.asks++ == 0) candidate.first_asked_in = pending.rounds;
     candidate.asked = true;
-    const Aim aim = is_repeat ? Aim::arrive : Aim::first_try;
-    candidate.answered = !poller_.send(candidate.gate, Query{.lookups = {pending.inquiry.question()}}, aim);
+    candidate.answered = !put_question(candidate.gate, pending.inquiry.question(), is_repeat);
   }
 }
 
@@ -258,6 +329,7 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer, Instant now) {
 // Finishes a lookup that has an owner and no answer left to wait for. Returns whether it did.
 bool Lookups::finish_if_settled(PendingMap::iterator found, Instant now) {
   const Inquiry& inquiry = found->second.inquiry;
+  if (inquiry.is_cookie_against_claim() && awaits_peers(found->second)) return false;
   const auto owner = inquiry.all_answered() ? inquiry.weak_owner() : inquiry.silent_owner(view_);
   if (owner) finish(found, owner, now);
   return owner.has_value();
@@ -276,7 +348,8 @@ void Lookups::answer_recall(const Received& message, const Lookup& question) {
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {
-  for (Budget* budget : {&repeats_, &proofs_, &long_shots_, &recalls_, &leaps_}) budget->earn(elapsed);
+  for (Budget* budget : {&repeats_, &impatience_, &proofs_, &long_shots_, &recalls_, &leaps_}) budget->earn(elapsed);
+  obituaries_.tick(elapsed, now);
   if (now >= next_second_) {
     next_second_ = now + 1s;
     std::ranges::fill(by_flow_, 0);
@@ -301,11 +374,21 @@ bool Lookups::play_round(Pending& pending) {
   ++pending.rounds;
   if (!inquiry.is_wide() && !inquiry.weak_owner()) widen(pending);
   inquiry.gather(view_, claims_);
+  if (inquiry.is_cookie_against_claim() && awaits_peers(pending)) return true;
   if (pending.rounds >= weak_owner_rounds && inquiry.weak_owner()) return false;
   if (inquiry.silent_owner(view_)) return false;
+  if (pending.rounds == rounds_until_long_shot) show_to_grave(inquiry);
+  const bool is_orphan = inquiry.expects_reply() && !inquiry.ends_handshake() &&
+                         inquiry.any(&Candidate::has_evidence) && inquiry.is_denied(view_);
+  if (is_orphan && !pending.is_orphan && !set_aside(pending)) return false;
   if (pending.rounds > rounds_until_long_shot && !pending.has_asked_peers) seek_evidence(pending);
   ask(pending, true);
+  return waits_on(pending);
+}
 
+// Ends a round that found no owner. It reports an orphan whose proof is whole, and returns whether more may yet come.
+bool Lookups::waits_on(Pending& pending) {
+  Inquiry& inquiry = pending.inquiry;
   // What stands for such a gate's answer may be its absence, or the word of the last to have its id.
   const auto is_newcomer = [&](const Candidate& one) { return poller_.has_joined_since(one.gate, pending.began); };
   const bool seeks_proof = may_prove_orphan(inquiry) && !inquiry.weak_owner() && !inquiry.any(is_newcomer);
@@ -316,10 +399,11 @@ bool Lookups::play_round(Pending& pending) {
   const bool knows_every_claimant = claims_at > pending.began && vouched_at_ > pending.began;
   if (is_disowned && knows_every_claimant && inquiry.is_wide() && proofs_.spend()) {
     inquiry.report_orphan(poller_);
+    refer_to_heirs(inquiry, !inquiry.is_unsure());
     return false;
   }
   // In a large fleet one fake in 20 matches a claim, and waiting for all their proofs would leave phones no room.
-  const Room& room = rooms_.at(pending.reserved);
+  const Room& room = room_of(pending);
   const bool is_crowded = room.lookups > room.most_lookups / 4 || room.bytes > room.most_bytes / 4;
   if (is_crowded && pending.rounds >= usual_rounds && inquiry.all_answered()) return false;
   if (seeks_proof && pending.rounds * round_time < poller_.interval() + 1s) return true;
@@ -345,8 +429,21 @@ void Lookups::seek_evidence(Pending& pending) {
   if (inquiry.any(is_enough) || poller_.any_silent()) return;
   pending.has_asked_peers = true;
   if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
+  ask_peers(inquiry);
+}
+
+void Lookups::ask_peers(const Inquiry& inquiry) {
   if (!recalls_.spend(static_cast<double>(peers_.count()))) return;
   for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, Query{.recalls = {inquiry.question()}});
+}
+
+// Asks them at the first call. Only a peer with an entry answers, so the others' silence takes some rounds to tell.
+bool Lookups::awaits_peers(Pending& pending) {
+  if (pending.awaits_peers_until == 0) {
+    pending.awaits_peers_until = pending.rounds + weak_owner_rounds;
+    ask_peers(pending.inquiry);
+  }
+  return peers_.count() != 0 && pending.rounds < pending.awaits_peers_until;
 }
 
 // A bucket has several claimants at any time, and one that the cookie does not name is rarely the owner.

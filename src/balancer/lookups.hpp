@@ -5,13 +5,16 @@
 #include <deque>
 
 #include "balancer/inquiry.hpp"
+#include "balancer/obituaries.hpp"
 #include "balancer/outbox.hpp"
+#include "balancer/questions.hpp"
 
 namespace hover {
 
 // The second-chance lookup. It holds a packet that has no evidence, asks the gates that might own it, and tracks and
 // forwards to the one that does. This is the only thing that makes tracking entries. If it can prove that none does, it
-// tells the gates that may once have, so that one of them can reset the phone.
+// tells the gates that may once have, so that one of them can reset the phone. A packet that may be of a boot
+// that is over is also shown to that boot's heirs.
 //
 // The likely owners are asked at once. Every further question draws on a budget, so silence cannot multiply them.
 class Lookups {
@@ -23,8 +26,13 @@ class Lookups {
   void take(BackendId gate, const LookupAnswer& answer, Instant now);
   void take(BackendId gate, const Located& place);
   void take(const Recalled& memory);
+  void take(Ipv4 heir, const Obituary& obituary, Instant now) { obituaries_.take(heir, obituary, now); }
   void answer_recall(const Received& message, const Lookup& question);
   void tick(Duration elapsed, Instant now);
+
+  // Gives the channel the questions that have gathered. While the thread `is_behind` they gather for a little longer,
+  // so the busier it is, the less each lookup costs it.
+  void send_questions(bool is_behind, Instant now);
 
   // No set was newer than this balancer's at `time`. When the news came proves nothing, since it may have been delayed.
   void note_vouched(Instant time) { vouched_at_ = std::max(vouched_at_, time); }
@@ -62,8 +70,10 @@ class Lookups {
     Instant posed_at;
     bool is_extra = false;  // Its flow has had the lookups that are sure of room.
     uint8_t rounds = 0;
+    uint8_t awaits_peers_until = 0;  // A round.
     bool has_asked_peers = false;
     bool reserved = false;
+    bool is_orphan = false;    // Its likely owners have denied it, so it has left their room to live phones.
     bool likely_real = false;  // The packet path gave one of its packets a reserved lookup.
   };
   using PendingMap = absl::flat_hash_map<uint64_t, Pending>;
@@ -91,11 +101,23 @@ class Lookups {
   [[nodiscard]] std::vector<Held> release(PendingMap::iterator found);
   [[nodiscard]] bool may_yet_own(const Inquiry::Candidate& one) const;
   [[nodiscard]] const Inquiry::Candidate* next_outlined(const Pending& pending, bool is_new_round);
+  [[nodiscard]] bool may_ask_long_odds(const Pending& pending);
+  [[nodiscard]] bool put_question(BackendId gate, const Lookup& question, bool is_repeat);
   void ask(Pending& pending, bool is_new_round = false);
+  [[nodiscard]] Room& room_of(const Pending& pending) {
+    return pending.is_orphan ? orphans_room_ : rooms_.at(pending.reserved);
+  }
+  [[nodiscard]] bool is_of_removed_backend(const Inquiry& inquiry) const;
+  bool refer_to_heirs(Inquiry& inquiry, bool is_proved = false);
+  [[nodiscard]] bool set_aside(Pending& pending);
+  void show_to_grave(Inquiry& inquiry);
   [[nodiscard]] bool may_prove_orphan(const Inquiry& inquiry) const;
   void widen(Pending& pending);
   void seek_evidence(Pending& pending);
+  void ask_peers(const Inquiry& inquiry);
+  [[nodiscard]] bool awaits_peers(Pending& pending);
   [[nodiscard]] bool play_round(Pending& pending);
+  [[nodiscard]] bool waits_on(Pending& pending);
   bool finish_if_settled(PendingMap::iterator found, Instant now);
   void expire(PendingMap::iterator found, Instant now);
   void finish(PendingMap::iterator found, std::optional<BackendId> owner, Instant now);
@@ -108,13 +130,19 @@ class Lookups {
   const Peers& peers_;
   Channel& channel_;
   Outbox& outbox_;
+  Obituaries obituaries_{channel_};
   PendingMap pending_;
+  Questions questions_{poller_};
+  Instant questions_sent_at_;
   std::deque<Timer> timers_;
-  std::array<Room, 2> rooms_;      // Best effort, reserved.
+  std::vector<Timer> unstarted_timers_;  // A lookup's first round begins when its questions leave.
+  std::array<Room, 2> rooms_;            // Best effort, reserved.
+  Room orphans_room_{32'768, 8 << 20};
   std::vector<uint16_t> by_gate_;  // Pending lookups, by their likeliest owner.
   std::vector<uint8_t> by_flow_;   // Lookups begun in this second, by part of the flow's hash.
   Instant next_second_;
   Budget repeats_;
+  Budget impatience_;
   Budget proofs_;
   Budget long_shots_;
   Budget recalls_;

@@ -74,6 +74,11 @@ void Peers::note_deaf(Ipv4 peer, Instant now) {
   known.heard_until = known.deaf_until = now + greeting_lifetime;
 }
 
+void Peers::note_starved(Ipv4 peer, Instant now) {
+  if (const auto found = peers_.find(peer); found != peers_.end())
+    found->second.starved_until = now + Fitness::lifetime;
+}
+
 size_t Peers::watchers(Instant now) const {
   return std::ranges::count_if(peers_,
                                [&](const auto& entry) { return now < entry.second.hinted_at + watcher_lifetime; });
@@ -139,6 +144,17 @@ Ipv4 Peers::relay_for(BackendId backend, uint32_t turn, Instant now) const {
     if (peer.reaches(backend, now)) relays.push_back(address);
   }
   return relays.empty() ? Ipv4{} : relays[(turn + index_of(backend)) % relays.size()];
+}
+
+std::vector<Ipv4> Peers::deputies(const std::vector<BackendId>& unproven, Instant now) const {
+  std::vector<Ipv4> able;
+  for (const auto& [address, peer] : peers_) {
+    const Fitness* fitness = peer.fitness.at(now);
+    if (now >= peer.alive_until || now < peer.starved_until || fitness == nullptr) continue;
+    if (fitness->is_sound && std::ranges::includes(unproven, fitness->unproven)) able.push_back(address);
+  }
+  if (2 * able.size() < peers_.size()) able.clear();
+  return able;
 }
 
 Ipv4 Peers::meeting_point(uint64_t key, Instant now) const {

@@ -18,6 +18,7 @@ class Peers {
   void hear(Ipv4 peer, const Fitness& fitness, Instant now);
   void note_better(Ipv4 referee, uint16_t balancers, Instant now);
   void note_deaf(Ipv4 peer, Instant now);
+  void note_starved(Ipv4 peer, Instant now);
   void note_own(RouterSign sign) { router_test_.note(sign); }
 
   // Forgets those that are not listed and have long been silent, and returns them.
@@ -52,6 +53,10 @@ class Peers {
   // One of the live peers that reach `backend`, or none. Successive values of `turn` go through them all.
   [[nodiscard]] Ipv4 relay_for(BackendId backend, uint32_t turn, Instant now) const;
 
+  // Those that could make this balancer's lookups: they have CPU to spare, and reach every gate but the `unproven`.
+  // None unless they are at least half of the peers, since lookups must not pile up on a few.
+  [[nodiscard]] std::vector<Ipv4> deputies(const std::vector<BackendId>& unproven, Instant now) const;
+
   // The balancer, perhaps this one, that all who see the same peers alive pick for `key` (rendezvous hashing).
   [[nodiscard]] Ipv4 meeting_point(uint64_t key, Instant now) const;
 
@@ -61,6 +66,7 @@ class Peers {
     Instant known_until;
     Instant heard_until;
     Instant deaf_until;
+    Instant starved_until;
     Instant alive_until;
     Instant relays_until;
     HeardFitness fitness;

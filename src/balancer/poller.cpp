@@ -17,6 +17,9 @@ constexpr uint32_t ways_in_a_round = 3;
 // One may be lost, and the next on its way.
 constexpr uint8_t knocks_until_programs_lapse = 3;
 
+// Knocks always leave from the control port, so one that returns brings messages back to that path.
+constexpr uint32_t polls_per_knock = 4;
+
 // As shares of the turns in one second. Together with those they make twice the quiet rate.
 constexpr double spare_rate = 0.85;
 constexpr double spare_burst = 0.15;
@@ -90,12 +93,14 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
   Watched& gate = gates_[index_of(id)];
   if (member_at(gate.address) == id) members_.erase(gate.address);
   if (address) members_[address] = id;
-  const bool departs = !address && !gate.unreached;
+  const bool departs = !address;
   claims_.reset(id, bool{address}, departs);
   departed_.erase(id);
   if (departs) departed_[id] = {gate.address, now + time_to_tell_departed};
   health_.forget(id);
   hearsay_.forget(id);
+  paths_.reassign(id, address);
+  cuts_.drop(id);
   gate = {.address = address, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
   if (!address) return;
   gate.joined_at = now;
@@ -111,12 +116,15 @@ void Poller::tick(Duration elapsed, Instant now) {
   calm_.earn(elapsed);
   relayed_.earn(elapsed);
   knocks_.earn(elapsed);
+  laggards_.tick(interval(), now);
   rota_.advance(elapsed, gates_.size(), [&](BackendId id) {
     gates_[index_of(id)].has_turn = true;
     pending_[index_of(id)] = 1;
   });
   auto turns =
       std::max(least_turns_per_tick, static_cast<uint32_t>(catch_up_pace * turns_per_second * (elapsed / 1.0s)));
+
+  for (const BackendId id : paths_.take_summoned()) poll_by(id, now);
 
   any_silent_ = false;
   for (size_t scanned = 0, index = last_turn_; scanned < gates_.size(); ++scanned) {
@@ -143,6 +151,17 @@ void Poller::tick(Duration elapsed, Instant now) {
   if (routes_stale_) publish_routes();
 }
 
+// A lost knock counts as a missed poll, so the poll that follows it goes by a peer too.
+void Poller::watch_for_cuts(Duration elapsed, Instant now) {
+  const CutWatch::Findings findings = cuts_.tick(elapsed, now);
+  for (const BackendId id : findings.to_knock) send_knock(gates_[index_of(id)].address);
+  for (const BackendId id : findings.overdue) {
+    ++gates_[index_of(id)].direct_misses;
+    paths_.suspect(id);
+    poll_by(id, now);
+  }
+}
+
 // None while the direct way works.
 Ipv4 Poller::relay_for(BackendId id, Instant now) const {
   const Watched& gate = gates_[index_of(id)];
@@ -154,6 +173,12 @@ Ipv4 Poller::relay_for(BackendId id, Instant now) const {
 void Poller::plan_retry(BackendId id, Instant at) {
   gates_[index_of(id)].retry_at = at;
   pending_[index_of(id)] = 1;
+}
+
+// Never faster than retries go, which is the pace of a small fleet's turns.
+void Poller::poll_by(BackendId id, Instant at) {
+  const Watched& gate = gates_[index_of(id)];
+  plan_retry(id, std::min(gate.retry_at, std::max(at, gate.polled_at() + retry_interval)));
 }
 
 // With nothing to spare for trying both ways, turns try each in turn.
@@ -169,7 +194,8 @@ void Poller::take_turn(BackendId id, Instant now) {
 // Gates whose trouble is known leave half of the budget to those whose trouble is new.
 void Poller::retry(BackendId id, Instant now) {
   const Watched& gate = gates_[index_of(id)];
-  const bool is_known = gate.unreached || hearsay_.is_lost(id) || (gate.via && gate.misses == 0);
+  const bool is_known =
+      gate.unreached || hearsay_.is_lost(id) || ((gate.via || paths_.is_sick(id)) && gate.misses == 0);
   if (!spare_.has(2) || (is_known && !spare_.is_ample())) return;
   const Ways ways = gate.probe_is_next() ? probe : Ways{true, relay_for(id, now)};
   if (spare_.spend(ways.relay ? 2 : 1)) poll(id, ways, now);
@@ -205,15 +231,26 @@ KnownPath Poller::path_to(Ipv4 address) const {
   return {gate.detour(), gate.was_reached && !gate.unreached};
 }
 
+uint8_t Poller::message_path_to(Ipv4 address) const {
+  const auto id = member_at(address);
+  return id ? gates_[index_of(*id)].message_path : 0;
+}
+
 void Poller::poll(BackendId id, Ways ways, Instant now) {
   Watched& gate = gates_[index_of(id)];
   Poll request = poll_for(*set_, set_->set.backends[index_of(id)]);
   request.serial = ++gate.serial;
   request.members = members_.size();
+  request.doors_behind = laggards_.doors_behind(id);
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   request.sealing = tables_.sealing(id);
   if (is_confirmed(gate) && gate.lacks_confirmation) request.confirmed_life = gate.life;
   claims_.fill(id, request);
+  paths_.note_poll(id, request.serial);
+  cuts_.drop(id);
+  // What looks like a cut may be one dead link, which the polls' ports happen to choose.
+  if (gate.via && ways.direct) gate.message_path = gate.message_path % (path_count - 1) + 1;
+  if (!gate.via && gate.message_path != 0 && gate.serial % polls_per_knock == 0) send_knock(gate.address);
   if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
   if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);
   if (gate.misses != 0 && gate.misses % ways_in_a_round == 0) knock(gate);
@@ -230,6 +267,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   tally_.sent += gate.unreached ? 0 : 1;
   if (!gate.unreached && gate.misses != 0) {
     ++tally_.missed;
+    paths_.suspect(id);
     std::ignore = calm_.spend();
   }
   gate.has_turn = gate.said_hello = false;
@@ -246,15 +284,21 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
 void Poller::knock(Watched& gate) {
   if (gate.knocks_in_hand == 1) routes_stale_ = true;
   if (gate.knocks_in_hand != 0) --gate.knocks_in_hand;
-  if (knocks_.spend())
-    channel_.send(gate.address, Knock::between(tables_.key, tables_.self, gate.address), {}, Aim::data_path);
+  if (knocks_.spend()) send_knock(gate.address);
+}
+
+void Poller::send_knock(Ipv4 gate) {
+  channel_.send(gate, Knock::between(tables_.key, tables_.self, gate), {}, Aim::data_path);
 }
 
 bool Poller::take_knock(Ipv4 source, ByteView datagram) {
   if (datagram.size() < Knock::read_size || !Knock::is_in(datagram.data(), tables_.key, tables_.self, source))
     return false;
   const auto id = member_at(source);
-  if (!id || gates_[index_of(*id)].misses < ways_in_a_round) return true;
+  if (!id) return true;
+  cuts_.note_returned(*id);
+  gates_[index_of(*id)].message_path = 0;
+  if (gates_[index_of(*id)].misses < ways_in_a_round) return true;
   if (std::exchange(gates_[index_of(*id)].knocks_in_hand, knocks_until_programs_lapse) == 0) routes_stale_ = true;
   return true;
 }
@@ -262,12 +306,14 @@ bool Poller::take_knock(Ipv4 source, ByteView datagram) {
 void Poller::take(const Received& message, const PollAnswer& answer, Instant now) {
   const auto id = member_at(message.from);
   if (!id) return;
+  if (answer.is_early_page) return claims_.take_early(*id, answer.claims);
   Watched& gate = gates_[index_of(*id)];
   const std::optional<Sent> sent = gate.find_sent(answer.serial);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
   const bool is_news = after(answer.serial, gate.answered) && !after(answer.serial, gate.serial);
   const bool by_phones_way = !(sent && sent->is_probe);
   if (by_phones_way) note_way(gate, message.via);
+  paths_.count_answer(*id, answer, gate.direct_misses > ways_in_a_round);
   const GateStatus& status = answer.status;
   // A probe's answer may have overtaken this one.
   if (by_phones_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
@@ -288,8 +334,12 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   if (status.id) note_kept_id(*id, status.id);
   note_life(gate, status, now);
   shares_.note_opened(*id, status.opened, now);
+  laggards_.note_served(*id, status.served);
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
+  const bool came_directly = by_phones_way && !message.via;
+  if (const auto again_at = paths_.take(*id, answer, came_directly, gate.patience, now)) poll_by(*id, *again_at);
+  if (came_directly && answer.arrivals) cuts_.watch(*id, gate.patience, now);
   claims_.take(*id, answer, sent ? std::optional(sent->at) : std::nullopt);
   poll_queued(now);
 }
@@ -331,6 +381,7 @@ void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_
                        .accepting = status.accepting && gate.was_reached,
                        .listening = status.listening,
                        .unconfirmed = !is_confirmed(gate),
+                       .is_booked = status.is_booked,
                        .ailments = gate.ailments};
   if (by_phones_way && gate.was_reached) hearsay_.see(id, told);
   note_contact(id, told);

@@ -4,7 +4,10 @@
 
 #include "balancer/budget.hpp"
 #include "balancer/claim_sync.hpp"
+#include "balancer/cut_watch.hpp"
 #include "balancer/hearsay.hpp"
+#include "balancer/laggards.hpp"
+#include "balancer/path_watch.hpp"
 #include "balancer/peers.hpp"
 #include "balancer/rota.hpp"
 #include "balancer/shares.hpp"
@@ -25,13 +28,14 @@ namespace hover {
 class Poller {
  public:
   Poller(Tables& tables, Channel& channel, ClaimSync& claims, const Peers& peers, HealthBoard& health,
-         ShareKeeper& shares, Rota rota)
+         ShareKeeper& shares, PathWatch& paths, Rota rota)
       : tables_(tables),
         channel_(channel),
         claims_(claims),
         peers_(peers),
         health_(health),
         shares_(shares),
+        paths_(paths),
         rota_(rota) {}
 
   void follow(SharedSet set, Instant now);
@@ -41,6 +45,8 @@ class Poller {
   // Returns false unless the datagram is a knock of this balancer's that has come back.
   [[nodiscard]] bool take_knock(Ipv4 source, ByteView datagram);
   void tick(Duration elapsed, Instant now);
+  // Call it before each tick, unless the balancer is starved of CPU.
+  void watch_for_cuts(Duration elapsed, Instant now);
 
   [[nodiscard]] Hints take_hints() { return hearsay_.take_to_tell(); }
 
@@ -53,6 +59,8 @@ class Poller {
   // Whether there is room to relay a poll of `peer`'s and its answer.
   [[nodiscard]] bool may_relay_poll(Ipv4 peer);
   [[nodiscard]] KnownPath path_to(Ipv4 address) const;
+  // The Datagram::path for messages to that gate's data port. It is zero unless the control port's path has failed.
+  [[nodiscard]] uint8_t message_path_to(Ipv4 address) const;
 
   // Polls the gate at `address`, if there is one, as the spare budget allows: at once if it was thought lost, and
   // otherwise a step after its last poll.
@@ -88,7 +96,7 @@ class Poller {
   // Returns false if the id is not a member's.
   bool send(BackendId backend, const Message& message, Aim aim = Aim::arrive);
 
-  // Whether the gate has lately left the set in good health. Its phones may not know, so its claims are kept. It is
+  // Whether the gate has lately left the set. Its phones may not know, so its claims are kept. It is
   // sent no packet and no question, but can still reset an orphan.
   [[nodiscard]] bool has_departed(BackendId id) const { return departed_.contains(id); }
   void tell(BackendId backend, const Orphan& orphan);
@@ -129,6 +137,7 @@ class Poller {
 
     Ipv4 via;
     bool relay_is_out = false;
+    uint8_t message_path = 0;
     Instant asked_at;            // Of the first poll that has no answer.
     std::array<Sent, 8> sent{};  // The latest polls, by serial.
     Duration patience{};         // For an answer, before a retry.
@@ -173,10 +182,12 @@ class Poller {
   [[nodiscard]] Ipv4 relay_for(BackendId id, Instant now) const;
   void reassign(BackendId id, Ipv4 address, Instant now);
   void plan_retry(BackendId id, Instant at);
+  void poll_by(BackendId id, Instant at);
   void take_turn(BackendId id, Instant now);
   void retry(BackendId id, Instant now);
   void poll(BackendId id, Ways ways, Instant now);
   void knock(Watched& gate);
+  void send_knock(Ipv4 gate);
   void note_reached(BackendId id, const GateStatus& status, Instant now);
   void note_life(Watched& gate, const GateStatus& status, Instant now);
   [[nodiscard]] bool is_confirmed(const Watched& gate) const { return vouched_at_ >= gate.confirmed_after; }
@@ -194,7 +205,10 @@ class Poller {
   const Peers& peers_;
   HealthBoard& health_;
   ShareKeeper& shares_;
+  PathWatch& paths_;
+  Laggards laggards_{tables_};
   Rota rota_;
+  CutWatch cuts_{tables_.paths};
   Hearsay hearsay_;
   SharedSet set_;
   std::vector<Watched> gates_;  // By id.

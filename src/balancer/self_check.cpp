@@ -18,31 +18,20 @@ constexpr double every_door_percent = 100;
 constexpr Duration patience_for_a_fault = 500ms;
 constexpr Duration patience_for_an_average = 1200ms;
 
-constexpr Duration memory_of_polls = 1s;
 constexpr Duration memory_of_lateness = 500ms;
 constexpr Duration longest_counted_tick = 200ms;  // So that one pause does not pass for starvation.
-constexpr double polls_taken_on_trust = 10;       // So that a few misses among a few polls are no high rate.
-constexpr double late_share_when_starved = 0.2;
 constexpr uint32_t probes_until_shut = 6;
 
 }  // namespace
 
 uint32_t& SelfCheck::missing_at(uint16_t port) { return port == data_port ? missing_at_data_ : missing_at_control_; }
 
-void SelfCheck::tick(Duration elapsed, bool is_late, const PollTally& polls) {
-  const auto kept_by = [&](Duration memory) {
-    return std::exp(-1.0 * std::min(elapsed, longest_counted_tick) / memory);
-  };
-  late_share_ = std::lerp(is_late ? 1.0 : 0.0, late_share_, kept_by(memory_of_lateness));
-  recent_polls_ = recent_polls_ * kept_by(memory_of_polls) + static_cast<double>(polls.sent - polls_.sent);
-  recent_misses_ *= kept_by(memory_of_polls);
+void SelfCheck::tick(Duration elapsed, bool is_late, double link_loss) {
+  const double kept = std::exp(-1.0 * std::min(elapsed, longest_counted_tick) / memory_of_lateness);
+  late_share_ = std::lerp(is_late ? 1.0 : 0.0, late_share_, kept);
   // A process that is short of CPU misses messages that the network has delivered, and it stays in ECMP.
-  if (late_share_ < late_share_when_starved) {
-    recent_misses_ += static_cast<double>(polls.missed - polls_.missed);
-  } else {
-    missing_at_data_ = 0;
-  }
-  polls_ = polls;
+  link_loss_ = is_starved() ? 0 : link_loss;
+  if (is_starved()) missing_at_data_ = 0;
 }
 
 Handicap SelfCheck::worst() const {
@@ -53,13 +42,13 @@ Handicap SelfCheck::worst() const {
   };
   if (host_.extent != HostFault::Extent::none) {
     const bool is_partial = host_.extent == HostFault::Extent::some_doors;
-    consider(is_partial ? some_doors_percent : every_door_percent, patience_for_a_fault, host_.text);
+    consider(std::lerp(is_partial ? some_doors_percent : every_door_percent, 100, link_loss_), patience_for_a_fault,
+             host_.text);
   }
   if (is_deaf()) {
     consider(shut_port_percent, patience_for_a_fault, "nothing reaches its control port");
   } else {
-    consider(100 * recent_misses_ / (recent_polls_ + polls_taken_on_trust), patience_for_an_average,
-             "many of its packets to the gates are lost", /*is_sampled=*/true);
+    consider(100 * link_loss_, patience_for_an_average, "its link loses many packets", /*is_sampled=*/true);
   }
   if (missing_at_data_ >= probes_until_shut)
     consider(shut_port_percent, patience_for_an_average, "nothing reaches its data port");

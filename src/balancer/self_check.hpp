@@ -1,7 +1,6 @@
 #pragma once
 
 #include "balancer/host_fault.hpp"
-#include "balancer/syn_throttle.hpp"
 #include "fleet/time.hpp"
 
 namespace hover {
@@ -21,8 +20,10 @@ class SelfCheck {
   void set_host_fault(HostFault fault) { host_ = std::move(fault); }
   [[nodiscard]] const HostFault& host_fault() const { return host_; }
 
-  // `elapsed` is the time since the last tick, and `polls` the totals so far.
-  void tick(Duration elapsed, bool is_late, const PollTally& polls);
+  // `elapsed` is the time since the last tick, and `link_loss` is PathWatch's.
+  void tick(Duration elapsed, bool is_late, double link_loss);
+  // Whether many of its ticks have lately been late.
+  [[nodiscard]] bool is_starved() const { return late_share_ >= 0.2; }
 
   // A port is shut if messages are expected there and none comes. Each greeting to the controllers draws an answer to
   // the control port, and a peer announces each probe that it sends to the data port.
@@ -37,10 +38,8 @@ class SelfCheck {
   [[nodiscard]] uint32_t& missing_at(uint16_t port);
 
   HostFault host_;
-  PollTally polls_;
-  double recent_polls_ = 0;  // These three are moving averages.
-  double recent_misses_ = 0;
-  double late_share_ = 0;
+  double link_loss_ = 0;
+  double late_share_ = 0;  // A moving average.
   uint32_t missing_at_control_ = 0;
   uint32_t missing_at_data_ = 0;
 };

@@ -21,6 +21,12 @@ class ShareKeeper {
   // `round` is the longest time between two polls of a gate.
   void tick(std::span<const Backend> backends, Duration round, Instant now);
 
+  // Call it before each tick while the shares are meant to be uneven.
+  void stand_down() {
+    uneven_periods_ = 0;
+    corrects_until_ = Instant::min();
+  }
+
  private:
   struct Account {
     uint32_t opened = 0;

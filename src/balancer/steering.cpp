@@ -32,7 +32,9 @@ TableView TableLayout::view(std::span<uint8_t> memory) const {
 }
 
 BuiltTable build_table(const SignedSet& set) {
-  BuiltTable table{set.version, build_maglev(set.set.backends)};
+  BuiltTable table{set.version, build_maglev(set.set.backends, usual_least_slots, set.load_weights)};
+  table.load_serial = set.load_serial;
+  table.is_by_load = !set.load_weights.empty();
   table.digest = digest({reinterpret_cast<const uint8_t*>(table.slots.data()), table.slots.size() * sizeof(BackendId)});
   return table;
 }
@@ -80,6 +82,7 @@ void install_table(Tables& tables, const BuiltTable& table) {
   std::atomic_thread_fence(std::memory_order_release);
   const LiveTable live{static_cast<uint32_t>(table.version.counter), static_cast<uint32_t>(table.slots.size()), idle};
   tables.live_table.set(live.pack());
+  tables.is_by_load.set(table.is_by_load ? 1 : 0);
 }
 
 void install_standby(Tables& tables, DoorIndex door, std::span<const Backend> accepting) {

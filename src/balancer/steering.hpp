@@ -26,6 +26,8 @@ struct BuiltTable {
   Version version;
   std::vector<BackendId> slots;
   Digest digest{};
+  uint32_t load_serial = 0;
+  bool is_by_load = false;
 };
 
 // Takes up to a tenth of a second, so the daemon calls it on a thread of its own.

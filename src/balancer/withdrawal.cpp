@@ -14,6 +14,18 @@ constexpr Duration longest_counted_step = 300ms;
 
 }  // namespace
 
+void Withdrawal::note_handicap(Handicap handicap, Instant now) {
+  const bool counts = handicap.loss_percent >= (has_left_ ? Losses::least_percent : least_percent_to_leave);
+  const bool is_out_for_loss = has_left_ && handicap_.is_sampled;
+  if (counts && is_out_for_loss) lossy_link_.prolong(now);
+  if (counts) {
+    handicap_ = std::move(handicap);
+  } else if (!is_out_for_loss || !lossy_link_.lasts(now)) {
+    handicap_ = {};
+    has_left_for_this_loss_ = false;
+  }
+}
+
 void Withdrawal::review(Measurements measured, Instant now) {
   const Duration step = std::min(now - std::exchange(reviewed_at_, now), longest_counted_step);
   const auto count = [&](Duration& time, bool holds) { time = holds ? time + step : Duration{}; };
@@ -21,8 +33,7 @@ void Withdrawal::review(Measurements measured, Instant now) {
     return must_leave({losses.delivered(), better, peers_.count() + 1});
   };
 
-  const uint8_t least_percent = has_left_ ? Losses::least_percent : least_percent_to_leave;
-  handicap_ = measured.handicap.loss_percent >= least_percent ? std::move(measured.handicap) : Handicap{};
+  note_handicap(std::move(measured.handicap), now);
   losses_ = std::move(measured.losses);
   losses_.loss_percent = handicap_.loss_percent;
   losses_.is_sampled = handicap_.is_sampled;
@@ -40,6 +51,7 @@ void Withdrawal::review(Measurements measured, Instant now) {
 
   has_left_ = is_behind && (has_left_ || behind_for_ > measured.round + patience_for_gates ||
                             behind_by_handicap_for_ > handicap_.patience);
+  if (has_left_ && handicap_.is_sampled && !std::exchange(has_left_for_this_loss_, true)) lossy_link_.begin(now);
 }
 
 std::string Withdrawal::complaint() const {

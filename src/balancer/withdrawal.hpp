@@ -1,6 +1,7 @@
 // When a running balancer leaves ECMP. journal/one-withdrawal-rule.md has the reasons.
 #pragma once
 
+#include "balancer/hold_down.hpp"
 #include "balancer/peers.hpp"
 #include "balancer/self_check.hpp"
 
@@ -23,7 +24,8 @@ struct Standing {
 }
 
 // Applies must_leave() over time. What peers say is a little old, and they may be about to find the same trouble. So a
-// balancer leaves only once the rule has held for a while. It returns as soon as the rule does not hold.
+// balancer leaves only once the rule has held for a while. It returns as soon as the rule does not hold, but a
+// link that keeps turning lossy is taken to be so for a while longer.
 class Withdrawal {
  public:
   struct Measurements {
@@ -52,15 +54,19 @@ class Withdrawal {
   [[nodiscard]] std::string complaint() const;
 
  private:
+  void note_handicap(Handicap handicap, Instant now);
+
   const Peers& peers_;
   Losses losses_;
   Handicap handicap_;
+  HoldDown lossy_link_;
   uint64_t regained_ = 0;
   Instant reviewed_at_;
   Duration behind_for_{};
   Duration handicapped_for_{};
   Duration behind_by_handicap_for_{};
   bool has_left_ = false;
+  bool has_left_for_this_loss_ = false;
 };
 
 }  // namespace hover

@@ -18,6 +18,8 @@ struct ChangeFlags {
   std::string file;
   unsigned weight = 0;
   unsigned deadline_s = 0;
+  std::optional<unsigned> spread_s;
+  std::optional<unsigned> max_connections;
   std::optional<std::string> zone;        // To put the backends in.
   std::optional<std::string> whole_zone;  // In place of addresses.
   unsigned timeout_s = 60;
@@ -74,6 +76,7 @@ json::array targets_for(const std::set<std::string>& addresses, const ChangeFlag
   for (const std::string& address : addresses) {
     json::object target = {{"address", address}};
     if (flags.zone) target["zone"] = *flags.zone;
+    if (flags.max_connections) target["max_connections"] = *flags.max_connections;
     targets.push_back(target.size() == 1 ? json::value(address) : json::value(std::move(target)));
   }
   return targets;
@@ -87,6 +90,7 @@ json::object make_change(ApiClient& api, const std::string& op, const ChangeFlag
   request["backends"] = op == "apply" ? parse_backend_list(read_toml(flags.file)) : targets_for(addresses, flags);
   if (flags.weight != 0) request["weight"] = flags.weight;
   if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
+  if (flags.spread_s) request["spread_s"] = *flags.spread_s;
   if (flags.force) request["force"] = true;
   json::object outcome = api.change(std::move(request));
   if (flags.dry_run) return outcome;
@@ -131,6 +135,10 @@ void add_deadline(const ChangeCommand& command) {
       .add_option("--deadline-s", command.flags.deadline_s,
                   "Close what is left after this long, not the fleet's deadline")
       ->transform(whole_number(1, max_drain_deadline_s));
+  command.app
+      .add_option("--spread-s", command.flags.spread_s,
+                  "Close the connections evenly over this long before the deadline")
+      ->transform(whole_number(0, max_drain_deadline_s));
 }
 
 void add_wait_for_service(const ChangeCommand& command) {
@@ -150,6 +158,8 @@ void add_backend_group(CLI::App& app) {
   add.app.add_option("--weight", add.flags.weight, "By default a member keeps its own, and a newcomer gets 1")
       ->transform(whole_number(1, max_weight));
   add.app.add_option("--zone", add.flags.zone, "Names the backends that may fail together");
+  add.app.add_option("--max-connections", add.flags.max_connections, "Each takes no more than this; 0 is no cap")
+      ->transform(whole_number(0, MemberTerms::largest_cap));
   add_wait_for_service(add);
 
   const auto drain = add_backend_change(backend, "drain", "Send backends no new connections");

@@ -10,6 +10,7 @@
 #include "cli/api_client.hpp"
 #include "cli/bird.hpp"
 #include "cli/gate_checks.hpp"
+#include "cli/path_check.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
@@ -94,6 +95,8 @@ class Doctor {
       findings_.add("announcement",
                     [&] { return check_announcement(config_.service, scrape(patient_.address).value_or("")); });
     }
+    if (patient_.role == "balancer")
+      findings_.add("paths to backends", [&] { return check_paths(scrape(patient_.address).value_or("")); });
     check("process", &Doctor::process);
     check("other nodes", &Doctor::reach);
     if (keys_ && !scrapes_.empty()) check("other nodes' keys", &Doctor::shared_keys);
@@ -104,6 +107,8 @@ class Doctor {
     findings_.add("filters", [&] { return check_gate_wiring(config_.service); });
     findings_.add("while the gate is down", check_no_way_round_gate);
     check("server", &Doctor::server);
+    findings_.add("connection tracking", check_conntrack_room);
+    findings_.add("replies", [&] { return check_replies(scrape(patient_.address).value_or("")); });
   }
 
   [[nodiscard]] bool plain_ip_as(std::string_view role) const {
@@ -280,6 +285,7 @@ class Doctor {
 
   std::string own_metrics() const {
     std::optional<std::string> metrics = scrape(patient_.address);
+    if (!metrics) std::ignore = check_conntrack_room();  // A full table refuses the question too.
     if (!metrics) throw Error("no {0} is running. Run: systemctl enable --now windhover-{0}", patient_.role);
     if (keys_ && !shows_key(*metrics, "flow", fingerprint(keys_->flow))) {
       throw Error("it started with another fleet's node.toml. Run: systemctl restart windhover-{}", patient_.role);

@@ -52,6 +52,7 @@ void add_backup_and_restore(CLI::App& app) {
 void add_fleet_commands(CLI::App& app) {
   add_api_command(app, "status", "Show each node's version, lag, readiness and load", status_view,
                   [](ApiClient& api) { return api.get("/v1/status"); });
+  add_rebalance_command(app);
   add_explain(app);
   add_log(app);
   add_backup_and_restore(app);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "daemon/gate/preflight.hpp"
+#include "fleet/checkup.hpp"
 #include "fleet/text.hpp"
 #include "os/fd.hpp"
 #include "os/host_facts.hpp"
@@ -101,6 +102,28 @@ std::string check_no_way_round_gate() {
     }
   }
   return "its route holds";
+}
+
+std::string check_conntrack_room() {
+  const long count = sysctl_value("net/netfilter/nf_conntrack_count").value_or(0);
+  const long most = sysctl_value("net/netfilter/nf_conntrack_max").value_or(0);
+  if (count == 0 || most == 0) return "it limits nothing";
+  if (count < most - most / 100) return fmt::format("{} of its {} entries are in use", count, most);
+  throw Error(
+      "its table is full, so the host may drop new connections, this command's too. Run: sysctl "
+      "net.netfilter.nf_conntrack_max={}",
+      2 * most);
+}
+
+std::string check_replies(const std::string& metrics) {
+  std::vector<std::string> families;
+  for (const int version : {4, 6}) {
+    const std::string name = fmt::format(R"(hover_gate_reply_relays{{family="ipv{}"}} )", version);
+    if (const size_t at = metrics.find(name); at != std::string::npos && metrics[at + name.size()] != '0')
+      families.push_back(fmt::format("IPv{}", version));
+  }
+  if (!families.empty()) throw Error("{} {}", fmt::join(families, " and "), relayed_replies);
+  return "none goes through a balancer";
 }
 
 }  // namespace hover

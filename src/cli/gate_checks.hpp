@@ -16,4 +16,9 @@ namespace hover {
 // That the server's packets go through the gate's filters while no process holds its device.
 [[nodiscard]] std::string check_no_way_round_gate();
 
+[[nodiscard]] std::string check_conntrack_room();
+
+// By the running gate's metrics.
+[[nodiscard]] std::string check_replies(const std::string& metrics);
+
 }  // namespace hover

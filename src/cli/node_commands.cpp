@@ -15,6 +15,7 @@ struct NodeFlags {
   unsigned threads = 1;
   std::string interface;
   std::string ready_check;
+  std::string on_drain;
   bool bootstrap = false;
 
   [[nodiscard]] NodeOptions options() const {
@@ -24,14 +25,17 @@ struct NodeFlags {
             .state_dir = state_dir,
             .threads = threads,
             .interface = interface,
-            .ready_check = ready_check};
+            .ready_check = ready_check,
+            .on_drain = on_drain};
   }
 };
 
 CLI::App& add_node_command(CLI::App& app, const std::string& name, const std::string& purpose, NodeFlags& flags) {
   CLI::App& command = *app.add_subcommand(name, purpose)->group("Run a node");
   add_config_option(command, flags.config);
-  command.add_option("--address", flags.address, "This host's IPv4 address on the fleet's network")->required();
+  command.add_option("--address", flags.address, "This host's IPv4 address on the fleet's network")
+      ->required()
+      ->take_last();  // A unit's options may override its host's address.
   flags.state_dir = "/var/lib/windhover-" + name;
   command.add_option("--state-dir", flags.state_dir, "Where it keeps its state")->capture_default_str();
   return command;
@@ -46,8 +50,9 @@ void add_node_commands(CLI::App& app) {
   balancer.add_option("--threads", balancer_flags->threads, "Threads that carry the packets that XDP does not")
       ->transform(whole_number(1, 256))
       ->capture_default_str();
-  balancer.add_option("--interface", balancer_flags->interface,
-                      "The device to run XDP on, by default the one with --address; `none` forwards in threads");
+  balancer.add_option(
+      "--interface", balancer_flags->interface,
+      "The devices to run XDP on, with commas between, by default every uplink; `none` forwards in threads");
   balancer.callback([balancer_flags] { run_balancer(balancer_flags->options()); });
 
   const auto gate_flags = std::make_shared<NodeFlags>();
@@ -58,6 +63,9 @@ void add_node_commands(CLI::App& app) {
   gate.add_option(
           "--ready-check", gate_flags->ready_check,
           "Get no new phones unless this answers: http://ADDRESS:PORT/PATH with 2xx or 3xx, or tcp://ADDRESS:PORT")
+      ->type_name("URL");
+  gate.add_option("--on-drain", gate_flags->on_drain,
+                  "Post to http://ADDRESS:PORT/PATH when a drain begins, so that the server can say goodbye")
       ->type_name("URL");
   gate.callback([gate_flags] { run_gate(gate_flags->options()); });
 

@@ -1,5 +1,6 @@
 #include "cli/api_command.hpp"
 #include "cli/views.hpp"
+#include "fleet/policy.hpp"
 #include "fleet/service_settings.hpp"
 
 namespace hover {
@@ -12,8 +13,8 @@ void add_settings_command(CLI::App& app) {
     return answer.contains("changed") ? change_view(answer) : settings_view(answer);
   };
   CLI::App& command =
-      add_api_command(app, "settings", "Show or change the service's addresses, ports, deadline and MTU", view,
-                      [request](ApiClient& api) {
+      add_api_command(app, "settings", "Show or change the service's addresses, ports, balancing, deadline and MTU",
+                      view, [request](ApiClient& api) {
                         if (request->empty()) return api.get("/v1/settings");
                         request->emplace("op", "settings");
                         return api.change(*request);
@@ -41,6 +42,16 @@ void add_settings_command(CLI::App& app) {
   number("--drain-deadline-s", "drain_deadline_s", "For drains that begin from now on")
       ->transform(whole_number(1, max_drain_deadline_s));
   number("--mtu", "mtu", "Of the fleet's own network")->transform(whole_number(least_mtu, UINT16_MAX));
+  command
+      .add_option_function<std::string>(
+          "--balance", [=](const std::string& way) { (*request)["balance"] = way; }, "How new connections are shared")
+      ->check(CLI::IsMember(std::vector<std::string>(balance_names.begin(), balance_names.end())));
+  number("--slow-start-s", "slow_start_s",
+         "A backend that begins to serve gets its full share only after this long; 0 is off")
+      ->transform(whole_number(0, Policy::max_seconds));
+  number("--evict-silent-after-s", "evict_silent_after_s",
+         "Reset the phones of a backend that is silent for this long; 0 is off")
+      ->transform(whole_number(0, Policy::max_seconds));
   address("--ipv4", "ipv4", "The IPv4 address that phones call");
   address("--ipv6", "ipv6", "The IPv6 address that phones call");
   flag("--force", "force", "Even if it breaks connections, as replacing an address does");

@@ -6,6 +6,7 @@
 
 #include "cli/text_table.hpp"
 #include "control/phone_search.hpp"
+#include "fleet/checkup.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -76,6 +77,14 @@ std::string unhealthy_backends(const json::array& backends) {
   return text;
 }
 
+std::string relaying_backends(const json::array& backends) {
+  std::vector<std::string> names;
+  for (const json::value& backend : backends) {
+    if (field(backend, "relays_replies") == true) names.push_back(cell(backend.at("address")));
+  }
+  return names.empty() ? "" : fmt::format("  {}: {}\n", some_of(names), relayed_replies);
+}
+
 std::string ports_text(const json::value& ports) {
   std::string text;
   for (const json::value& port : ports.is_array() ? ports.get_array() : json::array()) {
@@ -104,6 +113,9 @@ std::string balancer_faults(const json::array& balancers) {
     const std::string name = cell(balancer.at("address"));
     if (const json::value fault = field(balancer, "fault"); !fault.is_null()) {
       text += fmt::format("{} cannot forward: {}\n", name, cell(fault));
+    }
+    if (const json::value paths = field(balancer, "sick_paths"); paths.is_array()) {
+      for (const json::value& path : paths.get_array()) text += fmt::format("{}: {}\n", name, cell(path.at("text")));
     }
     if (const json::value blocked = field(balancer, "blocked_backends");
         blocked.is_array() && !blocked.get_array().empty()) {
@@ -187,7 +199,11 @@ std::string status_view(const json::object& status) {
   text += fmt::format("Backends: {} active, {} draining, {} leaving, {} unhealthy. Connections: {}.\n",
                       cell(totals.at("active")), cell(totals.at("draining")), cell(totals.at("leaving")),
                       cell(totals.at("unhealthy")), cell(totals.at("connections")));
-  text += unhealthy_backends(status.at("backends").as_array()) + ports_text(field(status, "ports"));
+  text += unhealthy_backends(status.at("backends").as_array());
+  text += relaying_backends(status.at("backends").as_array()) + ports_text(field(status, "ports"));
+  if (field(status, "full") == true) text += "FULL: every backend is at its cap, so new connections are refused.\n";
+  if (const json::value missing = field(status, "loads_missing"); !missing.is_null() && missing != 0)
+    text += fmt::format("Backends that report no load, and so are balanced by connections: {}.\n", cell(missing));
   text += joined_text(field(status, "joined"));
   text += releases_text(status.at("backends").as_array()) + format_text(field(status, "format")) + "\n";
   text += table_of(status.at("controllers").as_array(), {{"CONTROLLER", "address"},

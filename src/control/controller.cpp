@@ -55,7 +55,7 @@ Controller::Controller(const Options& options, Instant now, std::optional<Store>
       settled_at_(now + settling_time),
       channel_(options.address, options.keys.control, options.seed),
       exchange_(channel_, options.keys.set),
-      gates_(channel_, news_),
+      gates_(channel_, news_, &rebalancer_),
       balancers_(options.fleet.balancers),
       controllers_(options.fleet.controllers),
       explainer_(channel_),
@@ -80,8 +80,8 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
 }
 
 void Controller::recall(Recollection recollection, Instant at) {
-  gates_.recall(std::move(recollection.gates), at);
   balancers_.recall(recollection.balancers, settled_at_);
+  gates_.recall(std::move(recollection), at);
 }
 
 void Controller::ask_for_signature(Instant now) {
@@ -139,6 +139,15 @@ void Controller::explain_phone(Ticket ticket, const std::vector<Flow>& flows, In
   phone_search_.start(ticket, flows, balancers_.best_informed(now), now);
 }
 
+std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceRequest& request, Instant now) {
+  if (format() == 1) return Effect{Ruling::conflict, "a rebalance needs format 2; run `hover upgrade finish` first"};
+  if (!set() || !has_quorum(now)) return Effect{Ruling::unavailable, "a rebalance needs a quorum of controllers"};
+  if (gates_.hears_none()) return Effect{Ruling::unavailable, "this controller hears no gate"};
+  if (set()->policy.balance == Balance::load)
+    return Effect{Ruling::conflict, "a rebalance evens out connections, which would undo `--balance load`"};
+  return rebalancer_.renew(request, gates_.view(now), now);
+}
+
 void Controller::answer_inquiries(Instant now) {
   if (const auto found = phone_search_.tick(now)) {
     if (found->flows) {
@@ -170,21 +179,23 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 void Controller::handle_status(const Received& message, const Status& status, Instant now) {
   const Ipv4 from = message.from;
   if (status.report) handle_report(from, *status.report);
+  if (status.sick_paths) balancers_.handle(from, *status.sick_paths);
   if (status.fitness) balancers_.handle(from, *status.fitness, now);
   if (status.greeting) handle_greeting(message, *status.greeting, now);
   for (const Reach& page : status.reach) gates_.handle(page, balancers_.note_reach(from, now), now);
+  eviction_.hear(from, status, now);
   if (status.roll) balancers_.note_running(status.roll->balancers);
   if (status.served_doors) gates_.handle(*status.served_doors, now);
 
   Status reply;
   if (status.losses) reply.better_balancers = balancers_.better_than(from, *status.losses, now);
-  if (status.wants_roll) reply.roll = balancers_.roll_for(from, *status.wants_roll, now);
+  if (status.wants_roll) reply.roll = balancers_.roll_for(from, now);
   if (reply.better_balancers || reply.roll) channel_.reply(message, reply);
 }
 
 void Controller::handle_quorum(const Received& message, const Quorum& quorum, Instant now) {
   if (const std::optional<AskDrain>& ask = quorum.ask_drain) {
-    notary_.ask(message, *ask);
+    if (!is_of_living_boot(ask->question, now)) notary_.ask(message, *ask);
     // A gate that is no member has no turn. A poll shows each side the other's version, and so brings its copy here.
     if (set() && knows_better(*ask, *set())) gates_.hurry(ask->question.gate);
   }
@@ -213,6 +224,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
 
 void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
   gates_.handle(from, answer, now);
+  eviction_.hear(from);
   if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty())
     tell_controllers(Status{.served_doors = news});
 }
@@ -244,6 +256,7 @@ void Controller::tick(Instant now) {
   if (now >= report_at_) {
     report_at_ = now + report_interval;
     introduce(now);
+    evict_silent(now);
     gates_.set_blocked(balancers_.blocked_gates(now));
     gates_.set_reach_is_told(balancers_.all_tell_reach(now));
   }
@@ -262,8 +275,9 @@ void Controller::tick(Instant now) {
   keeper_->tick(witness(now), now);
   follow_store(now);
   for (auto& [ticket, outcome] : confirmations_.take_due(now)) answers_.push_back({ticket, std::move(outcome)});
+  if (set() && replica_ != nullptr) weigher_.tick(*set(), signing_, replica_->unix_ms(now), now);
   gates_.tick(now);
-  notary_.tick(signing_);
+  notary_.tick(signing_, [&](Ipv4 gate) { return rebalancer_.part_of(gate, now); });
   answer_inquiries(now);
 }
 
@@ -313,6 +327,16 @@ void Controller::introduce(Instant now) {
   for (const Ipv4 balancer : balancers_.down(now)) channel_.send(balancer, Status{.greeting = greeting(now)});
 }
 
+bool Controller::is_of_living_boot(const DrainQuestion& question, Instant now) const {
+  return question.deadline_s == DrainQuestion::of_boot && !gates_.is_boot_over(question.gate, question.drain, now);
+}
+
+void Controller::evict_silent(Instant now) {
+  const Eviction::Outlook outlook{balancers_.known_to_run().size(), gates_.resting_from(now)};
+  if (auto change = eviction_.tick(set(), outlook, now); change && has_quorum(now))
+    submit(no_answer, std::move(*change), now);
+}
+
 // A store that has lost data vouches for nothing, and only the balancers can show that it has.
 void Controller::begin_notary_read(Instant now) {
   if (!settled(now) || !notary_.begin_read(now)) return;
@@ -320,13 +344,14 @@ void Controller::begin_notary_read(Instant now) {
   keeper_->read_within(notary_ticket, word_life, now);
 }
 
-void Controller::end_notary_read(const Outcome& outcome) {
+void Controller::end_notary_read(const Outcome& outcome, Instant now) {
   const bool confirmed =
       outcome.effect.ruling == Ruling::done && !keeper_->behind(notary_needs_) && !keeper_->has_offers();
   const auto is_spared = [&](const Backend& entry, const AskDrain& ask) {
-    return stored_->held.contains(entry.id) || has_spent_drain(*stored_, entry.address) || knows_better(ask, *stored_);
+    return stored_->held.contains(entry.id) || has_spent_drain(*stored_, entry.address) ||
+           knows_better(ask, *stored_) || is_of_living_boot(ask.question, now);
   };
-  notary_.end_read(confirmed && stored_ ? &stored_->set : nullptr, settings_.drain_deadline, is_spared);
+  notary_.end_read(confirmed ? stored_.get() : nullptr, settings_.drain_deadline, is_spared);
 }
 
 void Controller::collect_finished(Instant now) {
@@ -338,7 +363,7 @@ void Controller::collect_finished(Instant now) {
       continue;
     }
     if (change) change->waited += now - arrived;
-    if (ticket == notary_ticket) end_notary_read(outcome);
+    if (ticket == notary_ticket) end_notary_read(outcome, now);
     if (ticket == rekey_ticket) {
       if (rekeying_ && outcome.effect.ruling == Ruling::done) signed_with_ = *rekeying_;
       if (signed_with_ == set_keys_) retiring_ = false;

@@ -3,13 +3,16 @@
 #include <variant>
 
 #include "control/confirmations.hpp"
+#include "control/eviction.hpp"
 #include "control/explainer.hpp"
 #include "control/gate_watch.hpp"
 #include "control/node_watch.hpp"
 #include "control/notary.hpp"
 #include "control/phone_search.hpp"
+#include "control/rebalancer.hpp"
 #include "control/record_keeper.hpp"
 #include "control/upgrade/committer.hpp"
+#include "control/weigher.hpp"
 #include "fleet/in_force.hpp"
 #include "fleet/set_exchange.hpp"
 
@@ -52,7 +55,9 @@ class Controller {
   [[nodiscard]] const Bytes& signed_with() const { return signed_with_; }
   void recall_signature(Bytes signed_with) { signed_with_ = std::move(signed_with); }
   // Keep this between starts too. Recall it before the first tick, with the time at which it was true.
-  [[nodiscard]] Recollection recollect(Instant now) const { return {gates_.recollect(now), balancers_.known_to_run()}; }
+  [[nodiscard]] Recollection recollect(Instant now) const {
+    return {gates_.recollect(now), balancers_.known_to_run(), gates_.seals()};
+  }
   void recall(Recollection recollection, Instant at);
 
   // Answered with an Outcome once it is committed and the gates concerned have confirmed or had their time.
@@ -63,6 +68,8 @@ class Controller {
   void explain(Ticket ticket, const std::vector<Flow>& flows, Instant now);
   // The same for every connection of a phone, whatever its port. If that cannot be known, the answer is an Outcome.
   void explain_phone(Ticket ticket, const std::vector<Flow>& flows, Instant now);
+  // Starts a rebalance or keeps it going, unless there is a reason to refuse.
+  std::variant<RebalanceProgress, Effect> rebalance(const RebalanceRequest& request, Instant now);
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
@@ -116,8 +123,10 @@ class Controller {
   void announce(Instant now);
   void greet_controllers(Instant now);
   void introduce(Instant now);
+  [[nodiscard]] bool is_of_living_boot(const DrainQuestion& question, Instant now) const;
+  void evict_silent(Instant now);
   void begin_notary_read(Instant now);
-  void end_notary_read(const Outcome& outcome);
+  void end_notary_read(const Outcome& outcome, Instant now);
   void collect_finished(Instant now);
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
@@ -146,14 +155,17 @@ class Controller {
   SharedCopy imported_;         // A node's set of format 1 that the store has yet to join in.
   News news_;
   std::map<std::string, Instant> refusals_;  // Of copies that were too old, with the time of each.
+  Rebalancer rebalancer_;
   GateWatch gates_;
   NodeWatch balancers_;
   NodeWatch controllers_;
   Explainer explainer_;
   PhoneSearch phone_search_;
   Notary notary_;
+  Eviction eviction_;
   Version notary_needs_;             // The fleet's newest when the notary's read began.
   std::vector<Arrival> unsurveyed_;  // They came before this controller knew which backends serve.
+  Weigher weigher_{address_, channel_, {gates_, balancers_, controllers_}};
   Confirmations confirmations_{gates_, balancers_};
   std::vector<Answer> answers_;
 };

@@ -170,6 +170,9 @@ class Edit {
     if (edit.ipv4) service.ipv4 = {wanted.ipv4, date_};
     if (edit.ipv6) service.ipv6 = {wanted.ipv6, date_};
     if (edit.drain_deadline_s) service.drain_deadline_s = {wanted.drain_deadline_s, date_};
+    if (edit.balance) service.balance = {*edit.balance, date_};
+    if (edit.slow_start_s) service.slow_start_s = {*edit.slow_start_s, date_};
+    if (edit.evict_silent_after_s) service.evict_silent_after_s = {*edit.evict_silent_after_s, date_};
     put(service_key(change_.service), service);
     if (edit.mtu) put(fleet_key(), {.mtu = {wanted.mtu, date_}});
     edit_ports(old, wanted);

@@ -133,18 +133,30 @@ void GateWatch::start_over(size_t index, Ipv4 address) {
   Gate former = std::exchange(gate, {.polled = gate.polled, .answered = gate.polled});
   if (former.backend.address != address) return;
   gate.drain_seen = former.drain_seen;
+  gate.sealing = former.sealing;
   gate.doors = std::move(former.doors);
   gate.doors.start_over();
 }
 
 void GateWatch::apply_recollection() {
   const auto [recalled, at] = std::exchange(recalled_, {});
-  for (const auto& [address, drain, served] : recalled) {
+  for (const auto& [address, drain, served] : recalled.gates) {
     Gate* gate = find(address);
     if (gate == nullptr) continue;
     if (drain.drain != 0 && drain.drain == gate->backend.drain) drain.backdate(gate->drain_seen, at);
     gate->doors.recall(served, at);
   }
+  for (const auto& [address, sealing] : recalled.seals) {
+    if (Gate* gate = find(address)) gate->sealing = sealing;
+  }
+}
+
+std::vector<Recollection::Seal> GateWatch::seals() const {
+  std::vector<Recollection::Seal> known;
+  for (const Gate& gate : gates_) {
+    if (set_->copy && gate.sealing != Sealing{}) known.push_back({gate.backend.address, gate.sealing});
+  }
+  return known;
 }
 
 std::vector<Recollection::Gate> GateWatch::recollect(Instant now) const {
@@ -183,12 +195,18 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   if (set_->copy && gate->backend.is_member() && answer.status.id && answer.status.id != stamped)
     kept_ids_[from] = {.address = from, .stamped_id = *answer.status.id};
   check_history(*gate, answer, now);
+  gate->boots.hear(answer.status, now);
+  // A restarted gate's last count stands until it has a new one.
+  const bool keeps_count = answer.status.is_counting && gate->status && gate->status->life == answer.status.life;
+  const uint32_t connections = std::max(answer.status.connections, keeps_count ? gate->status->connections : 0);
   gate->status = answer.status;
+  gate->status->connections = connections;
   gate->status_at = now;
   gate->answered = answer.serial;
   gate->missed = 0;
   // A gate that lacks the latest settings finds nothing wrong with a new door.
   const bool informed = answer.status.applied >= set_->set.settings.changed_at;
+  if (answer.checkup) gate->sealing = answer.checkup->sealing;
   if (answer.checkup) gate->doors.hear(*answer.checkup, informed ? std::span(doors_) : std::span<Door>(), now);
   if (gate->backend.drain == 0) gate->doors.forget_moved_doors(gate->drain_seen, now);
   if (gate->backend.is_member()) tell_news(*gate);
@@ -265,6 +283,11 @@ bool GateWatch::may_be_closing(Ipv4 address, Instant by, Instant now) const {
   return !gate->status || gate->status->applied < gate->backend.changed_at;
 }
 
+bool GateWatch::is_boot_over(Ipv4 address, uint64_t life, Instant now) const {
+  const Gate* gate = find(address);
+  return gate != nullptr && (!gate->backend.is_member() || gate->boots.is_over(life, now));
+}
+
 std::optional<Instant> GateWatch::answered_at(Ipv4 address) const {
   const Gate* gate = find(address);
   return gate != nullptr && gate->status && !gate->silent() ? std::optional(gate->status_at) : std::nullopt;
@@ -299,7 +322,10 @@ void GateWatch::backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t>
 void GateWatch::poll(Gate& gate, Instant now) {
   Poll poll = poll_for(*set_, gate.backend);
   poll.serial = ++gate.polled;
+  poll.sealing = gate.sealing;
+  if (index_of(gate.backend.id) < bounds_.size()) poll.bound = bounds_[index_of(gate.backend.id)];
   poll.drain = DrainAge::since(gate.backend.drain, gate.drain_seen, now);
+  poll.is_overfull = rebalancer_ != nullptr && rebalancer_->part_of(gate.backend.address, now);
   channel_.send(gate.backend.address, poll);
 }
 

@@ -6,10 +6,12 @@
 
 #include <deque>
 
+#include "control/boots.hpp"
 #include "control/change.hpp"
 #include "control/door_watch.hpp"
 #include "control/last_server.hpp"
 #include "control/news.hpp"
+#include "control/rebalancer.hpp"
 #include "control/recollection.hpp"
 #include "fleet/channel.hpp"
 #include "fleet/in_force.hpp"
@@ -20,7 +22,8 @@ namespace hover {
 // Balancers steer round dead gates by themselves, so nothing that is judged here affects a live connection.
 class GateWatch {
  public:
-  GateWatch(Channel& channel, News& news) : channel_(channel), news_(news) {}
+  GateWatch(Channel& channel, News& news, const Rebalancer* rebalancer = nullptr)
+      : channel_(channel), news_(news), rebalancer_(rebalancer) {}
 
   void set_backends(SharedSet set, const InForce& settings, Instant now);
   // The gates whose data port no balancer reaches.
@@ -29,9 +32,14 @@ class GateWatch {
   // Whether every balancer that is up says which gates it reaches, as those before 0.5.0 do not.
   void set_reach_is_told(bool is_told) { reach_is_told_ = is_told; }
 
+  // What polls are to tell the gates, by id.
+  void set_bounds(std::vector<uint32_t> bounds) { bounds_ = std::move(bounds); }
+
   // What an earlier process knew at `at`. It applies to the first set.
-  void recall(std::vector<Recollection::Gate> gates, Instant at) { recalled_ = {std::move(gates), at}; }
+  void recall(Recollection recollection, Instant at) { recalled_ = {std::move(recollection), at}; }
   [[nodiscard]] std::vector<Recollection::Gate> recollect(Instant now) const;
+  // None while the fleet may go back to 0.5.0, which could not read them.
+  [[nodiscard]] std::vector<Recollection::Seal> seals() const;
 
   // From a balancer that holds the set `counter`.
   void handle(const Reach& reach, uint64_t counter, Instant now);
@@ -44,6 +52,8 @@ class GateWatch {
   [[nodiscard]] bool unconfirmed(Ipv4 address) const;
   // Whether the gate may still be closing connections on a quorum's word for a drain that had ended by `by`.
   [[nodiscard]] bool may_be_closing(Ipv4 address, Instant by, Instant now) const;
+  // Whether the backend has left the set, or has booted again since the boot `life`.
+  [[nodiscard]] bool is_boot_over(Ipv4 address, uint64_t life, Instant now) const;
   // When it last answered, unless it has since missed enough polls to be thought silent.
   [[nodiscard]] std::optional<Instant> answered_at(Ipv4 address) const;
   // Polls it ahead of its turn, if it is a gate. All such polls share one budget, and a gate waits for it only once.
@@ -90,6 +100,8 @@ class GateWatch {
     bool cut_off = false;
     bool crashed = false;
     bool uses_id = false;
+    Sealing sealing;  // The last that it told of.
+    BootWatch boots;
     DoorWatch doors;
     HealthSurvey::Entry logged;
 
@@ -114,11 +126,13 @@ class GateWatch {
 
   Channel& channel_;
   News& news_;
+  const Rebalancer* rebalancer_;
   Duration fleet_deadline_{};
   std::vector<Door> doors_;
   absl::flat_hash_set<Ipv4> blocked_;
   bool reach_is_told_ = false;
-  std::pair<std::vector<Recollection::Gate>, Instant> recalled_;
+  std::vector<uint32_t> bounds_;
+  std::pair<Recollection, Instant> recalled_;
   SharedSet set_;
   absl::btree_map<uint64_t, Digest> contents_;  // Of the latest versions of its epoch, by counter.
   bool is_forked_ = false;

@@ -48,6 +48,10 @@ bool NodeWatch::handle(Ipv4 from, const NodeReport& report) {
   return node != nodes_.end() && std::exchange(node->second.view.report, report).fault != report.fault;
 }
 
+void NodeWatch::handle(Ipv4 from, const SickPaths& paths) {
+  if (const auto node = nodes_.find(from); node != nodes_.end()) node->second.view.sick_paths = paths;
+}
+
 uint64_t NodeWatch::note_reach(Ipv4 from, Instant now) {
   const auto node = nodes_.find(from);
   if (node == nodes_.end()) return 0;
@@ -131,16 +135,11 @@ std::vector<Ipv4> NodeWatch::down(Instant now) const {
   return nodes;
 }
 
-Roll NodeWatch::roll_for(Ipv4 asker, const Version& version, Instant now) const {
+Roll NodeWatch::roll_for(Ipv4 asker, Instant now) const {
   Roll roll;
   for (const auto& [address, node] : nodes_) {
-    const std::optional<Greeting>& greeting = node.view.greeting;
-    if (address == asker || !greeting || !node.up(now)) continue;
-    if (roll.balancers.size() < Roll::max_balancers) roll.balancers.push_back(address);
-    const size_t blocked = node.view.report.data_path.size();
-    if (node.fitness.lacks_router(router_test_, now)) continue;
-    if (greeting->ready && greeting->version >= version && blocked < NodeReport::max_gates)
-      roll.least_lost = std::min<size_t>(roll.least_lost, greeting->load.silent_backends + blocked);
+    if (address != asker && node.view.greeting && node.up(now) && roll.balancers.size() < Roll::max_balancers)
+      roll.balancers.push_back(address);
   }
   return roll;
 }

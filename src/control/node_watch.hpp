@@ -19,6 +19,7 @@ class NodeWatch {
   void handle(Ipv4 from, const Greeting& greeting, Instant now);
   // Returns whether the node is listed here and its fault has changed.
   bool handle(Ipv4 from, const NodeReport& report);
+  void handle(Ipv4 from, const SickPaths& paths);
   // Notes that the node says which gates it reaches. Returns the counter of its set, or 0.
   uint64_t note_reach(Ipv4 from, Instant now);
   // The nodes that have been heard. Controllers tell each other of the configured ones, and recall all after a restart.
@@ -40,7 +41,7 @@ class NodeWatch {
   [[nodiscard]] std::vector<Ipv4> down(Instant now) const;
   // The gates that every node that is ready reaches only on their control port.
   [[nodiscard]] absl::flat_hash_set<Ipv4> blocked_gates(Instant now) const;
-  [[nodiscard]] Roll roll_for(Ipv4 asker, const Version& version, Instant now) const;
+  [[nodiscard]] Roll roll_for(Ipv4 asker, Instant now) const;
   // Whether some node has run, and each that is up says which gates it reaches.
   [[nodiscard]] bool all_tell_reach(Instant now) const;
   [[nodiscard]] uint16_t better_than(Ipv4 asker, const Losses& losses, Instant now) const;

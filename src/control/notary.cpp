@@ -10,10 +10,12 @@ constexpr size_t most_copies = 10;
 constexpr size_t gates_per_tick = 64;  // A few milliseconds of signing, which is all that a change may wait.
 
 // A backend that has left the set is sent no more packets, so its drain can only be finished.
-bool stands(const Backend& entry, const DrainQuestion& question, Duration fleet_deadline) {
+bool stands(const Backend& entry, const DrainQuestion& question, Duration fleet_deadline, Duration spread) {
+  if (question.drain == rebalancing) return entry.state == BackendState::active;
   if (!entry.is_member()) return true;
+  if (question.deadline_s == DrainQuestion::of_boot) return true;  // Only the caller knows, and spares it otherwise.
   return entry.drain != 0 && entry.drain == question.drain &&
-         deadline_of(entry.drain, fleet_deadline) <= question.deadline_s * 1s;
+         deadline_of(entry.drain, fleet_deadline) - spread <= question.deadline_s * 1s;
 }
 
 }  // namespace
@@ -32,27 +34,32 @@ bool Notary::begin_read(Instant now) {
   return reading_ = true;
 }
 
-void Notary::end_read(const BackendSet* confirmed, Duration fleet_deadline,
+void Notary::end_read(const SignedSet* confirmed, Duration fleet_deadline,
                       const std::function<bool(const Backend&, const AskDrain&)>& is_spared) {
   reading_ = false;
   Questions asked = std::exchange(round_, {});
   if (confirmed == nullptr) return;
-  for (const Backend& entry : confirmed->backends) {
+  for (const Backend& entry : confirmed->set.backends) {
     const auto found = asked.find(entry.address);
     if (found == asked.end()) continue;
     std::erase_if(found->second, [&](const Copy& copy) {
-      return !stands(entry, copy.ask.question, fleet_deadline) || (is_spared && is_spared(entry, copy.ask));
+      return !stands(entry, copy.ask.question, fleet_deadline, confirmed->terms_of(entry.id).spread_s * 1s) ||
+             (is_spared && is_spared(entry, copy.ask));
     });
     round_.insert(asked.extract(found));
   }
 }
 
-void Notary::tick(const SigningKey& key) {
+void Notary::tick(const SigningKey& key, const std::function<std::optional<Shedding>(Ipv4)>& part_of) {
   for (size_t gates = 0; gates < gates_per_tick && !reading_ && !round_.empty(); ++gates) {
     const auto answered = round_.extract(round_.begin());
+    const std::optional<Shedding> part = part_of ? part_of(answered.key()) : std::nullopt;
     std::optional<DrainStands> word;
     for (const auto& [from, ask] : answered.mapped()) {
-      if (!word || word->question != ask.question) word = DrainStands{ask.question, sign(key, word_for(ask.question))};
+      if (ask.question.drain == rebalancing && !part) continue;
+      const Shedding shedding = part.value_or(Shedding{});
+      if (!word || word->question != ask.question)
+        word = DrainStands{ask.question, sign(key, word_for(ask.question, shedding)), {}, shedding};
       word->way_back = ask.way_back;
       channel_.send(from, Quorum{.drain_stands = word});
     }

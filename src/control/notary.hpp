@@ -21,10 +21,11 @@ class Notary {
   [[nodiscard]] bool begin_read(Instant now);
   // `confirmed` holds every change that was acknowledged before the read began. It is null if the read failed.
   // A backend that `is_spared` gets no word, whatever its entry says.
-  void end_read(const BackendSet* confirmed, Duration fleet_deadline,
+  void end_read(const SignedSet* confirmed, Duration fleet_deadline,
                 const std::function<bool(const Backend&, const AskDrain&)>& is_spared = nullptr);
 
-  void tick(const SigningKey& key);
+  // `part_of` gives a gate's part in the rebalance that is running, if it has one.
+  void tick(const SigningKey& key, const std::function<std::optional<Shedding>(Ipv4)>& part_of = nullptr);
 
  private:
   // A question may come by several ways, and any of them may be too slow for the answer.

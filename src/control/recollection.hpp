@@ -13,8 +13,15 @@ struct Recollection {
     std::vector<Door> served;
   };
 
+  // For a gate that loses its disk.
+  struct Seal {
+    Ipv4 gate;
+    Sealing sealing;
+  };
+
   std::vector<Gate> gates;
   std::vector<Ipv4> balancers;  // Those that have run.
+  std::vector<Seal> seals;
 };
 
 }  // namespace hover

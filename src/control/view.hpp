@@ -40,6 +40,7 @@ struct NodeView {
   double forwarded_per_s = 0;
   double dropped_per_s = 0;
   double lookups_per_s = 0;
+  SickPaths sick_paths;
 };
 
 struct DoorView {
@@ -55,6 +56,24 @@ struct FleetView {
   bool tables_agree = false;
   std::vector<DoorView> doors;
   std::vector<std::string> refused_copies;  // A sentence about each that was lately offered, and is too old.
+
+  // Under balancing by load, how many backends that serve report none.
+  [[nodiscard]] size_t loads_missing() const {
+    if (set->policy.balance != Balance::load) return 0;
+    return std::ranges::count_if(
+        backends, [](const BackendView& one) { return one.serving && one.status && one.status->load == 0; });
+  }
+
+  // Whether every backend that would take new connections is at its cap.
+  [[nodiscard]] bool is_full() const {
+    bool any_is_full = false;
+    for (const BackendView& one : backends) {
+      if (!one.status || !one.status->accepting || one.health == GateHealth::silent) continue;
+      if (!one.status->is_full) return false;
+      any_is_full = true;
+    }
+    return any_is_full;
+  }
 
   // Whether drains that turned up late have left no backend active.
   [[nodiscard]] bool is_emptied_by_join() const {

@@ -18,6 +18,7 @@ struct NodeOptions {
   unsigned threads = 1;
   std::string interface;    // Where the fleet's packets arrive. If it is empty, that is found from the address.
   std::string ready_check;  // For a gate: a URL, or nothing.
+  std::string on_drain;     // Likewise.
 };
 
 // The default number of packet threads. A balancer has its host to itself, and leaves one core for its control thread.

@@ -1,5 +1,8 @@
+#include <numeric>
+
 #include "balancer/balancer.hpp"
 #include "daemon/role_metrics.hpp"
+#include "fleet/text.hpp"
 #include "gate/gate.hpp"
 
 namespace hover {
@@ -15,6 +18,17 @@ void describe(Metrics& metrics, const BalancerStats& stats) {
   metrics.counter("forwarded_packets_total", "Packets sent on to backends.", state.load.forwarded);
   metrics.counter("lookups_total", "Second-chance lookups started.", state.load.lookups);
   metrics.drops(stats.drops);
+}
+
+void describe(Metrics& metrics, const PathWatch& paths) {
+  const SickPaths sick = paths.sick_paths();
+  metrics.counter("measured_packets_total", "Sampled packets and probes that gates were asked about.", paths.counted());
+  metrics.counter("lost_packets_total", "Measured packets that did not arrive.", paths.lost());
+  metrics.gauge("sick_paths", "Backends on the way to which it loses packets.", sick.total);
+  for (const SickPath& path : sick.listed) {
+    metrics.gauge("sick_path", "Such a backend, and what is done about it.", 1,
+                  {{"backend", fmt::format("{}", path.gate)}, {"remedy", to_string(path.remedy)}});
+  }
 }
 
 void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts) {
@@ -37,11 +51,24 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
   metrics.gauge("connections", "Connections that it holds.", status.connections);
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);
+  metrics.counter("served_connections_total", "Of those, the ones that its server took up without delay.",
+                  std::accumulate(status.served.begin(), status.served.end(), uint64_t{0}));
+  for (const bool ipv6 : {false, true}) {
+    metrics.gauge("reply_relays", "Balancers that its replies go through, since they are lost on the direct way.",
+                  stats.reply_relays.at(ipv6 ? 1 : 0), {{"family", ipv6 ? "ipv6" : "ipv4"}});
+  }
+  metrics.counter("reply_probes_total", "Probes of the ways that its replies can take.", stats.reply_probes);
   metrics.counter("answered_syns_total", "SYNs answered with a cookie.", counts.answered);
   metrics.counter("repeated_syn_acks_total", "SYN-ACKs sent again, for want of an ACK.", stats.repeated_syn_acks);
   metrics.counter("reset_phones_total", "RSTs sent for connections that had gone.",
                   counts.resets + stats.reset_orphans);
   metrics.counter("closed_at_deadline_total", "Connections ended by a drain deadline.", stats.closed_at_deadline);
+  metrics.gauge("heirs", "Other gates that hold a copy of this one's connections.", stats.heirs);
+  metrics.counter("will_amendments_total", "Changes to that copy sent to them.", stats.will_amendments);
+  metrics.counter("inherited_resets_total", "Times that a dead backend's phone was sent a reset.", stats.told_as_heir);
+  metrics.counter("closed_before_deadline_total", "Connections ended by a drain that was spread out.",
+                  stats.closed_before_deadline);
+  metrics.counter("closed_by_rebalance_total", "Connections ended by a rebalance.", stats.status.rebalanced);
   metrics.counter("delivered_packets_total", "Packets handed to the kernel.", counts.delivered);
   metrics.counter("bounced_packets_total", "Packets sent back to a balancer.", counts.bounced);
   metrics.counter("returned_packets_total", "Packets sent to phones.", counts.returned);

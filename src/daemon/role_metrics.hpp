@@ -6,11 +6,13 @@
 namespace hover {
 
 class Controller;
+class PathWatch;
 struct BalancerStats;
 struct GateCounts;
 struct GateStats;
 
 void describe(Metrics& metrics, const BalancerStats& stats);
+void describe(Metrics& metrics, const PathWatch& paths);
 void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts);
 void describe(Metrics& metrics, const Controller& controller, Instant now);
 

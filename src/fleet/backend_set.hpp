@@ -93,6 +93,9 @@ struct SignedSet {
   std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
   Policy policy;
   std::vector<MemberTerms> terms;  // By id. Those beyond its end have the defaults.
+  // A balancer adds these two for the builder of its table.
+  std::vector<uint16_t> load_weights;  // By id, or empty.
+  uint32_t load_serial = 0;            // Rises whenever they change.
 
   [[nodiscard]] const MemberTerms& terms_of(BackendId member) const;
   [[nodiscard]] BackendId stamped_id(BackendId member) const {

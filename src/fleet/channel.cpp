@@ -28,10 +28,17 @@ std::optional<Message> decode_message(const Opened& opened) {
   return upgrade::is_old(opened.envelope.session) ? upgrade::read_old(type, opened.body) : read_body(type, opened.body);
 }
 
+// A balancer that starts with its control port shut would never hear a hello there.
+bool tells_of_deafness(const Opened& opened) {
+  const auto message = decode_message(opened);
+  const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
+  return status != nullptr && status->is_deaf;
+}
+
 }  // namespace
 
 Lane lane_of(uint8_t type) {
-  if (type == PollAnswer::type || type == upgrade::old_checkup_type) return Lane::poll_answers;
+  if (type == PollAnswer::type || type == Knock::type || type == upgrade::old_checkup_type) return Lane::poll_answers;
   return type == Query::type || type == Answers::type ? Lane::queries : Lane::changes;
 }
 
@@ -98,7 +105,8 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hel
   Link& link = link_to(envelope.from);
   if (const uint64_t session = upgrade::tagged_form(envelope.session); session != link.session) {
     if (envelope.echo != link.offer) {
-      if (envelope.type != Hello::type) greet_stranger(envelope, link, choose_way(hello_aim, via, {}));
+      const Aim aim = tells_of_deafness(*opened) ? Aim::data_path : hello_aim;
+      if (envelope.type != Hello::type) greet_stranger(envelope, link, choose_way(aim, via, {}));
       return std::nullopt;
     }
     // What the session sent before this was meant for an earlier process at this address, and may have reached it.

@@ -48,6 +48,7 @@ struct Datagram {
   Ipv4 to;
   Bytes bytes;
   uint16_t port = control_port;
+  uint8_t path = 0;  // See packet/paths.hpp. A message with zero leaves from the control port instead.
 };
 
 struct Received {

@@ -20,6 +20,10 @@ enum class Ill : uint8_t {
   data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
   cut_off,        // Only a controller finds this: it hears the gate, and no balancer does.
   outdated,       // Only a controller finds this: the gate has not taken the set that makes it active.
+  unanswered,     // These four say why it serves far fewer new phones than its pool. Its SYN-ACKs draw no ACKs.
+  dropping,       // The host drops what would open the socket.
+  hanging_up,     // The server closes connections at once, having sent nothing.
+  slow,           // The server leaves connections in its queue for 200 ms or more.
   unknown,        // Any reason that a later release has added.
 };
 constexpr Ill last_of(Ill /*tag*/) { return Ill::unknown; }
@@ -28,6 +32,10 @@ constexpr Ill stand_in_for(Ill /*tag*/) { return Ill::unknown; }
 // A word for metrics and JSON, and a phrase for people.
 [[nodiscard]] const char* to_string(Ill ill);
 [[nodiscard]] const char* explain(Ill ill);
+
+// This is no ailment, since phones are served all the same.
+inline constexpr const char* relayed_replies =
+    "replies go through balancers, since they are lost on the direct way; check the routes and filters towards phones";
 
 // One of the service's ports, in one family.
 struct Door {

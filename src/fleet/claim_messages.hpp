@@ -57,6 +57,7 @@ struct PatchSketch {
 
 struct ClaimPage {
   static constexpr size_t max_claims = 272;
+  static constexpr uint8_t max_early = 31;  // Ahead of one poll's answer.
   static constexpr size_t max_packed = max_claims * sizeof(Claim);
 
   ClaimCursor follows;

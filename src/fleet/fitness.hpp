@@ -36,7 +36,7 @@ struct Losses {
   uint16_t more_gates = 0;       // How many did not fit.
   uint16_t members = 0;
   uint8_t loss_percent = 0;  // Of the packets for the gates that it does reach.
-  bool is_sampled = false;   // That figure is a share of recent polls, so it is noisy. Otherwise it stands for a fault.
+  bool is_sampled = false;   // That figure is measured on a sample, so it is noisy. Otherwise it stands for a fault.
 
   [[nodiscard]] bool any() const { return !gates.empty() || loss_percent != 0; }
   [[nodiscard]] double delivered() const { return delivered_with(gates.size() + more_gates, loss_percent); }
@@ -83,7 +83,7 @@ struct Fitness {
   // what the other loses by its own fault.
   [[nodiscard]] bool does_better_than(const Losses& other) const {
     if ((!is_sound && !loss_percent) || version < other.members_since) return false;
-    // A sound balancer that does not count its missed polls may miss as many as the other.
+    // A sound balancer that does not measure its loss may lose as much as the other.
     const uint8_t percent = loss_percent.value_or(other.is_sampled ? other.loss_percent : 0);
     const double delivered = other.delivered_with(unproven.size(), percent);
     if (delivered <= other.delivered()) return false;

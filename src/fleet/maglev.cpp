@@ -60,7 +60,8 @@ std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t s
   }
 }
 
-std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size) {
+std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size,
+                                    std::span<const uint16_t> factors) {
   auto active = select(backends, [](const Backend& backend) { return backend.state == BackendState::active; });
   if (active.empty()) return {};
   std::ranges::sort(active, {}, [](const Backend& backend) { return backend.address.value; });
@@ -69,7 +70,8 @@ std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t 
   std::vector<MaglevTurn> turns;
   for (const Backend& backend : active) {
     const FlowHash hash{SipHash(FlowKey{}).finish(backend.address.value, 4)};
-    turns.push_back({backend.id, hash.high() % size, hash.low() % (size - 1) + 1, backend.weight});
+    const uint32_t factor = factors.empty() ? 1 : factors[index_of(backend.id)];
+    turns.push_back({backend.id, hash.high() % size, hash.low() % (size - 1) + 1, backend.weight * factor});
   }
   return fill_maglev(turns, size);
 }

@@ -15,6 +15,8 @@
 
 namespace hover {
 
+inline constexpr uint32_t usual_least_slots = 65'521;
+
 // One backend's part in filling a table.
 struct MaglevTurn {
   BackendId id = {};
@@ -29,7 +31,10 @@ struct MaglevTurn {
 // The table of the active backends, or an empty one if there are none. Its size is the first of 65,521, 262,139 and
 // 1,048,573 that gives the lightest backend 50 slots, or else the last. Where there are many services, a lower
 // `least_size` allows 1,021, 4,093 and 16,381 too.
-[[nodiscard]] std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size = 65'521);
+// `factors`, by id, multiply the weights. They have no say in the size, since a new size would move every slot.
+[[nodiscard]] std::vector<BackendId> build_maglev(std::span<const Backend> backends,
+                                                  uint32_t least_size = usual_least_slots,
+                                                  std::span<const uint16_t> factors = {});
 
 // Throws Error if, with every member active, the lightest would get too few slots for its share to be honoured.
 void check_weights(std::span<const Backend> backends);

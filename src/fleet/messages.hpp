@@ -85,7 +85,10 @@ struct Poll {
   ClaimCursor cursor;
   Sealing sealing;              // The last that this gate told of, in case it has rebooted with an empty disk.
   uint64_t confirmed_life = 0;  // A quorum has vouched for the sender's set since this life of the gate's began.
+  uint32_t doors_behind = 0;    // A bit for each door at which it serves far fewer new phones than its pool.
   bool is_overfull = false;     // The sender runs a rebalance, in which the gate should ask for its part.
+  uint32_t bound = 0;           // With more connections than this, the gate should pass SYNs on. Zero is no news.
+  uint8_t early_pages = 0;      // So many pages of claims may come ahead of the answer.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -98,6 +101,9 @@ struct Poll {
     field(8, self.sealing);
     field.fixed(9, self.confirmed_life);
     field(30, self.is_overfull);
+    field(40, self.bound);
+    field(20, self.doors_behind);
+    field(50, self.early_pages);
   }
 };
 
@@ -113,8 +119,13 @@ struct GateStatus {
   std::optional<BackendId> id;  // The one that it stamps with.
   // Until a poll has confirmed this life: how long it is known to have lasted.
   std::optional<uint32_t> unconfirmed_ms;
-  bool is_counting = false;  // Its process has just started, so `connections` is too low.
-  uint32_t rebalanced = 0;   // Connections that this process has closed for rebalances.
+  bool is_counting = false;      // Its process has just started, so `connections` is too low.
+  uint32_t rebalanced = 0;       // Connections that this process has closed for rebalances.
+  bool is_full = false;          // It is at its cap.
+  uint32_t load = 0;             // What its server reports, in thousandths. Zero if it reports none.
+  bool is_booked = false;        // It will be at its cap once the handshakes under way have finished.
+  std::vector<uint32_t> served;  // Of `opened`, those that the host and the server took up, by door.
+  bool relays_replies = false;   // Its replies go through balancers, since they are lost on the direct way.
 
   static void fields(auto& self, auto& field) {
     field(1, self.accepting);
@@ -129,6 +140,11 @@ struct GateStatus {
     field(12, self.unconfirmed_ms);
     field(30, self.is_counting);
     field(31, self.rebalanced);
+    field(40, self.is_full);
+    field(41, self.load);
+    field(42, self.is_booked);
+    field.fixed(20, self.served, 2 * Service::max_ports);
+    field(21, self.relays_replies);
   }
 };
 
@@ -140,11 +156,16 @@ struct PollAnswer {
   GateStatus status;
   ClaimPage claims;
   std::optional<Checkup> checkup;  // Without one, the last still holds.
+  std::optional<ArrivalCounts> arrivals;
+  bool is_early_page = false;  // Then only `claims` counts, and the answer itself follows.
 
   // How many claims fit in the datagram. An ailment takes the room of three, and so do the status's rare fields.
   [[nodiscard]] size_t room_for_claims() const {
     const size_t rare = status.is_counting || status.rebalanced != 0 ? 3 : 0;
-    return ClaimPage::max_claims - rare - (checkup ? 3 * checkup->ailments.size() : 0);
+    const size_t for_served = status.served.empty() ? 0 : status.served.size() + 2;
+    constexpr size_t for_arrivals = path_counters / 4 + 4;
+    return ClaimPage::max_claims - (arrivals ? for_arrivals : 0) - rare - for_served -
+           (checkup ? 3 * checkup->ailments.size() : 0);
   }
 
   static void fields(auto& self, auto& field) {
@@ -153,6 +174,8 @@ struct PollAnswer {
     field(3, self.status);
     field(4, self.claims);
     field(5, self.checkup);
+    field(25, self.arrivals);
+    field(50, self.is_early_page);
   }
 };
 

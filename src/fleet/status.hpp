@@ -3,6 +3,8 @@
 
 #include "fleet/checkup.hpp"
 #include "fleet/fitness.hpp"
+#include "fleet/path_messages.hpp"
+#include "fleet/records/load_weights.hpp"
 #include "fleet/role.hpp"
 
 namespace hover {
@@ -108,13 +110,12 @@ struct Roll {
   static constexpr size_t max_balancers = 300;
 
   std::vector<Ipv4> balancers;  // That are up. Between controllers, those that have ever been.
-  // The fewest gates that are out of reach of another balancer, which is ready and on the asker's version or a later
-  // one. One that says that no router sends to it does not count.
-  uint16_t least_lost = UINT16_MAX;
+  // 0.5.0's layout has a number here. With this value its balancers go by `better_balancers` alone, as today's do.
+  uint16_t unused = UINT16_MAX;
 
   static void fields(auto& self, auto& field) {
     field(1, self.balancers);
-    field(2, self.least_lost);
+    field(2, self.unused);
   }
 };
 
@@ -139,6 +140,9 @@ struct Status {
   std::optional<ServedDoors> served_doors;
   bool probes_data_port = false;          // The sender has just sent an empty status to the receiver's data port.
   std::vector<BackendId> programs_heard;  // Silent gates whose programs answer the sender's knocks.
+  std::optional<SickPaths> sick_paths;    // Sent again and again while there are any.
+  std::optional<WeightsPart> weights;
+  bool is_starved = false;  // The sender's process is short of CPU. It says so with each greeting.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -155,6 +159,9 @@ struct Status {
     field(12, self.served_doors);
     field(20, self.probes_data_port);
     field(13, self.programs_heard);
+    field(25, self.sick_paths);
+    field(26, self.is_starved);
+    field(40, self.weights);
   }
 };
 

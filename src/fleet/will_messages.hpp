@@ -38,10 +38,11 @@ struct Will {
   uint64_t serial = 0;
   BackendId id = {};
   Date drain_date;             // As in AskDrain.
-  bool has_odd_lines = false;  // This heir tells the phones of the odd lines, and the other those of the even.
-  Ipv4 other_heir;             // None until that one has a whole copy.
+  bool has_odd_lines = false;  // This heir begins with the odd lines, and the other with the even.
   bool is_revoked = false;
   std::vector<Amendment> amendments;
+  uint64_t machine = 0;   // As in Successor.
+  bool is_whole = false;  // This heir has had all of this edition, and needs no earlier one.
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.life);
@@ -50,9 +51,10 @@ struct Will {
     field(4, self.id);
     field(5, self.drain_date);
     field(6, self.has_odd_lines);
-    field(7, self.other_heir);
     field(8, self.is_revoked);
     field(9, self.amendments, max_amendments);
+    field.fixed(10, self.machine);
+    field(11, self.is_whole);
   }
 };
 
@@ -71,19 +73,20 @@ struct WillReceipt {
   }
 };
 
-// The sender holds the will of a boot that is over. It says so to the balancers and to the other heir.
+// A gate's answer to a receipt for another boot. A reboot keeps `machine`, and a clone has its own.
+struct Successor {
+  uint64_t machine = 0;
+
+  static void fields(auto& self, auto& field) { field.fixed(1, self.machine); }
+};
+
+// The sender holds the will of a boot that is over. It says so to the balancers.
 struct Obituary {
   static constexpr Duration longest_interval = 8s;
 
   BackendId id = {};
-  uint64_t life = 0;
-  bool has_told_its_half = false;
 
-  static void fields(auto& self, auto& field) {
-    field(1, self.id);
-    field.fixed(2, self.life);
-    field(3, self.has_told_its_half);
-  }
+  static void fields(auto& self, auto& field) { field(1, self.id); }
 };
 
 struct Wills {
@@ -92,11 +95,13 @@ struct Wills {
   std::optional<Will> will;
   std::optional<WillReceipt> receipt;
   std::optional<Obituary> obituary;
+  std::optional<Successor> successor;
 
   static void fields(auto& self, auto& field) {
     field(1, self.will);
     field(2, self.receipt);
     field(3, self.obituary);
+    field(4, self.successor);
   }
 };
 

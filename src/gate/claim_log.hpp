@@ -45,4 +45,13 @@ class ClaimLog {
   uint64_t first_ = 0;  // The number of changes_.front().
 };
 
+// Returns the page for a poll's answer. If more than one is due, it first calls `send(answer)` for as many as the poll
+// allows. `page_after(cursor)` makes one.
+ClaimPage stream_pages(const Poll& poll, auto page_after, auto send) {
+  ClaimPage page = page_after(poll.cursor);
+  for (uint8_t sent = 0; page.more && sent < std::min(poll.early_pages, ClaimPage::max_early); ++sent)
+    send(PollAnswer{.claims = std::exchange(page, page_after(page.next)), .is_early_page = true});
+  return page;
+}
+
 }  // namespace hover

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 
 namespace hover {
 namespace {
@@ -25,6 +24,9 @@ constexpr Duration stored_times_interval = 1min;
 // A listing can skip a socket when others come and go beside it.
 constexpr uint8_t misses_until_gone = 2;
 
+// Polls and lookups wait for a step, which takes about 5 ms.
+constexpr size_t claims_per_step = 8192;
+
 // A hash with no bits but its bucket's stands for the whole bucket.
 uint64_t bucket_of(FlowHash hash) { return uint64_t{Claim{hash.high()}.whole_bucket().bits} << 32; }
 
@@ -44,11 +46,10 @@ void write_record(Bytes& bytes, uint64_t hash, uint16_t seconds) {
 }  // namespace
 
 Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant now)
-    : tables_(tables), log_(log_id), stored_at_(now) {
+    : tables_(tables), log_(log_id), most_gone_(most_gone_in_one_boot), stored_at_(now) {
   Reader reader(earlier);
   uint32_t format = 0;
   reader.read(format);
-  std::vector<std::pair<uint16_t, uint64_t>> held;
   bool is_same_boot = false;
   while (format == stored_format || format == format_without_times) {
     auto [seconds, hash] = std::pair<uint16_t, uint64_t>(time_to_tell_phone / 1s, 0);
@@ -57,16 +58,32 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
     if (!reader.ok()) break;
     if (seconds == names_boot) is_same_boot = hash == tables.life;
     if (seconds == names_boot || (seconds == after_reboot && is_same_boot)) continue;
-    held.emplace_back(std::min<uint16_t>(seconds, time_to_tell_phone / 1s), hash);
+    unloaded_[std::min<uint16_t>(seconds, time_to_tell_phone / 1s)].push_back(hash);
   }
-  std::ranges::sort(held);
-  for (const auto& [seconds, hash] : held | std::views::reverse) {
-    if (!entries_.contains(hash)) keep_for_phone(hash, find_or_claim({hash}), now + seconds * 1s);
-  }
-  std::ranges::reverse(gone_);
-  most_gone_ = gone_.size() + most_gone_in_one_boot;
-  unstored_ = false;
+  work(now);
   tables_.answered.has_news.set(1);
+}
+
+void Claims::work(Instant now) {
+  size_t budget = claims_per_step;
+  load_some(budget, now);
+  if (unloaded_.empty()) count_some(budget);
+  retire_some(budget, now);
+}
+
+// The longest times come first, so that `gone_` ends up in order.
+void Claims::load_some(size_t& budget, Instant now) {
+  for (; budget > 0 && !unloaded_.empty(); --budget) {
+    const auto longest = std::prev(unloaded_.end());
+    auto& [seconds, hashes] = *longest;
+    if (entries_.try_emplace(hashes.back(), Entry{.state = State::gone}).second) {
+      log_.hold(claim_for(hashes.back()));
+      gone_.push_front({hashes.back(), now + seconds * 1s, 0});
+      ++most_gone_;
+    }
+    hashes.pop_back();
+    if (hashes.empty()) unloaded_.erase(longest);
+  }
 }
 
 Claims::Entry& Claims::find_or_claim(FlowHash hash) {
@@ -105,8 +122,21 @@ bool Claims::take(const Notice& notice) {
 
 void Claims::note_answered(const Flow& flow) { note_unstored(bucket_of(hash_flow(tables_.key, flow)), after_reboot); }
 
-void Claims::finish_census(std::span<const Sighting> sockets, Instant now) {
-  for (const Sighting& socket : sockets) {
+bool Claims::is_open(const Flow& flow) const {
+  const auto found = entries_.find(hash_flow(tables_.key, flow).bits);
+  return found != entries_.end() && found->second.state == State::open;
+}
+
+void Claims::finish_census(const Census& census, Instant now) {
+  listing_ = census;
+  counted_ = 0;
+  work(now);
+}
+
+void Claims::count_some(size_t& budget) {
+  if (!listing_) return;
+  for (; budget > 0 && counted_ < listing_->all().size(); --budget) {
+    const Sighting& socket = listing_->all()[counted_++];
     Entry& entry = find_or_claim(hash_flow(tables_.key, socket.flow));
     // One whose server has finished will go with no notice, and its FIN may never reach the phone.
     if (entry.heard_in != census_)
@@ -114,15 +144,27 @@ void Claims::finish_census(std::span<const Sighting> sockets, Instant now) {
     entry.heard_in = census_;
     entry.misses = 0;
   }
-  std::vector<uint64_t> missing;
+  if (counted_ < listing_->all().size()) return;
+  listing_.reset();
+  find_missing();
+}
+
+void Claims::find_missing() {
   for (auto& [hash, entry] : entries_) {
     if (entry.heard_in == census_ || entry.state == State::gone) continue;
     if (entry.state == State::open) enter(entry, State::unheard);
-    if (++entry.misses >= misses_until_gone) missing.push_back(hash);
+    if (++entry.misses >= misses_until_gone) missing_.push_back(hash);
   }
-  std::ranges::sort(missing);
-  for (const uint64_t hash : missing) {
-    if (Entry& entry = entries_.at(hash); entry.state == State::unheard) {
+  std::ranges::make_heap(missing_, std::greater());
+}
+
+void Claims::retire_some(size_t& budget, Instant now) {
+  for (; budget > 0 && !missing_.empty(); --budget, missing_.pop_back()) {
+    std::ranges::pop_heap(missing_, std::greater());
+    const uint64_t hash = missing_.back();
+    Entry& entry = entries_.at(hash);
+    if (entry.heard_in == census_) continue;  // A notice has come since.
+    if (entry.state == State::unheard) {
       keep_for_phone(hash, entry, now + time_to_tell_phone);
     } else {
       log_.release(claim_for(hash));
@@ -174,6 +216,7 @@ void Claims::follow_buckets() {
 }
 
 std::optional<Bytes> Claims::store(Instant now) {
+  if (is_busy()) return std::nullopt;
   if (!unstored_ && (!stored_times_are_old_ || now - stored_at_ < stored_times_interval)) return std::nullopt;
   unstored_ = stored_times_are_old_ = false;
   has_stored_ = true;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <span>
 #include <utility>
 
@@ -16,6 +17,9 @@ namespace hover {
 // A connection is claimed from its notice, and a census of the kernel's sockets corrects the list. One that may have
 // ended without its phone's knowing stays claimed for an hour, so that the phone can be told. So do the buckets of the
 // latest handshakes, which a reboot may have cut short.
+//
+// On a dense backend, taking in the stored claims or a census is seconds of work. So it is done in steps of a few
+// milliseconds: call work() for as long as is_busy().
 class Claims {
  public:
   // `earlier` is what store() gave an earlier process, in this boot or another. `log_id` is as for ClaimLog.
@@ -27,8 +31,12 @@ class Claims {
   void note_answered(const Flow& flow);
 
   // Call the first before the kernel is asked, since the answer says nothing of the notices that come meanwhile.
+  // The last one must have been taken in by then.
   void begin_census() { ++census_; }
-  void finish_census(std::span<const Sighting> sockets, Instant now);
+  void finish_census(const Census& census, Instant now);
+
+  [[nodiscard]] bool is_busy() const { return !unloaded_.empty() || listing_ || !missing_.empty(); }
+  void work(Instant now);
 
   // Follows the buckets in which SYNs have been answered, and lets old claims go.
   void tick(uint64_t clock_ms, Instant now);
@@ -37,6 +45,7 @@ class Claims {
 
   // Whether this backend has or had a connection with this hash.
   [[nodiscard]] bool includes(FlowHash hash) const { return entries_.contains(hash.bits); }
+  [[nodiscard]] bool is_open(const Flow& flow) const;
   [[nodiscard]] uint32_t connections() const { return open_; }
 
   // The hashes, for the next boot. Nothing if the last that it gave will still do.
@@ -62,6 +71,11 @@ class Claims {
     uint32_t heard_in;
   };
 
+  // Each of these three handles up to `budget` claims, and takes those from it.
+  void load_some(size_t& budget, Instant now);
+  void count_some(size_t& budget);
+  void retire_some(size_t& budget, Instant now);
+  void find_missing();
   Entry& find_or_claim(FlowHash hash);
   void note_unstored(uint64_t hash, uint16_t seconds);
   void enter(Entry& entry, State state);
@@ -74,6 +88,10 @@ class Claims {
   absl::flat_hash_map<uint64_t, Entry> entries_;
   std::deque<Gone> gone_;
   size_t most_gone_;
+  std::map<uint16_t, std::vector<uint64_t>> unloaded_;  // Stored hashes, by the seconds for which to claim them.
+  std::optional<Census> listing_;                       // The census that is being taken in,
+  size_t counted_ = 0;                                  // and how far that has got.
+  std::vector<uint64_t> missing_;  // Those that it has shown to be gone. As a heap, their order is reproducible.
   std::vector<uint64_t> buckets_ = std::vector<uint64_t>(AnsweredBuckets::words);  // The bits that are claimed.
   uint32_t census_ = 0;
   uint32_t open_ = 0;

@@ -12,7 +12,6 @@ constexpr Duration draining_count_interval = 100ms;
 // The resets are spread out, and with them the phones' return.
 constexpr Duration closing_time = 4s;
 constexpr size_t least_closed_at_once = 16;
-constexpr size_t most_closed_at_once = 4096;  // Polls and lookups wait meanwhile.
 
 }  // namespace
 
@@ -22,10 +21,10 @@ void Drain::follow(uint64_t drain) {
   count_at_ = {};
   must_close_ = opens_nothing_ = census_is_final_ = false;
   empty_censuses_ = 0;
-  doomed_ = {};
+  doomed_.stop();
 }
 
-std::vector<Flow> Drain::tick(Instant close_until, Duration elapsed, Instant now) {
+void Drain::tick(Instant close_until, Duration elapsed, Instant now) {
   must_close_ = now < close_until;
   ++ticks_;
   if (now >= count_at_) {
@@ -36,7 +35,8 @@ std::vector<Flow> Drain::tick(Instant close_until, Duration elapsed, Instant now
     const bool opened_nothing = std::exchange(opens_nothing_, drain_ != 0 && ticks_ > 1 && handshakes_ == 0);
     if (opens_nothing_ && !opened_nothing) forget_handshakes();  // Those that it does not wait for.
   }
-  return is_closing() ? close_some(elapsed, close_until) : std::vector<Flow>{};
+  if (must_close_) close_some(elapsed, close_until);
+  doomed_.note_closed();
 }
 
 void Drain::count_handshakes() {
@@ -51,26 +51,20 @@ void Drain::forget_handshakes() {
   for (SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) row.clear();
 }
 
-void Drain::finish_census(std::span<const Sighting> sockets) {
+void Drain::finish_census(const Census& census) {
   if (!census_is_final_) return;
-  empty_censuses_ = std::ranges::none_of(sockets, &Sighting::live) ? empty_censuses_ + 1 : 0;
-  doomed_.clear();
-  for (const Sighting& socket : sockets) {
-    if (must_close_ && socket.live) doomed_.push_back(socket.flow);
-  }
-  all_doomed_ = doomed_.size();
+  empty_censuses_ = census.live().empty() ? empty_censuses_ + 1 : 0;
+  if (!is_closing()) doomed_.fill(census);
 }
 
-std::vector<Flow> Drain::close_some(Duration elapsed, Instant until) {
-  const size_t due =
-      std::clamp<size_t>(all_doomed_ * elapsed / closing_time, least_closed_at_once, most_closed_at_once);
-  std::vector<Flow> closed;
-  for (size_t done = 0; done < due && !doomed_.empty() && !host_.has_passed(until); ++done, doomed_.pop_back()) {
-    const Flow& flow = doomed_.back();
-    if (host_.destroy_socket(gate_.tables->service.address_for(flow), flow)) closed.push_back(flow);
-  }
-  closed_ += closed.size();
-  return closed;
+// The kernel would also destroy a socket that has entered TIME_WAIT since the census, whose phone may yet need its last
+// ACK again. Such a one has given notice of its FIN, so only those that have are looked at afresh.
+void Drain::close_some(Duration elapsed, Instant until) {
+  const size_t due = std::max<size_t>(doomed_.listed() * elapsed / closing_time, least_closed_at_once);
+  doomed_.close(due, until, [&](const Flow& flow) {
+    return claims_.is_open(flow) ||
+           host_.socket(gate_.tables->service.address_for(flow), flow).state != SocketState::time_wait;
+  });
 }
 
 }  // namespace hover

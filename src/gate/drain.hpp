@@ -1,9 +1,7 @@
 #pragma once
 
-#include <span>
-
 #include "fleet/time.hpp"
-#include "gate/host.hpp"
+#include "gate/closing_queue.hpp"
 
 namespace hover {
 
@@ -13,34 +11,36 @@ namespace hover {
 // empty after that stays so.
 class Drain {
  public:
-  Drain(const GateView& gate, Host& host) : gate_(gate), host_(host) {}
+  Drain(const GateView& gate, Claims& claims, Host& host)
+      : gate_(gate), claims_(claims), host_(host), doomed_(*gate.tables, claims, host) {}
 
-  // `drain` names the drain, or is zero. Call it once the gate refuses SYNs.
+  // `drain` names the drain, or is zero. Call it once the gate refuses SYNs. Nothing more is closed for an earlier one.
   void follow(uint64_t drain);
 
-  // The deadline has passed, by a word that is good until `close_until`. Returns those that it closed.
-  std::vector<Flow> tick(Instant close_until, Duration elapsed, Instant now);
+  // The deadline has passed, by a word that is good until `close_until`.
+  void tick(Instant close_until, Duration elapsed, Instant now);
 
   void begin_census() { census_is_final_ = opens_nothing_; }
-  void finish_census(std::span<const Sighting> sockets);
+  void finish_census(const Census& census);
 
   // Whether another census could end it.
-  [[nodiscard]] bool needs_census() const { return opens_nothing_ && !is_empty() && doomed_.empty(); }
-  [[nodiscard]] bool is_closing() const { return must_close_ && !doomed_.empty(); }
+  [[nodiscard]] bool needs_census() const { return opens_nothing_ && !is_empty() && !is_closing(); }
+  [[nodiscard]] bool is_closing() const { return must_close_ && (doomed_.waiting() != 0 || doomed_.pending() != 0); }
   [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !is_empty() && handshakes_ == 0; }
 
   // At least 1 while the cache may have lost one.
   [[nodiscard]] uint32_t handshakes() const { return handshakes_; }
-  [[nodiscard]] uint64_t closed() const { return closed_; }
+  [[nodiscard]] uint64_t closed() const { return doomed_.closed(); }
 
  private:
   // A listing can skip a socket when others come and go beside it.
   [[nodiscard]] bool is_empty() const { return empty_censuses_ >= 2; }
   void count_handshakes();
   void forget_handshakes();
-  std::vector<Flow> close_some(Duration elapsed, Instant until);
+  void close_some(Duration elapsed, Instant until);
 
   GateView gate_;
+  const Claims& claims_;
   Host& host_;
   uint64_t drain_ = 0;
   uint32_t ticks_ = 0;  // Of this drain.
@@ -50,9 +50,7 @@ class Drain {
   bool opens_nothing_ = false;
   bool census_is_final_ = false;
   uint32_t empty_censuses_ = 0;
-  std::vector<Flow> doomed_;
-  size_t all_doomed_ = 0;
-  uint64_t closed_ = 0;
+  ClosingQueue doomed_;  // It is filled before the deadline, since listing a dense backend takes seconds.
 };
 
 }  // namespace hover

@@ -43,8 +43,13 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       seals_(view, identity.life, stored.seals, host.clock_ms()),
       claims_(tables_, remix(identity.seed + 2) | 1, stored.opened, now),
       reminders_(view, host),
-      drain_(view, host),
+      drain_(view, claims_, host),
+      paced_(member_, {identity.address, config, channel_, remix(identity.secret_seed) + 1}, tables_, claims_, host,
+             identity.seed),
       health_(host),
+      testator_(tables_, host, channel_, remix(identity.seed + 3), identity.machine),
+      heir_(config, tables_, host, channel_, remix(identity.secret_seed + 3)),
+      reply_paths_{{{tables_, host, false, identity.seed + 4}, {tables_, host, true, identity.seed + 6}}},
       balancers_(config.balancers.begin(), config.balancers.end()),
       caught_up_at_(now + catch_up_time),
       last_tick_(now),
@@ -64,6 +69,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
   });
   follow_standing(now);
   examine(now);
+  if (claims_.is_busy()) call_every_balancer();  // Otherwise its first census is soon over, and it calls them then.
 }
 
 void Gate::call_every_balancer() {
@@ -92,6 +98,7 @@ void Gate::follow_standing(Instant now) {
     tables_.answers_until_ms.set(0);
   }
   drain_.follow(member_.drain(now));
+  paced_.follow(now >= caught_up_at_ && census_ended_, now);
   keep_drain_age(now);
 }
 
@@ -121,15 +128,20 @@ void Gate::keep_drain_age(Instant now) {
 
 void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const auto received = channel_.receive(source, datagram);
-  if (!received) return;
+  if (!received) return heir_.overhear(source, datagram);
   const bool was_active = member_.is_active();
   if (member_.handle(*received, now)) follow_standing(now);
+  paced_.handle(*received, now);
+  heir_.handle(*received, member_.keys(), now);
   if (member_.is_active() && !was_active) examine(now);  // Its last look may be from before a deploy.
   std::visit(Match{
                  [&](const Hello&) { channel_.reply(*received, greeting()); },
                  [&](const Status& status) { referee_.hear(*received, status, now); },
                  [&](const Poll& poll) { answer_poll(*received, poll, now); },
                  [&](const Query& query) { answer_query(*received, query); },
+                 [&](const Wills& wills) {
+                   if (wills.receipt) testator_.take(received->from, *wills.receipt);
+                 },
                  [](const auto& /*other*/) {},
              },
              received->message);
@@ -143,21 +155,29 @@ void Gate::answer_query(const Received& message, const Query& query) {
     if (const auto place = locate(view_, host_, flow)) answers.located.push_back(*place);
   }
   for (const Orphan& orphan : query.orphans) {
-    const bool claimed = claims_.includes(hash_flow(tables_.key, orphan.flow));
+    const bool claimed = claims_.includes(hash_flow(tables_.key, orphan.flow)) ||
+                         answers_cookie_of(tables_, orphan, seals_.former_periods());
     if (reset_orphan(view_, host_, orphan, claimed)) ++stats_.reset_orphans;
+  }
+  for (const Orphan& orphan : query.unowned) {
+    heir_.take(orphan);
+    if (reset_at_grave(view_, host_, orphan)) ++stats_.reset_orphans;
   }
   if (!answers.lookups.empty() || !answers.located.empty()) channel_.reply(message, std::move(answers));
 }
 
-// A balancer takes the claims for complete as of its poll.
+// A balancer takes the claims for complete as of its poll. So until they are, it gets a page that follows no cursor,
+// and keeps those that it has. A gate that cannot list its sockets stays silent, or a new balancer would wait for it.
 void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   if (poll.wants_claims) trust(message.from, now);
-  if (!census_ended_) return;
+  if (!census_ended_ && census_failed_) return;
   ++stats_.polls;
   follow_standing(now);  // So that the programs do what the answer says.
   // Or a new door would pass for one that is served.
   if (!health_.watches(tables_.service)) examine(now);
   take_notices(now);
+  doorman_.hear_bound(poll.bound, now);
+  health_.note_behind(poll.doors_behind);
   seals_.hear_of(poll.sealing, host_.clock_ms());
   PollAnswer answer{poll.serial, member_.version(), status(now)};
   answer.checkup = Checkup{release(), health_.ailments(), sealing_at(tables_, host_.clock_ms())};
@@ -165,7 +185,14 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     lonely_at_ = now + lonely_after;
     unmet_.erase(message.from);
     members_ = poll.members;
-    answer.claims = claims_.page_after(poll.cursor, answer.room_for_claims());
+    if (Arrivals* arrivals = host_.arrivals())
+      answer.arrivals = ArrivalCounts::of(arrivals->read(message.from, host_.clock_ms()));
+    const auto page_after = [&](const ClaimCursor& cursor) {
+      return claims_.page_after(cursor, answer.room_for_claims());
+    };
+    const auto send = [&](PollAnswer early) { channel_.reply(message, std::move(early)); };
+    answer.claims =
+        census_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
   }
   channel_.reply(message, std::move(answer));
 }
@@ -178,11 +205,25 @@ void Gate::take_notices(Instant now) {
       claims_.note_answered(notice.flow);
       seals_.note_answered_syn();
     }
+    if (notice.kind != Notice::Kind::answered) testator_.note(notice.flow, now);
     has_sockets_ = has_sockets_ || is_new;
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
       reminders_.take(notice, now, is_new);
-    if (notice.kind == Notice::Kind::opened) health_.note_phone(notice.flow);
+    health_.take(notice, is_new);
   }
+}
+
+// Until it has counted the sockets, the last process's limit holds.
+void Gate::keep_room(Instant now) {
+  if (!census_ended_ || !is_abreast()) return;
+  doorman_.keep_cap(member_.max_connections(), claims_.connections(), in_census_ || tables_.lost_notice.get() != 0,
+                    now);
+  doorman_.keep_bound(claims_.connections(), now);
+}
+
+void Gate::stand_by(Instant now) {
+  caught_up_at_ = now + catch_up_time;
+  last_tick_ = now;
 }
 
 Instant Gate::tick(Instant now) {
@@ -202,17 +243,28 @@ Instant Gate::tick(Instant now) {
   referee_.tick(now);
   if (now >= examine_at_) examine(now);
   take_notices(now);
+  claims_.work(now);
+  end_census(now);
   claims_.tick(host_.clock_ms(), now);
+  seals_.tick(host_.clock_ms());
+  keep_room(now);
   reminders_.tick(elapsed, now);
-  // The notices of so many resets may be lost, and one whose server had sent a FIN would then pass for an orderly end.
-  for (const Flow& flow : drain_.tick(now >= caught_up_at_ ? member_.close_until(now) : Instant::min(), elapsed, now))
-    claims_.take({.flow = flow, .kind = Notice::Kind::aborted});
-  return now + (drain_.is_closing() ? closing_tick_interval : tick_interval);
+  testator_.tick(member_.set(), elapsed, now);
+  member_.set_wants_every_change(testator_.wants_newer_set());
+  heir_.tick(balancers_, elapsed, now);
+  for (const Flow& flow : reminders_.take_dropped()) health_.note_dropped(flow);
+  watch_replies(now);
+  drain_.tick(now >= caught_up_at_ ? member_.close_until(now) : Instant::min(), elapsed, now);
+  paced_.tick(elapsed, now);
+  if (claims_.is_busy()) return now;
+  if (std::ranges::any_of(reply_paths_, &ReplyPath::is_busy)) return now + closing_tick_interval;
+  if (testator_.is_busy() || heir_.is_busy()) return now + closing_tick_interval;
+  return now + (drain_.is_closing() || paced_.would_bunch_in(tick_interval) ? closing_tick_interval : tick_interval);
 }
 
 bool Gate::begin_census(Instant now) {
-  if (in_census_) return false;
-  const bool urgent = drain_.needs_census() || tables_.lost_notice.get() != 0;
+  if (in_census_ || drain_.is_closing()) return false;
+  const bool urgent = drain_.needs_census() || paced_.needs_census() || tables_.lost_notice.get() != 0;
   if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
     return false;
   }
@@ -220,21 +272,31 @@ bool Gate::begin_census(Instant now) {
   tables_.lost_notice.set(0);
   claims_.begin_census();
   drain_.begin_census();
+  paced_.begin_census();
   census_began_ = now;
   return in_census_ = true;
 }
 
-void Gate::finish_census(std::span<const Sighting> sockets, Instant now) {
+void Gate::finish_census(const Census& census, Instant now) {
   take_notices(now);
-  claims_.finish_census(sockets, now);
-  drain_.finish_census(sockets);
-  has_sockets_ = claims_.connections() != 0 || std::ranges::any_of(sockets, &Sighting::live);
+  claims_.finish_census(census, now);
+  drain_.finish_census(census);
+  paced_.finish_census(census);
+  testator_.note_census(census);
+  has_sockets_ = claims_.connections() != 0 || !census.live().empty();
+  is_listed_ = true;
+  end_census(now);
+}
+
+void Gate::end_census(Instant now) {
+  if (!is_listed_ || claims_.is_busy()) return;
   if (!std::exchange(census_ended_, now)) call_every_balancer();
-  in_census_ = false;
+  in_census_ = is_listed_ = false;
 }
 
 void Gate::abandon_census() {
   tables_.lost_notice.set(1);
+  census_failed_ = true;
   in_census_ = false;
 }
 
@@ -263,7 +325,13 @@ GateStats Gate::stats(Instant now) const {
   stats.standing = member_.standing();
   stats.drain_deadline = member_.drain_deadline();
   stats.closed_at_deadline = drain_.closed();
+  stats.closed_before_deadline = paced_.closed_by_spreads();
   stats.repeated_syn_acks = reminders_.sent();
+  stats.heirs = testator_.heirs();
+  stats.will_amendments = testator_.amendments_sent();
+  stats.told_as_heir = heir_.told();
+  for (const ReplyPath& path : reply_paths_) stats.reply_probes += path.probes_sent();
+  stats.reply_relays = {reply_paths_[0].relays(), reply_paths_[1].relays()};
   stats.drops = channel_.drops();
   return stats;
 }
@@ -285,7 +353,25 @@ GateStatus Gate::status(Instant now) const {
           .opened = stats_.status.opened,
           .life = tables_.life,
           .id = tables_.has_id ? std::optional(tables_.id) : std::nullopt,
-          .unconfirmed_ms = member_.unconfirmed_ms(now)};
+          .unconfirmed_ms = member_.unconfirmed_ms(now),
+          .is_counting = !census_ended_,
+          .rebalanced = static_cast<uint32_t>(paced_.closed_by_rebalances()),
+          .is_full = tables_.turnstile.is_full(),
+          .load = stats_.status.load,
+          .is_booked = tables_.bookings.is_full(),
+          .served = health_.served(),
+          .relays_replies = host_.reply_ways().has_relays()};
+}
+
+void Gate::watch_replies(Instant now) {
+  for (const bool ipv6 : {false, true}) {
+    ReplyPath& path = reply_paths_.at(ipv6 ? 1 : 0);
+    const bool had_relays = path.relays() != 0;
+    path.tick(balancers_, now);
+    // A backend that turns phones away on purpose is behind for that reason, whatever a flood's SYNs suggest.
+    const bool turns_away = !member_.is_active() || tables_.lacks_room_for({.attempt = Label::pass_on_bit});
+    if (turns_away || (!had_relays && path.relays() != 0)) health_.forgive(ipv6);
+  }
 }
 
 void Gate::examine(Instant now) {

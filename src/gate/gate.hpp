@@ -4,13 +4,18 @@
 #include <absl/container/btree_set.h>
 
 #include "gate/claims.hpp"
+#include "gate/doorman.hpp"
 #include "gate/drain.hpp"
 #include "gate/families.hpp"
 #include "gate/health.hpp"
+#include "gate/heir.hpp"
+#include "gate/paced_closing.hpp"
 #include "gate/referee.hpp"
 #include "gate/reminders.hpp"
+#include "gate/reply_path.hpp"
 #include "gate/seals.hpp"
 #include "gate/standing.hpp"
+#include "gate/testator.hpp"
 
 namespace hover {
 
@@ -23,8 +28,14 @@ struct GateStats {
   uint64_t polls = 0;
   uint64_t lookups = 0;
   uint64_t closed_at_deadline = 0;
+  uint64_t closed_before_deadline = 0;
   uint64_t repeated_syn_acks = 0;
+  uint64_t reply_probes = 0;
+  std::array<uint32_t, 2> reply_relays{};  // For IPv4, and for IPv6.
   uint64_t reset_orphans = 0;
+  uint32_t heirs = 0;
+  uint64_t will_amendments = 0;
+  uint64_t told_as_heir = 0;
   DropCounts drops;
 };
 
@@ -33,7 +44,7 @@ struct GateStats {
 //
 // Give it each control datagram, and call tick() when it asks. After either, write take_standing() to disk, or
 // call set_storing(), and send take_datagrams(). Whenever begin_census() says so, list the service's sockets for
-// finish_census(), however long that takes. It answers no poll before the first.
+// finish_census(), however long that takes. Until it has taken in the first, it answers polls without claims.
 class Gate {
  public:
   struct Identity {
@@ -41,6 +52,7 @@ class Gate {
     uint64_t life = 0;         // Changes when the host restarts, and only then.
     uint64_t seed = 0;         // Differs between starts.
     uint64_t secret_seed = 0;  // Likewise, and nothing that is sent gives it away.
+    uint64_t machine = 0;      // Outlasts a reboot, and is not copied with the disk.
   };
 
   // What an earlier process left on disk. Each may be empty or damaged.
@@ -59,8 +71,12 @@ class Gate {
   // Returns when to call it next.
   Instant tick(Instant now);
 
+  // Call it in place of tick() for as long as the host cannot be examined. Meanwhile it invites no new phones.
+  void stand_by(Instant now);
+
   [[nodiscard]] bool begin_census(Instant now);
-  void finish_census(std::span<const Sighting> sockets, Instant now);
+  [[nodiscard]] bool census_wants_silences() const { return paced_.wants_silences(); }
+  void finish_census(const Census& census, Instant now);
   // The sockets could not be listed, which says nothing of them.
   void abandon_census();
 
@@ -81,17 +97,24 @@ class Gate {
   [[nodiscard]] const Service& carried() const { return member_.carried(); }
   // What the server says of itself. It steers balancers, and refuses nobody.
   void set_ready(bool ready) { ready_ = ready; }
+  void set_load(uint32_t load) { stats_.status.load = load; }
+  // For telling the server. Call it at each tick, or never.
+  [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(Instant now) { return member_.confirm_drain(now); }
   void set_keys(const NodeKeys& keys);
   [[nodiscard]] GateStats stats(Instant now) const;
+  [[nodiscard]] uint64_t told_as_heir() const { return heir_.told(); }
   [[nodiscard]] std::vector<Ailment> ailments() const { return health_.ailments(); }
 
  private:
   void follow_standing(Instant now);
   void keep_drain_age(Instant now);
+  void end_census(Instant now);
   void take_notices(Instant now);
+  void keep_room(Instant now);
   void answer_poll(const Received& message, const Poll& poll, Instant now);
   void answer_query(const Received& message, const Query& query);
   void examine(Instant now);
+  void watch_replies(Instant now);
   void call_balancers(Instant now);
   void call_every_balancer();
   void call_unmet(Instant now);
@@ -117,7 +140,12 @@ class Gate {
   Claims claims_;
   Reminders reminders_;
   Drain drain_;
+  PacedClosing paced_;
   Health health_;
+  Testator testator_;
+  Heir heir_;
+  Doorman doorman_{tables_.turnstile, tables_.bookings, tables_.crowding};
+  std::array<ReplyPath, 2> reply_paths_;  // For IPv4, and for IPv6.
   absl::btree_set<Ipv4> balancers_;
   absl::btree_map<Ipv4, Instant> unlisted_;  // When each stops being trusted.
   absl::btree_set<Ipv4> unmet_;              // Those that have not polled since `member_since_`.
@@ -131,6 +159,8 @@ class Gate {
   Instant census_began_;
   std::optional<Instant> census_ended_;
   bool in_census_ = false;
+  bool is_listed_ = false;  // The census is with the claims, which have yet to take it all in.
+  bool census_failed_ = false;
   bool has_sockets_ = false;  // At the last census, or since. Unlike the count of connections, half-closed ones too.
   Families wired_{true, true};
   bool ready_ = true;

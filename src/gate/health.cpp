@@ -8,6 +8,7 @@ namespace {
 
 // In looks. A frozen server is found in 1.3 s, and a firewall in 1 s, which leaves time for a poll within 2 s.
 constexpr uint32_t unattended_until_knock = 3;
+constexpr uint32_t waited_until_slow = 2;
 constexpr uint32_t waited_until_stuck = 10;
 constexpr uint32_t probe_interval = 5;
 constexpr uint32_t unanswered_until_blocked = 5;
@@ -42,12 +43,52 @@ void Health::examine(const Service& service, bool may_knock) {
     Watched& watched = doors_[index];
     watch_queue(watched, watched.door.address_in(service), may_knock);
     probe(watched, watched.door.address_in(service), index);
+    const auto port_place = std::ranges::find(service.ports, watched.door.port) - std::begin(service.ports);
+    watched.place = 2 * port_place + (watched.door.ipv6 ? 1 : 0);
+    if (watched.waited >= waited_until_slow) watched.outcomes.note_queue_stands();
+    // A look shows the end of a fault that it can see, at once and at no phone's cost.
+    if (watched.ill()) watched.outcomes.forgive();
+    watched.outcomes.tick();
   }
 }
 
-void Health::note_phone(const Flow& flow) {
+Health::Watched* Health::door_of(const Flow& flow) {
   const auto found = std::ranges::find(doors_, Door{flow.service_port, !flow.phone.is_ipv4()}, &Watched::door);
-  if (found != doors_.end()) found->unattended = 0;
+  return found != doors_.end() ? &*found : nullptr;
+}
+
+void Health::take(const Notice& notice, bool is_new) {
+  Watched* watched = door_of(notice.flow);
+  if (watched == nullptr) return;
+  if (notice.kind == Notice::Kind::answered) watched->outcomes.note_answered();
+  if (notice.kind == Notice::Kind::opened) watched->unattended = 0;
+  if (is_new) watched->outcomes.note_opened(notice.flow);
+  if (notice.said_nothing) watched->outcomes.note_hung_up(notice.flow);
+}
+
+void Health::note_dropped(const Flow& flow) {
+  if (Watched* watched = door_of(flow)) watched->outcomes.note_dropped(flow);
+}
+
+void Health::note_behind(uint32_t doors) {
+  for (Watched& watched : doors_) {
+    if ((doors >> watched.place & 1) != 0) watched.outcomes.note_behind();
+  }
+}
+
+void Health::forgive(bool ipv6) {
+  for (Watched& watched : doors_) {
+    if (watched.door.ipv6 == ipv6) watched.outcomes.forgive();
+  }
+}
+
+std::vector<uint32_t> Health::served() const {
+  std::vector<uint32_t> counts;
+  for (const Watched& watched : doors_) {
+    counts.resize(std::max<size_t>(counts.size(), watched.place + 1));
+    counts[watched.place] = watched.outcomes.served();
+  }
+  return counts;
 }
 
 // A busy server is slow to accept, but the oldest connection in its queue keeps changing.
@@ -85,13 +126,13 @@ void Health::probe(Watched& watched, const Address& service, uint32_t index) {
   // A firewall may have had enough of one address, or may know only the first.
   if (watched.unanswered++ != 0)
     watched.prober = watched.prober != 0 ? 0 : static_cast<uint8_t>(++watched.spare_prober | first_spare_caller);
-  host_.probe(service, probe_flow(service.is_ipv4(), watched.door.port, watched.prober), index);
+  host_.probe(service, probe_flow(service.is_ipv4(), watched.door.port, watched.prober, watched.probes++), index);
 }
 
 std::vector<Ailment> Health::ailments() const {
   std::vector<Ailment> ailments;
   for (const Watched& watched : doors_) {
-    const auto own = watched.ill();
+    const auto own = watched.ill() ? watched.ill() : watched.outcomes.ill();
     const auto general = general_[watched.door.ipv6 ? 1 : 0];
     // A host that is not set up answers no probe either.
     if (const auto ill = general && own.value_or(Ill::blocked) == Ill::blocked ? general : own) {

@@ -5,6 +5,7 @@
 
 #include "fleet/checkup.hpp"
 #include "gate/host.hpp"
+#include "gate/outcomes.hpp"
 
 namespace hover {
 
@@ -19,8 +20,13 @@ class Health {
   // `may_knock` says that the gate may open a connection of its own to a server that may be frozen.
   void examine(const Service& service, bool may_knock);
 
-  // While phones come, they show whether the server accepts.
-  void note_phone(const Flow& flow);
+  // While phones come, they show whether they are served. `is_new` says that the notice is a connection's first.
+  void take(const Notice& notice, bool is_new);
+  void note_dropped(const Flow& flow);
+  // A balancer says that these doors serve far fewer phones than the pool's. Each has the bit of its place in served().
+  void note_behind(uint32_t doors);
+  // Whatever kept that family's phones from being served may be over.
+  void forgive(bool ipv6);
 
   // What ails every door of each family, if anything does.
   void set_general(std::optional<Ill> ipv4, std::optional<Ill> ipv6) { general_ = {ipv4, ipv6}; }
@@ -28,6 +34,8 @@ class Health {
   [[nodiscard]] std::vector<Ailment> ailments() const;
   [[nodiscard]] bool serves_any() const { return ailments().size() < doors_.size(); }
   [[nodiscard]] bool listens() const;
+  // Running counts of the phones that were served: for each port, those of IPv4 and then those of IPv6.
+  [[nodiscard]] std::vector<uint32_t> served() const;
   // Whether these are the doors that it last examined.
   [[nodiscard]] bool watches(const Service& service) const;
 
@@ -44,11 +52,15 @@ class Health {
     uint32_t unanswered = 0;
     uint8_t prober = 0;        // The caller that probes come from, until one is unanswered.
     uint8_t spare_prober = 0;  // The last that was tried.
+    uint8_t probes = 0;
     bool diverted = false;
+    uint32_t place = 0;  // In served().
+    Outcomes outcomes;
 
     [[nodiscard]] std::optional<Ill> ill() const;
   };
 
+  [[nodiscard]] Watched* door_of(const Flow& flow);
   void watch_queue(Watched& watched, const Address& service, bool may_knock);
   void probe(Watched& watched, const Address& service, uint32_t index);
 

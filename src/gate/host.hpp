@@ -2,20 +2,17 @@
 
 #include <vector>
 
+#include "fleet/build_packet.hpp"
 #include "fleet/time.hpp"
+#include "gate/closer.hpp"
+#include "packet/gate/arrivals.hpp"
 #include "packet/gate/bare_segment.hpp"
 #include "packet/gate/examination.hpp"
+#include "packet/gate/reply_ways.hpp"
 #include "packet/gate/socket_view.hpp"
 #include "packet/gate/tables.hpp"
 
 namespace hover {
-
-// One socket of the service, in a list of them all.
-struct Sighting {
-  Flow flow;
-  bool live = false;      // Or else it is in TIME_WAIT.
-  bool finished = false;  // Its server has no more to send.
-};
 
 // The backend's kernel and the gate's programs in it, as far as the gate's process can ask about them and act on them.
 class Host {
@@ -25,7 +22,7 @@ class Host {
   // The clock that the programs read.
   [[nodiscard]] virtual uint64_t clock_ms() = 0;
 
-  // Whether `time` has come since the call began. Only a real process can be paused in the middle of one.
+  // Reads the clock afresh, since the process may have been paused in the middle of a tick.
   [[nodiscard]] virtual bool has_passed(Instant /*time*/) { return false; }
 
   // Of the way in. Phones are invited to send no more than fits it, whatever the fleet's setting.
@@ -34,12 +31,13 @@ class Host {
   // What the programs would see for the flow's next packet to `service`.
   [[nodiscard]] virtual SocketView socket(const Address& service, const Flow& flow) = 0;
 
+  // Where the programs count the packets that balancers have marked. Null if they do not.
+  [[nodiscard]] virtual Arrivals* arrivals() { return nullptr; }
+
   // Those since the last call, in order.
   [[nodiscard]] virtual std::vector<Notice> take_notices() = 0;
 
-  // Aborts the connection: the server gets an error, and the kernel sends the phone a RST. Returns false if it had
-  // gone.
-  virtual bool destroy_socket(const Address& service, const Flow& flow) = 0;
+  [[nodiscard]] virtual std::unique_ptr<Closer> make_closer() = 0;
 
   virtual void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) = 0;
 
@@ -56,6 +54,12 @@ class Host {
   // `index` is under max_probes.
   virtual void probe(const Address& /*service*/, const Flow& /*flow*/, uint32_t /*index*/) {}
   [[nodiscard]] virtual ProbeAnswer take_probe_answer(uint32_t /*index*/) { return ProbeAnswer::answered; }
+
+  [[nodiscard]] virtual ReplyWays& reply_ways() { return sound_ways_; }
+  virtual void send_reply_probe(const Segment& probe) { reply_ways().note_return(probe.seq); }
+
+ private:
+  ReplyWays sound_ways_{};
 };
 
 }  // namespace hover

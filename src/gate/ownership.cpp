@@ -18,21 +18,21 @@ bool would_reset_its_phone(const SocketView& socket, uint32_t ack) {
           socket.send_unacked - ack <= std::clamp<uint64_t>(socket.bytes_acked, 1, longest_lag));
 }
 
-// Whether the segment answers a cookie of this boot's or the last one's, which one stranger in 2^20 does. That is all
-// that is left of a handshake that a deadline or a reboot cut short.
-bool answers_own_cookie(const GateTables& tables, FlowHash hash, const Orphan& orphan, uint64_t clock_ms) {
+bool answers_cookie(const GateTables& tables, const Orphan& orphan, const Sealing& latest, uint32_t periods) {
+  const FlowHash hash = hash_flow(tables.key, orphan.flow);
   return std::ranges::any_of(std::array{orphan.seq - 1, orphan.seq}, [&](uint32_t phone_isn) {
     const Cookie cookie = Cookie::read(orphan.ack - 1, hash, phone_isn);
-    const auto is_within = [&](const Sealing& sealing, uint32_t periods) {
-      return (sealing.seal(tables.key, hash, phone_isn, cookie.offer) - cookie.seal) % Cookie::seals < periods;
-    };
     return tables.has_id && cookie.backend == tables.id &&
-           (is_within(sealing_at(tables, clock_ms), 2) ||
-            (tables.last_boot != Sealing{} && is_within(tables.last_boot, 3)));
+           (latest.seal(tables.key, hash, phone_isn, cookie.offer) - cookie.seal) % Cookie::seals < periods;
   });
 }
 
 }  // namespace
+
+bool answers_cookie_of(const GateTables& tables, const Orphan& orphan, std::span<const Sealing> periods) {
+  return std::ranges::any_of(
+      periods, [&](const Sealing& one) { return one != Sealing{} && answers_cookie(tables, orphan, one, 1); });
+}
 
 LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& lookup) {
   const Address& service = gate.tables->service.address_for(lookup.flow);
@@ -68,12 +68,20 @@ std::optional<Located> locate(const GateView& gate, Host& host, const Flow& flow
   return Located{flow, socket.receive_next, socket.send_unacked};
 }
 
+bool reset_at_grave(const GateView& gate, Host& host, const Orphan& orphan) {
+  const FlowHash hash = hash_flow(gate.tables->key, orphan.flow);
+  const auto is_exact = [&](const Grave& grave) {
+    return grave.send_next == orphan.ack && grave.fits({Proof::seq_and_ack, orphan.seq, orphan.ack});
+  };
+  return gate.graves(hash).find(hash, is_exact) != nullptr && reset_orphan(gate, host, orphan, true);
+}
+
 bool reset_orphan(const GateView& gate, Host& host, const Orphan& orphan, bool claimed) {
   const GateTables& tables = *gate.tables;
   const Address& service = tables.service.address_for(orphan.flow);
   const FlowHash hash = hash_flow(tables.key, orphan.flow);
   const bool opened_here = claimed || orphan.tracked || is_own_stamp(tables, hash, orphan.timestamp_echo) ||
-                           answers_own_cookie(tables, hash, orphan, host.clock_ms());
+                           answers_cookie(tables, orphan, sealing_at(tables, host.clock_ms()), 2);
   const bool may_be_opening = may_be_under_way(gate, hash, {Proof::seq_and_ack, orphan.seq, orphan.ack},
                                                orphan.timestamp_echo, host.clock_ms());
   if (!service || !opened_here || may_be_opening ||

@@ -68,10 +68,20 @@ void Reminders::take(const Notice& notice, Instant now, bool earns) {
     ++fresh_[due.look];
     return queue_.push(due);
   }
-  gate_.room->familiar.add(gate_.tables->key, notice.flow.phone);
+  if (const auto open = by_network_.find(network_of(notice.flow));
+      open == by_network_.end() || open->second < least_flood)
+    gate_.room->familiar.add(gate_.tables->key, notice.flow.phone);
   queue_.push(Due{.at = now + time_to_open, .flow = notice.flow, .syn = notice.syn, .has_earned = earns});
   if (earns) ++opened_since_tick_;
   if (asked_.erase({notice.flow, notice.syn.isn}) != 0) budget_ += 1;
+}
+
+uint32_t Reminders::network_of(const Flow& flow) const {
+  return FamiliarNetworks::bit_for(gate_.tables->key, flow.phone);
+}
+
+bool Reminders::is_familiar(const Flow& flow) const {
+  return gate_.room->familiar.include(gate_.tables->key, flow.phone);
 }
 
 Seat Reminders::seat_for(const Notice& notice) {
@@ -81,14 +91,17 @@ Seat Reminders::seat_for(const Notice& notice) {
 
 // Each that is admitted is dismissed once, when it will be repeated no more.
 Reminders::Due Reminders::admit(const Seat& waiting, Seat* seat, Instant began) {
-  const bool is_familiar = gate_.room->familiar.include(gate_.tables->key, waiting.flow.phone);
-  Look look{waiting.syn.offer, is_familiar ? Source::familiar : Source::strange};
+  // A flood can finish a handshake from its own network, and would then use up what is kept for all familiar ones.
+  if (++by_network_[network_of(waiting.flow)] == least_flood)
+    gate_.room->familiar.remove(gate_.tables->key, waiting.flow.phone);
+  Look look{waiting.syn.offer, is_familiar(waiting.flow) ? Source::familiar : Source::strange};
   if (++unfinished_[sender_of(waiting.flow)] > least_crowd) look.source = Source::crowded;
   return {began + first_wait, 2 * first_wait, waiting.flow, waiting.syn, false, look, began, waiting.handshake, seat};
 }
 
 void Reminders::dismiss(const Due& due) {
   if (--unfinished_[sender_of(due.flow)] == 0) unfinished_.erase(sender_of(due.flow));
+  if (--by_network_[network_of(due.flow)] == 0) by_network_.erase(network_of(due.flow));
   if (due.seat == nullptr) return;
   due.seat->handshake = {};
   free_seats_.push_back(due.seat);
@@ -179,7 +192,8 @@ void Reminders::allow_notices(double seconds, double opened) const {
   }
 }
 
-void Reminders::put_off(const Due& due) {
+void Reminders::put_off(Due due) {
+  if (due.look.source == Source::familiar && !is_familiar(due.flow)) due.look.source = Source::strange;
   overdue_[due.look].emplace(due.rank, due);
   if (++overdue_count_ > most_overdue) drop_oldest_of_longest();
 }
@@ -230,6 +244,7 @@ Handshake Reminders::pending(const Due& due) {
   // Its next try will pass for a new connection, so this one earns nothing.
   if (!repeats && socket.state == SocketState::none) {
     gate_.tables->lost_notice.set(1);
+    dropped_.push_back(due.flow);
     budget_ -= due.has_earned ? earned_by_handshake : 0;
   }
   // Another phone's socket that has proved nothing may be contested, which takes this one's ACKs.
@@ -262,6 +277,7 @@ void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
                                  : question_about(tables, hash, cached));
   budget_ -= 1;
   ++sent_;
+  host_.reply_ways().relays_to(due.flow.phone).note_repeat();
   asked_.emplace(due.flow, syn.isn);
   due.at = now + due.next_wait;
   due.next_wait *= 2;

@@ -29,12 +29,14 @@ class Reminders {
   void tick(Duration elapsed, Instant now);
 
   [[nodiscard]] uint64_t sent() const { return sent_; }
+  // The flows since the last call whose last ACK the kernel has dropped.
+  [[nodiscard]] std::vector<Flow> take_dropped() { return std::exchange(dropped_, {}); }
 
  private:
   static constexpr double most_saved = 500;
 
   enum class Source : uint8_t {
-    familiar,  // A handshake from its network has finished.
+    familiar,  // A handshake from its network has finished, and that is sending no flood.
     strange,
     crowded,  // Its address has many handshakes unfinished, whatever its network.
   };
@@ -64,12 +66,14 @@ class Reminders {
   using Backlog = absl::btree_multimap<Instant, Due>;  // By rank.
   using Backlogs = absl::btree_map<Look, Backlog>;
 
+  [[nodiscard]] uint32_t network_of(const Flow& flow) const;
+  [[nodiscard]] bool is_familiar(const Flow& flow) const;
   [[nodiscard]] Seat seat_for(const Notice& notice);
   [[nodiscard]] Due admit(const Seat& waiting, Seat* seat, Instant began);
   void dismiss(const Due& due);
   [[nodiscard]] Seat* take_seat(const Seat& waiting);
 
-  void put_off(const Due& due);
+  void put_off(Due due);
   void drop_oldest_of_longest();
   [[nodiscard]] Backlogs::iterator shortest_backlog();
   [[nodiscard]] Due take_overdue(Backlogs::iterator backlog, Backlog::iterator which);
@@ -92,7 +96,9 @@ class Reminders {
   absl::btree_map<Look, uint32_t> fresh_;                 // The SYNs whose first repeat is not due yet.
   absl::btree_set<Look> floods_;                          // As of this tick.
   absl::flat_hash_map<uint64_t, uint32_t> unfinished_;    // By the phone's address, or its /64.
+  absl::flat_hash_map<uint32_t, uint32_t> by_network_;    // The same, by its network.
   absl::flat_hash_set<std::pair<Flow, uint32_t>> asked_;  // With the phone's first number, until the next is due.
+  std::vector<Flow> dropped_;
   double budget_ = most_saved;
   uint32_t opened_since_tick_ = 0;
   uint64_t sent_ = 0;

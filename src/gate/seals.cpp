@@ -1,5 +1,6 @@
 #include "gate/seals.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "fleet/crypto.hpp"
@@ -18,28 +19,72 @@ struct StoredSeals {
   Digest check{};       // Of the fields above.
 };
 
-StoredSeals checked(StoredSeals seals) {
-  seals.check = {};
-  seals.check = digest(encode(seals));
-  return seals;
+// It follows StoredSeals in the file, where 0.5.0 ignores it.
+struct StoredPeriods {
+  Seals::Periods former{};
+  Seals::Periods latest{};
+  Digest check{};  // Of the fields above.
+};
+
+// Any number of these end the file. A damaged one reprieves no cookie, so they have no check.
+struct StoredReprieve {
+  uint64_t key = 0;
+  uint64_t answered_ms = 0;
+};
+
+auto checked(auto stored) {
+  stored.check = {};
+  stored.check = digest(encode(stored));
+  return stored;
 }
 
 // A period's cookies are good in the next, and a first flight's later segments read as up to 12 more. The rest is for a
 // disk that is put back as it was at each boot, and leaves room for two reboots.
 uint16_t periods_skipped(uint64_t life) { return 16 + remix(life) % (Cookie::seals / 2 - 24); }
 
+// A row of 31 spent cookies overflows within two turns once in 10^9.
+constexpr uint32_t spent_per_row_per_turn = 4;
+constexpr uint32_t most_sampled_rows = 256;
+
+uint32_t sampled_rows(const GateView& gate) {
+  return std::min(gate.layout.rows + GateLayout::spare_spent_rows, most_sampled_rows);
+}
+
 }  // namespace
 
-Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t clock_ms) : tables_(*gate.tables) {
+Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t clock_ms)
+    : gate_(gate), tables_(*gate.tables) {
+  StoredSeals earlier;
+  StoredPeriods periods;
+  Reader reader(stored);
+  reader.read(earlier);
+  reader.read(periods);
+  if (periods.check == checked(periods).check) {
+    former_ = earlier.life == life ? periods.former : periods.latest;
+    latest_ = periods.latest;
+  }
+  while (earlier.life == life && reader.ok() && reader.rest().size() >= sizeof(StoredReprieve)) {
+    StoredReprieve reprieve;
+    reader.read(reprieve);
+    reprieves_[reprieve.key] = reprieve.answered_ms;
+  }
+  if (!may_have_lost_handshakes(clock_ms)) list_pending(clock_ms);  // In case the file was lost.
+
   if (std::exchange(gate.tables->life, life) == life) return;
   tables_.sealing = {life};
-  StoredSeals earlier;
-  Reader(stored).read(earlier);
   is_a_guess_ = earlier.format != StoredSeals::current_format || earlier.check != checked(earlier).check;
   if (is_a_guess_) return;
   tables_.sealing = earlier.origin;
   lost_tables_ = earlier.life == life;
   if (!lost_tables_) go_on_from({earlier.origin.life, earlier.period}, clock_ms);
+}
+
+// A balancer's word, or an older file, has only one period, which may be one behind.
+Seals::Periods Seals::former_periods() const {
+  const Sealing& last = tables_.last_boot;
+  if (former_ || last == Sealing{}) return former_.value_or(Periods{});
+  const auto before = [&](int periods) { return Sealing{last.life, static_cast<uint16_t>(last.period - periods)}; };
+  return {before(1), before(2), last};
 }
 
 void Seals::hear_of(const Sealing& former, uint64_t clock_ms) {
@@ -55,10 +100,57 @@ void Seals::go_on_from(const Sealing& former, uint64_t clock_ms) {
   tables_.sealing = {former.life, static_cast<uint16_t>(period)};
 }
 
+void Seals::tick(uint64_t clock_ms) {
+  if (sample_spent() - spent_at_turn_ < spent_per_row_per_turn * sampled_rows(gate_)) return;
+  if (!may_have_lost_handshakes(clock_ms)) turn(clock_ms);
+  // Spent cookies push these out too, so they are written again.
+  for (const auto& [key, answered_ms] : reprieves_) {
+    if (clock_ms < answered_ms + cookie_lifetime_ms) gate_.reprieve(key, answered_ms);
+  }
+  spent_at_turn_ = sample_spent();
+}
+
+// A flood may yet push a pending handshake out of the cache, so its cookie gets a reprieve, where no flood reaches.
+// Another core may answer a SYN while the period changes, hence the second look.
+void Seals::turn(uint64_t clock_ms) {
+  reprieves_.clear();
+  list_pending(clock_ms);
+  ++tables_.sealing.period;
+  list_pending(clock_ms);
+}
+
+// Their cookies are unknown, so their seals must stay good.
+bool Seals::may_have_lost_handshakes(uint64_t clock_ms) const {
+  return clock_ms < tables_.unsure_until_ms.get() ||
+         std::ranges::any_of(
+             std::span(gate_.syn_rows(), gate_.layout.rows),
+             [&](const SynRow& row) { return row.may_have_lost_any(clock_ms); });
+}
+
+void Seals::list_pending(uint64_t clock_ms) {
+  for (const SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) {
+    row.for_each(clock_ms, [&](const Handshake& pending) {
+      reprieves_[SpentRow::reprieve_key({pending.word}, pending.cookie)] = clock_ms - pending.age_ms(clock_ms);
+    });
+  }
+}
+
+uint32_t Seals::sample_spent() const {
+  uint32_t added = 0;
+  for (const SpentRow& row : std::span(gate_.spent_rows(), sampled_rows(gate_))) added += row.added();
+  return added;
+}
+
 std::optional<Bytes> Seals::take_to_store(uint64_t clock_ms) {
   const uint16_t period = sealing_at(tables_, clock_ms).period;
   if (std::exchange(stored_period_, period) == period) return std::nullopt;
-  return encode(checked({.life = tables_.life, .origin = tables_.sealing, .period = period}));
+  Bytes bytes = encode(checked(StoredSeals{.life = tables_.life, .origin = tables_.sealing, .period = period}));
+  if (latest_ == Periods{}) latest_ = former_periods();
+  if (const Sealing current = sealing_at(tables_, clock_ms); current != latest_[0])
+    latest_ = {current, latest_[0], latest_[1]};
+  Writer(bytes).write(checked(StoredPeriods{former_periods(), latest_}));
+  for (const auto& [key, answered_ms] : reprieves_) Writer(bytes).write(StoredReprieve{key, answered_ms});
+  return bytes;
 }
 
 }  // namespace hover

@@ -80,6 +80,7 @@ void Member::tick(Instant now, bool has_connections) {
   exchange_.tick(now);
   follow_set(now);
   exchange_.offer(config_.controllers, last_balancer_, now);
+  if (wants_early_word(now, has_connections)) return seeker_.seek(standing_.entry.drain, grace(), now);
   if (!has_connections || due_drain(now) == 0) return;
   if (has_cause(now) || must_close(now)) return seeker_.seek(due_drain(now), drain_deadline(), now);
   if (now < wonder_at_) return;
@@ -120,6 +121,7 @@ void Member::follow_set(Instant now) {
   standing_ = {set.version, entry, set.set.settings.stamps, poll_for(set, entry).concerns};
   seeker_.set_drain_date(latest_drain_date(exchange_.copies(), self_));
   in_force_ = in_force(&set, config_);
+  spread_ = std::min<Duration>(found != nullptr ? set.terms_of(entry.id).spread_s * 1s : 0s, drain_deadline());
   unstored_ = true;
 }
 
@@ -132,7 +134,7 @@ bool Member::is_behind(const Poll& poll) const {
 
 void Member::hear(const Received& message, const Poll& poll, Instant now) {
   // Changes to other backends are no concern of a gate, so 1,800 of them do not fetch each one.
-  if (is_behind(poll)) exchange_.heard(message, poll.version, now);
+  if (is_behind(poll) || (wants_every_change_ && poll.version > version())) exchange_.heard(message, poll.version, now);
   fetch_for_straggler(message, poll, now);
   seeker_.hear_from(message.via ? message.via : message.from, now);
   polled_at_ = now;
@@ -160,8 +162,30 @@ void Member::fetch_for_straggler(const Received& message, const Poll& poll, Inst
 }
 
 // The margin covers a clock that runs fast by twice what NTP will ever slew it.
-bool Member::is_overdue(Instant now) const {
-  return is_draining() && now - drain_began_ > drain_deadline() + drain_deadline() / 1000;
+bool Member::has_drained_for(Duration time, Instant now) const {
+  return is_draining() && now - drain_began_ > time + time / 1000;
+}
+
+bool Member::is_spreading(Instant now) const {
+  return !is_disputed_ && has_drained_for(grace(), now) && !is_overdue(now);
+}
+
+// Asking whether it has left the set comes first, since the seeker holds one word at a time.
+bool Member::wants_early_word(Instant now, bool has_connections) const {
+  const bool asks_to_close = due_drain(now) != 0 && (has_cause(now) || must_close(now) || now >= wonder_at_);
+  if (!is_draining() || is_disputed_ || (has_connections && asks_to_close)) return false;
+  return (has_connections && is_spreading(now)) ||
+         (confirms_drains_ && seeker_.last_vouched() != standing_.entry.drain);
+}
+
+Instant Member::spread_until(Instant now) const {
+  return is_spreading(now) && seeker_.has_word(standing_.entry.drain, now) ? seeker_.good_until() : Instant::min();
+}
+
+std::optional<ConfirmedDrain> Member::confirm_drain(Instant now) {
+  confirms_drains_ = true;
+  if (!is_draining() || is_disputed_ || seeker_.last_vouched() != standing_.entry.drain) return std::nullopt;
+  return ConfirmedDrain{standing_.entry.drain, std::max(time_to_deadline(now), Duration{}), spread_};
 }
 
 bool Member::has_cause(Instant now) const {

@@ -15,6 +15,13 @@ struct Enrolment {
   uint64_t changed_at = 0;  // The counter of the last change to the entry or to the settings.
 };
 
+// A drain that a quorum has vouched for since this process started.
+struct ConfirmedDrain {
+  uint64_t id = 0;
+  Duration left{};  // Until its deadline.
+  Duration spread{};
+};
+
 // Follows this gate's entry in the backend set, and times its drain on the host's own monotonic clock.
 //
 // Give handle() every message, and call tick() every 100 ms or sooner. Whenever take_to_store() yields bytes, write
@@ -34,6 +41,7 @@ class Member {
   void hear_of(const DrainAge& age, Instant now);
   void set_keys(const NodeKeys& keys) { exchange_.set_keys(keys.set); }
 
+  [[nodiscard]] std::span<const VerifyingKey> keys() const { return exchange_.keys(); }
   [[nodiscard]] std::optional<Bytes> take_to_store();
   [[nodiscard]] std::vector<std::string> take_news() { return exchange_.take_news(); }
   void set_storing(bool storing) { storing_ = storing; }
@@ -43,6 +51,12 @@ class Member {
   // Of the set that it can serve.
   [[nodiscard]] Version version() const { return exchange_.version(); }
   [[nodiscard]] bool holds_copy() const { return exchange_.set() && exchange_.set()->copy; }  // And not format 1.
+  [[nodiscard]] SharedSet set() const { return exchange_.set(); }
+  // Otherwise it fetches a set only for a change to its own entry or to the settings.
+  void set_wants_every_change(bool wants) { wants_every_change_ = wants; }
+  [[nodiscard]] uint32_t max_connections() const {
+    return exchange_.set() ? exchange_.set()->terms_of(standing().entry.id).max_connections : 0;
+  }
   [[nodiscard]] const Enrolment& standing() const { return standing_; }
 
   // The service has no address until the gate knows the fleet's settings.
@@ -63,6 +77,11 @@ class Member {
   [[nodiscard]] Instant close_until(Instant now) const {
     return must_close(now) ? seeker_.good_until() : Instant::min();
   }
+  // The same for the word that lets it close them a few at a time, in the last part of a drain that is spread out.
+  [[nodiscard]] Instant spread_until(Instant now) const;
+  [[nodiscard]] Duration time_to_deadline(Instant now) const { return drain_began_ + drain_deadline() - now; }
+  // After the first call, it asks a quorum about each drain as soon as that begins.
+  [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(Instant now);
   // The entry's drain. A backend that has left the set without one is drained too, while a quorum says that it has.
   [[nodiscard]] uint64_t drain(Instant now) const;
   [[nodiscard]] DrainAge drain_age(Instant now) const;
@@ -80,7 +99,11 @@ class Member {
   void follow_set(Instant now);
   void hear(const Received& message, const Poll& poll, Instant now);
   void fetch_for_straggler(const Received& message, const Poll& poll, Instant now);
-  [[nodiscard]] bool is_overdue(Instant now) const;
+  [[nodiscard]] bool has_drained_for(Duration time, Instant now) const;
+  [[nodiscard]] bool is_overdue(Instant now) const { return has_drained_for(drain_deadline(), now); }
+  [[nodiscard]] Duration grace() const { return drain_deadline() - spread_; }  // For so long, a drain closes nothing.
+  [[nodiscard]] bool is_spreading(Instant now) const;
+  [[nodiscard]] bool wants_early_word(Instant now, bool has_connections) const;
   // Whether there is reason to think that its connections should end.
   [[nodiscard]] bool has_cause(Instant now) const;
   // The drain that it would end if a quorum agreed, or zero.
@@ -94,6 +117,7 @@ class Member {
   InForce in_force_;
   Enrolment standing_;
   Instant drain_began_;
+  Duration spread_{};
   Instant stored_began_;
   Instant started_at_;
   Instant polled_at_;
@@ -103,8 +127,10 @@ class Member {
   News overdue_;              // Every balancer should have it by now.
   Ipv4 last_balancer_;        // To poll it, or else the node that gave it a set.
   bool is_disputed_ = false;  // A copy that it offers has another state or drain for it.
+  bool wants_every_change_ = false;
   bool unstored_ = false;
   bool storing_ = false;
+  bool confirms_drains_ = false;
   bool is_confirmed_ = false;
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.
   uint64_t earlier_drain_ = 0;  // On disk before that.

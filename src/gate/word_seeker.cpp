@@ -19,19 +19,28 @@ WordSeeker::WordSeeker(Ipv4 self, const FleetConfig& config, Channel& channel, u
       secret_(secret),
       turn_(self.value) {}
 
-void WordSeeker::seek(uint64_t drain, Duration deadline, Instant now, Way way) {
-  if (now < ask_at_) return;
+AskDrain WordSeeker::pose(uint64_t drain, Duration deadline, Instant now) {
   ask_at_ = now + retry_interval;
-  const size_t relays = way == Way::direct ? 0 : unanswered_.empty() ? first_relays : later_relays;
   std::erase_if(unanswered_, [&](const Asked& asked) { return now >= asked.at + word_life; });
 
-  const AskDrain ask{{.gate = self_,
-                      .drain = drain,
-                      .deadline_s = static_cast<uint32_t>(deadline / 1s),
-                      .nonce = digest(encode(std::array{secret_, ++asked_}))},
-                     {},
-                     drain_date_};
+  AskDrain ask{{.gate = self_,
+                .drain = drain,
+                .deadline_s = static_cast<uint32_t>(deadline / 1s),
+                .nonce = digest(encode(std::array{secret_, ++asked_}))},
+               {},
+               drain_date_};
   unanswered_.push_back({ask.question, now});
+  return ask;
+}
+
+void WordSeeker::seek_shedding(Ipv4 controller, Instant now) {
+  if (now >= ask_at_) channel_.send(controller, Quorum{.ask_drain = pose(rebalancing, {}, now)});
+}
+
+void WordSeeker::seek(uint64_t drain, Duration deadline, Instant now, Way way) {
+  if (now < ask_at_) return;
+  const size_t relays = way == Way::direct ? 0 : unanswered_.empty() ? first_relays : later_relays;
+  const AskDrain ask = pose(drain, deadline, now);
   if (!controllers_.empty())
     channel_.send(controllers_[(self_.value + asked_) % controllers_.size()], Quorum{.ask_drain = ask});
   const std::vector<Ipv4> nodes = neighbours(now);
@@ -47,8 +56,9 @@ void WordSeeker::repeat(Ipv4 node) {
 void WordSeeker::take(const DrainStands& word, std::span<const VerifyingKey> keys, Instant now) {
   const auto asked = std::ranges::find(unanswered_, word.question, &Asked::question);
   if (asked == unanswered_.end() || now >= asked->at + word_life) return;
-  if (!signed_by_any(keys, word_for(word.question), word.signature)) return;
+  if (!signed_by_any(keys, word_for(word.question, word.shedding), word.signature)) return;
   vouched_ = word.question.drain;
+  shedding_ = word.shedding;
   good_until_ = asked->at + word_life;
   ask_at_ = std::max(ask_at_, asked->at + word_life / 2);
   unanswered_.erase(unanswered_.begin(), std::next(asked));

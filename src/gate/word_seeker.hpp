@@ -8,8 +8,8 @@
 
 namespace hover {
 
-// Gets a quorum's word that an overdue drain still stands. It asks a controller, and nodes that have lately polled this
-// gate, each in turn and at a fixed rate however long the silence lasts.
+// Gets a quorum's word that a drain or a rebalance still stands. It asks a controller, and nodes that have lately
+// polled this gate, each in turn and at a fixed rate however long the silence lasts.
 class WordSeeker {
  public:
   enum class Way : uint8_t { any, direct };
@@ -22,12 +22,16 @@ class WordSeeker {
 
   // Call it at each tick for as long as the word is wanted.
   void seek(uint64_t drain, Duration deadline, Instant now, Way way = Way::any);
+  // The same for this gate's part in a rebalance, which only the controller that runs it can give.
+  void seek_shedding(Ipv4 controller, Instant now);
   // The link to `node` has only just come up, so it has not heard the question.
   void repeat(Ipv4 node);
   void take(const DrainStands& word, std::span<const VerifyingKey> keys, Instant now);
 
   [[nodiscard]] bool has_word(uint64_t drain, Instant now) const { return drain == vouched_ && now < good_until_; }
   [[nodiscard]] Instant good_until() const { return good_until_; }
+  [[nodiscard]] uint64_t last_vouched() const { return vouched_; }
+  [[nodiscard]] const Shedding& shedding() const { return shedding_; }
 
  private:
   struct Asked {
@@ -35,6 +39,7 @@ class WordSeeker {
     Instant at;
   };
 
+  [[nodiscard]] AskDrain pose(uint64_t drain, Duration deadline, Instant now);
   [[nodiscard]] std::vector<Ipv4> neighbours(Instant now);
 
   Ipv4 self_;
@@ -49,6 +54,7 @@ class WordSeeker {
   size_t turn_;
   Instant ask_at_;
   uint64_t vouched_ = 0;
+  Shedding shedding_;
   Instant good_until_;
 };
 

@@ -13,6 +13,8 @@ namespace hover {
 
 namespace {
 
+thread_local std::string kernels_reason;
+
 bpf_object* open_quietly(std::string_view elf) {
   quieten_libbpf();
   return bpf_object__open_mem(elf.data(), elf.size(), nullptr);
@@ -35,10 +37,19 @@ int visit_record(void* visit, void* record, size_t size) {
 // It also warns of each refusal by netlink, such as that of a question about a filter that is not there.
 void quieten_libbpf() {
   libbpf_set_print([](libbpf_print_level level, const char* format, va_list args) {
-    const bool wanted = level == LIBBPF_WARN && std::strstr(format, "Kernel error message") == nullptr;
-    return wanted ? std::vfprintf(stderr, format, args) : 0;
+    constexpr std::string_view preface = "Kernel error message: ";
+    if (level != LIBBPF_WARN) return 0;
+    const size_t at = std::string_view(format).find(preface);
+    if (at == std::string_view::npos) return std::vfprintf(stderr, format, args);
+    std::array<char, 512> line{};
+    std::ignore = std::vsnprintf(line.data(), line.size(), format, args);
+    const std::string_view reason = std::string_view(line.data()).substr(at + preface.size());
+    kernels_reason = reason.substr(0, reason.find('\n'));
+    return 0;
   });
 }
+
+std::string take_kernels_reason() { return std::exchange(kernels_reason, {}); }
 
 std::string program_name(uint32_t id) {
   const Fd program(bpf_prog_get_fd_by_id(id));
@@ -73,13 +84,25 @@ void BpfObject::set_capacity(const char* map, size_t entries) {
   checked(bpf_map__set_max_entries(bpf_object__find_map_by_name(object_.get(), map), entries), "size a BPF map");
 }
 
-void BpfObject::reuse(const char* map, const LoadedMap& loaded) {
-  checked(bpf_map__reuse_fd(bpf_object__find_map_by_name(object_.get(), map), loaded.fd.get()), "reuse a BPF map");
+void BpfObject::reuse(const char* map, int loaded_fd) {
+  checked(bpf_map__reuse_fd(bpf_object__find_map_by_name(object_.get(), map), loaded_fd), "reuse a BPF map");
 }
 
 void BpfObject::set_constants(ByteView rodata) {
   bpf_map* map = bpf_object__find_map_by_name(object_.get(), ".rodata");
   checked(bpf_map__set_initial_value(map, rodata.data(), rodata.size()), "set a BPF program's constants");
+}
+
+void BpfObject::share_maps_of(const BpfObject& loaded) {
+  for (bpf_map* map = nullptr; (map = bpf_object__next_map(object_.get(), map)) != nullptr;) {
+    if (bpf_map__is_internal(map)) continue;
+    checked(bpf_map__reuse_fd(map, loaded.map_fd(bpf_map__name(map))), "share a BPF map");
+  }
+}
+
+void BpfObject::keep_only(std::string_view program) {
+  for (bpf_program* one = nullptr; (one = bpf_object__next_program(object_.get(), one)) != nullptr;)
+    checked(bpf_program__set_autoload(one, bpf_program__name(one) == program), "choose a BPF program");
 }
 
 void BpfObject::load() {
@@ -89,6 +112,10 @@ void BpfObject::load() {
   checked(bpf_object__load(object_.get()),
           may_load ? "load a BPF program: the kernel refuses it, for the reason logged above"
                    : "load a BPF program, which takes CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
+}
+
+Fd BpfObject::trace_with(const char* program) const {
+  return Fd(checked(bpf_raw_tracepoint_open(nullptr, program_fd(program)), "attach a BPF program to a tracepoint"));
 }
 
 int BpfObject::map_fd(const char* map) const {

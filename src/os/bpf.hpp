@@ -17,6 +17,9 @@ namespace hover {
 // Lets through only libbpf's warnings, which hold the verifier's reasons.
 void quieten_libbpf();
 
+// The text with which the kernel last refused one of this thread's netlink requests through libbpf. It is given once.
+[[nodiscard]] std::string take_kernels_reason();
+
 // Empty without CAP_SYS_ADMIN.
 [[nodiscard]] std::string program_name(uint32_t id);
 [[nodiscard]] uint32_t program_id(int program_fd);
@@ -38,9 +41,17 @@ class BpfObject {
   void set_value_size(const char* map, size_t size);
   void set_capacity(const char* map, size_t entries);
   void set_ring_size(const char* map, size_t bytes) { set_capacity(map, bytes); }
-  void reuse(const char* map, const LoadedMap& loaded);
+  void reuse(const char* map, int loaded_fd);
+  void reuse(const char* map, const LoadedMap& loaded) { reuse(map, loaded.fd.get()); }
   void set_constants(ByteView rodata);
+  // Uses every map of `loaded`, which was opened from the same ELF, but for its constants.
+  void share_maps_of(const BpfObject& loaded);
+  // Makes load() pass over the other programs.
+  void keep_only(std::string_view program);
   void load();
+
+  // Runs a program at the tracepoint that its section names, for as long as the descriptor is open.
+  [[nodiscard]] Fd trace_with(const char* program) const;
 
   [[nodiscard]] int map_fd(const char* map) const;
   [[nodiscard]] int program_fd(const char* program) const;

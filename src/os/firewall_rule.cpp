@@ -97,7 +97,8 @@ std::optional<uint16_t> port_limited_by(std::span<const Expression> steps) {
 // A test of conntrack's state at the start of a rule. All zeros if there is none.
 struct StateTest {
   size_t steps = 0;
-  uint32_t states = 0;  // A bit for each that passes.
+  uint32_t states = 0;   // A bit for each that passes.
+  std::string_view set;  // Or else the set that lists them.
 };
 
 StateTest state_test_in(std::span<const Expression> steps) {
@@ -106,10 +107,12 @@ StateTest state_test_in(std::span<const Expression> steps) {
     const bool is_of_state = (test.match_flags & ~XT_CONNTRACK_STATE_ALIAS) == XT_CONNTRACK_STATE;
     return is_of_state && test.invert_flags == 0 ? StateTest{1, test.state_mask} : StateTest{};
   }
-  // nft loads the state, masks it, and asks that the result is not zero.
-  if (steps.size() < 3 || steps[0].name != "ct" || !steps[0].has(NFTA_CT_KEY, NFT_CT_STATE) ||
-      steps[1].name != "bitwise" || steps[2].name != "cmp" || !steps[2].has(NFTA_CMP_OP, NFT_CMP_NEQ) ||
-      value_of<uint32_t>(steps[2].value(NFTA_CMP_DATA)) != 0) {
+  if (steps.size() < 2 || steps[0].name != "ct" || !steps[0].has(NFTA_CT_KEY, NFT_CT_STATE)) return {};
+  if (steps[1].name == "lookup" && !steps[1].has(NFTA_LOOKUP_FLAGS, NFT_LOOKUP_F_INV))
+    return {2, 0, text_of(find_nested(steps[1].data, NFTA_LOOKUP_SET))};
+  // nft masks the state, and asks that the result is not zero.
+  if (steps.size() < 3 || steps[1].name != "bitwise" || steps[2].name != "cmp" ||
+      !steps[2].has(NFTA_CMP_OP, NFT_CMP_NEQ) || value_of<uint32_t>(steps[2].value(NFTA_CMP_DATA)) != 0) {
     return {};
   }
   return {3, value_of<uint32_t>(steps[1].value(NFTA_BITWISE_MASK))};
@@ -118,10 +121,9 @@ StateTest state_test_in(std::span<const Expression> steps) {
 }  // namespace
 
 FirewallRule FirewallRule::read(const nlmsghdr& message) {
-  const auto full_name = [&](const nlattr* chain) {
-    return fmt::format("{} {} {}", header_of<nfgenmsg>(message).nfgen_family,
-                       text_of(find_attribute<nfgenmsg>(message, NFTA_RULE_TABLE)), text_of(chain));
-  };
+  const uint8_t family = header_of<nfgenmsg>(message).nfgen_family;
+  const std::string table(text_of(find_attribute<nfgenmsg>(message, NFTA_RULE_TABLE)));
+  const auto full_name = [&](const nlattr* chain) { return fmt::format("{} {} {}", family, table, text_of(chain)); };
   const std::vector<Expression> steps = expressions_of(message);
   FirewallRule rule;
   rule.chain = full_name(find_attribute<nfgenmsg>(message, NFTA_RULE_CHAIN));
@@ -130,17 +132,42 @@ FirewallRule FirewallRule::read(const nlmsghdr& message) {
   if (test.states != NF_CT_STATE_INVALID_BIT) rule.limited_port = port_limited_by(steps);
   const bool passes_test = (test.states & NF_CT_STATE_BIT(IP_CT_ESTABLISHED)) != 0;
   rule.always_matches = true;
-  for (const Expression& step : std::span(steps).subspan(passes_test ? test.steps : 0)) {
+  for (const Expression& step : std::span(steps).subspan(passes_test || !test.set.empty() ? test.steps : 0)) {
     if (!step.is_any({"counter", "comment", "immediate"})) rule.always_matches = false;
     if (step.is_any({"notrack", "NOTRACK", "CT"})) rule.stops_tracking = true;
-    if (step.name == "lookup" && step.has(NFTA_LOOKUP_DREG, NFT_REG_VERDICT)) rule.has_verdict_map = true;
     if (step.name != "immediate") continue;
     const Expression verdict{{}, find_nested(find_nested(step.data, NFTA_IMMEDIATE_DATA), NFTA_DATA_VERDICT)};
     rule.accepts = verdict.has(NFTA_VERDICT_CODE, NF_ACCEPT);
     rule.leaves_chain = verdict.has(NFTA_VERDICT_CODE, NFT_RETURN) || verdict.has(NFTA_VERDICT_CODE, NFT_GOTO);
     if (const nlattr* next = find_nested(verdict.data, NFTA_VERDICT_CHAIN)) rule.next_chain = full_name(next);
   }
+  rule.has_verdict_map = std::ranges::any_of(steps, [](const Expression& step) {
+    return step.name == "lookup" && step.has(NFTA_LOOKUP_DREG, NFT_REG_VERDICT);
+  });
+  if (!test.set.empty() && std::exchange(rule.always_matches, false))
+    rule.state_set = {family, table, std::string(test.set)};
   return rule;
+}
+
+void FirewallRule::resolve_state_set(Netlink& netlink) {
+  if (!state_set) return;
+  nlmsghdr* request = netlink.begin(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETSETELEM, 0, nfgenmsg{state_set->family});
+  mnl_attr_put_strz(request, NFTA_SET_ELEM_LIST_TABLE, state_set->table.c_str());
+  mnl_attr_put_strz(request, NFTA_SET_ELEM_LIST_SET, state_set->set.c_str());
+  const std::array nests{mnl_attr_nest_start(request, NFTA_SET_ELEM_LIST_ELEMENTS),
+                         mnl_attr_nest_start(request, NFTA_LIST_ELEM), mnl_attr_nest_start(request, NFTA_SET_ELEM_KEY)};
+  mnl_attr_put_u32(request, NFTA_DATA_VALUE, NF_CT_STATE_BIT(IP_CT_ESTABLISHED));
+  for (nlattr* nest : nests) mnl_attr_nest_end(request, nest);
+  // The kernel answers with an error if the set lacks that state.
+  std::ignore = netlink.finish([&](const nlmsghdr& answer) {
+    const nlattr* element = find_nested(find_attribute<nfgenmsg>(answer, NFTA_SET_ELEM_LIST_ELEMENTS), NFTA_LIST_ELEM);
+    const Expression verdict{{}, find_nested(find_nested(element, NFTA_SET_ELEM_DATA), NFTA_DATA_VERDICT)};
+    if (verdict.has(NFTA_VERDICT_CODE, NF_ACCEPT)) {
+      accepts = true;
+      has_verdict_map = false;
+    }
+    always_matches = !has_verdict_map;
+  });
 }
 
 }  // namespace hover

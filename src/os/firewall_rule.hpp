@@ -15,6 +15,17 @@ struct FirewallRule {
   // From the kernel's listing.
   [[nodiscard]] static FirewallRule read(const nlmsghdr& message);
 
+  // For a rule that begins by looking conntrack's state up in a set or a verdict map. It asks the kernel what that says
+  // of established connections. Until then the rule is taken to match only some of their packets.
+  void resolve_state_set(Netlink& netlink);
+
+  struct SetName {
+    uint8_t family = 0;
+    std::string table;
+    std::string set;
+  };
+
+  std::optional<SetName> state_set;
   std::string chain;                     // With its family and table.
   std::string next_chain;                // The one that it jumps or goes to, if any.
   std::optional<uint16_t> limited_port;  // The TCP port whose packets it may count towards a limit.

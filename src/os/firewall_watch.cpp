@@ -2,12 +2,10 @@
 
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <map>
 
-#include "os/files.hpp"
 #include "os/firewall_rule.hpp"
 
 namespace hover {
@@ -66,22 +64,11 @@ class Walk {
   bool is_lost_ = false;  // The SYN could reach any rule.
 };
 
-// The rules of iptables-legacy cannot be read with a gate's rights. Only root may even list its tables, so others go by
-// whether their modules are loaded. If it is built into the kernel, they cannot tell.
-bool has_legacy_tables(const std::string& family) {
-  const std::string names = "/proc/thread-self/net/" + family + "_tables_names";
-  if (access(names.c_str(), R_OK) == 0) return !read_or_nothing(names, 4096).empty();
-  if (access(("/sys/module/" + family + "_tables").c_str(), F_OK) != 0) return access(names.c_str(), F_OK) == 0;
-  return std::ranges::any_of(std::array{"filter", "mangle", "raw"}, [&](const char* table) {
-    return access(("/sys/module/" + family + "table_" + table).c_str(), F_OK) == 0;
-  });
-}
-
 }  // namespace
 
 bool FirewallWatch::may_limit_syns(const Service& service, Instant now) {
   try {
-    return now < retry_at_ || has_legacy_tables("ip") || has_legacy_tables("ip6") || !read_rules(now) ||
+    return now < retry_at_ || !read_rules(now) ||
            std::ranges::any_of(
                limited_ports_,
                [&](uint16_t port) { return port == FirewallRule::every_port || service.has_port(port); });
@@ -112,6 +99,7 @@ bool FirewallWatch::read_rules(Instant now) {
     return false;
   }
   if (error != 0) fail("list the firewall's rules", error);
+  for (FirewallRule& rule : rules) rule.resolve_state_set(*netlink_);
   limited_ports_ = Walk(rules).limited_ports();
   generation_ = generation;
   return true;

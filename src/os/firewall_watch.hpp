@@ -9,7 +9,7 @@
 
 namespace hover {
 
-// Reads the host's firewall, to tell whether a splice may play its SYN twice. See journal/second-syn.md.
+// Reads the rules of nftables, to tell whether a splice may play its SYN twice. See journal/second-syn.md.
 // Not thread-safe.
 class FirewallWatch {
  public:

@@ -1,10 +1,14 @@
 #include "os/links.hpp"
 
+#include <arpa/inet.h>
+#include <linux/if_ether.h>
 #include <linux/if_link.h>
 #include <linux/rtnetlink.h>
 #include <net/if_arp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <cstring>
 #include <fstream>
 
 #include "os/fd.hpp"
@@ -21,11 +25,20 @@ Link link_in(const nlmsghdr& answer) {
   link.mtu = mnl_attr_get_u32(find(IFLA_MTU));
   link.group = mnl_attr_get_u32(find(IFLA_GROUP));
   link.has_carrier = mnl_attr_get_u8(find(IFLA_CARRIER)) != 0;
-  const nlattr* kind = find_nested(find(IFLA_LINKINFO), IFLA_INFO_KIND);
-  const nlattr* queues = find_nested(find_nested(find(IFLA_LINKINFO), IFLA_INFO_DATA), IFLA_TUN_NUM_QUEUES);
-  if (kind != nullptr && queues != nullptr && std::string_view(mnl_attr_get_str(kind)) == "tun") {
-    link.tun_queues = mnl_attr_get_u32(queues);
-  }
+  const auto number_in = [](const nlattr* attribute) { return attribute != nullptr ? mnl_attr_get_u32(attribute) : 0; };
+  link.master = number_in(find(IFLA_MASTER));
+  if (find(IFLA_LINK_NETNSID) == nullptr) link.below = number_in(find(IFLA_LINK));
+  link.xdp_program = number_in(find_nested(find(IFLA_XDP), IFLA_XDP_PROG_ID));
+  if (const nlattr* mac = find(IFLA_ADDRESS); mac != nullptr && link.is_ethernet)
+    std::memcpy(&link.mac, mnl_attr_get_payload(mac), ETH_ALEN);
+
+  if (const nlattr* kind = find_nested(find(IFLA_LINKINFO), IFLA_INFO_KIND)) link.kind = mnl_attr_get_str(kind);
+  const auto detail = [&](uint16_t type) {
+    return find_nested(find_nested(find(IFLA_LINKINFO), IFLA_INFO_DATA), type);
+  };
+  if (link.kind == "tun") link.tun_queues = number_in(detail(IFLA_TUN_NUM_QUEUES));
+  if (link.kind == "vlan" && link.below != 0 && mnl_attr_get_u16(detail(IFLA_VLAN_PROTOCOL)) == htons(ETH_P_8021Q))
+    link.vlan = mnl_attr_get_u16(detail(IFLA_VLAN_ID));
   return link;
 }
 
@@ -38,6 +51,16 @@ std::vector<Link> list_links() {
         mnl_attr_put_u32(netlink.begin(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
       },
       [](const nlmsghdr& answer, std::vector<Link>& links) { links.push_back(link_in(answer)); });
+}
+
+const Link* find_link(std::span<const Link> links, unsigned index) {
+  const auto found = std::ranges::find(links, index, &Link::index);
+  return found != links.end() ? &*found : nullptr;
+}
+
+const Link* find_link(std::span<const Link> links, std::string_view name) {
+  const auto found = std::ranges::find(links, name, &Link::name);
+  return found != links.end() ? &*found : nullptr;
 }
 
 void set_sysctl(const std::string& path, long value) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,9 +16,19 @@ struct Link {
   uint32_t mtu = 0;
   bool has_carrier = false;
   uint32_t group = 0;
+  std::string kind;          // Such as "veth" or "vlan". Empty for a card.
+  uint64_t mac = 0;          // As its six bytes lie in memory.
+  unsigned master = 0;       // The bond or bridge that it is a port of.
+  unsigned below = 0;        // The device that it is made on, if that is in this namespace.
+  uint16_t vlan = 0;         // The 802.1Q tag that its frames have there.
+  uint32_t xdp_program = 0;  // By id.
 };
 
 [[nodiscard]] std::vector<Link> list_links();
+
+// Null if there is no such device among `links`.
+[[nodiscard]] const Link* find_link(std::span<const Link> links, unsigned index);
+[[nodiscard]] const Link* find_link(std::span<const Link> links, std::string_view name);
 
 // Sets /proc/sys/`path`. Throws Error if it cannot.
 void set_sysctl(const std::string& path, long value);

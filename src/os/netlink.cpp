@@ -42,4 +42,14 @@ int Netlink::finish(const Visitor& visit) {
   return status == MNL_CB_ERROR ? errno : 0;
 }
 
+std::vector<int> Netlink::read_errors(size_t requests) {
+  std::vector<int> errors(requests);
+  const auto& answer = *reinterpret_cast<const nlmsghdr*>(buffer_.data());
+  do {
+    checked(mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size()), "read from netlink");
+    errors.at(answer.nlmsg_seq) = -header_of<nlmsgerr>(answer).error;
+  } while (answer.nlmsg_seq != requests - 1);
+  return errors;
+}
+
 }  // namespace hover

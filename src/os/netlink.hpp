@@ -45,7 +45,17 @@ class Netlink {
   // Sends the request and shows `visit` each answer. Returns 0 or the kernel's error number.
   [[nodiscard]] int finish(const Visitor& visit = {});
 
+  // Sends requests that are numbered from zero, in one system call. Only the last may ask for an acknowledgement, and
+  // it must. Returns 0 or the kernel's error number for each.
+  template <typename Request>
+  [[nodiscard]] std::vector<int> send_all(const std::vector<Request>& requests) {
+    checked(mnl_socket_sendto(socket_.get(), requests.data(), requests.size() * sizeof(Request)), "send to netlink");
+    return read_errors(requests.size());
+  }
+
  private:
+  [[nodiscard]] std::vector<int> read_errors(size_t requests);
+
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   std::vector<char> buffer_;
   uint32_t serial_ = 0;

@@ -79,6 +79,19 @@ uint32_t priority_for(const Address& source, uint32_t table, std::span<const Lis
   return priority;
 }
 
+DefaultWay::Network network_of(const Address& address, uint32_t length) {
+  const uint32_t bits = 128 - prefix_length(address) + length;
+  const auto leading = [](uint32_t count) { return __builtin_bswap64(count >= 64 ? ~0ULL : ~(~0ULL >> count)); };
+  return {address, {leading(bits), leading(std::max(bits, 64U) - 64)}};
+}
+
+// The three that every host has.
+bool is_standard(const ListedRule& rule) {
+  return (rule.table == RT_TABLE_LOCAL && rule.priority == 0) ||
+         (rule.table == RT_TABLE_MAIN && rule.priority == 32'766) ||
+         (rule.table == RT_TABLE_DEFAULT && rule.priority == 32'767);
+}
+
 }  // namespace
 
 unsigned device_index(const std::string& device) {
@@ -96,6 +109,27 @@ std::set<unsigned> devices_to_routers() {
       found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
   });
   return {devices.begin(), devices.end()};
+}
+
+std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool ipv4, uint32_t own_table) {
+  const uint8_t family = ipv4 ? AF_INET : AF_INET6;
+  for (const ListedRule& rule : list_rules()) {
+    if (rule.family == family && rule.table != own_table && !is_standard(rule)) return std::nullopt;
+  }
+  bool has_one_path = true;
+  const auto ask = [&](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = family}); };
+  const auto read = [&](const nlmsghdr& answer, auto& found) {
+    const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
+    const auto& route = header_of<rtmsg>(answer);
+    if (route.rtm_family != family || route.rtm_table < RT_TABLE_DEFAULT) return;
+    if (route.rtm_dst_len != 0) {
+      found.push_back(network_of(address_in(find(RTA_DST)), route.rtm_dst_len));
+    } else if (find(RTA_MULTIPATH) != nullptr || find(RTA_NH_ID) != nullptr || find(RTA_GATEWAY) == nullptr) {
+      has_one_path = false;  // With no gateway, each destination is its own next hop.
+    }
+  };
+  auto networks = list_whole<DefaultWay::Network>("list the host's routes", ask, read);
+  return has_one_path ? std::optional(std::move(networks)) : std::nullopt;
 }
 
 DeviceRouting::DeviceRouting(const std::string& device)

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 
 #include "os/netlink.hpp"
-#include "packet/address.hpp"
+#include "packet/gate/default_way.hpp"
 
 namespace hover {
 
@@ -14,6 +15,11 @@ namespace hover {
 
 // The devices by which a single-path route of the host's leads to a router.
 [[nodiscard]] std::set<unsigned> devices_to_routers();
+
+// The networks of a family that have routes of their own, outside `own_table`. Nothing if other destinations may differ
+// too, as they do with routing rules or a default route of several paths.
+[[nodiscard]] std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool ipv4,
+                                                                                          uint32_t own_table);
 
 // What a rule takes of all that comes from an address. Neither of the first two takes a program's question for a route,
 // which is asked in a device's name and with no source port.

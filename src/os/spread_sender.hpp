@@ -11,12 +11,22 @@ namespace hover {
 class SpreadSender {
  public:
   SpreadSender(Ipv4 address, uint16_t to_port) : to_port_(to_port) {
-    while (ports_.size() < port_count) ports_.emplace_back(address);
+    while (ports_.size() < port_count) ports_.emplace_back(address, 0, UdpSocket::Sharing::alone);
+  }
+
+  // Sends from `count` ports in a row, which other threads may use too.
+  SpreadSender(Ipv4 address, uint16_t to_port, uint16_t first_port, size_t count) : to_port_(to_port) {
+    while (ports_.size() < count)
+      ports_.emplace_back(address, first_port + ports_.size(), UdpSocket::Sharing::between_threads);
   }
 
   // `flow_bits` are any evenly spread bits of the flow's hash.
   void add(Ipv4 to, uint64_t flow_bits, ByteView bytes) {
-    ports_[flow_bits % port_count].batch.add(to, to_port_, bytes);
+    ports_[flow_bits % ports_.size()].batch.add(to, to_port_, bytes);
+  }
+
+  void add(const Datagram& datagram) {
+    ports_[datagram.path % ports_.size()].batch.add(datagram.to, datagram.port, datagram.bytes);
   }
 
   // Returns how many datagrams the kernel has refused since the last call.
@@ -33,7 +43,7 @@ class SpreadSender {
   static constexpr size_t port_count = 8;  // Each costs a system call in each batch.
 
   struct Port {
-    explicit Port(Ipv4 address) : socket(address, 0) {}
+    Port(Ipv4 address, uint16_t port, UdpSocket::Sharing sharing) : socket(address, port, sharing) {}
 
     UdpSocket socket;
     SendBatch batch{socket};

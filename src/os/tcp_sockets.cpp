@@ -4,12 +4,14 @@
 #include <linux/inet_diag.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <cstring>
-#include <optional>
 
 #include "os/fd.hpp"
+#include "os/wait.hpp"
+#include "packet/gate/examination.hpp"
 
 namespace hover {
 namespace {
@@ -31,11 +33,43 @@ bool has_finished(const inet_diag_msg& socket) {
   return (states >> socket.idiag_state & 1) != 0;
 }
 
+uint32_t silence_in(const nlmsghdr& answer) {
+  const nlattr* attribute = find_attribute<inet_diag_msg>(answer, INET_DIAG_INFO);
+  if (attribute == nullptr) return 0;
+  tcp_info info{};
+  std::memcpy(&info, mnl_attr_get_payload(attribute),
+              std::min<size_t>(sizeof info, mnl_attr_get_payload_len(attribute)));
+  return std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent);
+}
+
+struct DestroyRequest {
+  nlmsghdr header;
+  inet_diag_req_v2 body;
+};
+
+// The socket is named by its cookie. By its 5-tuple alone, one that had just closed would leave the listener to be
+// found. An IPv4 request also finds a dual-stack socket.
+DestroyRequest request_to_destroy(const Address& service, const Sighting& socket, uint32_t number) {
+  DestroyRequest request{{sizeof request, SOCK_DESTROY, NLM_F_REQUEST, number},
+                         {.sdiag_family = static_cast<uint8_t>(service.is_ipv4() ? AF_INET : AF_INET6),
+                          .sdiag_protocol = IPPROTO_TCP,
+                          .idiag_states = ~0U}};
+  inet_diag_sockid& id = request.body.id;
+  id.idiag_if = socket.bound_device;
+  id.idiag_sport = htons(socket.flow.service_port);
+  id.idiag_dport = htons(socket.flow.phone_port);
+  std::memcpy(id.idiag_src, service.data(), service.size());
+  std::memcpy(id.idiag_dst, socket.flow.phone.data(), socket.flow.phone.size());
+  std::ranges::copy(socket.cookie, id.idiag_cookie);
+  return request;
+}
+
 }  // namespace
 
 TcpSockets::TcpSockets() : netlink_(NETLINK_SOCK_DIAG) {}
 
-std::vector<Sighting> TcpSockets::list(const Service& service) {
+std::vector<Sighting> TcpSockets::list(const Service& service, bool with_silences) {
+  const uint8_t extras = with_silences ? 1 << (INET_DIAG_INFO - 1) : 0;
   std::vector<Sighting> sockets;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
     const auto address_of = [&](const uint32_t* words) {
@@ -43,14 +77,21 @@ std::vector<Sighting> TcpSockets::list(const Service& service) {
       return family == AF_INET ? Address::from_ipv4(bytes) : Address::from_ipv6(bytes);
     };
     constexpr uint32_t states = ((1U << BPF_TCP_NEW_SYN_RECV) - 1) & ~(1U << BPF_TCP_LISTEN | 1U << BPF_TCP_CLOSE);
-    netlink_.begin(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
-                   inet_diag_req_v2{.sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_states = states});
+    netlink_.begin(
+        SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
+        inet_diag_req_v2{
+            .sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_ext = extras, .idiag_states = states});
     const int error = netlink_.finish([&](const nlmsghdr& answer) {
       const inet_diag_msg& socket = socket_in(answer);
       const Flow flow{address_of(socket.id.idiag_dst), ntohs(socket.id.idiag_dport), ntohs(socket.id.idiag_sport)};
       // The host's own calls to the service are no phone's.
       if (service.has_address(address_of(socket.id.idiag_src)) && !service.has_address(flow.phone) && !is_probe(flow)) {
-        sockets.push_back({flow, is_live(socket), has_finished(socket)});
+        sockets.push_back({flow,
+                           is_live(socket),
+                           has_finished(socket),
+                           with_silences ? silence_in(answer) : 0,
+                           socket.id.idiag_if,
+                           {socket.id.idiag_cookie[0], socket.id.idiag_cookie[1]}});
       }
     });
     if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
@@ -74,30 +115,21 @@ bool TcpSockets::has_connection_on(uint16_t port) {
   return false;
 }
 
-// The socket is named by its cookie. By its 5-tuple alone, one that had just closed would leave the listener to be
-// found. An IPv4 request also finds a dual-stack socket.
-bool TcpSockets::destroy(const Address& service, const Flow& flow, unsigned bound_device) {
-  inet_diag_req_v2 request{.sdiag_family = static_cast<uint8_t>(service.is_ipv4() ? AF_INET : AF_INET6),
-                           .sdiag_protocol = IPPROTO_TCP,
-                           .idiag_states = ~0U};
-  request.id.idiag_if = bound_device;
-  request.id.idiag_sport = htons(flow.service_port);
-  request.id.idiag_dport = htons(flow.phone_port);
-  std::memcpy(request.id.idiag_src, service.data(), service.size());
-  std::memcpy(request.id.idiag_dst, flow.phone.data(), flow.phone.size());
-  request.id.idiag_cookie[0] = request.id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
-
-  std::optional<inet_diag_msg> socket;
-  netlink_.begin(SOCK_DIAG_BY_FAMILY, 0, request);
-  int error = netlink_.finish([&](const nlmsghdr& answer) { socket = socket_in(answer); });
-  if (socket && is_live(*socket)) {
-    std::ranges::copy(socket->id.idiag_cookie, request.id.idiag_cookie);
-    netlink_.begin(SOCK_DESTROY, NLM_F_ACK, request);
-    error = netlink_.finish();
-    if (error == 0) return true;
+std::vector<Flow> TcpSockets::destroy(const Service& service, std::span<const Sighting> sockets, Instant until) {
+  std::vector<DestroyRequest> requests;
+  requests.reserve(sockets.size());
+  for (const Sighting& socket : sockets)
+    requests.push_back(request_to_destroy(service.address_for(socket.flow), socket, requests.size()));
+  // The clock is read last, since the process may have been paused at any point.
+  if (requests.empty() || now() >= until) return {};
+  requests.back().header.nlmsg_flags |= NLM_F_ACK;
+  const std::vector<int> errors = netlink_.send_all(requests);
+  std::vector<Flow> destroyed;
+  for (size_t i = 0; i < sockets.size(); ++i) {
+    if (errors[i] == 0) destroyed.push_back(sockets[i].flow);
+    if (errors[i] != 0 && errors[i] != ENOENT && errors[i] != ESTALE) fail("close a connection", errors[i]);
   }
-  if (error != 0 && error != ENOENT && error != ESTALE) fail("close a connection at the drain's deadline", error);
-  return false;
+  return destroyed;
 }
 
 }  // namespace hover

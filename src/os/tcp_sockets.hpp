@@ -1,7 +1,8 @@
 // The host's TCP sockets, through sock_diag.
 #pragma once
 
-#include "gate/host.hpp"
+#include "fleet/time.hpp"
+#include "gate/census.hpp"
 #include "os/netlink.hpp"
 
 namespace hover {
@@ -9,16 +10,19 @@ namespace hover {
 // Not thread-safe. Failures throw Error.
 class TcpSockets {
  public:
+  // The kernel's answers about so many fit a socket's buffer, and it takes about a millisecond to abort them.
+  static constexpr size_t most_destroyed = 32;
+
   TcpSockets();
 
-  // All that are on the service's addresses, but for listeners.
-  [[nodiscard]] std::vector<Sighting> list(const Service& service);
+  // All that are on the service's addresses, but for listeners. Their silences make the listing slower.
+  [[nodiscard]] std::vector<Sighting> list(const Service& service, bool with_silences = false);
 
   // Whether a connection is established that has this port at either end.
   [[nodiscard]] bool has_connection_on(uint16_t port);
 
-  // Returns false if the flow has no socket that can be aborted. One that is bound to a device is found only by it.
-  bool destroy(const Address& service, const Flow& flow, unsigned bound_device);
+  // Aborts up to `most_destroyed` that list() gave, unless `until` has come. Returns those that were still there.
+  std::vector<Flow> destroy(const Service& service, std::span<const Sighting> sockets, Instant until);
 
  private:
   Netlink netlink_;

@@ -14,9 +14,13 @@ struct AttachedXdp {
 
 [[nodiscard]] AttachedXdp attached_xdp(unsigned device_index);
 
-// Replaces the program in the device's driver in one step. Throws Error if the driver refuses.
+// Replaces the program in the device's driver in one step. If the driver refuses, throws an Error with its
+// words. That is never a shortage, though some drivers say ENOMEM of a host with too many cores.
 void attach_native_xdp(unsigned device_index, int program_fd);
 
 void detach_xdp(unsigned device_index, AttachedXdp program);
+
+// Whether the driver now sends the frames that XDP redirects to this device. Linux says so only from 6.3 on.
+[[nodiscard]] bool sends_for_other_devices(unsigned device_index);
 
 }  // namespace hover

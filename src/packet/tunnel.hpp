@@ -18,7 +18,8 @@ enum class Leg : uint8_t {
   to_gate,   // From a balancer to the backend's gate.
   detour,    // To a peer balancer, which passes it to the gate.
   bounce,    // Back from a gate that would not take it.
-  fragment,  // To the peer balancer that gathers this packet's fragments.
+  fragment,  // To a peer balancer that is to decide: it gathers this packet's fragments, or is a deputy.
+  reply,     // From a gate to a balancer, which sends it on to the phone.
 };
 
 // Why the balancer chose the backend.
@@ -34,15 +35,26 @@ enum class Evidence : uint8_t {
 
 // A SYN is hashed so many times at most to find a gate. If that gate bounces it, the next round begins.
 inline constexpr uint32_t attempts_per_round = 8;
+inline constexpr uint32_t syn_rounds = 4;
+// Where a pool is balanced by load, gates that have no room may pass a SYN on for longer.
+inline constexpr uint32_t syn_rounds_by_load = 16;
 
 struct Label {
+  static constexpr uint8_t pass_on_bit = syn_rounds_by_load * attempts_per_round;
+
   BackendId backend = {};
   Leg leg = Leg::to_gate;
   Evidence evidence = Evidence::table;
-  uint8_t attempt = 0;  // For a SYN, how often it has been hashed again.
+  uint8_t attempt = 0;  // For a SYN, how often it has been hashed again, and `pass_on_bit`.
   uint32_t table = 0;   // The low bits of the counter of the backend set that the balancer's table was built from.
 
-  [[nodiscard]] HOVER_INLINE bool is_later_round() const { return attempt >= attempts_per_round; }
+  [[nodiscard]] HOVER_INLINE uint32_t round() const { return attempt % pass_on_bit / attempts_per_round; }
+  [[nodiscard]] HOVER_INLINE bool is_later_round() const { return round() != 0; }
+  // Whether the balancer promises the SYN another round, so that a gate may bounce it just for being crowded.
+  [[nodiscard]] HOVER_INLINE bool may_be_passed_on() const { return attempt >= pass_on_bit; }
+  HOVER_INLINE void let_pass_on() {
+    if (round() + 1 < syn_rounds_by_load) attempt |= pass_on_bit;
+  }
 };
 
 // GUE's first two bits are the variant. A bare IPv4 or IPv6 header starts with 01.
@@ -59,7 +71,8 @@ HOVER_INLINE void write_label(uint8_t* at, const Label& label, bool inner_is_ipv
 [[nodiscard]] HOVER_INLINE Drop read_label(const uint8_t* at, const uint8_t* end, Label& label) {
   if (at + label_size > end) return Drop::truncated;
   const bool well_formed = at[0] == (label_size - 4) / 4 && (at[1] == protocol::ipv4 || at[1] == protocol::ipv6) &&
-                           load16(at + 2) == 0 && load16(at + 4) < max_backends && (at[6] & 0xcc) == 0;
+                           load16(at + 2) == 0 && load16(at + 4) < max_backends && (at[6] & 0x0c) == 0 &&
+                           at[6] >> 4 <= static_cast<uint8_t>(Leg::reply);
   if (!well_formed) return Drop::bad_tunnel;
   label = {backend_id(load16(at + 4)), static_cast<Leg>(at[6] >> 4), static_cast<Evidence>(at[6] & 0x0f), at[7],
            load32(at + 8)};

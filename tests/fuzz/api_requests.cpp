@@ -49,6 +49,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   attempt([&] { apply(R"({"op": "apply", "backends": ["1.1.1.1", )" + text + "]}"); });
   attempt([&] { apply(R"({"op": "settings", "ipv4": "2.2.2.2", "add_ports": [443], )" + text + "}"); });
   attempt([&] { return parse_restore(text, fleet.service, "fleet"); });
+  attempt([&] { return parse_rebalance(text); });
   attempt([&] { return parse_addresses(text); });
   attempt([&] { return parse_flows(text, "", fleet.service); });
   return 0;

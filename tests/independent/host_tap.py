@@ -9,7 +9,7 @@ from pathlib import Path
 from . import capture
 from .diary import wall_clock_lead
 from .tap import DATA_PORT, ETHERTYPES, EVERY_PROTOCOL, PACKET_STATISTICS, PHONES, SOL_PACKET, SYN, follows, segment_of
-from .trace import key_of
+from .trace import SERVICE, key_of
 
 SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_MEMINFO = 33, 35, 55
 TUNNEL, LABEL = 28, 12
@@ -88,7 +88,7 @@ class HostTap:
         if real and offer not in self.offers and segment.phone in self.unanswered:  # A repeat may have a new cookie.
             self.first_numbers[segment.phone].append(first := (segment.ack - 1) % 2**32)
             self.diary.write("offered", segment.phone, first, at=at)
-        elif not real and offer in self.offers:
+        elif not real and offer in self.offers and not key_of(segment.phone).startswith(SERVICE):
             self.diary.write("repeated", at=at)
         self.offers.add(offer)
         self.unanswered.discard(segment.phone)
@@ -104,6 +104,8 @@ class HostTap:
         if segment and at - self.last_noted.get(sender[0], 0) > 0.1:  # The lab's probes are no phone's.
             self.last_noted[sender[0]] = at
             self.diary.write("carried", sender[0], at=at)
+        if segment and key_of(segment.phone).startswith(SERVICE):  # A gate's probe of its reply path has come back.
+            return
         if segment and segment.flags & SYN:
             self.unanswered.add(segment.phone)
             self.diary.write("steered", sender[0], at=at)

@@ -55,20 +55,21 @@ def varint_in(stream):
 
 
 def fields_in(message):
-    """A message's fields by tag, in protobuf's wire format. It may be cut short."""
+    """A message's fields by tag, in protobuf's wire format. It may be cut short, so a repeated tag's first counts."""
     stream, fields = io.BytesIO(message), {}
     while key := varint_in(stream):
         if key & 7 == 2:
-            fields[key >> 3] = stream.read(varint_in(stream))
+            value = stream.read(varint_in(stream))
         elif key & 7 == 0:
-            fields[key >> 3] = varint_in(stream)
+            value = varint_in(stream)
         else:
-            fields[key >> 3] = int.from_bytes(stream.read(8 if key & 7 == 1 else 4), "little")
+            value = int.from_bytes(stream.read(8 if key & 7 == 1 else 4), "little")
+        fields.setdefault(key >> 3, value)
     return fields
 
 
 def lookup_in(packet):
-    """The fields of a Query's lookup, or of its answer. Empty for any other message, and for 0.5.0's."""
+    """The fields of a Query's first lookup, or of the first answer. Empty for any other message, and for 0.5.0's."""
     if packet[29] not in (LOOKUP, LOOKUP_ANSWER) or packet[SESSION_END] & 1:
         return {}
     return fields_in(fields_in(packet[BODY:int.from_bytes(packet[2:4]) - MAC]).get(1, b""))
@@ -204,7 +205,8 @@ class Sightings:
         return sorted(self.read(key_of(phone)), key=lambda each: each.at)
 
     def of_fake_phones(self):
-        keys = [key for key in self.index if not key.startswith(PHONES)]
+        """A gate's probes of its reply path go to the service's own address, which is no fake."""
+        keys = [key for key in self.index if not key.startswith(PHONES + SERVICE)]
         return (list(self.read(key)) for key in keys[::FAKE_SAMPLE])
 
 

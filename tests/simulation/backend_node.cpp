@@ -49,7 +49,7 @@ bool BackendNode::intercept(Port port, Ipv4 source, Bytes& bytes) {
   if (port != Port::data) return false;
   if (!host_ || data_port_blocked) return true;
   if (bytes.at(0) == Envelope::current_format) return host_->answer_knock(source, bytes);
-  host_->receive(source, bytes);
+  if (host_->count_arrival(source, bytes)) host_->receive(source, bytes);
   return true;
 }
 
@@ -64,7 +64,9 @@ void BackendNode::receive(Port /*port*/, Ipv4 source, Bytes& bytes) {
 
 void BackendNode::tick_gate() {
   if (world.changes.is_past_deadline(address())) world.calls.release_handshakes(address());
+  const uint64_t told = gate_->told_as_heir();
   const Instant next = gate_->tick(clock.now());
+  if (gate_->told_as_heir() != told) world.tally["phones told by an heir"] += gate_->told_as_heir() - told;
   if (gate_->begin_census(clock.now())) take_census();
   disk_.seals = gate_->take_seals().value_or(disk_.seals);
   if (auto opened = gate_->take_opened(clock.now())) {

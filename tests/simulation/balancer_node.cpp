@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "balancer/departure.hpp"
+
 namespace hover::sim {
 namespace {
 
@@ -15,6 +17,7 @@ BuiltTable table_for(SignedSet set, Sabotage sabotage) {
     if (sabotage == Sabotage::flat_weights) backend.weight = 1;
   }
   std::erase_if(set.set.backends, [](const Backend& backend) { return backend.state != BackendState::active; });
+  if (set.load_serial != 0) return build_table(set);
   if (remembered.size() > most_remembered) remembered.clear();
   const auto [found, fresh] = remembered.try_emplace(encode(set.set.backends));
   if (fresh) found->second = build_table(set);
@@ -73,9 +76,11 @@ void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
   if (verdict.reason != Drop::none) return;
 
   const ByteView packet = std::span(datagram).subspan(arrival.packet_at, arrival.packet.length);
+  if (verdict.errand == Errand::relay_reply)
+    return world.network.send(address(), router_address, Port::data, {packet.begin(), packet.end()});
   if (verdict.next_hop) {
-    Outbox outbox;
-    outbox.send(verdict, packet);
+    Outbox outbox{&view_.tables()};
+    outbox.send(with_detour(view_.tables(), verdict, arrival), packet);
     send(Port::data, std::move(outbox.packets));
   }
   if (verdict.errand == Errand::none) return;
@@ -114,7 +119,7 @@ void BalancerNode::flush() {
   if (const std::optional<Holdings> held = balancer_->take_to_store()) keep(*held);
   if (!set) return;
   world.time.trace("{} has set {}", address(), set->version.counter);
-  if (set->version <= std::exchange(newest_, set->version))
+  if (const std::pair next(set->version, set->load_serial); next <= std::exchange(newest_, next))
     throw Violation(4, "{} went back to an older set", address());
   build(set);
 }

@@ -40,7 +40,7 @@ class BalancerNode : public Process {
   TableView view_;
   std::optional<Balancer> balancer_;
   std::optional<LoadChecker> load_;
-  Version newest_;
+  std::pair<Version, uint32_t> newest_;
   Holdings on_disk_;
   Holdings on_old_disk_;
 };

@@ -114,6 +114,13 @@ void CallChecker::aborted(Tag tag) {
   if (calls_[tag].held) end(calls_[tag]);
 }
 
+void CallChecker::closed_on_a_word(Ipv4 backend, uint32_t server_isn) {
+  for (Call& call : calls_) {
+    const auto answer = call.answers.find(server_isn);
+    if (answer != call.answers.end() && answer->second == backend) call.answers.erase(answer);
+  }
+}
+
 void CallChecker::lost_records(Ipv4 backend) {
   for (Call& call : calls_) call.recorded = call.recorded && call.backend != backend;
 }

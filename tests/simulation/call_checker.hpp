@@ -48,6 +48,9 @@ class CallChecker {
   void release_handshakes(Ipv4 backend);
   void crashed(Ipv4 backend);
 
+  // A socket that is still in its handshake has no tag, so its number names it.
+  void closed_on_a_word(Ipv4 backend, uint32_t server_isn);
+
   // From the operator: a backend's calls, new ones too, are forfeit until it is taken back.
   void give_up(Ipv4 backend);
   void may_lose_id(Ipv4 backend);

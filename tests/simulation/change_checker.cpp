@@ -10,15 +10,17 @@ namespace {
 constexpr Duration propagation_time = 3s;
 constexpr Duration closing_time = 15s;
 constexpr Duration word_life = 3002ms;  // By a slow clock.
+constexpr Duration rebalance_lease = 2002ms;
 
 }  // namespace
 
-void ChangeChecker::drain_requested(Ipv4 backend, std::optional<Duration> deadline) {
+void ChangeChecker::drain_requested(Ipv4 backend, std::optional<Duration> deadline, Duration spread) {
   auto& drains = drains_.at(number_of(backend));
   if (!drains.empty() && drains.back().return_requested == never) return;
   drains.push_back({.requested = time_.now(),
                     .shortest = deadline.value_or(std::min(deadline_, next_deadline_)),
                     .longest = deadline.value_or(std::max(deadline_, next_deadline_)),
+                    .spread = spread,
                     .has_own_deadline = deadline.has_value()});
 }
 
@@ -68,15 +70,39 @@ void ChangeChecker::took_syn(Ipv4 backend, uint16_t port) const {
   }
 }
 
-void ChangeChecker::closed_by_gate(Ipv4 backend) const {
-  if (!is_past_deadline(backend)) throw Violation(2, "{} closed a connection with no drain past its deadline", backend);
+void ChangeChecker::rebalance_requested(uint32_t rate) {
+  rebalance_until_ = time_.now() + rebalance_lease;
+  rebalance_rate_ = rate;
 }
 
-// The latest moment at which a quorum can have said so must be recent, and no earlier than the deadline.
+const char* ChangeChecker::closed_by_gate(Ipv4 backend) {
+  if (is_past_deadline(backend)) return "connections closed at a deadline";
+  const auto is_spreading = [&](const Drain& drain) {
+    return may_have_word(drain.requested + drain.shortest - drain.spread, drain.return_acknowledged);
+  };
+  if (std::ranges::any_of(drains_.at(number_of(backend)), is_spreading)) return "connections closed by a paced drain";
+  closed_by_rebalance(backend);
+  return "connections closed by a rebalance";
+}
+
+// A gate closes what has fallen due at its next tick, which allows one more in a second.
+void ChangeChecker::closed_by_rebalance(Ipv4 backend) {
+  if (!may_have_word({}, rebalance_until_))
+    throw Violation(2, "{} closed a connection with no drain past its deadline", backend);
+  std::vector<Instant>& closes = rebalanced_.at(number_of(backend));
+  std::erase_if(closes, [&](Instant at) { return at <= time_.now() - 1s; });
+  closes.push_back(time_.now());
+  if (closes.size() > rebalance_rate_ + 1) throw Violation(1, "{} rebalances faster than was asked", backend);
+}
+
+// Whether a quorum can lately have vouched for something that was true only between these times.
+bool ChangeChecker::may_have_word(Instant from, Instant until) const {
+  return std::min(quorum_met_, until) >= std::max(from, time_.now() - word_life);
+}
+
 bool ChangeChecker::is_past_deadline(Ipv4 backend) const {
   return std::ranges::any_of(drains_.at(number_of(backend)), [&](const Drain& drain) {
-    return std::min(quorum_met_, drain.return_acknowledged) >=
-           std::max(drain.requested + drain.shortest, time_.now() - word_life);
+    return may_have_word(drain.requested + drain.shortest, drain.return_acknowledged);
   });
 }
 

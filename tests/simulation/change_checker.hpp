@@ -13,7 +13,7 @@ class ChangeChecker {
       : time_(time), survey_(survey), deadline_(plan.drain_deadline) {}
 
   // From the operator. A removal is a drain too, and an undrain or an add is a return.
-  void drain_requested(Ipv4 backend, std::optional<Duration> deadline = {});
+  void drain_requested(Ipv4 backend, std::optional<Duration> deadline = {}, Duration spread = {});
   void drain_acknowledged(Ipv4 backend, bool confirmed);
   // By force, or because its removal's deadline has passed.
   void given_up(Ipv4 backend) { drains_.at(number_of(backend)).back().shortest = {}; }
@@ -25,12 +25,16 @@ class ChangeChecker {
   void second_port_acknowledged(bool open) { (open ? port_opened_ : port_closed_) = time_.now(); }
   void acknowledged(const Version& version) { acknowledged_.push_back({time_.now(), version}); }
 
+  // From a controller, as a request for a rebalance reaches it.
+  void rebalance_requested(uint32_t rate);
+
   // From the store, as it answers a call.
   void quorum_met() { quorum_met_ = time_.now(); }
 
   // From backends.
   void took_syn(Ipv4 backend, uint16_t port) const;
-  void closed_by_gate(Ipv4 backend) const;
+  // Returns what allowed it, for the tally.
+  const char* closed_by_gate(Ipv4 backend);
   // Overdue, for this much longer, with a way to a quorum.
   void held_connections(Ipv4 backend, Duration duration);
   void gate_lost_disk(Ipv4 backend);
@@ -55,6 +59,7 @@ class ChangeChecker {
     Instant return_acknowledged = never;
     Duration shortest{};  // It keeps the fleet's deadline of the moment that it began, which is not always known.
     Duration longest{};
+    Duration spread{};
     Duration overdue_for{};
     bool confirmed = false;  // By the gate, which still has the disk that it had then.
     bool has_own_deadline = false;
@@ -65,6 +70,8 @@ class ChangeChecker {
     Version version;
   };
 
+  [[nodiscard]] bool may_have_word(Instant from, Instant until) const;
+  void closed_by_rebalance(Ipv4 backend);
   [[nodiscard]] const Drain* drain_in_force(Ipv4 backend) const;
   [[nodiscard]] bool had_time(Ipv4 node, Instant since, Duration allowed) const;
 
@@ -75,6 +82,9 @@ class ChangeChecker {
   std::array<std::vector<Drain>, max_hosts> drains_;
   std::vector<Acknowledgement> acknowledged_;
   Instant quorum_met_;
+  Instant rebalance_until_ = Instant::min();
+  uint32_t rebalance_rate_ = 0;
+  std::array<std::vector<Instant>, max_hosts> rebalanced_;  // Each backend's closes of the last second.
   Instant port_opened_ = never;
   Instant port_closed_;
 };

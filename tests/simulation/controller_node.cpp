@@ -56,6 +56,13 @@ void ControllerNode::submit(const Change& change, Reader reader) {
   });
 }
 
+void ControllerNode::rebalance(const RebalanceRequest& request) {
+  after(200us, [this, request] {
+    world.changes.rebalance_requested(request.rate);
+    controller_->rebalance(request, clock.now());
+  });
+}
+
 void ControllerNode::receive(Port /*port*/, Ipv4 source, Bytes& bytes) {
   controller_->handle_message(source, bytes, clock.now());
   turn();

@@ -14,6 +14,7 @@ class ControllerNode : public Process {
 
   // The reader is not called if the process dies first.
   void submit(const Change& change, Reader reader);
+  void rebalance(const RebalanceRequest& request);
 
   // These need a process that is up.
   [[nodiscard]] const Controller& controller() const { return *controller_; }

@@ -64,6 +64,15 @@ std::optional<Violation> find_unrest(Fleet& fleet, const Operator& staff) {
   return find_lagging_node(fleet, set);
 }
 
+std::optional<Violation> find_odd_table(const Fleet& fleet) {
+  const auto table_of = [](const BalancerNode& node) { return node.balancer().stats().greeting.table_digest; };
+  for (const BalancerNode& node : fleet.balancers) {
+    if (node.tables().is_by_load.get() == 0 || table_of(node) != table_of(fleet.balancers.front()))
+      return Violation(5, "{} lacks the others' weights by load", node.address());
+  }
+  return std::nullopt;
+}
+
 void check_shares(Fleet& fleet, const Operator& staff) {
   constexpr uint32_t syns = 1 << 15;
   std::array<double, max_hosts> weights{};

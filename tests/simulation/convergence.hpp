@@ -13,4 +13,7 @@ namespace hover::sim {
 // The fifth promise: the balancers that run place SYNs alike, and by weight among the backends that run.
 void check_shares(Fleet& fleet, const Operator& staff);
 
+// Some balancer whose table is not by load, or differs from the others'.
+[[nodiscard]] std::optional<Violation> find_odd_table(const Fleet& fleet);
+
 }  // namespace hover::sim

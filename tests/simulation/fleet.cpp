@@ -37,7 +37,7 @@ bool Fleet::is_late(BackendNode& node) const {
 // Whether packets get from the router to the backend, by each balancer that it sends to, and back.
 bool Fleet::has_fair_way(const BackendNode& backend, auto has_way) const {
   const Network& network = world_.network;
-  if (!network.weather.fair() || !world_.internet.fair() || members_.empty() || backend.data_port_blocked) return false;
+  if (!network.is_fair() || !world_.internet.fair() || members_.empty() || backend.data_port_blocked) return false;
   return network.passes(backend.address(), router_address) &&
          std::ranges::all_of(balancers, [&](const BalancerNode& node) {
            return std::ranges::count(members_, node.address()) == 0 ||

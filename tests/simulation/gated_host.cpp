@@ -18,6 +18,8 @@ GatedHost::GatedHost(World& world, Ipv4 address, const Clock& clock)
 
 void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
   const Incoming in{std::span(datagram).subspan(label_size)};
+  reply_ways().hear(source, clock_ms());
+  if (is_reply_probe(in)) return reply_ways().note_return(in.seq);
   world_.calls.reached_gate(in, address_);
   if (passes_by_gate(in) && passes_firewall(in)) {
     ++world_.tally["SYNs that a kernel answered itself"];
@@ -53,6 +55,13 @@ SocketView GatedHost::socket(const Address& /*service*/, const Flow& flow) {
   SocketView socket = kernel_.view(flow);
   splices_.follow(hash_flow(gate_.tables->key, flow), socket);
   return socket;
+}
+
+bool GatedHost::count_arrival(Ipv4 source, const Bytes& datagram) {
+  const uint8_t* label = datagram.data();
+  if (CountMark::is_in(label) && gate_.tables->balancers.contains(source))
+    arrivals_->count(source, counter_for(CountMark::path_in(label), datagram.size() - label_size));
+  return !CountMark::is_probe(label);
 }
 
 bool GatedHost::answer_knock(Ipv4 source, const Bytes& datagram) {
@@ -136,7 +145,8 @@ void GatedHost::pass_outbound(Bytes packet, SocketView sender) {
   }
   const Departure departure = let_out(gate_, sender, packet, clock_ms());
   notify(departure.notice);
-  if (departure.reason == Drop::none) send(std::move(packet));
+  reply_ways().note_reply(sender, Incoming(packet), packet.size());
+  if (departure.reason == Drop::none) send(std::move(packet), sender.recovery.timeouts);
 }
 
 void GatedHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {
@@ -146,9 +156,16 @@ void GatedHost::send_to_phone(const Address& service, const Flow& flow, const Ba
   send(bytes_of(service, flow, segment));
 }
 
-void GatedHost::send(Bytes packet) {
-  if (world_.time.tracing()) world_.trace_packet("gate sends", address_, Incoming(packet));
-  world_.network.send(address_, router_address, Port::data, std::move(packet));
+void GatedHost::send(Bytes packet, uint32_t timeouts) {
+  const Incoming reply(packet);
+  world_.trace_packet("gate sends", address_, reply);
+  const FlowHash hash = hash_flow(gate_.tables->key, reply.outbound_flow());
+  const Ipv4 relay = reply_ways().relay_for(reply, hash, timeouts, clock_ms());
+  if (!relay) return world_.network.send(address_, router_address, Port::data, std::move(packet));
+  if (!is_reply_probe(reply)) ++world_.tally["replies sent through a balancer"];
+  packet.insert(packet.begin(), label_size, 0);
+  write_label(packet.data(), {.backend = gate_.tables->id, .leg = Leg::reply}, reply.source.is_ipv4());
+  world_.network.send(address_, relay, Port::data, std::move(packet));
 }
 
 void GatedHost::notify(const Notice& notice) {

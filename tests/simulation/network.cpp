@@ -7,11 +7,13 @@
 
 namespace hover::sim {
 
-void Network::send(Ipv4 from, Ipv4 to, Port port, Bytes bytes) {
+void Network::send(Ipv4 from, Ipv4 to, Port port, Bytes bytes, uint8_t path) {
   const std::string_view content(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   fingerprint_ =
       remix(fingerprint_ + to.value + time_.now().time_since_epoch().count()) + std::hash<std::string_view>{}(content);
   if (!passes(from, to)) return;
+  if (const auto flaw = flaws_.find({from, to}); flaw != flaws_.end() && flaw->second.loses(dice_, path, bytes.size()))
+    return;
   if (time_.tracing() && bytes.at(0) == Envelope::current_format) {
     time_.trace("{} sends {} a message of type {}", from, to, bytes.at(1));
   }

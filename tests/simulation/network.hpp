@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <map>
 
+#include "packet/paths.hpp"
 #include "simulation/plan.hpp"
 
 namespace hover::sim {
@@ -24,6 +26,21 @@ struct Weather {
   }
 };
 
+// Everything but a balancer's packets and probes keeps its ports, and so takes one path more.
+inline constexpr uint8_t messages_path = path_count;
+
+// What one link loses, one way.
+struct Flaw {
+  uint32_t dead_paths = 0;    // A bit for each.
+  uint32_t narrow_paths = 0;  // These lose large packets.
+  double loss = 0;
+
+  [[nodiscard]] bool loses(Dice& dice, uint8_t path, size_t size) const {
+    const uint32_t unfit = size > label_size + largest_small_packet ? dead_paths | narrow_paths : dead_paths;
+    return (unfit >> path & 1) != 0 || dice.chance(loss);
+  }
+};
+
 // The fleet's own network.
 class Network {
  public:
@@ -32,7 +49,11 @@ class Network {
   Network(Timeline& time, Dice& dice) : time_(time), dice_(dice) {}
 
   void attach(Ipv4 address, Receiver receiver) { receivers_.at(number_of(address)) = std::move(receiver); }
-  void send(Ipv4 from, Ipv4 to, Port port, Bytes bytes);
+  void send(Ipv4 from, Ipv4 to, Port port, Bytes bytes, uint8_t path = messages_path);
+
+  [[nodiscard]] Flaw& flaw(Ipv4 from, Ipv4 to) { return flaws_[{from, to}]; }
+  void mend_flaws() { flaws_.clear(); }
+  [[nodiscard]] bool is_fair() const { return weather.fair() && flaws_.empty(); }
 
   // Cuts are one-way, and counted so that they can overlap.
   void cut(Ipv4 from, Ipv4 to) { ++cuts_.at(number_of(from)).at(number_of(to)); }
@@ -50,6 +71,7 @@ class Network {
   Dice& dice_;
   std::array<Receiver, max_hosts> receivers_;
   std::array<std::array<int, max_hosts>, max_hosts> cuts_{};
+  std::map<std::pair<Ipv4, Ipv4>, Flaw> flaws_;
   uint64_t fingerprint_ = 0;
 };
 

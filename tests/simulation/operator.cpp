@@ -16,11 +16,25 @@ Operator::Operator(World& world, Fleet& fleet)
   world.changes.drain_requested(address_of(active_));
   submit(change, [](const Outcome&) {});
   switch_stamps(world.plan.stamps);
+  if (world.plan.balances) set_balance(Balance::connections, world.dice.one_of({0, 0, 20}));
 }
 
 void Operator::start() {
   for (size_t backend = 0; backend < intents_.size(); ++backend) rest(backend);
   if (world_.plan.changes_settings) change_settings();
+  if (paces_ && pacing_.chance(0.5)) rebalance({"0", pacing_.between(1, 5)}, 0, 0);
+}
+
+void Operator::rebalance(const RebalanceRequest& request, size_t controller, uint32_t renewals) {
+  if (stopped_) return;
+  if (renewals == 0) {
+    return world_.time.after(pacing_.between(0s, world_.plan.change_gap), [=, this] {
+      rebalance({std::to_string(++requests_), request.rate}, controller, pacing_.between(1, 16));
+    });
+  }
+  if (pacing_.chance(0.1)) controller = pacing_.below(fleet_.controllers.size());
+  fleet_.controllers[controller].rebalance(request);
+  world_.time.after(500ms, [=, this] { rebalance(request, controller, renewals - 1); });
 }
 
 void Operator::submit(Change change, ControllerNode::Reader then, Action if_refused) {
@@ -69,6 +83,7 @@ void Operator::act(size_t backend) {
   }
   if (roll < 20 || active_ == 1) return set_weight(backend, world_.dice.one_of<uint16_t>({1, 3}));
   --active_;
+  if (world_.plan.deaths && roll >= 60) return take_out(backend, Op::remove, true, then_rest);
   if (roll < 60) return take_out(backend, Op::drain, false, [this, backend] { deploy_when_drained(backend); });
   take_out(backend, roll < 80 ? Op::drain : Op::remove, roll >= 96, then_rest);
 }
@@ -78,6 +93,10 @@ void Operator::set_weight(size_t backend, uint16_t weight) {
     intents_[backend].weight = weight;
     rest(backend);
   });
+}
+
+void Operator::set_balance(Balance balance, uint32_t slow_start_s) {
+  submit({.op = Op::settings, .settings = {.balance = balance, .slow_start_s = slow_start_s}}, [](const Outcome&) {});
 }
 
 void Operator::repeat_held_drains() {
@@ -103,7 +122,10 @@ void Operator::take_out(size_t backend, Op op, bool force, const Action& then) {
   intents_[backend].state = state;
   Change change{.op = op, .targets = {{address}}, .force = force || op == Op::drain};
   if (op == Op::drain && world_.dice.chance(0.1)) change.deadline_s = world_.dice.between(1, 2 * (deadline_ / 1s));
-  world_.changes.drain_requested(address, change.deadline_s ? std::optional(*change.deadline_s * 1s) : std::nullopt);
+  if (paces_ && op == Op::drain && pacing_.chance(0.7))
+    change.spread_s = pacing_.between(1, change.deadline_s.value_or(world_.plan.drain_deadline / 1s));
+  world_.changes.drain_requested(address, change.deadline_s ? std::optional(*change.deadline_s * 1s) : std::nullopt,
+                                 change.spread_s.value_or(0) * 1s);
   if (op == Op::remove) world_.calls.may_lose_id(address);
   watch_removal(backend);
   const auto done = [=, this](const Outcome& outcome) {

@@ -17,11 +17,12 @@ class Operator {
   // Adds every backend but the spare.
   Operator(World& world, Fleet& fleet);
 
-  // From now until stop(), it deploys, drains, reweighs, removes and adds at random.
+  // From now until stop(), it deploys, drains, reweighs, rebalances, removes and adds at random.
   void start();
   void stop() { stopped_ = true; }
 
   void set_weight(size_t backend, uint16_t weight);
+  void set_balance(Balance balance, uint32_t slow_start_s);
   // Asks again for each drain or removal that a recovery has taken in late. Until then those reset nothing.
   void repeat_held_drains();
 
@@ -50,10 +51,14 @@ class Operator {
   void watch_removal(size_t backend);
   void switch_stamps(bool on);
   void change_settings();
+  // Repeats the request `renewals` times, as the command would until it was killed, and later starts another.
+  void rebalance(const RebalanceRequest& request, size_t controller, uint32_t renewals);
   [[nodiscard]] Ipv4 address_of(size_t backend) const { return world_.plan.backends[backend]; }
 
   World& world_;
   Fleet& fleet_;
+  Dice pacing_{world_.plan.keys.flow.first, 7};  // Drawn apart, so that seeds that pace nothing keep their stories.
+  bool paces_ = pacing_.chance(0.5) && !world_.plan.in_format_1 && world_.plan.sabotage == Sabotage{};
   std::vector<Intent> intents_;
   size_t active_;  // Counting none that is on its way in or out.
   Version newest_;

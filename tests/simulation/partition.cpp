@@ -47,6 +47,15 @@ class Partition {
       for (const auto* others : {&balancers_, &gates_, &controllers}) cut_some(balancer, *others);
     }
     for (const Ipv4 controller : controllers) cut_some(controller, gates_);
+    if (dice.chance(0.5)) cut_replies(gates_.front());
+  }
+
+  // Only if some balancer can relay them, and every balancer can return the probes that show it.
+  void cut_replies(Ipv4 gate) {
+    const auto can_relay = [&](Ipv4 one) { return is_routed(one) && network_.joins(one, gate); };
+    const auto loses_probes = [&](Ipv4 one) { return is_routed(one) && !has_way(one, gate); };
+    if (std::ranges::any_of(balancers_, can_relay) && std::ranges::none_of(balancers_, loses_probes))
+      cut_one_way(gate, router_address);
   }
 
   void cut(Ipv4 one, Ipv4 other, uint64_t way) {

@@ -14,7 +14,8 @@ std::vector<Ipv4> hosts(uint32_t first, uint32_t count) {
 
 }  // namespace
 
-Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), partition(settings.partition) {
+Plan::Plan(const Settings& settings, Dice& dice)
+    : sabotage(settings.sabotage), partition(settings.partition), sick_paths(settings.sick_paths) {
   const bool brief = settings.length == Duration{};
   fleet.service = {*parse_address("192.0.2.10"), *parse_address("2001:db8::10"), {first_port}};
   drain_deadline = brief ? dice.between(2, 8) * 1s : 10min;
@@ -70,7 +71,16 @@ Plan::Plan(const Settings& settings, Dice& dice) : sabotage(settings.sabotage), 
   loses_store = dice.chance(0.1);
   in_format_1 = dice.chance(0.15);
   least_round = dice.one_of<Duration>({0s, 0s, 1200ms, Poll::longest_round});
-  if (!partition) return;
+  deaths = settings.deaths;
+  if (deaths) {
+    troubles.insert(troubles.end(), troubles.size() / 2 + 1, Trouble::backend_crash);
+    fault_gap = std::min<Duration>(fault_gap, 3s);
+    middleboxes = true;
+    in_format_1 = false;
+  }
+  balances = !in_format_1 && sabotage == Sabotage::none && Dice(keys.flow.first, 36).chance(0.25);
+  if (!partition && !sick_paths) return;
+  balances = false;
   least_round = {};
   changes_settings = false;  // Or some phones would dial a port that nobody has opened.
   longest_silence = 4s;

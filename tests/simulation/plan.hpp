@@ -25,7 +25,9 @@ enum class Sabotage : uint8_t {
 struct Settings {
   Duration length{};  // Of the faults. Zero is a short, dense trial; any other runs at Kestrel's pace.
   Sabotage sabotage = Sabotage::none;
-  bool partition = false;  // One lasting set of cuts, in place of the faults and changes.
+  bool partition = false;   // One lasting set of cuts, in place of the faults and changes.
+  bool sick_paths = false;  // The same, with links that lose only some packets.
+  bool deaths = false;      // Hosts always crash, and are often removed by force.
   bool trace = false;
 };
 
@@ -99,7 +101,10 @@ struct Plan {
   bool switches_stamps;
   bool changes_settings;
   bool partition;
+  bool sick_paths;
+  bool deaths;
   bool in_format_1;  // The upgrade from 0.5.0 has not been finished.
+  bool balances;     // By connections, so that weights keep changing and gates pass SYNs on.
   bool loses_store;  // At the end, the store goes back to an old or empty disk.
 };
 

@@ -95,8 +95,8 @@ bool Process::empty_out(Queue queue) {
 
 void Process::send(Port port, std::vector<Datagram> datagrams) {
   for (Datagram& datagram : datagrams) {
-    world.network.send(address_, datagram.to, datagram.port == data_port ? Port::data : port,
-                       std::move(datagram.bytes));
+    world.network.send(address_, datagram.to, datagram.port == data_port ? Port::data : port, std::move(datagram.bytes),
+                       port == Port::data || datagram.path != 0 ? datagram.path : messages_path);
   }
 }
 

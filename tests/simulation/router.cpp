@@ -1,6 +1,7 @@
 #include "simulation/router.hpp"
 
 #include "packet/checksum.hpp"
+#include "packet/reply_probe.hpp"
 
 namespace hover::sim {
 namespace {
@@ -49,7 +50,9 @@ void Router::receive(Port port, Ipv4 source, Bytes& bytes) {
     }
     return send(Port::control, channel_.take_outgoing());
   }
-  const uint16_t phone_port = Incoming(bytes).destination_port;
+  const Incoming reply(bytes);
+  if (is_reply_probe(reply)) return spread(reply.inbound_flow(), std::move(bytes));
+  const uint16_t phone_port = reply.destination_port;
   if (phone_port < first_phone_port) return;
   Phone& phone = phones_.at((phone_port - first_phone_port) / Phone::ports_each);
   cross_internet(phone_port, [&phone, packet = std::move(bytes)] { phone.receive(packet); });

@@ -166,9 +166,9 @@ bool ServerKernel::destroy_socket(const Flow& flow) {
   const auto found = sockets_.find(flow);
   if (found == sockets_.end()) return false;
   world_.time.trace("{} destroys the socket of port {}", address_, flow.phone_port);
-  world_.changes.closed_by_gate(address_);
+  ++world_.tally[world_.changes.closed_by_gate(address_)];
   world_.calls.aborted(found->second.tag);
-  ++world_.tally["connections closed at a deadline"];
+  world_.calls.closed_on_a_word(address_, found->second.socket.isn());
   found->second.socket.abort(clock_.now());
   serve(found);
   return true;

@@ -3,6 +3,7 @@
 #include "simulation/convergence.hpp"
 #include "simulation/faults.hpp"
 #include "simulation/partition.hpp"
+#include "simulation/sick_paths.hpp"
 
 namespace hover::sim {
 namespace {
@@ -24,6 +25,9 @@ class Trial {
     if (world_.plan.partition) {
       world_.time.run_for(5s);
       run_partition(world_, fleet_);
+    } else if (world_.plan.sick_paths) {
+      world_.time.run_for(5s);
+      run_sick_paths(world_, fleet_);
     } else {
       staff_.start();
       faults_.start();
@@ -34,6 +38,7 @@ class Trial {
     faults_.stop();
     staff_.stop();
     await_rest(recovery_time);
+    if (world_.plan.balances) end_balancing();
     if (world_.plan.loses_store) lose_store();
     hear_every_phone();
     await_overdue_drains();
@@ -56,6 +61,14 @@ class Trial {
 
   void await_rest(Duration limit = 15s) {
     await(limit, [&] { return find_unrest(fleet_, staff_); });
+  }
+
+  // Every balancer must come to the same table by load, and then go back to the plain one.
+  void end_balancing() {
+    ++world_.tally["pools balanced by connections"];
+    await(LoadWeights::life + LoadWeights::period, [&] { return find_odd_table(fleet_); });
+    staff_.set_balance(Balance::weight, 0);
+    await_rest();
   }
 
   // The controllers must find the set among the balancers, and build on that.

@@ -62,6 +62,7 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
   in.step = static_cast<Step>(label.attempt);
   in.evidence = label.evidence;
   in.is_later_round = label.is_later_round();
+  in.lacks_room = tables.lacks_room_for(label);
   if (needs_checksum(packet) && !is_intact(ip, packet)) return Drop::bad_checksum;
   if (!packet.opens()) return Drop::none;
 
@@ -124,7 +125,7 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
   if (const Drop fault = parse(bytes.data(), bytes.data() + bytes.size(), packet); fault != Drop::none) return {fault};
   const Flow flow = packet.outbound_flow();
   const Release leaving = release(gate, sender, packet, hash_flow(gate.tables->key, flow), now_ms);
-  const Notice notice{flow, {.isn = packet.ack - 1}, leaving.notice};
+  const Notice notice{flow, {.isn = packet.ack - 1}, leaving.notice, leaving.said_nothing};
   if (packet.timestamp_at == 0) return {Drop::none, notice};
   detail::rewrite_word(bytes, packet, packet.timestamp_at, leaving.timestamp);
   return {leaving.reason, notice};

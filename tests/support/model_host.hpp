@@ -9,11 +9,12 @@
 #include "fleet/time.hpp"
 #include "gate/host.hpp"
 #include "support/gate_programs.hpp"
+#include "support/prompt_host.hpp"
 
 namespace hover::testing {
 
 // It has no timers, and no queue for bytes that come out of order. gate_cases_test.cpp holds it to the real thing.
-class ModelHost final : public Host {
+class ModelHost final : public PromptHost {
  public:
   struct Socket : SocketView {
     Terms terms;
@@ -70,8 +71,8 @@ class ModelHost final : public Host {
 
   bool destroy_socket(const Address& /*service*/, const Flow& flow) override {
     const auto found = sockets.find(flow);
-    if (found == sockets.end() || found->second.state != SocketState::open) return false;
-    transmit(flow, tcp::rst | tcp::ack);
+    if (found == sockets.end() || found->second.state == SocketState::handshake) return false;
+    if (found->second.state == SocketState::open) transmit(flow, tcp::rst | tcp::ack);
     sockets.erase(found);
     return true;
   }

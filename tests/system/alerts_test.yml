@@ -48,6 +48,9 @@ tests:
       - {series: 'up{job="windhover",instance="g9"}', values: 0x30}
       - {series: 'hover_balancer_ready{instance="b1"}', values: 0x30}
       - {series: 'hover_balancer_detoured_backends{instance="b1"}', values: 3x30}
+      - {series: 'hover_gate_reply_relays{instance="g1",family="ipv4"}', values: 2x30}
+      - {series: 'hover_gate_unserved{instance="g2",reason="hanging_up"}', values: 1x30}
+      - {series: 'hover_balancer_sick_path{instance="b1",backend="g1",remedy="split"}', values: 1x30}
       - {series: 'hover_balancer_fault{instance="b1",reason="forwarding is off"}', values: 1x30}
       - {series: 'hover_balancer_drops_total{instance="b1",reason="queue_full"}', values: 0+10x30}
       - {series: 'hover_balancer_drops_total{instance="b1",reason="no_backend"}', values: 0+10x30}
@@ -63,6 +66,7 @@ tests:
       - {series: 'hover_controller_unhealthy_backends{instance="c1",health="silent"}', values: 11x30}
       - {series: 'hover_controller_serving_backends{instance="c1",port="443",family="ipv6"}', values: 0x30}
       - {series: 'hover_controller_balancer_lag_seconds{instance="c1",balancer="b1"}', values: 3.5x30}
+      - {series: 'hover_controller_full_pools{instance="c1"}', values: 1x30}
       - {series: 'hover_controller_emptied_pools{instance="c1"}', values: 1x30}
       - {series: 'hover_controller_held_backends{instance="c1"}', values: 1x30}
       - {series: 'hover_controller_contested_ids{instance="c1"}', values: 1x30}
@@ -96,12 +100,16 @@ tests:
           - {labels: '{alertname="WindhoverNodeDown",instance="g9"}', value: 1}
           - {labels: '{alertname="WindhoverBackendsUnhealthy"}', value: 1}
           - {labels: '{alertname="WindhoverPortUnserved"}', value: 1}
+          - {labels: '{alertname="WindhoverPoolFull"}', value: 1}
           - {labels: '{alertname="WindhoverPoolEmptied"}', value: 1}
           - {labels: '{alertname="WindhoverDrainHeld"}', value: 1}
           - {labels: '{alertname="WindhoverIdContested"}', value: 1}
           - {labels: '{alertname="WindhoverCopyRefused"}', value: 1}
           - {labels: '{alertname="WindhoverNoBackend",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerCannotForward",instance="b1"}', value: 1}
+          - {labels: '{alertname="WindhoverSickPath",instance="b1"}', value: 1}
+          - {labels: '{alertname="WindhoverRepliesRelayed",instance="g1"}', value: 1}
+          - {labels: '{alertname="WindhoverPhonesNotServed",instance="g2"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerDetours",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerBehind"}', value: 1}
           - {labels: '{alertname="WindhoverShareOff",instance="g3"}', value: 1}

@@ -16,6 +16,7 @@ try() {
     exec $hover $role --config $folder/fleet.toml --address $address --state-dir $folder/$role" >> "$log" 2>&1 &
   node=$!
   timeout 300 sh -c "until grep -qE 'XDP|gate .* is up|^hover: ' $log; do sleep 1; done" || true
+  cat /proc/$node/fdinfo/* 2> /dev/null | sed -n 's/^verified_insns:\s*\(.*\)/verified in \1 steps, of 1000000/p' >> "$log"
   kill $node 2> /dev/null || true
   wait $node || true
   tail -n 40 "$log"
@@ -28,5 +29,5 @@ if dpkg --compare-versions "$(uname -r)" lt 6.9; then
   try gate 10.1.0.1 'needs Linux 6.9'
 else
   try gate 10.1.0.1 'is up'
-  "$1/unit-tests" --gtest_filter='GateKernel.APatientServers*'
+  "$1/unit-tests" --gtest_filter='GateKernel.APatientServers*:*TcpsOwnWord*'
 fi

@@ -15,6 +15,8 @@ ROWS = {
     "memory": ["balancer_memory"],
     "backend": ["fake_syn", "connection"],
     "upload": ["upload", "upload_cost"],
+    "whole-path": [f"path_{work}{host}" for host in ("", "_firewall")
+                   for work in "chat busy paced rest upload download connection stray syn".split()],
 }
 
 # These run a small fleet on each engine.
@@ -25,9 +27,9 @@ FLEET_ROWS = {
 
 # These figures count right answers, so each is zero if the process under test gave none.
 ANSWERS = {
-    "balancer": ["rescue_lookups_per_s", "storm_claims_per_s"],
+    "balancer": ["rescue_lookups_per_s", "rehash_lookups_per_s", "storm_claims_per_s"],
     "newcomer": ["calm_questions", "flood_questions"],
-    "gate": ["connections", "rescue_lookups_per_s"],
+    "gate": ["connections", "rescue_lookups_per_s", "rehash_lookups_per_s"],
     "controller": ["deploy_changes_per_s"],
 }
 

@@ -51,11 +51,12 @@ FAULTS = {
          "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival), bytes);"
          "lookups_.hold(errand, arrival, bytes, now);")]),
     "4-a-ready-balancer-keeps-its-table": ("worst_propagation_ms", [
-        ("balancer/balancer.cpp", "table.version <= table_version_", "ready()")]),
+        ("balancer/balancer.cpp",
+         "std::tie(table.version, table.load_serial) <= std::tie(table_version_, table_load_serial_)", "ready()")]),
     "4-a-weight-is-acknowledged-and-forgotten": ("lost_changes", [
         ("control/edit.cpp", "target.weight.value_or(old.backend.weight)", "old.backend.weight")]),
     "5-the-table-ignores-weights": ("worst_share_error", [
-        ("fleet/maglev.cpp", ", backend.weight});", ", 1});")]),
+        ("fleet/maglev.cpp", ", backend.weight * factor});", ", factor});")]),
 }
 
 

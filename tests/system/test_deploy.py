@@ -245,8 +245,9 @@ def test_only_a_host_that_starts_a_gate_gets_its_kernel_settings(site):
     assert "sysctl.d" not in site.sh(host, "dpkg --listfiles windhover")
     assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["0", "1", "0", "0", "1"]
     site.sh(host, "systemctl start windhover-gate")
-    assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["1", "1", "2", "1", "2"]
+    assert site.sh(host, f"bash -c 'sysctl -n {names}'").split() == ["1", "1", "2", "1", "1"]
     eventually(lambda: "hover0" in site.sh(host, "ip link"))
+    assert site.sh(host, "sysctl -n net.ipv4.conf.eth0.rp_filter net.ipv4.conf.default.rp_filter").split() == ["2", "2"]
 
 
 def test_doctor_names_each_missing_part_of_a_gate_and_a_restart_mends_it(site):

@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -116,3 +117,30 @@ def test_threads_that_are_behind_shed_syns_that_come_as_plain_ip_and_no_acks(hos
     assert dropped["first_syn"] > 1000
     # The fleet has no backend, so the SYNs alone make up this sum.
     assert dropped["first_syn"] + dropped["no_backend"] == 3000
+
+
+@pytest.mark.parametrize("address", [ADDRESS, "10.0.1.2"])
+def test_a_second_balancer_is_refused_and_leaves_the_first_alone(host, address):
+    host.sh("ip address add 10.0.1.2/24 dev eth0")
+    host.start()
+    host.says("forwarding in XDP on eth0")
+    program = host.program()
+    refusal = host.sh(f"""! timeout 20 {BIN}/hover balancer --config {host.folder}/fleet/fleet.toml \
+        --address {address} --state-dir {host.folder}/second --interface none 2>&1""")
+    assert "another balancer is running on this host" in refusal
+    assert host.program() == program and host.balancer.poll() is None
+
+
+# A macvlan stands for a card: its driver refuses XDP, and the balancer cannot know that it does not restart for that.
+def test_a_card_that_refused_is_asked_again_only_once_its_mtu_changes(host, monkeypatch):
+    driver = 'int bpf_xdp_attach() { dprintf(2, "ASKED"); return -(errno = ENOMEM); }'
+    host.sh(f"""echo '{driver}' | gcc -include errno.h -include stdio.h -shared -fPIC -xc - -o {host.folder}/driver.so
+            ip link add link eth0 card up type macvlan""")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", f"{host.folder}/driver.so")
+        host.start("--interface", "card")
+    host.says("not in XDP on card: the driver refuses")
+    time.sleep(4)  # A virtual link would be asked twice more.
+    assert host.log.read_text().count("ASKED") == 1
+    host.sh("ip link set card down mtu 1400")
+    eventually(lambda: host.log.read_text().count("ASKED") == 2)

@@ -1,14 +1,14 @@
-"""The README's known issues, the tests that are expected to fail and the journal tell of the same bugs."""
+"""docs/known-issues.md, the tests that are expected to fail and the journal tell of the same bugs."""
 
 import re
 
 from conftest import ROOT
 
 
-def test_each_kind_of_open_bug_has_a_line_in_the_readme():
-    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+def test_each_kind_of_open_bug_has_its_heading_in_the_manual():
+    section = (ROOT / "docs/known-issues.md").read_text().split("## With a test")[1].split("\n## ")[0]
     sources = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
-    assert set(re.findall(r"^- \*\*(.*?)\.\*\*", section, re.M)) == set(re.findall(r'known_issue\("(.*?)"', sources))
+    assert set(re.findall(r"^### (.*)", section, re.M)) == set(re.findall(r'known_issue\("(.*?)"', sources))
 
 
 def test_each_fixed_find_has_its_story_in_the_journal():

@@ -163,10 +163,25 @@ def test_a_partition_stops_replies_between_machines_until_it_heals(tmp_path):
         duration_s = 7
         fleet = {balancers = 1, backends = 2}
         traffic = {connections = 400, packets_per_s = 400}
-        event = [{at_s = 1, do = "partition", target = "backend:0-1", from = ["router"], one_way = true, for_s = 3}]""")
+        [[event]]
+        at_s = 1
+        do = "partition"
+        target = "backend:0-1"
+        from = ["router", "balancer:0"]
+        one_way = true
+        for_s = 3""")
     waits = report["waits_by_second"]
     assert waits["over_1_s"][2] == waits["messages"][2] > 0
     assert waits["over_1_s"][6] < waits["messages"][6] / 2
+
+
+def test_relayed_replies_are_put_down_to_their_backends_between_machines(tmp_path):
+    report, verdict = run_on_three_machines(tmp_path, """
+        duration_s = 5
+        fleet = {balancers = 2, backends = 2}
+        traffic = {connections = 400, packets_per_s = 400, mean_lifetime_s = 4}
+        event = [{at_s = 1, do = "lose", target = "backend:0-1", from = ["router"], share = 1, for_s = 3}]""")
+    assert report["broken"] == report["strays"] == 0 and report["connect_success"] == 1, verdict
 
 
 def test_the_report_says_which_machine_lost_packets_and_which_held_them(tmp_path):

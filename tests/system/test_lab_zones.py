@@ -9,7 +9,8 @@ balancers = 3
 backends = 6
 zones = 3
 firewall = true
-settings = "--drain-deadline-s 600"
+max_connections = 1000
+settings = "--slow-start-s 1"
 
 [traffic]
 connections = 600

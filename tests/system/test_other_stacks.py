@@ -43,7 +43,7 @@ def test_its_connections_outlive_balancers_gates_and_changes(wire, stack, dial):
     wire.lab.do("rehash")
 
     # The server times out meanwhile, and so its stamps change.
-    wire.lab.do("partition", "backend:0", "from=router", "one_way=true", "for_s=1.5")
+    wire.lab.do("partition", "backend:0", "from=router,balancer:all", "one_way=true", "for_s=1.5")
     for call in talking + idle:
         assert call.ask("y" * 200_000) == (call.backend, "y" * 200_000)
 
@@ -52,5 +52,8 @@ def test_it_is_reset_once_its_backend_has_rebooted(wire, dial):
     wire.activate(0)
     calls = dial(4)
     time.sleep(1)  # A gate writes down what it has opened a little later.
-    wire.restart("backend", 0)
-    assert {call.ask() for call in calls} == {("",)}
+    with wire.losing_resets():
+        wire.restart("backend", 0)
+        for call in calls:
+            call.say("hello")
+    assert {call.hear() for call in calls} == {("",)}

@@ -29,7 +29,7 @@ def test_the_page_needs_a_token_follows_the_fleet_and_says_when_it_cannot(tmp_pa
         browser.find_element("id", "filter").send_keys("Draining")
         shows("#matches", "90 of 90")
         assert text_of(browser, "#backends tbody tr").split()[:4] == [backend(1710), "draining", "1", "silent"]
-        assert browser.execute_script("return document.querySelectorAll('.plot polyline').length") == 7
+        assert browser.execute_script("return document.querySelectorAll('.plot polyline').length") == 10
         assert browser.execute_script("return document.documentElement.scrollWidth <= innerWidth")
         assert browser.get_log("browser") == []
 

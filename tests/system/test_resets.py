@@ -12,9 +12,13 @@ from conftest import eventually
 from wire import TIMESTAMPS, chatter, shared_wire  # noqa: F401
 
 
-def are_reset_when_they_speak(calls):
+def speak(calls):
     for call in calls:
         call.say("anyone there?")
+
+
+def are_reset_when_they_speak(calls):
+    speak(calls)
     return all(call.is_reset() for call in calls)
 
 
@@ -40,19 +44,23 @@ def test_the_phones_of_a_backend_that_rebooted_are_reset(wire, timestamps, rehas
     calls = wire.calls(15, False, timestamps) + wire.calls(15, True, timestamps)
     time.sleep(1)  # A gate writes down what it has opened a little later.
     with chatter([call for call in calls if call.backend != "backend:0"]):
-        wire.restart("backend", 0)
-        if rehash:
-            wire.lab.do("rehash")
         lost = [call for call in calls if call.backend == "backend:0"]
-        assert lost and are_reset_when_they_speak(lost)
+        with wire.losing_resets():
+            wire.restart("backend", 0)
+            if rehash:
+                wire.lab.do("rehash")
+            speak(lost)
+        assert lost and all(call.is_reset() for call in lost)
 
 
 def test_a_stamp_is_enough_for_a_backend_that_lost_its_disk_to_reset_its_phones(wire):
     wire.activate(0)
     calls = wire.calls(10) + wire.calls(10, ipv6=True)
-    wire.restart("backend", 0, disk="empty")
-    wire.lab.do("rehash")
-    assert are_reset_when_they_speak(calls)
+    with wire.losing_resets():
+        wire.restart("backend", 0, disk="empty")
+        wire.lab.do("rehash")
+        speak(calls)
+    assert all(call.is_reset() for call in calls)
 
 
 def test_the_labs_crash_of_a_host_is_silent(wire):

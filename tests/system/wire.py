@@ -180,6 +180,10 @@ class Wire:
             for node in PHONES.values():
                 self.lab.exec(node, "nft", "delete table netdev loss")
 
+    def losing_resets(self):
+        """So a dead backend's heirs tell no phone meanwhile, and each can still speak."""
+        return self.losing(received="tcp flags & rst != 0")
+
     def new_tap(self, node):
         """Sees every packet that the node sends or receives from now on."""
         [tap] = self.sockets(node, 1, socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))

@@ -1,6 +1,7 @@
 // A gate's claim log and a balancer's index, against a plain multiset.
 #include <random>
 
+#include "daemon/balancer/work_gang.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {
@@ -65,6 +66,15 @@ TEST_P(Claims, ASnapshotTakenWhileClaimsChangeEndsExact) {
     churn(100);
   }
   expect_a_true_copy();
+}
+
+TEST_P(Claims, SeveralThreadsMakeTheSameCopy) {
+  WorkGang gang(3);
+  index.set_spread([&](size_t parts, WorkGang::Work work) { gang.run(parts, work); });
+  for (int round = 0; round < 5; ++round) {
+    churn(20'000);
+    expect_a_true_copy();
+  }
 }
 
 TEST_P(Claims, APageSaysHowEachClaimStandsNow) {

@@ -270,6 +270,24 @@ TEST_F(ReusedPort, ASegmentThatFitsAnEntryEndsNoOtherGatesHandshakeOnTheCookieAl
   EXPECT_EQ(gates[stranger].packets.size(), 0);
 }
 
+TEST(PeersEntry, DecidesBetweenACookieAndTheClaimOfABackendThatHasLostItsConnection) {
+  for (const bool is_tracked : {false, true}) {
+    BalancerRig rig(2, 8);
+    const Segment segment = rig.segment(0);
+    const size_t former = rig.other_gate(segment);
+    rig.gates[former].claims.hold(rig.claim_of(segment));
+    auto& stranger = rig.gates[rig.tables_choice(segment)];
+    stranger.judge = [](const Lookup&) { return LookupAnswer{0, Ownership::half_open}; };
+    rig.run_for(500ms);
+    const Numbers numbers{Proof::seq_and_ack, segment.seq, segment.ack};
+    const Tracked entry = Tracked::make(rig.hash_of(segment), numbers, backend_id(former));
+    if (is_tracked) bucket_of(rig.nodes[1].view, rig.hash_of(segment)).set(0, entry);
+    rig.send(segment);
+    rig.run_for(is_tracked ? 3s : 150ms);
+    EXPECT_EQ(stranger.packets.size(), is_tracked ? 0 : 1);
+  }
+}
+
 TEST(QueueAge, WhatWaitedThroughAPauseIsStaleUntilTheQueueIsEmpty) {
   Instant time;
   QueueAge age(4096, 2s, time);

@@ -29,6 +29,7 @@ class BalancerRig {
     std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
     bool up = true;
     bool bounces = false;
+    bool streams = false;         // Otherwise it sends one page of claims for each poll, as 0.5.0 does.
     bool bounces_offers = false;  // As a real gate does that has not seen the SYN.
     bool answers_knocks = false;  // Even if it is not up.
     uint16_t blocked_port = 0;
@@ -41,6 +42,7 @@ class BalancerRig {
     std::vector<Lookup> asked;
     std::vector<Orphan> orphans;
     std::vector<Bytes> packets;
+    std::unique_ptr<Arrivals> arrivals;  // Without them it counts no packets, like a gate of 0.5.0.
   };
   struct Node {
     std::optional<Mapping> memory;
@@ -123,6 +125,19 @@ class BalancerRig {
     return verdict;
   }
 
+  void let_gates_count() {
+    for (ScriptedGate& gate : gates) gate.arrivals = std::make_unique<Arrivals>();
+  }
+
+  // The gate counts a marked packet, unless the network loses it.
+  void count(Ipv4 from, const Datagram& packet) {
+    const uint8_t* label = packet.bytes.data();
+    if (!CountMark::is_in(label) || !network(from, packet.to) || is_on_dead_path(from, packet)) return;
+    Arrivals& arrivals = *gates.at(packet.to.value - gate_at(0).value).arrivals;
+    const uint32_t counter = counter_for(CountMark::path_in(label), packet.bytes.size() - label_size);
+    queued_.emplace(now + packets_wait, [&arrivals, from, counter] { arrivals.count(from, counter); });
+  }
+
   void run_for(Duration time) {
     for (const Instant end = now + time; now < end;) {
       now += tick_interval;
@@ -150,6 +165,9 @@ class BalancerRig {
   std::function<void(Status&)> censor;
   // How long a control datagram takes on one hop, or nothing if it is lost.
   std::function<std::optional<Duration>(Ipv4 from, Ipv4 to)> network = [](Ipv4, Ipv4) { return Duration{}; };
+  // Messages that leave from the control port share the first path.
+  std::function<bool(Ipv4 from, const Datagram&)> is_on_dead_path = [](Ipv4, const Datagram&) { return false; };
+  Duration packets_wait{};  // In a queue that messages bypass.
 
  private:
   Verdict decide(Ipv4 source, const Bytes& datagram) {
@@ -184,7 +202,7 @@ class BalancerRig {
   void post(Ipv4 from, std::vector<Datagram> datagrams) {
     for (Datagram& datagram : datagrams) {
       std::optional<Duration> takes = network(from, datagram.to);
-      if (!takes) continue;
+      if (!takes || is_on_dead_path(from, datagram)) continue;
       const size_t gate = datagram.to.value - gate_at(0).value;
       if (datagram.port == data_port && gate < gates.size()) *takes += gates[gate].data_port_delay;
       if (gate < gates.size() && gates[gate].answers_knocks && datagram.bytes.at(1) == Knock::type)
@@ -213,11 +231,15 @@ class BalancerRig {
       return sent.from != balancer_at(i) || std::holds_alternative<Poll>(sent.message);
     });
     post(balancer_at(i), std::move(datagrams));
-    for (Datagram& packet : nodes[i].machine->take_packets()) deliver(packet);
+    for (Datagram& packet : nodes[i].machine->take_packets()) {
+      count(balancer_at(i), packet);
+      if (!CountMark::is_probe(packet.bytes.data())) deliver(packet);
+    }
   }
 
   void settle() {
     for (size_t i = 0; i < nodes.size(); ++i) collect(i);
+    while (!queued_.empty() && queued_.begin()->first <= now) queued_.extract(queued_.begin()).mapped()();
     while (!flights_.empty() && flights_.begin()->first <= now) {
       const auto [from, datagram] = std::move(flights_.extract(flights_.begin()).mapped());
       if (const size_t i = datagram.to.value - balancer_at(0).value; i < nodes.size()) {
@@ -246,32 +268,35 @@ class BalancerRig {
   }
 
   static void play(ScriptedGate& gate, const Received& received) {
-    std::visit(Match{[&](const Poll& poll) {
-                       ++gate.polls;
-                       if (poll.confirmed_life != 0) gate.confirmed_life = poll.confirmed_life;
-                       const GateStatus status{
-                           .accepting = true,
-                           .listening = true,
-                           .applied = poll.concerns,
-                           .life = gate.life,
-                           .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt};
-                       gate.channel.reply(received, PollAnswer{poll.serial,
-                                                               {},
-                                                               status,
-                                                               gate.claims.page_after(poll.cursor),
-                                                               Checkup{.ailments = gate.ailments}});
-                     },
-                     [&](const Query& query) {
-                       std::ranges::copy(query.orphans, std::back_inserter(gate.orphans));
-                       for (const Lookup& lookup : query.lookups) {
-                         gate.asked.push_back(lookup);
-                         LookupAnswer answer = gate.judge(lookup);
-                         answer.serial = lookup.serial;
-                         gate.channel.reply(received, Answers{.lookups = {answer}});
-                       }
-                     },
-                     [](const auto& /*other*/) {}},
-               received.message);
+    std::visit(
+        Match{[&](const Poll& poll) {
+                ++gate.polls;
+                if (poll.confirmed_life != 0) gate.confirmed_life = poll.confirmed_life;
+                const GateStatus status{
+                    .accepting = true,
+                    .listening = true,
+                    .applied = poll.concerns,
+                    .life = gate.life,
+                    .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt};
+                PollAnswer answer{poll.serial, {}, status, {}, Checkup{.ailments = gate.ailments}};
+                if (gate.arrivals) answer.arrivals = ArrivalCounts::of(gate.arrivals->read(received.from, gate.polls));
+                answer.claims = stream_pages(
+                    gate.streams ? poll : Poll{.cursor = poll.cursor},
+                    [&](const ClaimCursor& from) { return gate.claims.page_after(from, answer.room_for_claims()); },
+                    [&](const PollAnswer& early) { gate.channel.reply(received, early); });
+                gate.channel.reply(received, answer);
+              },
+              [&](const Query& query) {
+                std::ranges::copy(query.orphans, std::back_inserter(gate.orphans));
+                for (const Lookup& lookup : query.lookups) {
+                  gate.asked.push_back(lookup);
+                  LookupAnswer answer = gate.judge(lookup);
+                  answer.serial = lookup.serial;
+                  gate.channel.reply(received, Answers{.lookups = {answer}});
+                }
+              },
+              [](const auto& /*other*/) {}},
+        received.message);
   }
 
   FleetConfig config_{.service = {.ipv6 = *parse_address("2001:db8:5::1"), .ports = {5222, 1883}},
@@ -286,6 +311,7 @@ class BalancerRig {
   uint64_t starts_ = 7'000;
   Channel control_{controller, keys_.control, 0};
   SetExchange exchange_{control_, keys_.set};
+  std::multimap<Instant, std::function<void()>> queued_;  // Marked packets.
   std::multimap<Instant, std::pair<Ipv4, Datagram>> flights_;
 };
 

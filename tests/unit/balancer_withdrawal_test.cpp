@@ -5,7 +5,7 @@ namespace hover::testing {
 namespace {
 
 struct Withdrawal : ::testing::Test, BalancerRig {
-  Withdrawal() : BalancerRig(4, 8) {}
+  Withdrawal() : BalancerRig(4, 8) { let_gates_count(); }
 
   size_t ready_after(Duration time) {
     run_for(time);
@@ -197,6 +197,40 @@ TEST_F(Withdrawal, OneWithALossyLinkLeavesOnceAndReturnsWhenItIsMended) {
   for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 3);
   percent = 0;
   EXPECT_EQ(ready_after(3s), 4);
+}
+
+TEST_F(Withdrawal, OneWhoseLinkLosesWhatComesInLeaves) {
+  network = [draws = uint64_t{0}](Ipv4 /*from*/, Ipv4 to) mutable {
+    return to == balancer_at(0) && remix(++draws) % 100 < 30 ? std::nullopt : std::optional(Duration{});
+  };
+  run_for(4s);
+  for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 3);
+  EXPECT_EQ(nodes[0].machine->fault(), "its link loses many packets");
+}
+
+// Many polls are answered too late, but nothing is lost.
+TEST_F(Withdrawal, NobodyLeavesForSlowAnswers) {
+  network = [draws = uint64_t{0}](Ipv4 from, Ipv4 to) mutable {
+    const bool is_slow = from.value >= gate_at(0).value && to == balancer_at(0) && remix(++draws) % 100 < 40;
+    return std::optional<Duration>(is_slow ? 150ms : 0ms);
+  };
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, OneWhoseLinkFlapsSoonStaysOut) {
+  bool is_lossy = false;
+  network = [&, draws = uint64_t{0}](Ipv4 from, Ipv4 /*to*/) mutable {
+    return is_lossy && from == balancer_at(0) && remix(++draws) % 100 < 30 ? std::nullopt : std::optional(Duration{});
+  };
+  size_t returns = 0;
+  for (int flap = 0; flap < 12; ++flap) {
+    is_lossy = true;
+    EXPECT_EQ(ready_after(5s), 3);
+    is_lossy = false;
+    returns += ready_after(5s) - 3;
+  }
+  EXPECT_LE(returns, 2);
+  EXPECT_EQ(ready_after(25s), 4);
 }
 
 TEST_F(Withdrawal, AFaultyBalancerStaysOutWhileGatesAreDownForAll) {

@@ -57,10 +57,11 @@ class Plane {
   const Numbers& numbers(size_t node) { return nodes_[node].contents.numbers; }
 
   void stop(size_t node) { rig.stop(address(node)); }
-  void start(size_t node, bool bootstrap = false) {
+  void start(size_t node, bool bootstrap = false, bool is_alone = false) {
     stop(node);
     Replica::Options options{address(node), {}, bootstrap, ++seed_};
     for (size_t other = 0; other < nodes_.size(); ++other) options.controllers.push_back(address(other));
+    if (is_alone) options.controllers = {address(node)};
     nodes_[node].contents = {};
     nodes_[node].replica = std::make_unique<Replica>(options, host(node).disk.load({}), nodes_[node].contents);
     host(node).replica = nodes_[node].replica.get();
@@ -244,6 +245,46 @@ TEST(Store, TwoThatReachOnlyTheThirdDoNotTakeTurns) {
   plane.stop(0);
   plane.run(2s);
   EXPECT_TRUE(plane.add(1));
+}
+
+TEST(Store, DroppedControllersHandOverTheirChangesAndTakeNoMore) {
+  Plane plane;
+  ASSERT_TRUE(plane.add(0));
+  plane.stop(0);
+  ASSERT_TRUE(plane.add(1));
+  plane.start(0, false, true);
+  for (int turn = 0; turn < 20; ++turn) plane.add(1 + turn % 2);
+  ASSERT_TRUE(plane.add(0));
+  for (const auto& [number, at] : plane.shown) EXPECT_TRUE(plane.numbers(0).contains(number)) << number;
+
+  plane.stop(0);
+  plane.start(1);
+  plane.start(2);
+  plane.run(20s);
+  EXPECT_FALSE(plane.serves(1) || plane.serves(2));
+}
+
+TEST(Store, AListThatWasShortenedByMistakeCanBePutBack) {
+  Plane plane;
+  ASSERT_TRUE(plane.add(1));
+  plane.start(0, false, true);
+  plane.run(2s);
+  ASSERT_TRUE(plane.add(0));
+  plane.start(0);
+  plane.run(3s);
+  ASSERT_TRUE(plane.add(2));
+  EXPECT_EQ(plane.numbers(1), (Numbers{1, 2, 3}));
+}
+
+TEST(Store, DroppedControllersThatAreDownAreNotWaitedFor) {
+  Plane plane;
+  ASSERT_TRUE(plane.add(1));
+  plane.stop(1);
+  plane.stop(2);
+  plane.start(0, false, true);
+  plane.run(1s);
+  ASSERT_TRUE(plane.add(0));
+  EXPECT_EQ(plane.numbers(0), (Numbers{1, 2}));
 }
 
 TEST(Store, OneWrongClockDoesNotMoveTheTime) {

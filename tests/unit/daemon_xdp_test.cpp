@@ -16,6 +16,10 @@
 namespace hover::testing {
 namespace {
 
+constexpr uint64_t router_mac = 0x0200'0000'0002;
+
+Exits& exits_in(const Mapping& pulse) { return reinterpret_cast<Pulse*>(pulse.bytes().data())->exits; }
+
 // A fleet in which balancer 0 has stamped, tracked, new and unknown flows, a silent backend and a detour. XDP gets a
 // copy of its tables.
 struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
@@ -33,6 +37,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     run_for(1500ms);
     std::ranges::copy(balancers[0].memory->bytes(), memory.bytes().begin());
     renew_lease(tables);
+    exits_in(engine.map_pulse()).assume_one_router(0, router_mac);
   }
 
   // Returns XDP's action, and leaves its frame in `frame`.
@@ -52,7 +57,10 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
                                    : decide_packet(balancers[0].view, payload.data(), end, arrival);
     const bool for_the_host = !source && (payload.size() < 28 || !test_service.has_address(arrival.packet.destination));
     const bool needs_a_route = source && is_labelled(payload[0]) && verdict.next_hop;
-    if (for_the_host || needs_a_route || verdict.errand != Errand::none) {
+    Label label;
+    const bool is_gates_reply = source && read_label(payload.data(), end, label) == Drop::none &&
+                                label.leg == Leg::reply && verdict.reason != Drop::untrusted_source;
+    if (for_the_host || needs_a_route || is_gates_reply || verdict.errand != Errand::none) {
       ASSERT_EQ(action, XDP_PASS);
       ASSERT_EQ(frame, sent);
     } else if (verdict.reason != Drop::none) {
@@ -64,7 +72,8 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
       Bytes expected =
           in_ethernet(in_udp(self, verdict.next_hop, labelled(verdict.label, {packet.begin(), packet.end()})));
       std::rotate(expected.begin(), expected.begin() + 6, expected.begin() + 12);
-      store16(&expected[34], 0xc000 | arrival.hash.high());
+      store16(&expected[34],
+              first_path_port + balancers[0].view.tables().paths.path_for(verdict.label.backend, arrival.hash));
       frame.resize(expected.size());  // What follows the IP packet is padding.
       ASSERT_EQ(frame, expected);
     }
@@ -186,13 +195,17 @@ TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesThePhonesPacket) {
   }
 }
 
-TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
+TEST_F(Xdp, OnAVirtualLinkOnlyAnUnfinishedChecksumPassesUp) {
   const XdpEngine on_veth(TableLayout(config), true);
   const Mapping its_memory = on_veth.map_tables();
+  exits_in(on_veth.map_pulse()).assume_one_router(0, router_mac);
   renew_lease(tables);
   std::ranges::copy(memory.bytes(), its_memory.bytes().begin());
-  for (const bool ipv6 : {false, true}) {
-    Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn));
+  for (const auto& [ipv6, size] : {std::pair{false, 0}, {true, 0}, {false, 1}, {true, 77}, {false, 1301}}) {
+    Segment segment = Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn);
+    segment.payload.resize(size);
+    std::ranges::generate(segment.payload, std::ref(random));
+    Bytes packet = build_segment(segment);
     Bytes frame = in_ethernet(packet);
     EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_TX);
     const uint32_t tcp_at = ipv6 ? 40 : 20;
@@ -201,6 +214,13 @@ TEST_F(Xdp, OnAVirtualLinkAnUnfinishedChecksumPassesUp) {
             fold(add_words(protocol::tcp + packet.size() - tcp_at, &packet[addresses_at], tcp_at - addresses_at)));
     frame = in_ethernet(packet);
     EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_PASS);
+
+    // With this window the same field is the true checksum.
+    store16(&packet[tcp_at + 14], 0);
+    store16(&packet[tcp_at + 14],
+            checksum(add_words(load16(&packet[tcp_at + 16]), &packet[tcp_at], packet.size() - tcp_at)));
+    frame = in_ethernet(packet);
+    EXPECT_EQ(run_program(on_veth.program_fd(), frame), XDP_TX);
   }
 }
 
@@ -271,12 +291,58 @@ TEST_F(XdpHellos, OnlyNeighboursAndKnownRoutersAreAnswered) {
 }
 
 TEST_F(XdpHellos, WhatASwitchFloodsForAnotherHostIsLeftAlone) {
-  pulse.own_mac.set(0x0700'0000'0002);
+  for (Exits::Card& card : pulse.exits.cards) card.mac.set(0x0700'0000'0002);
   EXPECT_EQ(ask(), std::nullopt);
   Bytes frame = in_ethernet(build_segment(Call(7'000).from_phone(tcp::syn)));
   EXPECT_EQ(run(frame), XDP_PASS);
   std::ranges::copy(Bytes{2, 0, 0, 0, 0, 7}, frame.begin());
   EXPECT_EQ(run(frame), XDP_TX);
+}
+
+// The card has a VLAN 7, which outlet 2 leads to.
+struct XdpVlans : XdpHellos {
+  XdpVlans() {
+    pulse.exits.cards[0].has_vlans.set(1);
+    pulse.exits.outlets[2].vlan.set(7);
+  }
+
+  static Bytes tagged(Bytes frame) {
+    frame.insert(frame.begin() + 12, {0x81, 0, 0, 7});
+    return frame;
+  }
+
+  Bytes segment = in_ethernet(build_segment(calls[50].from_phone()));
+};
+
+TEST_F(XdpVlans, AFrameLeavesWithTheTagOfItsRouteWhateverItCameWith) {
+  Bytes untagged = segment;
+  ASSERT_EQ(run(untagged), XDP_TX);
+  for (const uint64_t outlet : {0, 2}) {
+    pulse.exits.only_exit.set(Exit::to(router_mac, outlet).word);
+    for (Bytes frame : {segment, tagged(segment)}) {
+      EXPECT_EQ(run(frame), XDP_TX);
+      EXPECT_EQ(frame, outlet == 0 ? untagged : tagged(untagged));
+    }
+  }
+}
+
+TEST_F(XdpVlans, AFrameWithNoExitPassesUpWithItsTag) {
+  pulse.exits.only_exit.set(0);
+  Bytes frame = tagged(segment);
+  EXPECT_EQ(run(frame), XDP_PASS);
+  EXPECT_EQ(frame, tagged(segment));
+}
+
+TEST_F(XdpVlans, AHelloIsAnsweredOnlyOnceItsVlanIsKnown) {
+  Bytes frame = hello(as_address(router), as_address(balancer_address(0)), bfd::one_hop_port, 255);
+  bfd::write(&frame[frame.size() - bfd::control_size],
+             {bfd::State::up, false, false, 3, 7, bfd::balancers_discriminator, 1'000'000, 1'000'000});
+  pulse.exits.cards[0].hello_outlet.set(Exits::unknown_outlet);
+  EXPECT_EQ(run(frame), XDP_PASS);
+  pulse.exits.cards[0].hello_outlet.set(2);
+  EXPECT_EQ(ask(), std::nullopt);  // A new session may be on another.
+  ASSERT_EQ(run(frame), XDP_TX);
+  EXPECT_EQ(load32(&frame[12]), 0x8100'0007);
 }
 
 struct XdpLostHellos : XdpHellos {

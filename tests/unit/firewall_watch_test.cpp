@@ -1,8 +1,5 @@
 #include "os/firewall_watch.hpp"
 
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <thread>
 
 #include "lab/fleet/child.hpp"
@@ -57,6 +54,8 @@ TEST_F(FirewallRules, ALimitCountsOnlyIfAnEstablishedConnectionCanReachIt) {
     return may_limit_with(fmt::format("{}; limit rate over 5/second drop; }}; chain called {{ {}", first, called));
   };
   EXPECT_FALSE(may_limit_after("ct state established,related counter accept", "counter"));
+  EXPECT_FALSE(may_limit_after("ct state { established, related } accept", "counter"));
+  EXPECT_FALSE(may_limit_after("ct state vmap { established : accept, invalid : drop }", "counter"));
   EXPECT_FALSE(may_limit_after("ct state established accept; jump called", "limit rate 5/second accept"));
   EXPECT_FALSE(may_limit_after("jump called", "ct state established accept"));
   EXPECT_TRUE(may_limit_after("iifname lo jump called", "ct state established accept"));
@@ -64,8 +63,11 @@ TEST_F(FirewallRules, ALimitCountsOnlyIfAnEstablishedConnectionCanReachIt) {
   EXPECT_TRUE(may_limit_after("jump called; ct state established accept", "limit rate over 5/second drop"));
   EXPECT_TRUE(
       may_limit_after("tcp dport vmap { 5222 : jump called }; accept; jump called", "quota over 1 mbytes drop"));
-  for (const char* first : {"ct state related accept", "ct state != established accept",
-                            "ct state established tcp dport 22 accept", "notrack; ct state established accept"})
+  for (const char* first :
+       {"ct state related accept", "ct state != established accept", "ct state { new, related } accept",
+        "ct state != { established, related } accept", "ct state vmap { established : jump called, new : accept }",
+        "ct state vmap { related : accept, new : accept }", "ct state { established, related } tcp dport 22 accept",
+        "ct state established tcp dport 22 accept", "notrack; ct state established accept"})
     EXPECT_TRUE(may_limit_after(first, "counter")) << first;
 
   const std::string then_a_limit = " -j ACCEPT; iptables-nft -A INPUT -m limit -j ACCEPT";
@@ -102,16 +104,6 @@ TEST_F(FirewallRules, ManyAreNotListedAgainAtEveryChange) {
   EXPECT_FALSE(may_limit());
   EXPECT_FALSE(may_limit_with("limit rate 5/second accept"));
   EXPECT_TRUE(may_limit());
-}
-
-TEST_F(FirewallRules, ThoseThatCannotBeReadAreTakenForALimit) {
-  lab::run_tool({"iptables-legacy", "-w", "-A", "INPUT", "-j", "ACCEPT"});
-  EXPECT_TRUE(may_limit());
-  const std::jthread packaged_gate([&] {
-    syscall(SYS_setresgid, 65534, -1, -1);
-    syscall(SYS_setresuid, 65534, -1, -1);  // The C library's would change every thread's user.
-    EXPECT_TRUE(may_limit());
-  });
 }
 
 }  // namespace

@@ -255,7 +255,10 @@ TEST(Tombstones, ACopyFromTheMiddleOfAForgottenRemovalIsNoNews) {
   store.drain(second);
   const Records midway = store.records;
   store.edit(first, {.ended = {true, asked}});
-  EXPECT_TRUE(covers(without_old_tombstones(store.records, store.date(), 0), midway));
+  store.records = without_old_tombstones(store.records, store.date(), 0);
+  EXPECT_TRUE(covers(store.records, midway));
+  store.absorb(midway);
+  EXPECT_FALSE(membership_of(store.records, default_name, first));
 }
 
 TEST(Views, NodesAgreeOnAMemberThatAJoinHadNoRoomFor) {

@@ -1,5 +1,6 @@
 // What a gate answers to lookups, and to segments that race for one socket.
 #include "gate/ownership.hpp"
+#include "gate/seals.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {
@@ -33,11 +34,6 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
        [](Phone& phone, Bench& host) { phone.dial(), host.begin(), ++host.tables().life, ++host.tables().sealing.life; }, none, false, true, true},
       {"a handshake with no stamp that a deadline ended",
        [](Phone& phone, Bench& host) { host.tables().stamps = false, phone.dial(), host.view().syns(phone.hash()).clear(); }, none, false, true, true},
-      {"one that a reboot ended", [](Phone& phone, Bench& host) {
-         host.tables().stamps = false, host.tables().sealing.life = 7, phone.dial();
-         const Sealing last = sealing_at(host.tables(), host.clock_ms());
-         host.begin(), host.tables().last_boot = last;
-       }, none, false, true, true},
       {"a socket", [](Phone& phone, Bench&) { phone.connect(); }, established, true, false, false},
       {"an unstamped socket", [](Phone& phone, Bench& host) { host.tables().stamps = false, phone.connect(); },
        established, false, false, false},
@@ -67,6 +63,22 @@ TEST_F(GatePart, ALookupAndAnOrphanAreAnsweredByWhatTheHostHolds) {
           resets);
       EXPECT_EQ(phone.hear().size(), resets ? 1 : 0);
     }
+  }
+}
+
+TEST_F(GatePart, ACookieIsKnownThreeRebootsLaterAndOnlyThreeSealsPassForSuchAOne) {
+  ModelHost& host = bench.host;
+  uint64_t life = 100;
+  Bytes disk = Seals(bench.view(), life, {}, host.clock_ms()).take_to_store(host.clock_ms()).value();
+  Phone phone = next_phone();
+  phone.dial();
+  for (int reboots = 1; reboots <= 4; ++reboots) {
+    bench.begin();
+    Seals seals(bench.view(), ++life, disk, host.clock_ms());
+    disk = seals.take_to_store(host.clock_ms()).value();
+    const Orphan orphan{phone.flow, phone.phone_seq, phone.server_seq};
+    EXPECT_EQ(answers_cookie_of(host.tables(), orphan, seals.former_periods()), reboots <= 3);
+    EXPECT_EQ(Seals(bench.view(), life, disk, host.clock_ms()).former_periods(), seals.former_periods());
   }
 }
 

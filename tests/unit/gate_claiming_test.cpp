@@ -21,6 +21,7 @@ struct Claiming : GatePart {
       take_notices();
       claims->begin_census();
       claims->finish_census(bench.host.census(), bench.now);
+      while (claims->is_busy()) claims->work(bench.now);
     }
   }
   void pass(Duration time) {

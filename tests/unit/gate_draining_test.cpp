@@ -12,6 +12,9 @@ struct Draining : GatePart {
   }
   void run_for(Duration time, bool must_close = false) {
     for (const Instant end = bench.now + time; bench.now < end; bench.now += 100ms) {
+      for (const Notice& notice : bench.host.take_notices()) {
+        if (notice.kind != Notice::Kind::answered) claims.take(notice);
+      }
       drain.tick(must_close ? Instant::max() : Instant::min(), 100ms, bench.now);
       if (!drain.needs_census()) continue;
       drain.begin_census();
@@ -20,7 +23,8 @@ struct Draining : GatePart {
   }
   [[nodiscard]] bool is_drained() const { return drain.handshakes() == 0 && !drain.may_hold_connections(); }
 
-  Drain drain{bench.view(), bench.host};
+  Claims claims{bench.tables(), 1, {}, bench.now};
+  Drain drain{bench.view(), claims, bench.host};
 };
 
 TEST_F(Draining, AnEmptyBackendIsDrainedAtOnceWhateverIsInTimeWait) {
@@ -77,6 +81,20 @@ TEST_F(Draining, ACensusThatBeganWhileAHandshakeCouldFinishIsNotFinal) {
   drain.tick(Instant::min(), 100ms, bench.now + 1s);
   drain.finish_census({});
   EXPECT_FALSE(is_drained());
+}
+
+TEST_F(Draining, TheDeadlineSparesASocketThatHasEnteredTimeWaitSinceTheCensus) {
+  Phone leaves = next_phone();
+  leaves.connect();
+  next_phone().connect();
+  begin();
+  run_for(5s);
+  leaves.be_hung_up_on();
+  run_for(500ms, true);
+  EXPECT_TRUE(is_drained());
+  EXPECT_EQ(drain.closed(), 1);
+  ASSERT_EQ(bench.host.sockets.size(), 1);
+  EXPECT_EQ(bench.host.sockets.begin()->second.state, SocketState::time_wait);
 }
 
 TEST_F(Draining, ClosingStopsWhenTheWordLapsesAndADrainThatIsCalledOffClosesNoMore) {

@@ -127,6 +127,7 @@ const std::vector<Case> cases = {
     const Packet question = next.hear().back();
     EXPECT_EQ(std::tuple(question.flags, question.seq, question.ack), std::tuple(tcp::ack, first.ack - 1, first.seq));
     EXPECT_EQ(next.send(next.shifted(5, 0)), answered);
+    for (const Packet& heard : next.hear()) next.echo = heard.seq == first.ack ? heard.timestamp : next.echo;
     bench.pass(wait);
   }
   EXPECT_EQ(next.say("first"), opened);

@@ -8,6 +8,8 @@
 
 #include "daemon/gate/linux_host.hpp"
 #include "lab/fleet/child.hpp"
+#include "os/tcp_sockets.hpp"
+#include "support/prompt_host.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {
@@ -21,7 +23,7 @@ constexpr Door ipv4_door{5222, false}, ipv6_door{5222, true};
 std::vector<Ailment> both(Ill ill) { return {{ipv4_door, ill}, {ipv6_door, ill}}; }
 
 // Shows what its test sets, for each family.
-struct ScriptedHost : Host {
+struct ScriptedHost : PromptHost {
   uint64_t clock_ms() override { return 0; }
   SocketView socket(const Address& /*service*/, const Flow& /*flow*/) override { return {}; }
   std::vector<Notice> take_notices() override { return {}; }
@@ -125,10 +127,10 @@ TEST_F(Examining, AServerThatAcceptsOneNowAndThenStaysOut) {
 
 TEST_F(Examining, ItKnocksOnlyWhereNoThreadWaitsAndNoPhoneComes) {
   host.ipv4.unattended = true;
-  for (int i = 0; i < 30; ++i, look(1)) examiner.note_phone(Call(0).flow);
+  for (int i = 0; i < 30; ++i, look(1)) examiner.take({.flow = Call(0).flow, .kind = Notice::Kind::opened}, true);
   look(30, false);
   EXPECT_EQ(host.knocks, 0);
-  for (int i = 0; i < 30; ++i, look(1)) examiner.note_phone(Call(1).flow);
+  for (int i = 0; i < 30; ++i, look(1)) examiner.take({.flow = Call(1).flow, .kind = Notice::Kind::opened}, true);
   EXPECT_EQ(host.knocks, 5);
 }
 

@@ -384,16 +384,16 @@ TEST_F(GateKernel, TheCensusTellsLiveSocketsFromRemnantsAndADeadlineEndsOnlyTheL
     gone.be_hung_up_on();
     TcpSockets sockets;
     std::map<uint16_t, bool> by_port;
-    for (const Sighting& one : sockets.list(test_service)) {
+    const Census census = sockets.list(test_service, true);
+    for (const Sighting& one : census.all()) {
       if (one.flow.phone == live.flow.phone) by_port[one.flow.phone_port] = one.live;
     }
     EXPECT_EQ(by_port, (std::map<uint16_t, bool>{{live.flow.phone_port, true}, {gone.flow.phone_port, false}}));
 
-    const Address& service = test_service.address_for(live.flow);
-    EXPECT_FALSE(sockets.destroy(service, gone.flow, 0));
-    EXPECT_TRUE(sockets.destroy(service, live.flow, 0));
+    EXPECT_TRUE(sockets.destroy(test_service, census.live(), Instant{}).empty()) << "its word has lapsed";
+    EXPECT_EQ(sockets.destroy(test_service, census.live(), Instant::max()), std::vector{live.flow});
     EXPECT_TRUE(live.hear().at(0).has(tcp::rst));
-    EXPECT_FALSE(sockets.destroy(service, live.flow, 0));
+    EXPECT_TRUE(sockets.destroy(test_service, census.live(), Instant::max()).empty());
     EXPECT_EQ(bench.socket(live.flow).listener, Listener::ready);
     EXPECT_EQ(live.say("missed it"), reset);
   });

@@ -84,6 +84,30 @@ TEST_P(GateMoves, WhatAServerSendsWhileAResetIsOnItsWayDoesNotListItAgain) {
   });
 }
 
+// As when a segment that crosses the last one lists the flow again, or a firewall drops that one.
+TEST_P(GateMoves, TcpsOwnWordStrikesOffASocketThatEndsUnseen) {
+  const Fd closings = bench.programs.hear_closings();
+  lab::run_tool(
+      {"nft", "table inet wall { chain out { type filter hook output priority 0; tcp flags & rst != 0 drop; }; }"});
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    EXPECT_EQ(phone.say(""), delivered);
+    EXPECT_EQ(living(), 1);
+    bench.abort(phone.flow);
+    EXPECT_EQ(living(), 0);
+  });
+}
+
+TEST_P(GateMoves, TcpsOwnWordListsASocketThatIsMovedAfterASignOfEnding) {
+  const Fd closings = bench.programs.hear_closings();
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    erase(GatePrograms::living_map, phone);
+    bench.take_away(phone.flow);
+    EXPECT_TRUE(bench.socket(phone.flow).is_away);
+  });
+}
+
 TEST_P(GateMoves, ACensusListsTheSocketsThatAreOlderThanTheList) {
   for_each_phone([&](Phone& phone) {
     phone.connect();

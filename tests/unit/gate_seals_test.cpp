@@ -77,5 +77,64 @@ TEST_F(SealsOfAHost, TheFileIsWrittenOnceAPeriodAndADamagedOneCountsAsNone) {
   EXPECT_EQ(host.tables().sealing, Sealing{host.life});
 }
 
+struct BusyGate : ::testing::Test {
+  BusyGate() {
+    bench.begin();
+    seals.emplace(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
+  }
+
+  // Connections come and go until the table of spent cookies has been replaced three times.
+  void overrun() {
+    for (int tick = 0; tick < 100; ++tick) {
+      for (uint32_t row = 0; row < bench.view().layout.rows + GateLayout::spare_spent_rows; ++row)
+        bench.view().spend({remix(++connections)}, 0, bench.clock_ms());
+      seals->tick(bench.clock_ms());
+    }
+  }
+
+  ModelBench bench;
+  std::optional<Seals> seals;
+  uint64_t connections = 0;
+};
+
+TEST_F(BusyGate, LateCopiesOfASynAndAFirstSegmentOpenNothingEvenIfAFloodFollows) {
+  Phone phone(bench, 1, false);
+  Phone copy_of_syn = phone;
+  phone.dial();
+  Phone copy_of_segment = phone;
+  ASSERT_EQ(phone.say("hello"), opened);
+  bench.abort(phone.flow);
+  overrun();
+  ASSERT_FALSE(bench.view().is_spent(phone.hash(), copy_of_segment.server_seq - 1, bench.clock_ms()));
+  EXPECT_NE(copy_of_syn.dial().seq, copy_of_segment.server_seq - 1);
+  bench.lose_handshakes();
+  EXPECT_NE(copy_of_segment.say("hello"), opened);
+}
+
+TEST_F(BusyGate, AHandshakeThatWaitsThroughManyTurnsAndThenAFloodStillOpens) {
+  Phone phone(bench, 1, false);
+  phone.dial();
+  overrun();
+  bench.lose_handshakes();
+  Phone in_flood(bench, 2, false);
+  in_flood.dial();
+  bench.lose_handshakes();
+  overrun();
+  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(in_flood.say("hello"), opened);
+}
+
+TEST_F(BusyGate, TheNextProcessRenewsAReprieveFromTheCacheOrTheFile) {
+  Phone phone(bench, 1, false);
+  phone.dial();
+  overrun();
+  seals.emplace(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
+  const Bytes file = seals->take_to_store(bench.clock_ms()).value();
+  bench.lose_handshakes();
+  seals.emplace(bench.view(), bench.tables().life, file, bench.clock_ms());
+  overrun();
+  EXPECT_EQ(phone.say("hello"), opened);
+}
+
 }  // namespace
 }  // namespace hover::testing

@@ -39,6 +39,29 @@ TEST(GateStart, AGateThatComesBackIsPolledAtOnceByABalancerThatHadGivenItUp) {
   }
 }
 
+TEST(GateStart, ADenseGateAnswersBeforeItHasItsClaimsAndBalancersKeepTheOldOnes) {
+  SmallFleet fleet(1, 1);
+  fleet.connect_many(1);
+  auto& sockets = fleet.backends[0].host.sockets;
+  for (uint64_t phone = 1; phone < 100'000; ++phone) sockets[{{0xb80d0120, phone}, 1, 5222}].state = SocketState::open;
+  fleet.start_gate(0);
+  fleet.run_for(3s);
+  const auto claims = fleet.load(0).claims;
+  ASSERT_GT(claims, 99'900);
+
+  fleet.backends[0].machine.reset();
+  fleet.run_for(2s);
+  fleet.start_gate(0, true);
+  fleet.run_for(50ms);
+  EXPECT_TRUE(fleet.status(0).is_counting);
+  EXPECT_EQ(fleet.load(0).silent_backends, 0);
+  EXPECT_EQ(fleet.load(0).claims, claims);
+  EXPECT_GT(fleet.backends[0].opened.size(), 1'000'000) << "half-loaded claims must not replace the stored ones";
+  fleet.run_for(1s);
+  EXPECT_FALSE(fleet.status(0).is_counting);
+  EXPECT_EQ(fleet.status(0).connections, 100'000);
+}
+
 TEST(GateStart, ABalancerThatOnlyKnockedIsForgotten) {
   constexpr Ipv4 knocker{77};
   SmallFleet fleet(1, 1);
@@ -63,6 +86,16 @@ TEST(GateStart, ADrainIsObeyedAtOnceAndConfirmedOnlyWhenItIsOnDisk) {
 
   fleet.backends[0].machine->set_storing(false);
   EXPECT_NE(fleet.status(0).drain.drain, 0);
+}
+
+TEST(GateStart, AGateThatStandsByInvitesNobodyHoweverLongThatTakes) {
+  SmallFleet fleet(1, 1);
+  fleet.start_gate(0, true);
+  for (int turn = 0; turn < 10; ++turn) fleet.backends[0].machine->stand_by(fleet.now += 100ms);
+  EXPECT_TRUE(fleet.status(0).listening);
+  EXPECT_FALSE(fleet.status(0).accepting);
+  fleet.run_for(1s);
+  EXPECT_TRUE(fleet.status(0).accepting);
 }
 
 TEST(GateStart, AGateThatIsWiredForOneFamilyAilsOnlyInTheOther) {

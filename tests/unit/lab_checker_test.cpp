@@ -5,7 +5,7 @@
 
 #include <boost/json.hpp>
 
-#include "lab/check/rules.hpp"
+#include "unit/panel_of_two.hpp"
 
 namespace hover::lab {
 namespace {
@@ -112,7 +112,12 @@ class Checker : public testing::Test {
     whole.lookups = ByFlow(lookups);
     whole.server_events = ByFlow(server_events);
     whole.moved_wait_bins = moved_waits(scenario, whole, near_failures);
-    return judge(scenario, whole);
+    Panel alone;
+    Report result = judge(scenario, whole, alone);
+    Report pooled = PanelOfTwo().judge(scenario, whole);
+    pooled.examples = result.examples;
+    EXPECT_EQ(to_json(pooled), to_json(result)) << "two machines must give the verdict that one gives";
+    return result;
   }
 
   void expect_failure(const std::string& row) {
@@ -444,6 +449,54 @@ TEST_F(Checker, APacedDrainMayCloseEvenlyButNotAtOnceNorSooner) {
   expect_failure("closed_ahead_of_pace");
   call(1, 19.9, 0, Ending::reset);
   expect_failure("broken");
+}
+
+// Backend 0 has 200 connections too many, and a rebalance at 10 a second runs from 10 s to 40 s.
+class RebalanceChecker : public Checker {
+ protected:
+  RebalanceChecker() {
+    fact(10, FactKind::rebalancing, {}).value = 10;
+    fact(40, FactKind::rebalanced, {});
+    for (int turn = 0; turn < 100; ++turn) call(1, 100, 0);
+  }
+
+  void move(int count, double per_s) {
+    for (int turn = 0; turn < count; ++turn) {
+      call(1, 11 + (turn / per_s), 0, Ending::reset);
+      call(11 + (turn / per_s), 100, 1 + (turn % 2));
+    }
+    for (int turn = count; turn < 200; ++turn) call(1, 100, 0);
+  }
+};
+
+TEST_F(RebalanceChecker, ItMayResetTheExcessAtItsRateWhileItIsAskedFor) {
+  move(200, 8);
+  EXPECT_THAT(report().broken_promises, testing::IsEmpty());
+  EXPECT_EQ(report().closed_by_rebalance, 200);
+  EXPECT_EQ(report().closed_at_deadline, 0);
+  EXPECT_EQ(report().reconnects_per_s.mean, 8);
+  EXPECT_EQ(report().reconnects_per_s.peak, 8);
+  call(1, 44, 0, Ending::reset);
+  call(1, 9, 0, Ending::reset);
+  EXPECT_EQ(report().broken, 2);
+}
+
+TEST_F(RebalanceChecker, ItExcusesNoResetOnAnEmptierBackendAndNoOtherMishap) {
+  move(200, 8);
+  call(1, 15, 1, Ending::reset);
+  call(1, 15, 0, Ending::wrong_bytes);
+  stall(call(1, 100, 0), 5);
+  EXPECT_EQ(report().broken, 3);
+}
+
+TEST_F(RebalanceChecker, ItMayNotHurry) {
+  move(200, 11);
+  expect_failure("closed_ahead_of_pace");
+}
+
+TEST_F(RebalanceChecker, ItMustEvenOutTheLoad) {
+  move(180, 8);
+  expect_failure("left_uneven");
 }
 
 TEST_F(Checker, OnlyAForcedRemovalMayResetAtOnce) {

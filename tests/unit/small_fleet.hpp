@@ -213,7 +213,10 @@ class SmallFleet {
     const auto post = [](std::vector<Flight>& flights, Ipv4 from, std::vector<Datagram> datagrams) {
       for (Datagram& datagram : datagrams) flights.emplace_back(from, std::move(datagram));
     };
-    if (notary_.begin_read(now)) notary_.end_read(&set, config.drain_deadline);
+    if (notary_.begin_read(now)) {
+      const SignedSet confirmed{set};
+      notary_.end_read(&confirmed, config.drain_deadline);
+    }
     notary_.tick(signing_key_);
     post(messages_, controller, control_.take_outgoing());
     for (size_t i = 0; i < backends.size(); ++i) {

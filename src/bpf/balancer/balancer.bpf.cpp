@@ -3,6 +3,8 @@
 #include "bpf/balancer/hello_frames.hpp"
 #include "bpf/balancer/layout.hpp"
 #include "bpf/balancer/usual_packet.hpp"
+#include "bpf/balancer/way_out.hpp"
+#include "bpf/balancer/whole_checksum.hpp"
 #include "bpf/frame.hpp"
 #include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"
@@ -10,7 +12,6 @@
 extern "C" {
 
 [[gnu::section(".maps")]] MappedValue tables_map;
-[[gnu::section(".maps")]] MappedValue pulse_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".rodata")]] extern const volatile hover::XdpConstants constants = {};
 
@@ -18,8 +19,6 @@ extern "C" {
 
 namespace hover {
 namespace {
-
-constexpr uint32_t any_links_mtu = 576;
 
 struct XdpView {
   Tables* fixed;
@@ -60,8 +59,7 @@ struct Job {
   // address.
   [[nodiscard]] HOVER_INLINE bool holds_ip_for_us() const {
     if (frame.begin + ethernet_size + outer_size > frame.end) return false;
-    const uint64_t own_mac = pulse.own_mac.get();
-    if ((load<uint64_t>(frame.begin) ^ own_mac) << 16 != 0 && own_mac != 0) return false;
+    if (pulse.exits.card_with(mac_in(load<uint64_t>(frame.begin))) == Exits::max_cards) return false;
     return ethertype() == ethertype_ipv4 || ethertype() == ethertype_ipv6;
   }
 
@@ -98,8 +96,9 @@ struct Job {
 };
 
 // A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
-// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same, and takes the long way.
+// packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same.
 HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
+  if (constants.virtual_link == 0) return false;
   const uint8_t* ip = job.packet();
   const uint8_t* tcp = ip + bounded(tcp_at, 256);
   if (tcp + 18 > job.frame.end || ip + 40 > job.frame.end) return true;
@@ -112,21 +111,27 @@ HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t le
   return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
 }
 
-// Only the kernel's stack can fragment a packet, or finish its checksum.
-HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint64_t length, bool ipv4) {
+HOVER_INLINE bool is_too_large(const Job& job, uint64_t length) {
   const uint32_t link_mtu = job.pulse.link_mtu.get();
-  if (tunnel_overhead + length > job.tables.mtu || (tunnel_overhead + length > link_mtu && link_mtu != 0)) return true;
-  return constants.virtual_link != 0 && may_be_unfinished(job, tcp_at, length, ipv4);
+  return tunnel_overhead + length > job.tables.mtu || (tunnel_overhead + length > link_mtu && link_mtu != 0);
 }
 
-// Sends the phone's packet back to the router that it came from, now addressed to the next hop.
+// Only the kernel's stack can fragment a packet, or finish its checksum.
+HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
+  if (is_too_large(job, length)) return true;
+  return may_be_unfinished(job, tcp_at, length, ipv4) &&
+         hover_is_finished(job.context, job.packet_at + tcp_at, length - tcp_at) == 0;
+}
+
+// Sends the phone's packet to the next hop, by the host's route.
 HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash, uint32_t length, bool ipv4) {
-  if (job.pulse.is_elsewhere(verdict.label.backend)) [[unlikely]]
+  if (job.tables.paths.needs_a_thread(verdict.label.backend, length)) [[unlikely]]
     return XDP_PASS;
   const Frame before(job.context);
   if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
   const auto our_mac_and_more = load<uint64_t>(before.begin);
-  const auto router_mac_and_more = load<uint64_t>(before.begin + 6);
+  const Exit way = way_to(job.pulse, our_mac_and_more, verdict.next_hop);
+  if (way.word == 0) return XDP_PASS;
   if (call<long>(BPF_FUNC_xdp_adjust_head, job.context,
                  static_cast<int>(job.packet_at - ethernet_size - tunnel_overhead)) != 0) {
     return XDP_PASS;
@@ -134,16 +139,17 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
 
   const Frame frame(job.context);
   if (frame.begin + ethernet_size + tunnel_overhead > frame.end) return XDP_ABORTED;
-  store(frame.begin, router_mac_and_more);
+  store(frame.begin, way.word);
   store(frame.begin + 6, our_mac_and_more);
   store16(frame.begin + 12, ethertype_ipv4);
 
   uint8_t* outer = frame.begin + ethernet_size;
   write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
-  if (length > any_links_mtu - tunnel_overhead) allow_fragments(outer, job.counts.frames + hash.low());
+  if (length > largest_small_packet) allow_fragments(outer, job.counts.frames + hash.low());
   write_label(outer + outer_size, verdict.label, ipv4);
+  store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
   ++job.counts.forwarded;
-  return XDP_TX;
+  return leave_by(job.context, way.outlet());
 }
 
 HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
@@ -152,7 +158,6 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
     const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
   }
-  // A peer or gate on this link would be sent the frame back, and is no router.
   if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
   const bool ipv4 = packet.destination.is_ipv4();
@@ -163,9 +168,10 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
 
 template <bool ipv4>
 HOVER_INLINE int take_hello(const Job& job) {
-  if (!answer_hello<ipv4>(job.context, job.tables.self, job.pulse)) return XDP_PASS;
+  const uint32_t outlet = hover_hello_outlet(job.context, is_up<ipv4>(Frame(job.context)));
+  if (outlet == Exits::unknown_outlet || !answer_hello<ipv4>(job.context, job.tables.self, job.pulse)) return XDP_PASS;
   ++job.counts.hellos;
-  return XDP_TX;
+  return leave_by(job.context, outlet);
 }
 
 struct Case {
@@ -195,6 +201,15 @@ extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
   return 0;
 }
 
+extern "C" [[gnu::noinline]] int hover_hand_over(CaseWords* words) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  Case& one = *reinterpret_cast<Case*>(words->words);
+  hand_to_deputy(*tables, one.arrival.hash, one.label, one.verdict);
+  return 0;
+}
+
 // Parses any packet in full, and returns a Drop. It is global too, or it would be checked for each way of reaching it.
 extern "C" [[gnu::noinline]] int hover_parse(xdp_md* context, CaseWords* words, uint32_t packet_at) {
   using namespace hover;
@@ -211,6 +226,11 @@ namespace {
 
 constexpr int unusual = -1;
 
+HOVER_INLINE void decide(Case& one) {
+  hover_decide(reinterpret_cast<CaseWords*>(&one));
+  if (one.verdict.errand != Errand::none) hover_hand_over(reinterpret_cast<CaseWords*>(&one));
+}
+
 // A short way to what balance_frame() would do with a router's usual packet.
 HOVER_INLINE int balance_usual_frame(Job job) {
   const Tables& tables = job.tables;
@@ -222,7 +242,8 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   }
   UsualPacket packet;
   if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
-  if (needs_the_stack(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
+  if (is_too_large(job, packet.length)) return unusual;
+  if (may_be_unfinished(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
   const FlowHash hash = packet.flow.hash(tables.key);
   const XdpView view{&job.tables};
   if (!packet.opens()) [[likely]] {
@@ -238,7 +259,7 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   job.frame = Frame(job.context);
   Case one{{.hash = hash}};
   if (!parse_usual(job.packet(), job.frame.end, one.arrival.packet)) return unusual;
-  hover_decide(reinterpret_cast<CaseWords*>(&one));
+  decide(one);
   return act(job, one.arrival, one.label, one.verdict);
 }
 
@@ -249,12 +270,12 @@ HOVER_INLINE int balance_frame(Job job) {
   if (is_ipv6_hello(job.frame)) return take_hello<false>(job);
   Case one;
   if (const Drop fault = job.open_tunnel(one.label); fault != Drop::none) return job.drop(fault);
-  if (job.holds_message()) return XDP_PASS;
+  if (job.holds_message() || one.label.leg == Leg::reply) return XDP_PASS;
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
   one.verdict.reason = static_cast<Drop>(hover_parse(job.context, reinterpret_cast<CaseWords*>(&one), job.packet_at));
   if (one.verdict.reason == Drop::none) {
     one.arrival.complete(job.tables.key, one.label);
-    hover_decide(reinterpret_cast<CaseWords*>(&one));
+    decide(one);
   }
   return act(job, one.arrival, one.label, one.verdict);
 }
@@ -262,12 +283,15 @@ HOVER_INLINE int balance_frame(Job job) {
 }  // namespace
 }  // namespace hover
 
-// Global, so that the verifier checks it apart from the packets' path.
+// Global, so that the verifier checks it apart from the packets' path. Returns the outlet, or `unusual`.
 extern "C" [[gnu::noinline]] int hover_repeat(xdp_md* context) {
   using namespace hover;
   const auto* tables = only_value<Tables>(&tables_map);
   auto* pulse = only_value<Pulse>(&pulse_map);
-  return tables != nullptr && pulse != nullptr && repeat_answer(context, tables->self, *pulse) ? 1 : 0;
+  if (tables == nullptr || pulse == nullptr) return unusual;
+  const uint32_t outlet = hello_outlet(context, pulse->exits, true);
+  if (outlet == Exits::unknown_outlet || !repeat_answer(context, tables->self, *pulse)) return unusual;
+  return static_cast<int>(outlet);
 }
 
 extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
@@ -279,14 +303,14 @@ extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   // The clock is too dear to read for every frame. Once the lease has ended the count stands still, and so does this.
   if (counts->frames % 256 == 0) [[unlikely]] {
     if (call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) > tables->lease_ns.get()) return XDP_PASS;
-    if (hover_repeat(context) != 0) {
+    if (const int outlet = hover_repeat(context); outlet != unusual) {
       ++counts->frames;
-      return XDP_TX;
+      return leave_by(context, outlet);
     }
   }
   ++counts->frames;
   if (const int action = balance_usual_frame({context, *tables, *pulse, *counts}); action != unusual) return action;
-  // Reads the frame afresh. Otherwise the verifier goes through the whole parser again for each way of being unusual.
-  asm volatile("" : : : "memory");
-  return balance_frame({context, *tables, *pulse, *counts});
+  const int tag = hover_take_tag(context);
+  const int action = balance_frame({context, *tables, *pulse, *counts});
+  return action != XDP_PASS || tag == no_tag || add_tag(context, tag) ? action : XDP_ABORTED;
 }

@@ -30,6 +30,13 @@ HOVER_INLINE bool is_ipv6_hello(const Frame& frame) {
   return ip[6] == protocol::udp && ip[7] == bfd::neighbours_ttl && is_hello_for(bfd::one_hop_port, ip + 40);
 }
 
+// Whether the frame's hello says that its session is up.
+template <bool ipv4>
+HOVER_INLINE bool is_up(const Frame& frame) {
+  const uint8_t* udp = frame.begin + ethernet_size + (ipv4 ? 20 : 40);
+  return udp + hello_size <= frame.end && bfd::state_in(udp + 8) == bfd::State::up;
+}
+
 // A process's sockets close as it dies, which tells of that sooner than its pulse would.
 HOVER_INLINE bool process_lives(xdp_md* context, Ipv4 self) {
   bpf_sock_tuple tuple{};
@@ -146,7 +153,10 @@ HOVER_INLINE bool repeat_answer(xdp_md* context, Ipv4 self, Pulse& pulse) {
   const Frame frame(context);
   if (frame.begin + ethernet_size + 20 > frame.end) return false;
   Session* session = find_overdue(pulse, frame.begin, now_ns);
-  if (session == nullptr || !process_lives(context, self)) return false;
+  if (session == nullptr) return false;
+  // A tunnelling router's frames may come by any card, and the answer is addressed for one.
+  const uint64_t answered_by = mac_in(session->answer[0].get() >> 48 | session->answer[1].get() << 16);
+  if (answered_by != mac_in(load<uint64_t>(frame.begin)) || !process_lives(context, self)) return false;
   session->overdue_at_ns.set(now_ns + session->interval_ns.get() / 4 * 3);
   return session->router().is_ipv4() ? restore_answer<true>(context, *session)
                                      : restore_answer<false>(context, *session);

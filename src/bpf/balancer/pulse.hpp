@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 #pragma once
 
-#include "packet/shared.hpp"
+#include "bpf/balancer/exits.hpp"
 
 namespace hover {
 
@@ -34,19 +34,10 @@ struct Pulse {
 
   Shared<uint64_t> ends_at_ns;  // By CLOCK_MONOTONIC.
   Shared<uint32_t> ready;
-  Shared<uint32_t> host_answers;                  // Another program on this host holds the sessions with the routers.
-  Shared<uint64_t> own_mac;                       // The device's, in its low six bytes. Zero stands for any.
-  Shared<uint32_t> link_mtu;                      // The same device's. Zero stands for any.
-  Shared<uint64_t> elsewhere[max_backends / 64];  // The backends whose next hop the host reaches by another device.
-  Session sessions[16];  // Written by the answerers. Further routers are answered, but not remembered.
-
-  [[nodiscard]] HOVER_INLINE bool is_elsewhere(BackendId id) const {
-    return (elsewhere[bounded(index_of(id) / 64, max_backends / 64)].get() >> index_of(id) % 64 & 1) != 0;
-  }
-  void set_elsewhere(BackendId id, bool is) {
-    Shared<uint64_t>& word = elsewhere[index_of(id) / 64];
-    if (is_elsewhere(id) != is) word.set(word.get() ^ uint64_t{1} << index_of(id) % 64);
-  }
+  Shared<uint32_t> host_answers;  // Another program on this host holds the sessions with the routers.
+  Shared<uint32_t> link_mtu;      // The least of the devices that frames leave by. Zero stands for any.
+  Session sessions[16];           // Written by the answerers. Further routers are answered, but not remembered.
+  Exits exits;
 
   // Notes that `router` has asked, and returns its session, if there is room. It may come to have two.
   HOVER_INLINE Session* note(const Address& router, uint64_t now_ns) {

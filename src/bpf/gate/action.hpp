@@ -2,6 +2,7 @@
 // Carries out the judgement on a balancer's packet.
 #pragma once
 
+#include "bpf/gate/reply.hpp"
 #include "bpf/gate/splice.hpp"
 #include "packet/gate/upload.hpp"
 
@@ -38,6 +39,7 @@ HOVER_INLINE bool relabel(__sk_buff* buffer, auto change) {
 
 // Swapping the addresses leaves both checksums as they are.
 HOVER_STEP(bounce) {
+  if (is_reply_probe(work.in.packet)) return take_reply_probe(buffer, work);
   const bool may_bounce = relabel(buffer, [](Label& label) __attribute__((always_inline)) {
     label.leg = Leg::bounce;
     return label.evidence != Evidence::lookup;
@@ -47,7 +49,12 @@ HOVER_STEP(bounce) {
   const uint32_t swapped[] = {addresses[1], addresses[0]};
   if (!overwrite(buffer, ethernet_size + 12, swapped, sizeof swapped)) return drop(Drop::send_failed);
   count(&GateCounts::bounced);
-  return send(buffer, Address::of({__builtin_bswap32(addresses[0])}), work.in.hash);
+  alignas(8) bpf_fib_lookup route{};
+  route.ipv4_src = addresses[1];
+  const Address balancer = Address::of({__builtin_bswap32(addresses[0])});
+  const long found = find_route(buffer, device(&GateLocal::own_device), balancer, work.in.hash, route);
+  if (found == BPF_FIB_LKUP_RET_NOT_FWDED) return TC_ACT_OK;  // The balancer may be on this host.
+  return found == BPF_FIB_LKUP_RET_SUCCESS ? leave_by(buffer, route) : drop(Drop::send_failed);
 }
 
 // Only a SYN's label has a use for its `attempt`, so that of any other packet can carry its step.
@@ -80,9 +87,12 @@ HOVER_STEP(prepare) {
   return rewritten ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
+HOVER_STEP(reply_directly) { return send_to_phone(buffer, *gate.tables, work.in.packet.source, work.in.hash); }
+
 HOVER_STEP(reply) {
   count(work.judgement.action == Action::answer ? &GateCounts::answered : &GateCounts::resets);
-  return send_to_phone(buffer, *gate.tables, work.in.packet.source, work.in.hash);
+  const int action = relay_if_need_be(buffer, work);
+  return action != not_ours ? action : reply_directly(buffer, work);
 }
 
 HOVER_INLINE bool assign_new_socket(__sk_buff* buffer, bpf_sock* listener, const Work& work) {

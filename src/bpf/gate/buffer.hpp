@@ -99,11 +99,12 @@ HOVER_INLINE bool replace_own_segment(__sk_buff* buffer, const Packet& segment, 
 }
 
 // The outer headers go on one large segment, and the kernel or the card repeats them as it cuts that up.
-HOVER_INLINE bool wrap(__sk_buff* buffer, Ipv4 from, Ipv4 to, FlowHash hash) {
+// `gap` bytes are left between them and the packet, for a label.
+HOVER_INLINE bool wrap(__sk_buff* buffer, Ipv4 from, Ipv4 to, FlowHash hash, uint32_t gap = 0) {
   constexpr uint64_t flags = BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP;
   alignas(4) uint8_t outer[outer_size];
-  write_outer_headers(outer, from, to, hash, buffer->len - ethernet_size);
-  return call<long>(BPF_FUNC_skb_adjust_room, buffer, outer_size, BPF_ADJ_ROOM_MAC, flags) == 0 &&
+  write_outer_headers(outer, from, to, hash, gap + buffer->len - ethernet_size);
+  return call<long>(BPF_FUNC_skb_adjust_room, buffer, outer_size + gap, BPF_ADJ_ROOM_MAC, flags) == 0 &&
          call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size, outer, outer_size, 0ULL) == 0;
 }
 

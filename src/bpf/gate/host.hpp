@@ -6,7 +6,13 @@
 #include "bpf/gate/queue.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming)
+struct nf_hook_ops {
+  void* priv;
+  uint8_t pf;  // The next byte is the hook's type.
+  int priority;
+};
 struct nf_hook_entry {
+  void* hook;
   void* priv;
 };
 struct nf_hook_entries {
@@ -48,8 +54,6 @@ struct packet_sock {
 
 extern "C" [[gnu::section(".ksyms")]] void* bpf_cast_to_kern_ctx(void*);
 
-#define HOVER_HAS(field) (HOVER_FIELD_INFO(field, BPF_CORE_FIELD_EXISTS) != 0)
-
 namespace hover {
 namespace detail {
 
@@ -65,6 +69,30 @@ HOVER_INLINE bool has_rules(const nf_hook_entries* list) {
   const auto* first = struct_around<nf_hook_entry>(reinterpret_cast<const uint8_t*>(list) +
                                                    HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET));
   return HOVER_FIELD(entries->num_hook_entries) > 1 || HOVER_FIELD(first->priv) != nullptr;
+}
+
+// Whether a hook has rules that are not nftables'. NAT's hooks meet only a connection's first packet.
+HOVER_INLINE bool has_foreign_rules(const nf_hook_entries* list) {
+  constexpr uint32_t most_hooks = 32;
+  constexpr int nat_priority = 100;
+  constexpr uint8_t of_nftables = 1;  // NF_HOOK_OP_NF_TABLES
+  if (list == nullptr) return false;
+  const auto* entries = struct_around<nf_hook_entries>(list);
+  const uint32_t size = HOVER_FIELD(entries->num_hook_entries);
+  // A pointer to each hook's description follows the hooks.
+  const uint8_t* pointers = reinterpret_cast<const uint8_t*>(entries) +
+                            HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET) + size * sizeof(nf_hook_entry);
+#pragma GCC unroll 1
+  for (uint32_t index = 0; index < most_hooks && index < size; ++index) {
+    const auto* pointer = struct_around<hlist_node>(pointers + index * sizeof(void*));
+    const auto* hook = struct_around<nf_hook_ops>(HOVER_FIELD(pointer->next));
+    const int priority = HOVER_FIELD(hook->priority);
+    if (HOVER_FIELD(hook->priv) != nullptr && HOVER_FIELD(&hook->pf)[1] != of_nftables && priority != nat_priority &&
+        priority != -nat_priority) {
+      return true;
+    }
+  }
+  return size > most_hooks;
 }
 
 HOVER_INLINE bool has_hooks(const net* host, bool ipv4) {
@@ -112,6 +140,19 @@ HOVER_INLINE bool passes_netfilter(__sk_buff* buffer, bool ipv4) {
   const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
   return (HOVER_HAS(device->nf_hooks_ingress) && HOVER_FIELD(device->nf_hooks_ingress) != nullptr) ||
          has_firewall(buffer, ipv4);
+}
+
+// Whether a packet for the host meets rules that the gate's process does not read, such as iptables-legacy's.
+HOVER_INLINE bool meets_unread_rules(__sk_buff* buffer, bool ipv4) {
+  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  const net* host = HOVER_FIELD(device->nd_net.net);
+  if (!HOVER_HAS(host->nf)) return false;
+  const auto any = [](nf_hook_entries* const* hooks) __attribute__((always_inline)) {
+    return detail::has_foreign_rules(hooks[0]) || detail::has_foreign_rules(hooks[1]);
+  };
+  if (ipv4) return any(HOVER_FIELD(&host->nf.hooks_ipv4[0]));
+  asm volatile("");  // As in has_hooks().
+  return any(HOVER_FIELD(&host->nf.hooks_ipv6[0]));
 }
 
 // Whether TCP would make a socket from a cookie's ACK, with no netfilter hook and no second receiver on the way.

@@ -137,7 +137,20 @@ extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
   tables->balancers.add(balancer);
   ends = {ends.to, ends.from, ends.to_port, ends.from_port};
   if (!overwrite(buffer, ethernet_size + 12, &ends, sizeof ends)) return drop(Drop::send_failed);
-  return send(buffer, Address::of(balancer), {});
+  return buffer->ifindex == loopback_index ? not_ours : send(buffer, Address::of(balancer), {});
+}
+
+// For a datagram with a CountMark. A probe goes no further.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_count_arrival(__sk_buff* buffer) {
+  auto* local = only_value<GateLocal>(&local_map);
+  const Frame frame = reach(buffer, tunnelled_at + 1);
+  if (local == nullptr || frame.begin + tunnelled_at + 1 > frame.end || buffer->tc_index == counted) return TC_ACT_OK;
+  buffer->tc_index = counted;
+  const uint8_t* label = frame.begin + datagram_at;
+  local->arrivals.count({load32(frame.begin + ethernet_size + 12)},
+                        counter_for(CountMark::path_in(label), buffer->len - tunnelled_at));
+  return CountMark::is_probe(label) ? TC_ACT_SHOT : TC_ACT_OK;
 }
 
 HOVER_INLINE void take_from_process(__sk_buff* buffer) {
@@ -146,20 +159,28 @@ HOVER_INLINE void take_from_process(__sk_buff* buffer) {
     local->heard_process_ms.set(call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000);
 }
 
+// The filter on the VLAN's own device gets such a frame. A tag of VLAN 0 gives only a priority.
+HOVER_INLINE bool is_for_a_vlan(const __sk_buff* buffer) {
+  return buffer->vlan_present != 0 && buffer->vlan_tci % 4096 != 0;
+}
+
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
   if (buffer->tc_index == from_process) take_from_process(buffer);
   if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
-      buffer->vlan_present != 0 || buffer->gso_size != 0) {
+      is_for_a_vlan(buffer) || buffer->gso_size != 0) {
     return not_ours;
   }
   const Frame frame = reach(buffer, tunnelled_at);
   const uint8_t* outer = frame.begin + ethernet_size;
   if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
   if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
+  if (buffer->ifindex == loopback_index) return send_inward(buffer);  // From a balancer on this host.
   if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
   if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
-  return label.leg == Leg::to_gate ? TC_ACT_OK : drop(Drop::bad_tunnel);
+  if (label.leg != Leg::to_gate) return drop(Drop::bad_tunnel);
+  if (has_relays()) hover_hear_relay(load32(outer + 12));
+  return CountMark::is_in(outer + outer_size) ? hover_count_arrival(buffer) : TC_ACT_OK;
 }
 
 HOVER_STEP(place_inbound) {
@@ -196,6 +217,7 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   work.in.step = static_cast<Step>(label.attempt);
   work.in.evidence = label.evidence;
   work.in.is_later_round = label.is_later_round();
+  work.in.lacks_room = gate.tables->lacks_room_for(label);
   if (const Drop fault = read_inbound(buffer, gate.tables->service, work); fault != Drop::none) return drop(fault);
 
   const Packet& packet = work.in.packet;

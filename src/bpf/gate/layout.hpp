@@ -2,6 +2,8 @@
 // What the gate's programs and their loader agree on, beyond the tables.
 #pragma once
 
+#include "packet/gate/arrivals.hpp"
+#include "packet/gate/default_way.hpp"
 #include "packet/gate/examination.hpp"
 #include "packet/gate/passed_syns.hpp"
 #include "packet/gate/tables.hpp"
@@ -13,7 +15,8 @@ struct GateConstants {
   uint32_t rows;
 };
 
-inline constexpr uint32_t desk_size = 512;  // See Desk.
+inline constexpr uint32_t loopback_index = 1;  // In every namespace.
+inline constexpr uint32_t desk_size = 768;     // See Desk.
 
 // What belongs to one process's programs, and is not handed on.
 struct GateLocal {
@@ -27,8 +30,9 @@ struct GateLocal {
   Shared<uint32_t> probe_ways[2];           // Those by which the last IPv4 and IPv6 probes' answers would have left.
   Shared<uint32_t> probe_isns[max_probes];  // Of the latest. The low bits of each are its index.
   Shared<ProbeAnswer> probe_answers[max_probes];
+  DefaultWay default_ways[2];  // For IPv4 and IPv6.
   SegmentLimits segment_limits;
-  Shared<bool> has_no_syn_limit;      // The process has read the firewall's rules, and found none.
+  Shared<bool> has_no_syn_limit;      // The process has read the rules of nftables, and found none.
   Shared<uint64_t> heard_process_ms;  // When a packet of the gate's own last reached the fleet device's filter.
   PassedSyns passed_syns;
 
@@ -37,6 +41,8 @@ struct GateLocal {
   uint32_t merger_device;
   uint32_t merger_queues;
   Shared<uint64_t> merges_until_ms;  // The process renews this while the merger is whole.
+
+  Arrivals arrivals;
 };
 
 // The frame that the process runs through hover_gate_look, to see a socket as the programs do.

@@ -5,6 +5,9 @@
 // exception is one that its server closes with TCP_REPAIR, to restore it later. So a flow that is on this list and has
 // no socket is *away*: its phone is not reset, and its splice waits here for the new socket.
 //
+// Those signs mislead if a firewall drops them, or if a socket is moved while it retransmits. So TCP's own word
+// overrules them (closings.bpf.cpp), but that comes only while the gate has a process.
+//
 // No packet is delivered on the list's word. The gate's process corrects it after each census
 // (daemon/gate/living_flows.hpp). See journal/moved-sockets.md.
 #pragma once
@@ -21,9 +24,18 @@ struct LivingSplices {
   uint32_t (*value)[sizeof(hover::Splice) / sizeof(uint32_t)];
 };
 
-// The next process takes it over.
+// A spliced socket's own copy, which goes with it.
+struct SocketSplices {
+  int (*type)[BPF_MAP_TYPE_SK_STORAGE];
+  int (*map_flags)[BPF_F_NO_PREALLOC];
+  int* key;
+  decltype(LivingSplices::value) value;
+};
+
+// The next process takes these over.
 extern "C" {
-[[gnu::section(".maps")]] LivingSplices hover_living_1;  // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] SocketSplices hover_splices_1;  // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] LivingSplices hover_living_1;   // NOLINT(misc-definitions-in-headers)
 }
 
 // Marks a new socket to which a RST is on its way, so that what it sends meanwhile does not list it again.

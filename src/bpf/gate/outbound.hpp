@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/probe.hpp"
+#include "bpf/gate/reply.hpp"
 #include "packet/gate/too_big.hpp"
 
 namespace hover {
@@ -42,7 +43,7 @@ HOVER_STEP(stamp_segment) {
   const Packet& packet = work.in.packet;
   const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000;
   const Release leaving = release(gate, work.socket, packet, work.in.hash, now_ms);
-  notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1});
+  notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1}, leaving.said_nothing);
   if (packet.timestamp_at == 0) return TC_ACT_OK;
   if (leaving.reason != Drop::none) return drop(leaving.reason);
   return rewrite_tcp_word(buffer, packet, packet.timestamp_at, packet.timestamp, leaving.timestamp) ? TC_ACT_OK
@@ -76,17 +77,17 @@ HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
 
 // A step, so that its stack is not added to stamping's: Linux 6.12 gives a chain of calls 512 bytes in all.
 HOVER_STEP(send_outbound) {
-  const Packet& packet = work.in.packet;
-  const uint32_t size = buffer->gso_size != 0 ? packet.payload_at + buffer->gso_size : packet.length;
-  return send_to_phone(buffer, *gate.tables, packet.destination, work.in.hash,
-                       packet.kind == PacketKind::segment ? size : 0);
+  return send_to_phone(buffer, *gate.tables, routed_as(work.in.packet), work.in.hash, work.longest);
 }
 
-// Hands a packet to the host's own kernel, as if it had come in by the fleet's device.
-HOVER_INLINE int send_inward(__sk_buff* buffer) {
-  buffer->tc_index = from_process;
-  buffer->queue_mapping = 0;
-  return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
+HOVER_INLINE int send_either_way(__sk_buff* buffer, Work& work) {
+  const Packet& packet = work.in.packet;
+  if (packet.kind == PacketKind::segment)
+    work.longest = buffer->gso_size != 0 ? packet.payload_at + buffer->gso_size : packet.length;
+  if (!is_reply_probe(packet)) count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
+  note_if_repeated(buffer, work);
+  const int action = relay_if_need_be(buffer, work);
+  return action != not_ours ? action : send_outbound(buffer, work);
 }
 
 // TCP sees only the MTU of the gate's device, so it is told of a narrower way out as a router would tell it.
@@ -105,6 +106,11 @@ HOVER_INLINE int answer_host(__sk_buff* buffer, Work& work) {
   return put_next_segment(buffer, work) == TC_ACT_OK ? send_inward(buffer) : lost;
 }
 
+// A balancer on this host cannot relay, since its packets would be stamped again. So the probes that it passes on fail.
+HOVER_INLINE bool may_leave(const Packet& packet, bool is_the_gates) {
+  return packet.kind != PacketKind::too_big && !packet.opens() && (is_the_gates || !is_reply_probe(packet));
+}
+
 // `stamped` says that the gate's process made the packet, and it is finished.
 HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamped) {
   Work work;
@@ -113,7 +119,7 @@ HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamp
   if (fault == Drop::none && packet.kind == PacketKind::fragment)
     fault = static_cast<Drop>(parse_fragment(buffer, work));
   if (fault != Drop::none) return lose(fault);
-  if (packet.kind == PacketKind::too_big || packet.opens()) return lose(Drop::not_service);
+  if (!may_leave(packet, stamped)) return lose(Drop::not_service);
   if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
   if (!stamped && is_probe(packet.outbound_flow()))
     return take_probe_answer(buffer, work) == TC_ACT_OK ? answer_host(buffer, work) : lost;
@@ -124,8 +130,7 @@ HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamp
     if (viewed == TC_ACT_REDIRECT && take_late_answer(buffer, work) == TC_ACT_OK) return answer_host(buffer, work);
     if (viewed != TC_ACT_OK || stamp_segment(buffer, work) != TC_ACT_OK) return lost;
   }
-  count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
-  int action = send_outbound(buffer, work);
+  int action = send_either_way(buffer, work);
   if (action < 0) {
     work.room = -action;
     work.in.packet.seq = kernels_seq;

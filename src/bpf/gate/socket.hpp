@@ -56,15 +56,23 @@ struct tcp_sock {
   uint64_t bytes_received, bytes_acked, first_tx_mstamp;
   uint16_t total_rto;
   bool is_mptcp;
-  uint8_t tcp_usec_ts : 1;
+  uint8_t tcp_usec_ts : 1, repair : 1;
 };
 struct hlist_node {
   hlist_node* next;
   hlist_node** pprev;
 };
+struct in6_addr {
+  uint32_t words[4];
+};
+struct inet_sock {
+  uint16_t inet_sport;
+};
 struct sock_common {
   hlist_node skc_node;
-  uint16_t skc_num;
+  uint32_t skc_daddr, skc_rcv_saddr;
+  in6_addr skc_v6_daddr, skc_v6_rcv_saddr;
+  uint16_t skc_num, skc_dport, skc_family;
   struct {
     struct net* net;
   } skc_net;
@@ -93,6 +101,8 @@ struct tcp_request_sock {
   uint32_t { what }
 #define HOVER_TYPE_ID(value) sizeof(value)
 #endif
+
+#define HOVER_HAS(field) (HOVER_FIELD_INFO(field, BPF_CORE_FIELD_EXISTS) != 0)
 
 // A field of a few bits, within one byte.
 #define HOVER_BITS(whole, field)                                                         \

@@ -12,13 +12,6 @@ struct SpliceWords {
   uint32_t words[sizeof(hover::Splice) / sizeof(uint32_t)];
 };
 
-struct SocketSplices {
-  int (*type)[BPF_MAP_TYPE_SK_STORAGE];
-  int (*map_flags)[BPF_F_NO_PREALLOC];
-  int* key;
-  decltype(SpliceWords::words)* value;
-};
-
 // By the flow's hash.
 struct FlowSplices {
   int (*type)[BPF_MAP_TYPE_LRU_HASH];
@@ -58,8 +51,6 @@ extern "C" {
 // The next process takes these over.
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {
-// It is part of the socket, and goes with it.
-[[gnu::section(".maps")]] SocketSplices hover_splices_1;
 // For the time before there is a socket, and for TIME_WAIT.
 [[gnu::section(".maps")]] FlowSplices hover_ends_1;
 // The segment sizes that SYNs announced, if they are too small for a cookie to hold.
@@ -232,8 +223,9 @@ HOVER_STEP(open_by_splice) { return choose_opening(buffer, *gate.tables, work, t
 // A firewall's limit on SYNs would count a second one too, and refuse phones that it should admit.
 HOVER_STEP(may_repeat_syn) {
   const auto* local = only_value<GateLocal>(&local_map);
-  if (local != nullptr && local->has_no_syn_limit.get()) return 1;
-  return passes_netfilter(buffer, work.in.packet.source.is_ipv4()) ? 0 : 1;
+  const bool ipv4 = work.in.packet.source.is_ipv4();
+  if (local != nullptr && local->has_no_syn_limit.get()) return meets_unread_rules(buffer, ipv4) ? 0 : 1;
+  return passes_netfilter(buffer, ipv4) ? 0 : 1;
 }
 
 // Returns 0 if the segment is for judge().

@@ -31,6 +31,7 @@ inline constexpr uint32_t tunnelled_at = datagram_at + label_size;
 inline constexpr uint32_t from_process = released + 1;
 inline constexpr uint32_t merging =
     released + 2;  // It has been judged and unwrapped, and is on its way through the merger.
+inline constexpr uint32_t counted = released + 8;  // Arrivals has it, so a copy that comes in again is not counted.
 inline constexpr uint32_t usual_headers_size = 40 + 60;
 
 // All that is known of one frame.
@@ -44,12 +45,21 @@ struct Work {
   uint16_t room = 0;          // On the way out, for a packet that is too long.
   uint16_t segment_size = 0;  // On the way out, that of the phone's full segments.
   uint32_t overshoot = 0;     // On the way in, for a segment that starts this far beyond a spliced socket's window.
+  uint32_t longest = 0;       // On the way out, the size of the longest packet that a segment will be cut into.
+};
+
+// A core's last lookup of the default route. It serves until the coarse clock's next tick, a few milliseconds at most.
+struct KnownRoute {
+  uint64_t found_at_ms;
+  uint64_t longest;  // Of the packets that are known to fit.
+  bpf_fib_lookup route;
 };
 
 // Where a core keeps its work on a frame that has come in, so that the steps have the stack.
 struct Desk {
   Work work;
-  Shared<uint32_t> is_taken;  // A real-time kernel may begin a second frame on the core before the first is done.
+  Shared<uint32_t> is_taken;     // A real-time kernel may begin a second frame on the core before the first is done.
+  KnownRoute default_routes[2];  // For IPv4 and IPv6.
 };
 static_assert(sizeof(Desk) <= desk_size);
 
@@ -98,7 +108,7 @@ HOVER_INLINE int drop(Drop reason) {
   return TC_ACT_SHOT;
 }
 
-HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn) {
+HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn, bool said_nothing = false) {
   if (kind == Notice::Kind::none) return;
   auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
   if (notice == nullptr) {
@@ -106,7 +116,7 @@ HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn) {
     if (tables != nullptr && kind != Notice::Kind::answered) tables->lost_notice.set(1);
     return;
   }
-  *notice = {flow, syn, kind};
+  *notice = {flow, syn, kind, said_nothing};
   call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
 }
 
@@ -138,6 +148,13 @@ HOVER_INLINE int send(__sk_buff* buffer, const Address& to, FlowHash hash) {
   return routed ? leave_by(buffer, route) : drop(Drop::send_failed);
 }
 
+// Hands a packet to the host's own kernel, as if it had come in by the fleet's device.
+HOVER_INLINE int send_inward(__sk_buff* buffer) {
+  buffer->tc_index = from_process;
+  buffer->queue_mapping = 0;
+  return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
+}
+
 HOVER_INLINE Ipv4 router_for(const GateTables& tables, FlowHash hash) {
   return tables.routers[bounded(scale(hash.low(), tables.router_count), GateTables::max_routers)];
 }
@@ -152,6 +169,31 @@ HOVER_INLINE long find_way_to_phone(__sk_buff* buffer, const GateTables& tables,
                     route);
 }
 
+// Null unless the phone takes the default route.
+HOVER_INLINE KnownRoute* shared_route_to(const Address& phone, uint64_t now_ms) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  if (local == nullptr || !local->default_ways[phone.is_ipv4() ? 0 : 1].covers(phone, now_ms)) return nullptr;
+  auto* desk = only_value<Desk>(&desk_map);
+  return desk != nullptr ? &desk->default_routes[phone.is_ipv4() ? 0 : 1] : nullptr;
+}
+
+// As find_way_to_phone(), but the phones that take the default route share its lookup.
+HOVER_INLINE long recall_way_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
+                                      bpf_fib_lookup& route) {
+  const uint64_t size = route.tot_len;
+  const uint64_t now_ms = tables.router_count == 0 ? call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000 : 0;
+  KnownRoute* known = now_ms != 0 ? shared_route_to(phone, now_ms) : nullptr;
+  if (known != nullptr && known->found_at_ms == now_ms && size <= known->longest)
+    return route = known->route, BPF_FIB_LKUP_RET_SUCCESS;
+  const long found = find_way_to_phone(buffer, tables, phone, hash, route);
+  if (known != nullptr && found == BPF_FIB_LKUP_RET_SUCCESS) {
+    known->route = route;
+    known->longest = size;
+    known->found_at_ms = now_ms;
+  }
+  return found;
+}
+
 // `size` is that of the bare packet's longest segment, if it may be too long for its route. If it is, this returns the
 // size that would fit, negated.
 HOVER_INLINE int send_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
@@ -160,7 +202,7 @@ HOVER_INLINE int send_to_phone(__sk_buff* buffer, const GateTables& tables, cons
   const uint32_t overhead = wraps ? outer_size : 0;
   alignas(8) bpf_fib_lookup route{};
   route.tot_len = size != 0 ? size + overhead : 0;
-  const long found = find_way_to_phone(buffer, tables, phone, hash, route);
+  const long found = recall_way_to_phone(buffer, tables, phone, hash, route);
   if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && size != 0) return static_cast<int>(overhead) - route.mtu_result;
   if (found != BPF_FIB_LKUP_RET_SUCCESS || (wraps && !wrap(buffer, tables.self, router_for(tables, hash), hash)))
     return drop(Drop::send_failed);

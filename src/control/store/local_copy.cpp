@@ -35,6 +35,10 @@ void LocalCopy::enter(Charter charter) {
   latest_.charter = std::move(charter);
 }
 
+void LocalCopy::doubt() {
+  if (std::exchange(latest_.sure, false)) enter(latest_.charter);
+}
+
 void LocalCopy::hold(Record record) {
   append_entry(unwritten_, {.pending = record}, key_);
   urgent_ = true;

@@ -15,6 +15,8 @@ class LocalCopy {
   // An edit must follow committed(). An origin replaces any pending record, and makes the copy sure.
   void hold(Record record);
   void commit(bool mine);
+  // Makes the copy unsure, on the disk too, until it holds another origin.
+  void doubt();
   // Gives the Contents what was on the disk, once that has caught up. Nobody is answered from an old copy.
   void show();
 

@@ -129,7 +129,8 @@ struct Report {
   bool bootstrap = false;
   uint32_t serving = 0;  // If it is in a quorum: how many controllers it knows to be, itself included.
   uint64_t unix_ms = 0;
-  std::optional<Copy> copy;  // If it was wanted in this term, and the asker's does not cover it.
+  // If it was wanted: in this term unless the asker's covers it, or from a controller that has been dropped.
+  std::optional<Copy> copy;
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);

@@ -34,6 +34,7 @@ Replica::Replica(Options options, SavedCopy saved, Contents& contents)
       random_(options_.seed),
       run_(random_()),
       peers_{{.address = options_.address}},
+      leavers_(copy_.latest().charter, options_.controllers),
       seated_(copy_.latest().sure && std::ranges::count(copy_.latest().charter.members, options_.address) > 0) {
   std::ranges::sort(options_.controllers, std::less{});
   for (const Ipv4 address : options_.controllers) {
@@ -82,6 +83,8 @@ bool Replica::is_blank() const {
 std::string_view Replica::trouble(Instant now) const {
   if (!copy_.disk_works(now)) return "cannot write to its disk";
   if (unfit_) return "cannot run etcd";
+  if (is_dropped()) return "takes no changes, because another controller's fleet.toml leaves it out";
+  if (!leavers_.have_left()) return "waits for the controllers that fleet.toml has dropped to stop taking changes";
   if (are_enough(reports(now))) return seated_ ? "waits for etcd" : "waits to found a new cluster of etcd";
   if (copy_.latest().sure) return "waits for a majority whose disks are sure, or for every controller to answer";
   return "has no data or may have an old disk, and waits for a majority whose disks are sure, or for every controller "
@@ -151,6 +154,7 @@ void Replica::take(ByteView bytes) {
   proposal_.reset();
   untrimmed_bytes_ += bytes.size();
   for (Peer& peer : peers_) peer.gathered.reset();
+  leavers_.forget();
 }
 
 // Commits and reads, by the word of a majority.
@@ -219,6 +223,7 @@ void Replica::end_trial() {
 }
 
 void Replica::consider_founding(Instant now) {
+  if (is_dropped() || !leavers_.have_left()) return;
   Prospect prospect = unfit_ ? Prospect::unfit : Prospect::hopeless;
   if (seated_) prospect = has_quorum(now) ? Prospect::serving : Prospect::stalled;
   Reports heard = reports(now);
@@ -257,6 +262,7 @@ void Replica::propose_origin(Instant now) {
   }
   if (!are_enough(gathered)) return;
   gathered.front().copy = copy_.snapshot();
+  std::ranges::copy(leavers_.last_reports(), std::back_inserter(gathered));
   proposal_ = make_origin(std::move(gathered), contents_, random_());
 }
 
@@ -297,13 +303,24 @@ void Replica::ask_peers(Work& work, Instant now) {
     peer.question = question;
     work.questions.emplace_back(peer.address, question);
   }
+  for (const Ipv4 leaver : leavers_.poll(now)) work.questions.emplace_back(leaver, Question{.wants_copy = true});
 }
 
 void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now) {
-  Peer& peer = *std::ranges::find(peers_, from, &Peer::address);
+  if (report && report->address != from) report.reset();  // An empty answer reads as a report from nobody.
+  const auto found = std::ranges::find(peers_, from, &Peer::address);
+  if (found == peers_.end()) return leavers_.handle_report(from, std::move(report), now);
+  Peer& peer = *found;
   peer.asking = false;
   peer.report.reset();
-  if (!report || report->address != from) return;
+  if (!report) return;
+
+  // That peer no longer counts this controller's vote, so their majorities need not overlap.
+  peer.omits_us = std::ranges::count(report->controllers, options_.address) == 0;
+  if (peer.omits_us) {
+    seated_ = false;
+    copy_.doubt();
+  }
 
   std::optional<Copy> copy = std::exchange(report->copy, std::nullopt);
   if (lacks_origin() && report->promise.charter.term == term() && (copy || held().covers(report->promise.held))) {
@@ -332,8 +349,8 @@ void Replica::answer_peers(Work& work, Instant now) {
                       std::pair(their_term, their_held.sequence_in(their_term));
     if (lags && now < asked.deadline) return false;
     Report answer = report(now);
-    if (wants_copy && their_term == synced.charter.term && !their_held.covers(synced.held))
-      answer.copy = copy_.snapshot();
+    const bool is_news = their_term == synced.charter.term && !their_held.covers(synced.held);
+    if (wants_copy && (is_news || is_dropped())) answer.copy = copy_.snapshot();
     work.answers.emplace_back(asked.ticket, std::move(answer));
     return true;
   });

@@ -2,8 +2,8 @@
 
 #include <random>
 
+#include "control/store/leavers.hpp"
 #include "control/store/local_copy.hpp"
-#include "control/store/recovery.hpp"
 
 namespace hover::replication {
 
@@ -88,6 +88,7 @@ class Replica {
     Question question;                // The last.
     Instant asked_at;
     bool asking = false;
+    bool omits_us = false;       // From the list of controllers in its last answer.
     std::optional<Claim> claim;  // Not yet met by the contents.
     Instant vouched_at;          // Of its last claim that has been.
   };
@@ -102,6 +103,7 @@ class Replica {
   [[nodiscard]] const Position& held() const { return copy_.latest().held; }
   [[nodiscard]] bool is_member() const { return seated_ && copy_.synced().charter.term == term(); }
   [[nodiscard]] bool lacks_origin() const { return is_member() && held().term != term() && !proposal_; }
+  [[nodiscard]] bool is_dropped() const { return std::ranges::any_of(peers_, &Peer::omits_us); }
   [[nodiscard]] std::span<Peer> others() { return std::span(peers_).subspan(1); }
   [[nodiscard]] Report report(Instant now) const;
   [[nodiscard]] Reports reports(Instant now) const;
@@ -125,6 +127,7 @@ class Replica {
   std::vector<Peer> peers_;  // This controller is the first.
   std::vector<Asked> asked_;
 
+  Leavers leavers_;
   Founder founder_;
   bool seated_;  // It has a place in term()'s cluster, and has seen nothing wrong with that.
   std::optional<Launch> launch_;

@@ -6,6 +6,7 @@
 #include "daemon/balancer/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/send_crew.hpp"
+#include "daemon/balancer/work_gang.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
@@ -100,6 +101,7 @@ class BalancerDaemon {
         crew_(
             options.address, lanes_.front().fd(), options.threads, [this] { forwarding_.show_progress(); },
             [this] { mind_urgent_work(); }) {
+    balancer_.set_spread([this](size_t parts, WorkGang::Work work) { gang_.run(parts, work); });
     forwarding_.start();
   }
 
@@ -126,7 +128,7 @@ class BalancerDaemon {
         tick(time);
         tick_at = time + Balancer::tick_interval;
       }
-      send();
+      send(behind);
       const bool is_busy = began - std::exchange(last_began_, began) < 2 * shortest_turn;
       if (is_busy && !behind && answers < 0) std::this_thread::sleep_for(began + shortest_turn - now());
     }
@@ -195,6 +197,7 @@ class BalancerDaemon {
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
+      describe(metrics, balancer_.paths());
       forwarding_.describe(metrics);
       if (const std::string fault = balancer_.fault(); !fault.empty())
         metrics.gauge("fault", "Why it has left ECMP, or would if its peers did better.", 1, {{"reason", fault}});
@@ -210,8 +213,8 @@ class BalancerDaemon {
     stopped_ = departure_ && departure_->over(counts.forwarded, time);
   }
 
-  void send() {
-    crew_.send(balancer_.take_datagrams(), balancer_.take_packets());
+  void send(bool is_behind) {
+    crew_.send(balancer_.take_datagrams(is_behind), balancer_.take_packets());
     if (SharedSet set = balancer_.take_new_set()) builder_.offer(std::move(set));
   }
 
@@ -226,6 +229,7 @@ class BalancerDaemon {
   ReceiveBatch in_;
   MetricsServer metrics_;
   SendCrew crew_;
+  WorkGang gang_{std::min(options_.threads, ClaimShard::count / 2) - 1};
   TableBuilder builder_;
   HoldingsFile set_file_;  // Only the keeper's thread uses it.
   LatestWorker<Holdings> keeper_{[this](const Holdings& held) { write_stored_set(set_path_, set_file_, held); }};

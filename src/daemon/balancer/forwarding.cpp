@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "daemon/balancer/host_claim.hpp"
 #include "daemon/balancer/monotonic.hpp"
 #include "fleet/text.hpp"
 #include "os/capabilities.hpp"
@@ -17,8 +18,10 @@ constexpr Duration longest_takeover = 500ms;
 std::optional<XdpEngine> load_xdp(const NodeOptions& options, const TableLayout& layout) {
   if (options.interface == no_interface) return std::nullopt;
   try {
-    const auto device = describe_device(balancers_device(options));
-    return XdpEngine(layout, device && is_virtual_link(*device));
+    const std::vector<Link> links = list_links();
+    const std::vector<Link> cards = cards_under(find_entrances(options, links), links);
+    // A host that has no routes yet may come to use any of its devices.
+    return XdpEngine(layout, std::ranges::any_of(cards.empty() ? links : cards, is_virtual_link));
   } catch (const Error& error) {
     if (!options.interface.empty()) throw;
     spdlog::warn("forwarding in threads, not in XDP: {}", error.what());
@@ -36,11 +39,12 @@ Part* pointer_to(std::optional<Part>& part) {
 Forwarding::Forwarding(const NodeOptions& options, ReferralQueue& referrals)
     : options_(options),
       referrals_(referrals),
+      host_claim_(claim_host(options)),
       layout_(options.fleet),
       xdp_(load_xdp(options, layout_)),
       tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.size())),
       pulse_(xdp_ ? xdp_->map_pulse() : Mapping(sizeof(Pulse))),
-      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt, pulse()) {
+      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt) {
   drop_capability(CAP_SYS_ADMIN);
 }
 
@@ -50,11 +54,12 @@ void Forwarding::start() {
     plain_.emplace(options_.threads);
     beacon_.emplace();
   }
-  threads_.emplace(options_.address, options_.threads, pointer_to(plain_), view(), referrals_);
-  hellos_.emplace(pulse(), tables, pointer_to(beacon_));
-  upkeep_.emplace(
-      Upkeep::Parts{attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_), pointer_to(beacon_), tables},
-      tables.service);
+  threads_.emplace(options_.address, options_.fleet.routers, options_.threads, pointer_to(plain_), view(), referrals_);
+  control_thread_.watch_this_thread();
+  hellos_.emplace(pulse(), tables, pointer_to(beacon_), [this] { renew_pulse(); });
+  upkeep_.emplace(Upkeep::Parts{options_, pulse(), attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_),
+                                pointer_to(beacon_), tables},
+                  tables.service);
   tend(false, false);
 }
 
@@ -65,23 +70,31 @@ void Forwarding::tend(bool is_fit, bool ready) {
   const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, is_fit));
   if (fault().text != before.fault.text && !fault().text.empty())
     spdlog::warn("this host loses packets: {}", fault().text);
-  hellos_->set_patient(report_.in_xdp);
+  hellos_->set_patient(report_.in_xdp() != 0);
   pulse().ready.set(ready ? 1 : 0);
   show_progress();
 }
 
 void Forwarding::show_progress() {
+  control_thread_.show();
+  renew_pulse();
+}
+
+void Forwarding::renew_pulse() {
   // The packet path reads these words, so they are not written for less.
   constexpr uint64_t least_gain_ns = 10ms / 1ns;
-  const uint64_t ends_at_ns = threads_->last_ran_ns() + uint64_t{Pulse::lifetime_us} * 1000;
+  const uint64_t at_work_ns = std::min(control_thread_.last_at_work_ns(), threads_->last_at_work_ns());
+  const uint64_t ends_at_ns = at_work_ns + uint64_t{Pulse::lifetime_us} * 1000;
   const uint64_t before_ns = pulse().ends_at_ns.get();
   if (ends_at_ns < before_ns + least_gain_ns || !pulse().ends_at_ns.replace(before_ns, ends_at_ns)) return;
   renew_lease(view().tables());
-  if (before_ns != 0 && before_ns < monotonic_ns()) ++stalls_;
+  if (before_ns != 0 && before_ns < monotonic_ns() && pulse().ready.get() != 0) ++stalls_;
 }
 
 void Forwarding::describe(Metrics& metrics) const {
-  metrics.gauge("xdp", "Whether it forwards in XDP.", report_.in_xdp);
+  metrics.gauge("xdp", "Whether it forwards in XDP.", report_.in_xdp() != 0);
+  for (const auto& [device, in_xdp] : report_.uplinks)
+    metrics.gauge("uplink_xdp", "Whether XDP runs on this uplink.", in_xdp, {{"device", device}});
   metrics.counter("stalls_total", "Times that it stood still for a second, and so stopped answering the routers.",
                   stalls_);
   std::set<std::string> routers;
@@ -91,6 +104,11 @@ void Forwarding::describe(Metrics& metrics) const {
   for (const std::string& router : routers) {
     metrics.gauge("bfd_session", "A router whose BFD session with it is up.", 1, {{"router", router}});
   }
+}
+
+std::string_view Forwarding::engine_name() const {
+  if (report_.in_xdp() == 0) return "threads";
+  return report_.in_xdp() == report_.uplinks.size() ? "xdp" : "xdp+threads";
 }
 
 RouterWatch::Sessions Forwarding::sessions() const {

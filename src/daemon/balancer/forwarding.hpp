@@ -33,21 +33,26 @@ class Forwarding {
 
   [[nodiscard]] const HostFault& fault() const { return report_.fault; }
 
-  [[nodiscard]] std::string_view engine_name() const { return report_.in_xdp ? "xdp" : "threads"; }
+  [[nodiscard]] std::string_view engine_name() const;
   [[nodiscard]] RouterWatch::Sessions sessions() const;
   [[nodiscard]] PacketCounts counts();
   void describe(Metrics& metrics) const;
 
  private:
+  // The pulse lasts while the control thread and every packet thread are at work. Any thread may renew it.
+  void renew_pulse();
   [[nodiscard]] Pulse& pulse() const { return *reinterpret_cast<Pulse*>(pulse_.bytes().data()); }
 
   const NodeOptions& options_;
   ReferralQueue& referrals_;
+  Fd host_claim_;
   TableLayout layout_;
   std::optional<XdpEngine> xdp_;
   Mapping tables_;
   Mapping pulse_;
   Attachment attachment_;
+  VitalSign control_thread_;
+  std::atomic<uint64_t> stalls_ = 0;
   std::optional<ServiceDevice> plain_;
   std::optional<SocketEngine> threads_;
   std::optional<Beacon> beacon_;
@@ -55,7 +60,6 @@ class Forwarding {
   std::optional<Upkeep> upkeep_;
   Upkeep::Report report_;
   Instant waits_until_ = Instant::max();
-  std::atomic<uint64_t> stalls_ = 0;
 };
 
 }  // namespace hover

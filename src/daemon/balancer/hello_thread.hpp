@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <list>
 #include <mutex>
 #include <thread>
@@ -19,13 +20,13 @@ namespace hover {
 // A routing daemon that listens for the routers' hellos itself keeps them, since a session cannot have two answerers.
 class HelloThread {
  public:
-  // `beacon` may be null.
-  HelloThread(Pulse& pulse, const Tables& tables, const Beacon* beacon);
+  // `beacon` may be null. It calls `renew_pulse` at least 20 times a second.
+  HelloThread(Pulse& pulse, const Tables& tables, const Beacon* beacon, std::function<void()> renew_pulse);
 
   // XDP forwards while this thread waits for a core, so BIRD must then wait as long as the pulse lasts.
   void set_patient(bool patient) { patient_ = patient; }
 
-  // Call it often, from one other thread. Once a second it searches the kernel's list of sockets, which a starved
+  // Call it often, from one other thread. Every 1 to 5 s it searches the kernel's list of sockets, which a starved
   // process takes longer over than a router waits.
   void share_ports();
 
@@ -43,6 +44,7 @@ class HelloThread {
   Pulse& pulse_;
   const Tables& tables_;
   const Beacon* beacon_;
+  std::function<void()> renew_pulse_;
   std::mutex mutex_;
   std::list<Listener> listeners_;  // Changed only by share_ports(), under the mutex.
   Instant share_at_;

@@ -6,16 +6,17 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include "daemon/host_names.hpp"
 #include "fleet/build_packet.hpp"
 #include "fleet/text.hpp"
 #include "os/host_facts.hpp"
 #include "os/routing.hpp"
+#include "os/traffic_control.hpp"
 #include "os/udp.hpp"
 
 namespace hover {
 namespace {
 
-constexpr const char* service_device = "hover-in";
 // Larger than any network's, so that this host never tells a phone that its packet is too big.
 constexpr uint32_t service_mtu = 9216;
 static_assert(service_mtu <= PacketBuffers::capacity);
@@ -31,6 +32,30 @@ constexpr int most_lossy_rounds = 4;
 
 bool is_captured(const Address& address) {
   return route_to_address(address).value_or(RouteFacts{}).device == service_device;
+}
+
+// A gate makes the address the host's own. Its filter then brings the packets here, past the routes and the firewall.
+bool is_diverted(const Address& address, std::span<const Link> entrances) {
+  const auto has_filter = [](const Link& link) {
+    return attached_filter({link.index, Side::ingress, divert_filter_priority}) != 0;
+  };
+  return route_to_address(address).value_or(RouteFacts{}).local && std::ranges::all_of(entrances, has_filter);
+}
+
+void require_forwarding_to(const Address& address, std::span<const Link> entrances) {
+  if (!address.is_ipv4()) return require_forwarding({.ipv6 = address});
+  require_forwarding({.ipv4 = address});
+  // A probe does not come by these devices. IPv6 has no such switch.
+  for (const Link& entrance : entrances) {
+    if (sysctl_value("net/ipv4/conf/" + entrance.name + "/forwarding") == 0)
+      throw Error("IP forwarding is off on {0}. Run: sysctl net/ipv4/conf/{0}/forwarding=1", entrance.name);
+  }
+}
+
+void lay_route(const Address& address) {
+  DeviceRouting routing(service_device);
+  routing.bring_up(service_mtu, ServiceDevice::queue_length);
+  routing.capture_to(address);
 }
 
 }  // namespace
@@ -54,10 +79,11 @@ ServiceDevice::ServiceDevice(unsigned queues) {
   while (queues_.size() < queues) queues_.emplace_back(service_device, TunQueue::Lifetime::persistent);
 }
 
-HostFault ServiceDevice::tend(const Service& service, const std::string& entrance) {
+HostFault ServiceDevice::tend(const Service& service, std::span<const Link> entrances) {
   for (const TunQueue& queue : queues_) reopen_if_removed(queue, service_device, TunQueue::Lifetime::persistent);
   // A full queue loses probes too, and is no fault.
-  const uint64_t overflows = describe_device(service_device).value_or(DeviceFacts{}).dropped_sends;
+  const DeviceFacts device = describe_device(service_device).value_or(DeviceFacts{});
+  const uint64_t overflows = device.dropped_sends;
   const bool overflowed = std::exchange(overflows_, overflows) != overflows;
   HostFault fault;
   bool any_sound = false;
@@ -66,11 +92,13 @@ HostFault ServiceDevice::tend(const Service& service, const std::string& entranc
     Family& family = address.is_ipv4() ? ipv4_ : ipv6_;
     family.has_sound_port = false;
     try {
+      if (is_diverted(address, entrances)) {
+        if (!device.running) lay_route(address);
+        any_sound = true;
+        continue;
+      }
       mend(address);
-      require_forwarding(address.is_ipv4() ? Service{.ipv4 = address} : Service{.ipv6 = address});
-      // A probe does not come that way. IPv6 has no such switch.
-      if (address.is_ipv4() && sysctl_value("net/ipv4/conf/" + entrance + "/forwarding") == 0)
-        throw Error("IP forwarding is off on {0}. Run: sysctl net/ipv4/conf/{0}/forwarding=1", entrance);
+      require_forwarding_to(address, entrances);
       probe(service, address, overflowed);
       any_sound = true;
     } catch (const Error& error) {
@@ -85,9 +113,7 @@ HostFault ServiceDevice::tend(const Service& service, const std::string& entranc
 
 void ServiceDevice::mend(const Address& address) {
   if (is_captured(address)) return;
-  DeviceRouting routing(service_device);
-  routing.bring_up(service_mtu, queue_length);
-  routing.capture_to(address);
+  lay_route(address);
   if (!is_captured(address))
     throw Error("{0} is routed elsewhere than into {1}. Remove what `ip route get {0}` shows", address, service_device);
 }
@@ -136,7 +162,8 @@ Forwarded classify_forwarded(ByteView packet) {
   if (transport != protocol::tcp) return Forwarded::other;
   const ByteView addresses = packet.first(header_size).last(2 * address_size);
   const bool to_itself = std::ranges::equal(addresses.first(address_size), addresses.last(address_size));
-  return to_itself ? Forwarded::probe : Forwarded::segment;
+  const bool is_gates = packet.size() > header_size + 13 && packet[header_size + 13] == (tcp::syn | tcp::ack);
+  return to_itself && !is_gates ? Forwarded::probe : Forwarded::segment;
 }
 
 bool ServiceDevice::takes(ByteView packet) {

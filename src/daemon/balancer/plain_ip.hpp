@@ -4,7 +4,9 @@
 #include <atomic>
 
 #include "balancer/host_fault.hpp"
+#include "daemon/host_names.hpp"
 #include "fleet/fleet_config.hpp"
+#include "os/links.hpp"
 #include "os/tun.hpp"
 
 namespace hover {
@@ -27,8 +29,8 @@ class ServiceDevice {
   [[nodiscard]] const TunQueue& queue(size_t index) const { return queues_.at(index); }
 
   // Sets up again whatever has been removed, follows a change of address, and tries whether packets that come in by
-  // `entrance` would get here. Throws Error if the device cannot be made.
-  [[nodiscard]] HostFault tend(const Service& service, const std::string& entrance);
+  // `entrances` would get here. Throws Error if the device cannot be made.
+  [[nodiscard]] HostFault tend(const Service& service, std::span<const Link> entrances);
 
   // The packet threads show it each packet that they read. Returns whether that is a probe, or was drawn by one.
   [[nodiscard]] bool takes(ByteView packet);

@@ -1,10 +1,12 @@
 #include "daemon/balancer/send_crew.hpp"
 
+#include "os/wait.hpp"
+
 namespace hover {
 namespace {
 
-// Fewer datagrams are not worth waking a thread for.
-constexpr size_t least_load = 16;
+// On a busy host a thread takes milliseconds to wake. Waiting for that at every batch halves a rehash's lookups.
+constexpr Duration longest_lag = 20ms;
 
 // More than a tick's polls in all but the largest fleets, so a balancer at rest uses one thread.
 constexpr size_t least_batch = 64;
@@ -18,47 +20,57 @@ constexpr size_t longest_step = 32;
 }  // namespace
 
 uint64_t SendCrew::Outlet::send(const Load& load) {
-  const auto send_in_steps = [&](SendBatch& batch, std::span<const Datagram> rest) {
+  const auto send_in_steps = [&](std::span<const Datagram> rest, const auto& send_some) {
     while (!rest.empty()) {
       const size_t step = std::min(rest.size(), longest_step);
-      batch.send(rest.first(step));
+      send_some(rest.first(step));
       rest = rest.subspan(step);
       progress();
     }
   };
-  send_in_steps(messages, load.messages);
-  send_in_steps(packets, load.packets);
-  return packets.take_failures();
+  uint64_t refused = 0;
+  send_in_steps(load.messages, [&](std::span<const Datagram> some) {
+    for (const Datagram& message : some)
+      message.path != 0 ? packets.add(message) : messages.add(message.to, message.port, message.bytes);
+    messages.flush();
+    refused += packets.flush();
+  });
+  send_in_steps(load.packets, [&](std::span<const Datagram> some) {
+    for (const Datagram& packet : some) packets.add(packet);
+    refused += packets.flush();
+  });
+  return refused;
 }
 
 SendCrew::Hand::Hand(Ipv4 address, int control_socket, const Progress& progress)
     : outlet_(address, control_socket, progress), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-uint64_t SendCrew::Hand::finish() {
+uint64_t SendCrew::Hand::give(Load load) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return !busy_; });
-  load.messages.clear();
-  load.packets.clear();
+  if (now() > waiting_since_ + longest_lag) changed_.wait(lock, [&] { return waiting_.empty(); });
+  if (waiting_.empty()) waiting_since_ = now();
+  std::ranges::move(load.messages, std::back_inserter(waiting_.messages));
+  std::ranges::move(load.packets, std::back_inserter(waiting_.packets));
+  if (!waiting_.empty()) changed_.notify_all();
   return std::exchange(failures_, 0);
 }
 
-void SendCrew::Hand::begin() {
-  {
-    const std::scoped_lock lock(mutex_);
-    busy_ = true;
-  }
-  changed_.notify_all();
+bool SendCrew::Hand::is_idle() {
+  const std::scoped_lock lock(mutex_);
+  return !busy_ && waiting_.empty() && failures_ == 0;
 }
 
 void SendCrew::Hand::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return busy_; })) {
-    lock.unlock();
-    const uint64_t failures = outlet_.send(load);
-    lock.lock();
-    failures_ = failures;
-    busy_ = false;
+  while (changed_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
+    Load load = std::exchange(waiting_, {});
+    busy_ = true;
     changed_.notify_all();
+    lock.unlock();
+    const uint64_t failures = outlet_.send(std::exchange(load, {}));
+    lock.lock();
+    failures_ += failures;
+    busy_ = false;
   }
 }
 
@@ -72,16 +84,17 @@ SendCrew::SendCrew(Ipv4 address, int control_socket, unsigned threads, const Pro
 void SendCrew::send(std::vector<Datagram> messages, std::vector<Datagram> packets) {
   const size_t count = messages.size() + packets.size();
   if (count == 0) return;
-  for (Hand& hand : hands_) failures_ += hand.finish();
-  if (count < least_batch || hands_.empty()) {
+  if (hands_.empty() || (count < least_batch && std::ranges::all_of(hands_, &Hand::is_idle))) {
     failures_ += own_.send({std::move(messages), std::move(packets)});
     return;
   }
-  const size_t used = std::min(hands_.size(), count / least_load);
-  const auto load_for = [&](const Datagram& datagram) -> Load& { return hands_[remix(datagram.to.value) % used].load; };
+  std::vector<Load> loads(hands_.size());
+  const auto load_for = [&](const Datagram& datagram) -> Load& {
+    return loads[remix(datagram.to.value) % loads.size()];
+  };
   for (Datagram& message : messages) load_for(message).messages.push_back(std::move(message));
   for (Datagram& packet : packets) load_for(packet).packets.push_back(std::move(packet));
-  for (size_t hand = 0; hand < used; ++hand) hands_[hand].begin();
+  for (size_t hand = 0; hand < loads.size(); ++hand) failures_ += hands_[hand].give(std::move(loads[hand]));
 }
 
 }  // namespace hover

@@ -6,14 +6,15 @@
 #include <mutex>
 #include <thread>
 
-#include "os/udp.hpp"
+#include "os/spread_sender.hpp"
 
 namespace hover {
 
 // Sends the control thread's datagrams. The kernel's part in that is most of what a lookup or a page of claims costs,
 // so a large batch is shared among other threads while the control thread goes on to the next.
 //
-// What goes to one node stays in order. The crew is never more than one batch behind, so it cannot hide a backlog.
+// What goes to one node stays in order. The control thread waits for a crew that is 20 ms behind, so it cannot hide a
+// backlog.
 class SendCrew {
  public:
   using Progress = std::function<void()>;
@@ -31,30 +32,31 @@ class SendCrew {
   struct Load {
     std::vector<Datagram> messages;
     std::vector<Datagram> packets;
+
+    [[nodiscard]] bool empty() const { return messages.empty() && packets.empty(); }
   };
 
   struct Outlet {
     Outlet(Ipv4 address, int control_socket, Progress on_progress)
-        : progress(std::move(on_progress)), packet_socket(address, 0), messages(control_socket) {}
+        : progress(std::move(on_progress)),
+          messages(control_socket),
+          packets(address, data_port, first_path_port, path_count) {}
 
     // Returns how many packets were refused.
     uint64_t send(const Load& load);
 
     Progress progress;
-    UdpSocket packet_socket;
     SendBatch messages;
-    SendBatch packets{packet_socket};
+    SpreadSender packets;
   };
 
   class Hand {
    public:
     Hand(Ipv4 address, int control_socket, const Progress& progress);
 
-    // Waits for the last load to have left, and returns its failures.
-    [[nodiscard]] uint64_t finish();
-    void begin();
-
-    Load load;  // The control thread's between finish() and begin().
+    // Returns how many packets have been refused since the last call.
+    [[nodiscard]] uint64_t give(Load load);
+    [[nodiscard]] bool is_idle();
 
    private:
     void run(const std::stop_token& stop);
@@ -63,6 +65,8 @@ class SendCrew {
     std::mutex mutex_;
     std::condition_variable_any changed_;
     uint64_t failures_ = 0;
+    Load waiting_;
+    Instant waiting_since_;
     bool busy_ = false;
     std::jthread thread_;
   };

@@ -1,6 +1,6 @@
 #include "daemon/balancer/socket_engine.hpp"
 
-#include "daemon/balancer/monotonic.hpp"
+#include "balancer/departure.hpp"
 #include "os/socket.hpp"
 #include "packet/balancer/ecn.hpp"
 
@@ -12,10 +12,10 @@ constexpr Duration longest_wait = 2s;
 
 }  // namespace
 
-SocketEngine::SocketEngine(Ipv4 address, unsigned threads, ServiceDevice* plain, const TableView& view,
-                           ReferralQueue& referrals) {
+SocketEngine::SocketEngine(Ipv4 address, const std::vector<Ipv4>& routers, unsigned threads, ServiceDevice* plain,
+                           const TableView& view, ReferralQueue& referrals) {
   while (workers_.size() < threads) {
-    workers_.emplace_back(address, plain, workers_.size(), view, referrals);
+    workers_.emplace_back(address, routers, plain, workers_.size(), view, referrals);
   }
 }
 
@@ -25,23 +25,23 @@ PacketCounts SocketEngine::counts() {
   return total;
 }
 
-uint64_t SocketEngine::last_ran_ns() const {
+uint64_t SocketEngine::last_at_work_ns() {
   uint64_t earliest = UINT64_MAX;
-  for (const Worker& worker : workers_) earliest = std::min(earliest, worker.last_ran_ns());
+  for (Worker& worker : workers_) earliest = std::min(earliest, worker.last_at_work_ns());
   return earliest;
 }
 
-SocketEngine::Worker::Worker(Ipv4 address, ServiceDevice* device, size_t index, const TableView& view,
-                             ReferralQueue& queue)
+SocketEngine::Worker::Worker(Ipv4 address, const std::vector<Ipv4>& routers, ServiceDevice* device, size_t index,
+                             const TableView& view, ReferralQueue& queue)
     : view_(view),
       queue_(queue),
       device_(device),
       plain_(device != nullptr ? &device->queue(index) : nullptr),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
-      out_(address, data_port),
+      out_(address, data_port, first_path_port, path_count),
+      replies_(address, routers),
       age_(most_queued_datagrams, longest_wait, now()),
       plain_age_(ServiceDevice::queue_length, longest_wait, now()),
-      last_ran_ns_(monotonic_ns()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {
   set_option(listener_.fd(), IPPROTO_IP, IP_RECVTOS, 1);
 }
@@ -52,6 +52,7 @@ PacketCounts SocketEngine::Worker::counts() {
 }
 
 void SocketEngine::Worker::run(const std::stop_token& stop) {
+  sign_.watch_this_thread();
   while (!stop.stop_requested()) {
     const size_t datagrams = take_datagrams();
     const size_t packets = plain_ != nullptr ? take_plain_packets() : 0;
@@ -109,20 +110,30 @@ void SocketEngine::Worker::act(const Verdict& verdict, const Arrival& arrival, s
   }
   if (verdict.reason != Drop::none) return counts_.drops.count(verdict.reason);
   const auto packet = datagram.subspan(arrival.packet_at, arrival.packet.length);
+  if (verdict.errand == Errand::relay_reply) return replies_.add(arrival, packet);
   if (verdict.errand != Errand::none) referrals_.push_back({verdict.errand, arrival, {packet.begin(), packet.end()}});
   if (!verdict.next_hop) return;
 
-  static_assert(PacketBuffers::headroom >= label_size);
-  uint8_t* label = packet.data() - label_size;
-  write_label(label, verdict.label, arrival.packet.destination.is_ipv4());
-  out_.add(verdict.next_hop, arrival.hash.low(), {label, label_size + packet.size()});
+  send(with_detour(view_.tables(), verdict, arrival), arrival.hash, packet);
   ++counts_.forwarded;
+}
+
+void SocketEngine::Worker::send(const Verdict& verdict, FlowHash hash, std::span<uint8_t> packet) {
+  const auto add = [&](std::span<uint8_t> datagram) {
+    out_.add(verdict.next_hop, label_for_path(view_.tables(), verdict.label, hash, datagram), datagram);
+  };
+  std::vector<Bytes> pieces = split_for(view_.tables(), verdict.label, packet);
+  static_assert(PacketBuffers::headroom >= label_size);
+  if (pieces.empty()) add({packet.data() - label_size, label_size + packet.size()});
+  for (Bytes& piece : pieces) add(pieces_.emplace_back(std::move(piece)));
 }
 
 void SocketEngine::Worker::end_batch() {
   counts_.drops.count(Drop::send_failed, out_.flush());
+  pieces_.clear();
+  counts_.drops.count(Drop::send_failed, replies_.flush());
   if (!referrals_.empty()) counts_.drops.count(Drop::queue_full, queue_.push(referrals_));
-  last_ran_ns_ = monotonic_ns();
+  sign_.show();
   const std::scoped_lock lock(published_mutex_);
   published_ = counts_;
 }

@@ -6,6 +6,8 @@
 #include "daemon/balancer/backlog.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/referral_queue.hpp"
+#include "daemon/balancer/reply_sender.hpp"
+#include "daemon/balancer/vital_sign.hpp"
 #include "daemon/queue_age.hpp"
 #include "os/spread_sender.hpp"
 
@@ -16,26 +18,29 @@ namespace hover {
 class SocketEngine {
  public:
   // `plain` has a queue for each thread, or is null.
-  SocketEngine(Ipv4 address, unsigned threads, ServiceDevice* plain, const TableView& view, ReferralQueue& referrals);
+  SocketEngine(Ipv4 address, const std::vector<Ipv4>& routers, unsigned threads, ServiceDevice* plain,
+               const TableView& view, ReferralQueue& referrals);
 
   [[nodiscard]] PacketCounts counts();
 
-  // When the thread that has stood still for longest last ran, by monotonic_ns().
-  [[nodiscard]] uint64_t last_ran_ns() const;
+  // When the thread that has stood still for longest was last at work, by monotonic_ns().
+  [[nodiscard]] uint64_t last_at_work_ns();
 
  private:
   class Worker {
    public:
-    Worker(Ipv4 address, ServiceDevice* device, size_t index, const TableView& view, ReferralQueue& queue);
+    Worker(Ipv4 address, const std::vector<Ipv4>& routers, ServiceDevice* device, size_t index, const TableView& view,
+           ReferralQueue& queue);
 
     [[nodiscard]] PacketCounts counts();
-    [[nodiscard]] uint64_t last_ran_ns() const { return last_ran_ns_; }
+    [[nodiscard]] uint64_t last_at_work_ns() { return sign_.last_at_work_ns(); }
 
    private:
     void run(const std::stop_token& stop);
     size_t take_datagrams();
     size_t take_plain_packets();
     void act(const Verdict& verdict, const Arrival& arrival, std::span<uint8_t> datagram, const Backlog& backlog);
+    void send(const Verdict& verdict, FlowHash hash, std::span<uint8_t> packet);
     void end_batch();
 
     TableView view_;
@@ -46,6 +51,8 @@ class SocketEngine {
     UdpSocket listener_;
     ReceiveBatch in_;
     SpreadSender out_;
+    std::vector<Bytes> pieces_;  // Of split packets, until `out_` has sent them.
+    ReplySender replies_;
     Backlog backlog_;
     Backlog plain_backlog_;
     QueueAge age_;
@@ -54,7 +61,7 @@ class SocketEngine {
     PacketCounts counts_;
     std::mutex published_mutex_;
     PacketCounts published_;
-    std::atomic<uint64_t> last_ran_ns_;
+    VitalSign sign_;
     std::jthread thread_;
   };
 

@@ -27,6 +27,8 @@ bool has_bgp_session() {
 
 Upkeep::Upkeep(const Parts& parts, const Service& service)
     : parts_(parts),
+      exits_(parts.tables, parts.pulse),
+      intermission_(parts.options.address.value % 16 * Intermission::longest_plea),
       take_over_by_(now() + longest_handover),
       service_(service),
       report_(make_round(service, false, {})),
@@ -59,28 +61,44 @@ void Upkeep::run(const std::stop_token& stop) {
   }
 }
 
-Upkeep::Report Upkeep::make_round(const Service& service, bool ready, const Report& last) const {
-  Report report = look_over(service, ready, last);
+Upkeep::Report Upkeep::make_round(const Service& service, bool ready, const Report& last) {
+  Report report;
+  try {
+    report.fault = look_over(service, ready);
+  } catch (const Error& error) {
+    // A shortage says nothing of the host's forwarding, once that has been set up.
+    report.fault = is_shortage(error) && is_set_up_ ? last.fault : HostFault{HostFault::Extent::total, error.what()};
+  }
+  report.uplinks = parts_.attachment.uplinks();
   report.has_predecessor = parts_.attachment.has_predecessor();
   return report;
 }
 
-Upkeep::Report Upkeep::look_over(const Service& service, bool ready, const Report& last) const {
-  Attachment& attachment = parts_.attachment;
-  try {
-    parts_.hellos.share_ports();
-    if (!attachment.has_predecessor() || ready || now() >= take_over_by_) {
-      attachment.tend([&] { return parts_.xdp != nullptr ? parts_.xdp->counts() : XdpCounts{}; });
-    }
-    if (attachment.resetting()) throw Error("the network device has had no link since it got the XDP program");
-    if (parts_.beacon != nullptr) parts_.beacon->mend();
-    attachment.compare_ways(parts_.tables);
-    if (parts_.service_device == nullptr) return {attachment.attached()};
-    return {attachment.attached(), parts_.service_device->tend(service, attachment.device_name())};
-  } catch (const Error& error) {
-    if (is_shortage(error)) return last;  // It says nothing of the host's forwarding.
-    return {attachment.attached(), {HostFault::Extent::total, error.what()}};
-  }
+HostFault Upkeep::look_over(const Service& service, bool ready) {
+  parts_.hellos.share_ports();
+  const std::vector<Link> links = list_links();
+  const std::vector<Link> entrances = find_entrances(parts_.options, links);
+  tend_xdp(cards_under(entrances, links), links, ready);
+  if (const auto card = parts_.attachment.restarting())
+    throw Error("the network device {} has had no link since it got the XDP program", *card);
+  if (parts_.beacon != nullptr) parts_.beacon->mend();
+  HostFault fault = parts_.service_device != nullptr ? parts_.service_device->tend(service, entrances) : HostFault{};
+  is_set_up_ = true;
+  if (fault.extent != HostFault::Extent::none || !intermission_.asks_to_withdraw()) return fault;
+  return {HostFault::Extent::some_doors,
+          "a card may restart as it gets the XDP program, so that waits for a withdrawal"};
+}
+
+// The program knows its ways before it sees its first frame.
+void Upkeep::tend_xdp(std::span<const Link> uplinks, std::span<const Link> links, bool ready) {
+  const std::vector<Link> cards = parts_.attachment.follow(uplinks, links);
+  if (!cards.empty()) exits_.follow(cards, links);
+  intermission_.note_announced(parts_.pulse.ready.get() != 0, now());
+  // A balancer that is out for another reason could be back at any moment, unless it has never been in.
+  const bool is_out = intermission_.has_begun(now()) && (!ready || intermission_.asks_to_withdraw());
+  parts_.attachment.tend({.to_take_over = ready || now() >= take_over_by_, .to_restart_cards = is_out},
+                         [&] { return parts_.xdp != nullptr ? parts_.xdp->counts() : XdpCounts{}; });
+  intermission_.note_wanted(parts_.attachment.awaits_leave(), now());
 }
 
 }  // namespace hover

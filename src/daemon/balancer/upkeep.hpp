@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "daemon/balancer/attachment.hpp"
+#include "daemon/balancer/exit_finder.hpp"
 #include "daemon/balancer/hello_thread.hpp"
+#include "daemon/balancer/intermission.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
 
@@ -14,8 +16,10 @@ namespace hover {
 // kernel answers such questions under a lock that a change to any device can hold for seconds.
 class Upkeep {
  public:
-  // Only the attachment is always there.
+  // The pointers may be null.
   struct Parts {
+    const NodeOptions& options;
+    Pulse& pulse;
     Attachment& attachment;
     HelloThread& hellos;
     const XdpEngine* xdp;
@@ -25,10 +29,12 @@ class Upkeep {
   };
 
   struct Report {
-    bool in_xdp = false;
+    std::vector<Attachment::Uplink> uplinks;
     HostFault fault;          // What it could not mend, if anything.
     bool speaks_bgp = false;  // Its host has a session.
     bool has_predecessor = false;
+
+    [[nodiscard]] size_t in_xdp() const { return std::ranges::count(uplinks, true, &Attachment::Uplink::in_xdp); }
   };
 
   // Makes the first round before it returns.
@@ -39,10 +45,14 @@ class Upkeep {
 
  private:
   void run(const std::stop_token& stop);
-  [[nodiscard]] Report make_round(const Service& service, bool ready, const Report& last) const;
-  [[nodiscard]] Report look_over(const Service& service, bool ready, const Report& last) const;
+  [[nodiscard]] Report make_round(const Service& service, bool ready, const Report& last);
+  [[nodiscard]] HostFault look_over(const Service& service, bool ready);
+  void tend_xdp(std::span<const Link> uplinks, std::span<const Link> links, bool ready);
 
   Parts parts_;
+  ExitFinder exits_;
+  Intermission intermission_;
+  bool is_set_up_ = false;
   Instant take_over_by_;
   std::mutex mutex_;
   std::condition_variable_any became_ready_;

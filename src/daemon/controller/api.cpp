@@ -61,7 +61,7 @@ const Api::Route* Api::find_route(std::string_view path) {
       {"POST", "/v1/upgrade", {}, &Api::upgrade},        {"GET", "/v1/backends", {"address"}, &Api::backends},
       {"GET", "/v1/status", {"backends"}, &Api::status}, {"GET", "/v1/settings", {}, &Api::settings},
       {"GET", "/v1/log", {"limit"}, &Api::log},          {"GET", "/v1/explain", {"client", "port"}, &Api::explain},
-      {"GET", "/v1/backup", {}, &Api::backup},
+      {"GET", "/v1/backup", {}, &Api::backup},           {"POST", "/v1/rebalance", {}, &Api::rebalance},
   };
   const auto route = std::ranges::find(routes, path, &Route::path);
   return route == routes.end() ? nullptr : &*route;

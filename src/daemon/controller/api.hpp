@@ -47,6 +47,7 @@ class Api {
   void change(HttpRequest& request, const Respond& respond);
   void restore(HttpRequest& request, const Respond& respond);
   void upgrade(HttpRequest& request, const Respond& respond);
+  void rebalance(HttpRequest& request, const Respond& respond);
   void backends(HttpRequest& request, const Respond& respond);
   void status(HttpRequest& request, const Respond& respond);
   void settings(HttpRequest& request, const Respond& respond);
@@ -62,6 +63,7 @@ class Api {
   ControllerLoop& loop_;
   StoreHost& member_;
   std::atomic<std::shared_ptr<const std::vector<Token>>> tokens_;
+  std::string last_rebalance_;  // Only the controller's thread uses it.
   HttpServer server_;
   boost::asio::thread_pool writers_{2};
 };

@@ -96,6 +96,9 @@ json::object backend_json(const BackendView& view) {
           {"why", text_json(describe(view.ailments))},
           {"release", text_json(view.release)},
           {"connections", known_if(view.status.has_value(), status.connections)},
+          {"full", status.is_full},
+          {"relays_replies", status.relays_replies},
+          {"load", known_if(status.load != 0, status.load / 1000.0)},
           {"handshakes", known_if(view.status.has_value(), status.handshakes)},
           {"opened", known_if(view.status.has_value(), status.opened)},
           {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},
@@ -117,6 +120,10 @@ json::object node_json(const NodeView& node) {
           {"heard_ms", known_if(node.greeting.has_value(), node.silent_for / 1ms)}};
 }
 
+json::object sick_path_json(const SickPath& path) {
+  return {{"backend", to_string(path.gate)}, {"remedy", to_string(path.remedy)}, {"text", explain(path)}};
+}
+
 json::object balancer_json(const NodeView& node) {
   const Greeting greeting = node.greeting.value_or(Greeting{});
   json::object object = node_json(node);
@@ -124,6 +131,7 @@ json::object balancer_json(const NodeView& node) {
   const std::string fault = node.is_passed_over ? "no router sends to it" : node.report.fault;
   object["fault"] = text_json(node.up ? fault : "");
   object["blocked_backends"] = list_of(node.up ? node.report.data_path : std::vector<Ipv4>(), address_json);
+  object["sick_paths"] = list_of(node.up ? node.sick_paths.listed : std::vector<SickPath>(), sick_path_json);
   object["table"] = known_if(node.greeting.has_value(), short_hex(greeting.table_digest));
   object["packets_per_s"] = known_if(node.up, std::llround(node.forwarded_per_s));
   object["drops_per_s"] = known_if(node.up, std::llround(node.dropped_per_s));
@@ -252,6 +260,8 @@ json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv
     described["serving"] = one.serving;
     return described;
   });
+  object["full"] = view.is_full();
+  object["loads_missing"] = view.loads_missing();
   object["totals"] = totals_json(view.backends);
   object["joined"] = joined_json(view);
   object["date"] = view.set->copy ? json::value(view.set->copy->records.latest().clock) : json::value();

@@ -149,10 +149,11 @@ Names fields_of(Op op) {
   Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
   if (op == Op::settings) {
     names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
+    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s"});
   }
   names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
-  if (op == Op::drain || op == Op::remove) names.emplace_back("deadline_s");
+  if (op == Op::drain || op == Op::remove) names.insert(names.end(), {"deadline_s", "spread_s"});
   return names;
 }
 
@@ -174,7 +175,7 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   Names names = {"address"};
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::apply) names.emplace_back("state");
-  if (op == Op::add || op == Op::apply) names.emplace_back("zone");
+  if (op == Op::add || op == Op::apply) names.insert(names.end(), {"zone", "max_connections"});
   allow_only(entry, names);
 
   const Ipv4 address = node_address(boost::trim_copy(text_in(entry, "address")));
@@ -284,6 +285,16 @@ Change parse_upgrade(std::string_view body) {
   return {.op = Op::upgrade,
           .force = flag_in(object, "force").value_or(false),
           .dry_run = flag_in(object, "dry_run").value_or(false)};
+}
+
+RebalanceRequest parse_rebalance(std::string_view body) {
+  const json::object object = parse_object(body);
+  allow_only(object, {"request_id", "rate"});
+  std::string id = text_in(object, "request_id");
+  if (id.empty() || id.size() > max_request_id) throw Error("request_id: must have 1 to {} characters", max_request_id);
+  const auto rate = number_in(object, "rate", 1, RebalanceRequest::max_rate);
+  if (!rate) throw Error("rate: must be given, in connections a second");
+  return {std::move(id), *rate};
 }
 
 std::string format_backup(ByteView whole, const Service& service, const std::string& fleet, bool stale) {

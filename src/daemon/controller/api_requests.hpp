@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "control/change.hpp"
+#include "control/rebalancer.hpp"
 #include "fleet/fleet_config.hpp"
 
 namespace hover {
@@ -17,6 +18,7 @@ inline constexpr size_t max_backup_mib = 64;
 [[nodiscard]] std::string format_backup(ByteView whole, const Service& service, const std::string& fleet, bool stale);
 
 [[nodiscard]] Change parse_upgrade(std::string_view body);
+[[nodiscard]] RebalanceRequest parse_rebalance(std::string_view body);
 
 // "A,B,C", sorted.
 [[nodiscard]] std::vector<Ipv4> parse_addresses(const std::string& list);

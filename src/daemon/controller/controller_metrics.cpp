@@ -91,6 +91,9 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
   metrics.gauge("quorum", "Whether it has just confirmed its backend set with etcd.", controller.has_quorum(now));
   describe_backends(metrics, view.backends);
   metrics.gauge("format", "The format of the store.", controller.format());
+  metrics.gauge("full_pools", "Pools in which every backend is at its cap.", view.is_full());
+  metrics.gauge("balances_by_load", "Whether shares follow load, and not the weights alone.",
+                view.set && view.set->policy.balance != Balance::weight);
   describe_joins(metrics, view);
   describe_doors(metrics, view.doors);
   describe_balancers(metrics, view.balancers);

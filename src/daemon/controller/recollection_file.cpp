@@ -11,7 +11,7 @@ namespace hover {
 namespace {
 
 constexpr Duration write_interval = 1s;
-constexpr size_t max_file_size = size_t{2} << 20;
+constexpr size_t max_file_size = size_t{4} << 20;
 
 struct Snapshot {
   uint64_t boot = 0;
@@ -25,13 +25,28 @@ struct Stored {
   Tail snapshot;
 };
 
+// An empty list of seals is left off the end, which makes it the file of 0.5.0.
+constexpr size_t empty_list_size = sizeof(uint16_t);
+
+Bytes encode_snapshot(const Snapshot& snapshot) {
+  Bytes bytes = encode(snapshot);
+  if (snapshot.recollection.seals.empty()) bytes.resize(bytes.size() - empty_list_size);
+  return bytes;
+}
+
+std::optional<Snapshot> decode_snapshot(Bytes bytes) {
+  if (auto snapshot = decode<Snapshot>(bytes)) return snapshot;
+  bytes.resize(bytes.size() + empty_list_size);
+  return decode<Snapshot>(bytes);
+}
+
 std::optional<Snapshot> read_snapshot(const std::filesystem::path& path) {
   try {
     const std::optional<Bytes> bytes = read_file(path, max_file_size);
     if (!bytes) return std::nullopt;
     const auto stored = decode<Stored>(*bytes);
     if (!stored || digest(stored->snapshot.bytes) != stored->checksum) throw Error("{} is damaged", path.string());
-    return decode<Snapshot>(stored->snapshot.bytes);
+    return decode_snapshot(stored->snapshot.bytes);
   } catch (const Error& error) {
     spdlog::warn("starting without what it last knew of the fleet: {}", error.what());
     return std::nullopt;
@@ -56,7 +71,7 @@ void RecollectionFile::tend(Instant now) {
   if (const Bytes bytes = encode(recollection); std::exchange(written_, bytes) == bytes && !failed_) return;
   const auto clock_ms = static_cast<uint64_t>(now.time_since_epoch() / 1ms + 1);  // Rounded up.
   writing_ = true;
-  boost::asio::post(thread_, [this, snapshot = encode(Snapshot{boot_id(), clock_ms, std::move(recollection)})] {
+  boost::asio::post(thread_, [this, snapshot = encode_snapshot({boot_id(), clock_ms, std::move(recollection)})] {
     write(encode(Stored{digest(snapshot), {snapshot}}));
   });
 }

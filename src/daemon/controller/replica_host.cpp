@@ -53,12 +53,7 @@ ReplicaHost::ReplicaHost(Options options, StoreFolder folder)
       complain_at_(now() + quiet_time),
       folder_(std::move(folder)),
       program_(options_.address, options_.tls),
-      sequencer_(options_.address, options_.tls) {
-  for (const Ipv4 address : options_.controllers) {
-    if (address != options_.address)
-      peers_.try_emplace(address, HttpClient(to_string(address), api_port, options_.tls));
-  }
-}
+      sequencer_(options_.address, options_.tls) {}
 
 // etcd is given time to hand over the lead. It would be killed at once if the thread that started it ended.
 ReplicaHost::~ReplicaHost() {
@@ -72,8 +67,7 @@ void ReplicaHost::serve(Controller& controller, Instant time) {
   if (work.write) post(disk_thread_, [this, next = std::move(*work.write)] { write(next); });
   if (work.launch) post(process_thread_, [this, next = std::move(*work.launch)] { launch(next); });
   if (work.call) post(call_thread_, [this, next = std::move(*work.call)] { call(next); });
-  for (const auto& next : work.questions)
-    post(peers_.at(next.first).thread, [this, next] { ask(next.first, next.second); });
+  for (const auto& [address, question] : work.questions) ask(address, question);
   for (const auto& [ticket, report] : work.answers) {
     const Bytes body = tagged::encode(report);
     questions_.extract(ticket).mapped()(
@@ -157,9 +151,13 @@ void ReplicaHost::call(const replication::SequencerCall& call) {
 }
 
 void ReplicaHost::ask(Ipv4 address, const replication::Question& question) {
-  const Bytes body = ask_controller(peers_.at(address).api, options_.peer_token, question);
-  options_.post([address, report = tagged::decode<replication::Report>(body)](Controller& controller, Instant time) {
-    controller.replica()->handle_report(address, report, time);
+  if (!peers_.contains(address)) peers_.try_emplace(address, HttpClient(to_string(address), api_port, options_.tls));
+  Peer& peer = peers_.at(address);
+  post(peer.thread, [this, &peer, address, question] {
+    const Bytes body = ask_controller(peer.api, options_.peer_token, question);
+    options_.post([address, report = tagged::decode<replication::Report>(body)](Controller& controller, Instant time) {
+      controller.replica()->handle_report(address, report, time);
+    });
   });
 }
 

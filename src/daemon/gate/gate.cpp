@@ -7,6 +7,9 @@
 #include <future>
 
 #include "bpf/frame.hpp"
+#include "daemon/alarm.hpp"
+#include "daemon/gate/default_ways.hpp"
+#include "daemon/gate/drain_hook.hpp"
 #include "daemon/gate/folder.hpp"
 #include "daemon/gate/inbox.hpp"
 #include "daemon/gate/linux_host.hpp"
@@ -19,6 +22,7 @@
 #include "fleet/text.hpp"
 #include "os/capabilities.hpp"
 #include "os/firewall_watch.hpp"
+#include "os/machine.hpp"
 #include "os/socket.hpp"
 #include "os/tcp_sockets.hpp"
 
@@ -26,6 +30,7 @@ namespace hover {
 namespace {
 
 constexpr Duration host_check_interval = 500ms;
+constexpr Duration loading_check_interval = 5ms;
 constexpr Duration rest_after_fault = 100ms;
 
 // Under another key, an earlier gate's sockets would get other stamps, which half of their phones would refuse for
@@ -56,14 +61,19 @@ class GateDaemon {
         metrics_("gate", options.address, keys),
         wiring_(options, programs_),
         host_(programs_, wiring_),
-        gate_(options.fleet, keys, {options.address, remix(boot_id() + namespace_id()), random_seed(), random_seed()},
+        gate_(options.fleet, keys,
+              {options.address, remix(boot_id() + namespace_id()), random_seed(), random_seed(), machine_id()},
               {folder_.take_stored("standing"), folder_.take_stored("opened"), folder_.take_stored("seals")},
               keyed_alike(programs_.view(), keys.flow), host_, now()) {
     set_option(data_.fd(), IPPROTO_IP, IP_PKTINFO, 1);
     if (!succeeds_a_gate_) refuse_unfit_host();
   }
 
-  void run(const std::optional<ReadyTarget>& ready_target) {
+  void run(const std::optional<ReadyTarget>& ready_target, const std::optional<ReadyTarget>& drain_target) {
+    // An answer lists its socket as living, and an earlier release's filters would not strike it off when it ends.
+    hear_closings();
+    answer_while_loading();
+    if (drain_target) drain_hook_.emplace(*drain_target, options_.address);
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();
     check_firewall();
@@ -97,6 +107,18 @@ class GateDaemon {
     return {options.fleet.backend_connections, attached_gate_programs()};
   }
 
+  void answer_while_loading() {
+    while (programs_.is_loading()) {
+      gate_.stand_by(now());
+      survive([&] { take_messages(); });
+      survive([&] { pass_datagrams(); });
+      out_.send(gate_.take_datagrams());
+      std::ignore = wait_readable({control_.fd(), data_.fd()}, loading_check_interval);
+    }
+    std::ignore = programs_.object();  // A program that the kernel refuses ends the process here.
+    gate_.stand_by(now());
+  }
+
   // It goes by the settings in force. A member that can serve one of the service's families does so.
   void refuse_unfit_host() const {
     FleetConfig fleet = options_.fleet;
@@ -127,12 +149,22 @@ class GateDaemon {
     check_firewall();
     const auto [wired, fault] = wiring_.mend(plan);
     wiring_alarm_.set(fault);
+    routes_alarm_.attempt([&] { default_ways_.renew(host_.clock_ms()); });
     merger_alarm_.attempt([&] { merger_.mend(host_.clock_ms()); });
     return wired;
   }
 
   void check_firewall() {
     programs_.local().has_no_syn_limit.set(!firewall_.may_limit_syns(programs_.view().tables->service, now()));
+  }
+
+  // A kernel can be built without tracepoints.
+  void hear_closings() {
+    try {
+      closings_ = programs_.hear_closings();
+    } catch (const Error& error) {
+      spdlog::warn("{}; so only packets will tell a socket that is being moved from one that has ended", error.what());
+    }
   }
 
   // While they cannot be read, the last that could hold.
@@ -143,10 +175,13 @@ class GateDaemon {
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
     gate_.set_wired(mender_->ask(wiring_.plan(gate_.carried())));
+    gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
+    if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(time));
     tick_at_ = gate_.tick(time);
     const std::vector<Ailment> ailments = gate_.ailments();
     health_alarm_.set(to_string(ailments));
+    relay_alarm_.set(programs_.reply_ways().has_relays() ? relayed_replies : "");
     if (std::ranges::count(ailments, Ill::blocked, &Ailment::ill) != 0) wiring_.note_blocked(time);
     if (time >= check_host_at_) {
       check_host_at_ = time + host_check_interval;
@@ -167,9 +202,10 @@ class GateDaemon {
   // Listing a million sockets takes a second.
   void begin_census() {
     absl::Cleanup abandon = [this] { gate_.abandon_census(); };
-    census_ = std::async(std::launch::async, [this, service = programs_.view().tables->service] {
+    census_ = std::async(std::launch::async, [this, service = programs_.view().tables->service,
+                                              with_silences = gate_.census_wants_silences()] {
       const absl::Cleanup ring = [this] { census_done_.ring(); };
-      return TcpSockets().list(service);
+      return Census(TcpSockets().list(service, with_silences));
     });
     std::move(abandon).Cancel();
   }
@@ -177,17 +213,17 @@ class GateDaemon {
   void finish_census() {
     census_done_.clear();
     absl::Cleanup abandon = [this] { gate_.abandon_census(); };
-    std::vector<Sighting> sockets = census_.get();
-    gate_.finish_census(sockets, now());
+    const Census census = census_.get();
+    gate_.finish_census(census, now());
     std::move(abandon).Cancel();
-    correct_living_flows(std::move(sockets));
+    correct_living_flows(census);
   }
 
-  void correct_living_flows(std::vector<Sighting> census) {
+  void correct_living_flows(const Census& census) {
     if (is_correcting_.exchange(true)) return;
     absl::Cleanup done = [this] { is_correcting_ = false; };
-    corrector_ = std::jthread([this, census = std::move(census), done = std::move(done)](const std::stop_token& stop) {
-      living_alarm_.attempt([&] { living_flows_.correct(census, now(), stop); });
+    corrector_ = std::jthread([this, census, done = std::move(done)](const std::stop_token& stop) {
+      living_alarm_.attempt([&] { living_flows_.correct(census.all(), now(), stop); });
     });
   }
 
@@ -226,20 +262,25 @@ class GateDaemon {
   MetricsServer metrics_;
   Wiring wiring_;
   Merger merger_{programs_};
+  DefaultWays default_ways_{programs_};
   FirewallWatch firewall_;
   LinuxHost host_;
   Gate gate_;
   Alarm wiring_alarm_{"the host is set up for the gate again"};
+  Alarm routes_alarm_{"the host's routes can be listed again"};
   Alarm merger_alarm_{"uploads are merged again"};
   Alarm health_alarm_{"every port is served"};
+  Alarm relay_alarm_{"replies leave directly again"};
   Alarm options_alarm_{"the host's settings can be read again"};
   Alarm loop_alarm_{"the kernel answers again"};
   std::optional<ReadyCheck> ready_check_;
+  std::optional<DrainHook> drain_hook_;
   Instant tick_at_ = now();
   Instant check_host_at_;
   Instant quiet_at_;
   Doorbell census_done_;
-  std::future<std::vector<Sighting>> census_;
+  std::future<Census> census_;
+  Fd closings_;
   LivingFlows living_flows_{programs_};
   Alarm living_alarm_{"the list of living connections is kept again"};
   std::atomic<bool> is_correcting_ = false;
@@ -263,8 +304,9 @@ void run_gate(const NodeOptions& options) {
   const NodeKeys keys = options.load_keys();
   const auto ready_target =
       options.ready_check.empty() ? std::nullopt : std::optional(ReadyTarget::parse(options.ready_check));
+  const auto drain_target = options.on_drain.empty() ? std::nullopt : std::optional(DrainHook::parse(options.on_drain));
   check_host();
-  GateDaemon(options, keys).run(ready_target);
+  GateDaemon(options, keys).run(ready_target, drain_target);
 }
 
 }  // namespace hover

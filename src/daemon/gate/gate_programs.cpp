@@ -3,16 +3,21 @@
 #include <bit>
 #include <mutex>
 
+#include "embedded/closings_bpf.hpp"
 #include "embedded/gate_bpf.hpp"
+#include "os/links.hpp"
 
 namespace hover {
 namespace {
 
+constexpr const char* look_program = "hover_gate_look";
 constexpr const char* tables_map = "hover_tables_2";
 constexpr const char* room_map = "hover_waiting_1";
+constexpr const char* ways_map = "hover_ways_1";
 constexpr const char* notices_map = "hover_notices_1";
-constexpr std::array socket_maps = {"hover_shifts_1", "hover_splices_1", "hover_ends_1",
-                                    "hover_sizes_1",  "answers_map",     GatePrograms::living_map};
+constexpr const char* splices_map = "hover_splices_1";
+constexpr std::array socket_maps = {"hover_shifts_1", splices_map,   "hover_ends_1",
+                                    "hover_sizes_1",  "answers_map", GatePrograms::living_map};
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {
@@ -21,7 +26,13 @@ std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char
   return std::nullopt;
 }
 
-BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
+void load(BpfObject& object, const GateLayout& layout) {
+  const GateConstants constants{layout.rows};
+  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
+  object.load();
+}
+
+BpfObject load_first(GateLayout& layout, std::span<const uint32_t> earlier) {
   BpfObject object(embedded::gate_bpf());
   if (const auto tables = find_map(earlier, tables_map)) {
     object.reuse(tables_map, *tables);
@@ -31,6 +42,8 @@ BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
   }
   object.set_value_size(room_map, WaitingRoom::size_for(layout.rows));
   if (const auto room = find_map(earlier, room_map)) object.reuse(room_map, *room);
+  object.set_value_size(ways_map, sizeof(ReplyWays));
+  if (const auto ways = find_map(earlier, ways_map)) object.reuse(ways_map, *ways);
   if (const auto notices = find_map(earlier, notices_map)) {
     object.reuse(notices_map, *notices);
   } else {
@@ -43,23 +56,37 @@ BpfObject load_programs(GateLayout& layout, std::span<const uint32_t> earlier) {
   object.set_value_size("local_map", sizeof(GateLocal));
   object.set_value_size("desk_map", desk_size);
   object.set_value_size("counts_map", sizeof(GateCounts));
-  const GateConstants constants{layout.rows};
-  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
-  object.load();
+  if (!earlier.empty()) object.keep_only(look_program);
+  load(object, layout);
   return object;
+}
+
+std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLayout& layout) {
+  return std::async(std::launch::async, [&first, layout] {
+    BpfObject object(embedded::gate_bpf());
+    object.share_maps_of(first);
+    load(object, layout);
+    return object;
+  });
 }
 
 }  // namespace
 
 GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earlier)
     : layout_(GateLayout::for_connections(connections)),
-      object_(load_programs(layout_, earlier)),
-      tables_(object_.map_fd(tables_map), layout_.size()),
-      room_(object_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
-      local_(object_.map_fd("local_map"), sizeof(GateLocal)),
-      look_(object_.program_fd("hover_gate_look")),
-      ring_(object_.map_fd(notices_map),
+      first_(load_first(layout_, earlier)),
+      rest_(earlier.empty() ? std::shared_future<BpfObject>() : load_the_rest(first_, layout_)),
+      tables_(first_.map_fd(tables_map), layout_.size()),
+      room_(first_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
+      ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),
+      local_(first_.map_fd("local_map"), sizeof(GateLocal)),
+      look_(first_.program_fd(look_program)),
+      ring_(first_.map_fd(notices_map),
             [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {}
+
+bool GatePrograms::is_loading() const {
+  return rest_.valid() && rest_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+}
 
 void GatePrograms::look_through(std::vector<unsigned> devices) {
   const std::scoped_lock lock(devices_mutex_);
@@ -82,11 +109,21 @@ SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) cons
   return best.value();
 }
 
+Fd GatePrograms::hear_closings() const {
+  BpfObject closings(embedded::closings_bpf());
+  for (const char* map : {tables_map, living_map, splices_map, "hover_shifts_1", "resets_map"})
+    closings.reuse(map, first_.map_fd(map));
+  const uint64_t own_namespace = namespace_id();
+  closings.set_constants({reinterpret_cast<const uint8_t*>(&own_namespace), sizeof own_namespace});
+  closings.load();
+  return closings.trace_with("hover_gate_shut");
+}
+
 std::vector<Notice> GatePrograms::take_notices() {
   ring_.read();
   return std::exchange(notices_, {});
 }
 
-GateCounts GatePrograms::counts() const { return sum_per_cpu<GateCounts>(object_.map_fd("counts_map")); }
+GateCounts GatePrograms::counts() const { return sum_per_cpu<GateCounts>(first_.map_fd("counts_map")); }
 
 }  // namespace hover

@@ -1,15 +1,20 @@
 #pragma once
 
+#include <future>
 #include <shared_mutex>
 #include <span>
 
 #include "bpf/gate/layout.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
+#include "packet/gate/reply_ways.hpp"
 
 namespace hover {
 
 // The gate's BPF programs, loaded but attached nowhere, and their maps.
+//
+// The verifier takes most of a start. So while an earlier gate's programs are carrying the packets, only the one behind
+// look() is loaded at once, and the rest on another thread (journal/dense-gates.md).
 class GatePrograms {
  public:
   static constexpr const char* in = "hover_gate_in";
@@ -27,19 +32,26 @@ class GatePrograms {
             reinterpret_cast<WaitingRoom*>(room_.bytes().data())};
   }
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
-  [[nodiscard]] const BpfObject& object() const { return object_; }
+  [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
+  [[nodiscard]] bool is_loading() const;
+  // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
+  [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }
 
   // The devices by which phones' packets come in, since a server may bind its sockets to one. Any thread may call it.
   void look_through(std::vector<unsigned> devices);
   [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const;
+  // While the descriptor is open, TCP tells the programs how each socket of this thread's namespace closes.
+  [[nodiscard]] Fd hear_closings() const;
   [[nodiscard]] std::vector<Notice> take_notices();
   [[nodiscard]] GateCounts counts() const;
 
  private:
   GateLayout layout_;
-  BpfObject object_;
+  BpfObject first_;
+  std::shared_future<BpfObject> rest_;
   Mapping tables_;
   Mapping room_;
+  Mapping ways_;
   Mapping local_;
   int look_;
   mutable std::shared_mutex devices_mutex_;

@@ -1,5 +1,7 @@
 #include "daemon/gate/linux_host.hpp"
 
+#include "daemon/gate/socket_closer.hpp"
+#include "os/host_facts.hpp"
 #include "os/tcp_call.hpp"
 
 namespace hover {
@@ -10,10 +12,9 @@ SocketView LinuxHost::socket(const Address& service, const Flow& flow) { return 
 
 QueueView LinuxHost::queue(const Address& service, const Flow& flow) { return programs_.look(service, flow).queue; }
 
-bool LinuxHost::destroy_socket(const Address& service, const Flow& flow) {
-  bool destroyed = false;
-  closing_.attempt([&] { destroyed = sockets_.destroy(service, flow, programs_.look(service, flow).bound_device); });
-  return destroyed;
+std::unique_ptr<Closer> LinuxHost::make_closer() {
+  constexpr unsigned most_threads = 16;
+  return make_socket_closer(std::min(usable_cores(), most_threads));
 }
 
 void LinuxHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "daemon/alarm.hpp"
 #include "daemon/gate/wiring.hpp"
-#include "os/tcp_sockets.hpp"
+#include "gate/host.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
@@ -17,20 +16,21 @@ class LinuxHost final : public Host {
   [[nodiscard]] uint32_t device_mtu() override { return wiring_.device_mtu(); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
+  [[nodiscard]] Arrivals* arrivals() override { return programs_.is_loading() ? nullptr : &programs_.local().arrivals; }
   [[nodiscard]] std::vector<Notice> take_notices() override { return programs_.take_notices(); }
-  bool destroy_socket(const Address& service, const Flow& flow) override;
+  [[nodiscard]] std::unique_ptr<Closer> make_closer() override;
   void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override;
   void knock(const Address& service, uint16_t port) override;
   void probe(const Address& service, const Flow& flow, uint32_t index) override;
   [[nodiscard]] ProbeAnswer take_probe_answer(uint32_t index) override;
+  [[nodiscard]] ReplyWays& reply_ways() override { return programs_.reply_ways(); }
+  void send_reply_probe(const Segment& probe) override { wiring_.write(build_segment(probe)); }
 
  private:
   void write(const BarePacket& packet) const { wiring_.write({packet.data(), packet.size()}); }
 
   GatePrograms& programs_;
   const Wiring& wiring_;
-  TcpSockets sockets_;
-  Alarm closing_{"connections can be closed again"};
   uint32_t probes_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "fleet/text.hpp"
 #include "os/fd.hpp"
 #include "os/host_facts.hpp"
+#include "os/next_hops.hpp"
 #include "os/traffic_control.hpp"
 
 namespace hover {
@@ -39,10 +40,13 @@ std::optional<std::string> kernel_fault() {
 
 std::vector<Link> fleet_devices(const FleetConfig& fleet, Ipv4 address, const std::string& interface) {
   std::set<std::string> names{interface.empty() ? device_with(address).value_or("") : interface};
-  for (const Ipv4 balancer : interface.empty() ? fleet.balancers : std::vector<Ipv4>()) {
-    if (const auto route = route_to(balancer)) names.insert(route->device);
-  }
   std::vector<Link> links = list_links();
+  Netlink netlink(NETLINK_ROUTE);
+  for (const Ipv4 balancer : interface.empty() ? fleet.balancers : std::vector<Ipv4>()) {
+    for (const Hop& hop : hops_to(netlink, balancer)) {
+      if (const Link* link = find_link(links, hop.device)) names.insert(link->name);
+    }
+  }
   std::erase_if(links, [&](const Link& link) { return !link.is_ethernet || !names.contains(link.name); });
   return links;
 }

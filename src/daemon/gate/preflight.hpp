@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "daemon/host_names.hpp"
 #include "fleet/fleet_config.hpp"
 #include "os/links.hpp"
 #include "packet/gate/tables.hpp"
@@ -14,7 +15,6 @@ inline constexpr const char* gate_device = "hover0";
 inline constexpr const char* decoy_device = "hover-decoy";
 inline constexpr uint32_t decoy_group = 6080;
 inline constexpr uint32_t gate_routing_table = 6080;
-inline constexpr uint16_t gate_filter_priority = 6080;
 inline constexpr uint16_t guard_filter_priority = 6082;  // On the other devices that replies leave by.
 
 // The devices on which balancers' packets arrive: `interface`, or else the one with the address and those that lead to

@@ -1,6 +1,7 @@
 #include "daemon/gate/ready_check.hpp"
 
 #include <boost/url/parse.hpp>
+#include <charconv>
 
 #include "daemon/alarm.hpp"
 #include "fleet/text.hpp"
@@ -17,25 +18,35 @@ constexpr int failures_until_out = 2;
 
 }  // namespace
 
-ReadyTarget ReadyTarget::parse(const std::string& url) {
+ReadyTarget ReadyTarget::parse(const std::string& url, std::string_view option) {
   const auto parsed = boost::urls::parse_uri(url);
   const bool is_http = parsed && parsed->scheme() == "http";
   // No fragment is ever sent, and Boost 1.81 reads past the end of an empty query that one follows.
   // It also takes whatever follows an IPv6 address, such as a port with no colon, for a path.
   if (!parsed || (!is_http && parsed->scheme() != "tcp") || parsed->has_userinfo() || parsed->has_fragment() ||
       !(parsed->encoded_path().empty() || parsed->encoded_path().starts_with('/'))) {
-    throw Error("--ready-check: \"{:.80}\" is not a URL such as http://127.0.0.1:8080/ready or tcp://127.0.0.1:9000",
-                url);
+    throw Error("{}: \"{:.80}\" is not a URL such as http://127.0.0.1:8080/ready or tcp://127.0.0.1:9000", option, url);
   }
   const std::string host = parsed->host_address();
   const auto address = parse_address(host == "localhost" ? "127.0.0.1" : host);
   if (!address)
-    throw Error("--ready-check: \"{:.80}\" is not an IP address; a name would make health depend on DNS", host);
+    throw Error("{}: \"{:.80}\" is not an IP address; a name would make health depend on DNS", option, host);
   const uint16_t port = parsed->has_port() || !is_http ? parsed->port_number() : 80;
-  if (port == 0) throw Error("--ready-check: {:.80} needs a port from 1 to 65535", url);
+  if (port == 0) throw Error("{}: {:.80} needs a port from 1 to 65535", option, url);
 
   const std::string root = parsed->encoded_path().empty() ? "/" : "";
   return {is_http, *address, port, {.target = root + std::string(parsed->encoded_target())}};
+}
+
+uint32_t load_in(std::string_view body) {
+  constexpr std::string_view prefix = "load=";
+  constexpr double most = 100'000;
+  body = body.substr(0, body.find_last_not_of(" \r\n") + 1);
+  if (!body.starts_with(prefix)) return 0;
+  double load = 0;
+  const auto [end, error] = std::from_chars(body.begin() + prefix.size(), body.end(), load);
+  const bool is_valid = error == std::errc{} && end == body.end() && load >= 0;
+  return is_valid ? static_cast<uint32_t>(std::max(1.0, 1000 * std::min(load, most))) : 0;
 }
 
 ReadyCheck::ReadyCheck(ReadyTarget target)
@@ -59,12 +70,14 @@ void ReadyCheck::run(const std::stop_token& stop) {
 }
 
 // A new connection each time, since a server that has stopped accepting may still answer on an old one.
-void ReadyCheck::ask() const {
+void ReadyCheck::ask() {
   if (!target_.is_http) {
     if (const int error = call_and_hang_up(target_.address, target_.port, timeout)) fail("connect", error);
     return;
   }
-  const unsigned status = HttpClient(to_string(target_.address), target_.port).send(target_.request, timeout).status;
+  const HttpResponse answer = HttpClient(to_string(target_.address), target_.port).send(target_.request, timeout);
+  load_ = load_in(answer.body);
+  const unsigned status = answer.status;
   if (status < 200 || status >= 400) throw Error("the server answers with status {}", status);
 }
 

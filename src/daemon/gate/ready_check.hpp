@@ -15,9 +15,13 @@ struct ReadyTarget {
   uint16_t port = 0;
   HttpRequest request;
 
-  // Throws Error if the text is anything else.
-  [[nodiscard]] static ReadyTarget parse(const std::string& url);
+  // Throws Error if the text is anything else, naming the option that gave it.
+  [[nodiscard]] static ReadyTarget parse(const std::string& url, std::string_view option = "--ready-check");
 };
+
+// The load that a server reports as the whole body of its answer, such as "load=0.73", in thousandths and at least 1.
+// Zero for any other body.
+[[nodiscard]] uint32_t load_in(std::string_view body);
 
 // Asks a server whether it is ready, on a thread of its own. It is not until it has said so.
 class ReadyCheck {
@@ -25,13 +29,15 @@ class ReadyCheck {
   explicit ReadyCheck(ReadyTarget target);
 
   [[nodiscard]] bool passes() const { return passes_; }
+  [[nodiscard]] uint32_t load() const { return load_; }
 
  private:
   void run(const std::stop_token& stop);
-  void ask() const;
+  void ask();
 
   ReadyTarget target_;
   std::atomic<bool> passes_ = false;
+  std::atomic<uint32_t> load_ = 0;
   std::jthread thread_;
 };
 

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "bpf/frame.hpp"
+#include "daemon/gate/source_checks.hpp"
+#include "daemon/host_names.hpp"
 #include "os/host_facts.hpp"
 #include "packet/tunnel.hpp"
 
@@ -42,6 +44,12 @@ bool is_among(std::span<const Link> links, const Link& link) {
   return std::ranges::find(links, link.index, &Link::index) != links.end();
 }
 
+std::vector<unsigned> indexes_of(std::span<const Link> links) {
+  std::vector<unsigned> indexes;
+  std::ranges::transform(links, std::back_inserter(indexes), &Link::index);
+  return indexes;
+}
+
 // Notes why `work` failed, if the host's own state is the reason.
 void attempt(std::vector<std::string>& faults, auto work) {
   try {
@@ -68,6 +76,12 @@ std::vector<uint32_t> attached_gate_programs() {
 // Until it has looked, what an earlier gate found holds.
 Wiring::Wiring(const NodeOptions& options, GatePrograms& programs) : options_(options), programs_(programs) {
   if (const uint32_t room = programs.view().tables->mtu; room != 0) device_mtu_ = room + tunnel_overhead;
+  try {
+    programs.look_through(indexes_of(devices_in()));  // Lookups may be answered before the first mend().
+    loosen_reverse_path_filters();
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());  // If it matters, host_faults() names the fix.
+  }
 }
 
 void Wiring::note_way_in(unsigned device) {
@@ -121,16 +135,17 @@ Wiring::Outcome Wiring::set_up() {
   check_carriers(faults);
   std::vector<std::string> lesser;
   attempt(faults.general, [&] {
-    std::vector<unsigned> indexes;
-    std::ranges::transform(devices, std::back_inserter(indexes), &Link::index);
     if (!devices.empty()) {
-      programs_.look_through(indexes);
+      programs_.look_through(indexes_of(devices));
       device_mtu_ = std::ranges::min(devices, {}, &Link::mtu).mtu;
     }
     open_device();
     attach_filters(devices);
     overtake_filters(devices);
     std::ignore = take_stray_replies();
+    diverter_.tend(plan_.ipv4, plan_.ipv6, devices);
+    if (shares_host_with_a_balancer()) attempt(lesser, [&] { hear_own_balancer(devices); });
+    if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
     const std::array<SourceRule, 2> rules{{{plan_.ipv4, Capture::own, decoy_group}, {plan_.ipv6, plan_.ipv6_capture}}};
     attempt(faults.ipv4, [&] { route_service(rules[0]); });
     attempt(faults.ipv6, [&] { route_service(rules[1]); });
@@ -142,6 +157,17 @@ Wiring::Outcome Wiring::set_up() {
   std::vector<std::string> all = faults.all();
   all.insert(all.end(), lesser.begin(), lesser.end());
   return {{whole && faults.ipv4.empty(), whole && faults.ipv6.empty()}, all.empty() ? "" : all.front()};
+}
+
+bool Wiring::shares_host_with_a_balancer() const {
+  const auto is_here = [](Ipv4 balancer) { return device_with(balancer).has_value(); };
+  return if_nametoindex(service_device) != 0 || std::ranges::any_of(options_.fleet.balancers, is_here);
+}
+
+// Its threads send by the loopback, and their packets too must be carried while this process is down.
+void Wiring::hear_own_balancer(std::span<const Link> devices) const {
+  accept_own_sources(devices);
+  attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
 }
 
 // Linux keeps a route whose link has died.

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "daemon/gate/diverter.hpp"
 #include "daemon/gate/gate_programs.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/node.hpp"
@@ -70,6 +71,8 @@ class Wiring {
   [[nodiscard]] uint32_t room() const;
   void check_carriers(HostFaults& faults) const;
   void open_device();
+  [[nodiscard]] bool shares_host_with_a_balancer() const;
+  void hear_own_balancer(std::span<const Link> devices) const;
   void attach(const FilterPlace& place, const char* program) const;
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
@@ -80,6 +83,7 @@ class Wiring {
   const NodeOptions& options_;
   GatePrograms& programs_;
   RouteWatch changes_;
+  Diverter diverter_;
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
   std::deque<unsigned> ways_in_;

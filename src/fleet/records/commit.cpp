@@ -1,5 +1,6 @@
 #include "fleet/records/commit.hpp"
 
+#include "fleet/records/tombstones.hpp"
 #include "fleet/records/view.hpp"
 
 namespace hover {
@@ -118,7 +119,7 @@ class Findings {
 }  // namespace
 
 Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding) {
-  Records records = join(ours, theirs);
+  Records records = join(ours, without_forgotten(ours, theirs));
   const Date date = records.latest().next(unix_ms, founding);
   for (const std::string& service : changed_services(ours, records)) {
     records = Findings(ours, theirs, records, service, date).make();

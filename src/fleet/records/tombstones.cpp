@@ -28,6 +28,14 @@ bool is_tombstone(const Records& records, const Row& row) {
 uint64_t clock_of(const Row& row) { return latest_date(row).value_or(Date{}).clock; }
 uint64_t horizon_of(const Records& records) { return fleet_key().in(records).horizon.value; }
 
+// Whether a row that the horizon's records lack is a removal that they have finished and forgotten. A removal's end has
+// the removal's own date, so a copy from after the horizon may still show it under way.
+bool is_forgotten(uint64_t horizon, const Records& theirs, const Row& row) {
+  if (clock_of(row) >= horizon) return false;
+  return kind_in(row.key) == RecordKind::member ? membership_of(theirs, row).backend.state >= BackendState::leaving
+                                                : is_tombstone(theirs, row);
+}
+
 }  // namespace
 
 Records without_old_tombstones(const Records& records, const Date& now, size_t kept) {
@@ -56,18 +64,22 @@ Records without_old_tombstones(const Records& records, const Date& now, size_t k
 bool covers(const Records& ours, const Records& theirs) {
   const uint64_t horizon = horizon_of(ours);
   const auto is_known = [&](const Row* our, const Row& their) {
-    if (our != nullptr) return join(*our, their).cells == our->cells;
-    if (clock_of(their) >= horizon) return false;
-    // A removal's end has the removal's own date, so a copy from after the horizon may still show it under way.
-    return kind_in(their.key) == RecordKind::member
-               ? membership_of(theirs, their).backend.state >= BackendState::leaving
-               : is_tombstone(theirs, their);
+    return our != nullptr ? join(*our, their).cells == our->cells : is_forgotten(horizon, theirs, their);
   };
   bool is_covered = true;
   for_each_difference(ours, theirs, [&](const Row* our, const Row* their) {
     is_covered = is_covered && (their == nullptr || is_known(our, *their));
   });
   return is_covered;
+}
+
+Records without_forgotten(const Records& ours, const Records& theirs) {
+  const uint64_t horizon = horizon_of(ours);
+  RecordsDelta delta;
+  for_each_difference(ours, theirs, [&](const Row* our, const Row* their) {
+    if (our == nullptr && their != nullptr && is_forgotten(horizon, theirs, *their)) delta.erased.push_back(their->key);
+  });
+  return theirs.patched(delta).value_or(theirs);
 }
 
 bool is_beyond_horizon(const Records& ours, const Records& theirs) { return theirs.latest().clock < horizon_of(ours); }

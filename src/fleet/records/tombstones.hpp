@@ -19,6 +19,9 @@ inline constexpr size_t most_tombstones_per_kept = 8;
 // Whether joining `theirs` would tell `ours` nothing, apart from tombstones that it has erased.
 [[nodiscard]] bool covers(const Records& ours, const Records& theirs);
 
+// Leaves out the removals that `ours` has finished and forgotten, so that a join does not begin them again.
+[[nodiscard]] Records without_forgotten(const Records& ours, const Records& theirs);
+
 // Such records must not be joined, since they may hold what has been removed and forgotten.
 [[nodiscard]] bool is_beyond_horizon(const Records& ours, const Records& theirs);
 

@@ -30,7 +30,7 @@ auto layout(Is<NodeReport> auto& it) { return std::tie(it.release, it.engine, it
 auto layout(Is<Reach> auto& it) { return std::tie(it.first, it.bits); }
 auto layout(Is<Hints::Hint> auto& it) { return std::tie(it.gate, it.state); }
 auto layout(Is<Hints> auto& it) { return std::tie(it.hints, it.has_fault); }
-auto layout(Is<Roll> auto& it) { return std::tie(it.balancers, it.least_lost); }
+auto layout(Is<Roll> auto& it) { return std::tie(it.balancers, it.unused); }
 auto layout(Is<Fitness> auto& it) { return std::tie(it.router, it.is_sound, it.still_relays, it.version, it.unproven); }
 auto layout(Is<Losses> auto& it) { return std::tie(it.members_since, it.gates); }
 auto layout(Is<ServedDoors::Entry> auto& it) { return std::tie(it.door, it.served_s_ago); }
@@ -238,10 +238,19 @@ std::optional<Message> read_whole(ByteView body) {
   return read_exactly(body, whole) ? std::optional<Message>(std::move(whole)) : std::nullopt;
 }
 
+Checkup with_old_reasons(Checkup checkup) {
+  for (Ailment& ailment : checkup.ailments) {
+    if (ailment.ill == Ill::unanswered || ailment.ill == Ill::dropping) ailment.ill = Ill::blocked;
+    if (ailment.ill == Ill::hanging_up || ailment.ill == Ill::slow) ailment.ill = Ill::not_accepting;
+  }
+  return checkup;
+}
+
 // Packed claims follow the last field, with no count.
 std::vector<OldMessage> write_answer(const PollAnswer& answer) {
   std::vector<OldMessage> messages;
-  if (answer.checkup) messages.push_back(old_message(old_checkup_type, answer.serial, *answer.checkup));
+  if (answer.checkup)
+    messages.push_back(old_message(old_checkup_type, answer.serial, with_old_reasons(*answer.checkup)));
   messages.push_back(old_message(PollAnswer::type, answer, Tail{answer.claims.packed}));
   return messages;
 }

@@ -2,6 +2,7 @@
 // threads, XDP and the simulation all run this same code. The file builds upward to decide_datagram().
 #pragma once
 
+#include "packet/balancer/relay.hpp"
 #include "packet/balancer/tables.hpp"
 #include "packet/cookie.hpp"
 #include "packet/offer.hpp"
@@ -10,7 +11,7 @@
 
 namespace hover {
 
-// Work that a packet makes for the control thread.
+// Work that a packet makes for the control thread. The lookups come first.
 enum class Errand : uint8_t {
   none,
   reserved_lookup,     // A claim, or the evidence that it was bounced on, says that the packet is probably real.
@@ -21,6 +22,7 @@ enum class Errand : uint8_t {
   message,             // It is a peer's poll, which comes this way to try it.
   route_fragment,      // Send it to the balancer that gathers its packet.
   gather_fragment,     // This is that balancer.
+  relay_reply,         // The packet's own thread sends it on to its phone.
 };
 
 // A packet is forwarded if there is a `next_hop`, goes to the control thread if there is an `errand`, and is dropped
@@ -58,26 +60,39 @@ HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route rout
   return forward(LiveTable::unpack(tables.live_table.get()), backend, route, evidence);
 }
 
-// A SYN gets `syn_rounds` gates at most. Each round hashes into the table until it finds one that accepts, and ends
-// with the standby list. `bounce` is the label that came back from the last round's gate, if there was one.
-inline constexpr uint32_t syn_rounds = 4;
-
+// The flows of an eighth of a patch fall back together. If a dead backend's scattered, each bucket would gain dozens of
+// claimants. In larger groups they would put the shares of 10,000 backends over 10% off.
 HOVER_INLINE uint32_t bits_for_attempt(FlowHash hash, uint32_t attempt) {
-  return attempt == 0 ? hash.high() : remix(hash.bits + attempt) >> 32;
+  constexpr uint32_t ignored_bits = 64 - Claim::patch_bits - 3;
+  return attempt == 0 ? hash.high() : remix((hash.bits >> ignored_bits << ignored_bits) + attempt) >> 32;
 }
 
+// Under balancing by load many SYNs are passed on. They go to the slots beside their own, so that few gates claim each
+// range of the hash.
+HOVER_INLINE uint32_t first_slot_of_round(const Tables& tables, FlowHash hash, uint32_t round, uint32_t size) {
+  if (tables.is_by_load.get() != 0) return (scale(hash.high(), size) ^ round) % size;
+  return scale(bits_for_attempt(hash, round * attempts_per_round), size);
+}
+
+// A SYN gets `syn_rounds` gates, unless it was promised another. Each round hashes into the table until it finds one
+// that accepts, and ends with the standby list. `bounce` is the label that came back from the last round's gate, if
+// there was one.
 HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex door, const Label& bounce = {}) {
+  constexpr uint32_t first_plain_round = 12;  // A table by load may name little but gates that have since filled up.
   if (!door) return Verdict::drop(Drop::not_service);
-  const uint32_t round = bounce.leg == Leg::bounce ? bounce.attempt / attempts_per_round + 1 : 0;
+  const uint32_t round = bounce.leg == Leg::bounce ? bounce.round() + 1 : 0;
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
-  if (live.size == 0 || round >= syn_rounds) return Verdict::drop(Drop::no_backend);
+  if (live.size == 0 || (round >= syn_rounds && !bounce.may_be_passed_on())) return Verdict::drop(Drop::no_backend);
+  const uint32_t first_slot = first_slot_of_round(tables, hash, round, live.size);
   for (uint32_t step = 0; step < attempts_per_round; ++step) {
     const uint32_t attempt = round * attempts_per_round + step;
     const uint32_t bits = bits_for_attempt(hash, attempt);
+    const uint32_t slot = step == 0 ? first_slot : scale(bits, live.size);
     const bool last = step + 1 == attempts_per_round;
     const BackendId backend =
-        last ? tables.standby[bounded(door.value, DoorIndex::count)][bits % Tables::standby_slots].get()
-             : tables.maglev[live.buffer][scale(bits, live.size) % Tables::max_slots].get();
+        last || round >= first_plain_round
+            ? tables.standby[bounded(door.value, DoorIndex::count)][bits % Tables::standby_slots].get()
+            : tables.maglev[live.buffer][slot % Tables::max_slots].get();
     if (round != 0 && backend == bounce.backend && !last) continue;
     if ((tables.open_doors[index_of(backend)].get() & door.bit()) != 0) {
       const Route route = tables.route(backend);
@@ -174,7 +189,9 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   bool is_placed = false;
   for_each_cookie_owner(arrival.hash, arrival.packet,
                         [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
-  if (is_placed || view.tables().surplus[bounded(index_of(placed), max_backends)].get() == 0) return is_placed;
+  const uint32_t passes_on =
+      view.tables().surplus[bounded(index_of(placed), max_backends)].get() | view.tables().is_by_load.get();
+  if (is_placed || passes_on == 0) return is_placed;
   return view.tables().recent_syns.find(arrival.hash, arrival.packet.seq - 1).is_known;
 }
 
@@ -343,14 +360,16 @@ HOVER_INLINE Verdict offer_syn(const Tables& tables, BackendId gate) {
   return route.silent ? Verdict{} : forward(tables, gate, route, Evidence::tracked);
 }
 
-// The table's first choice may be asked to pass a SYN on, if it is over its share. It gets the SYN all the same, since
-// it may have answered a copy. That is extra work, which an overloaded balancer does without.
+// The table's first choice may be asked to pass a SYN on, if it is over its share. Under balancing by load, each gate
+// is left to judge that. It gets the SYN all the same, since it may have answered a copy. That is extra work, which an
+// overloaded balancer does without.
 template <typename View>
 HOVER_INLINE Verdict mark_surplus(const View& view, const Arrival& arrival, Verdict placed) {
+  if (view.tables().syn_sieve.is_shedding()) return placed;
+  if (view.tables().is_by_load.get() != 0 && view.credits().roaming_syns.spend()) placed.label.let_pass_on();
   const auto draw = static_cast<uint8_t>(RecentSyns::name_of(arrival.hash, arrival.packet.seq).low());
   if (draw < view.tables().surplus[bounded(index_of(placed.label.backend), max_backends)].get() &&
-      !placed.label.is_later_round() && !view.tables().syn_sieve.is_shedding() && view.credits().surplus_syns.spend())
-      [[unlikely]] {
+      !placed.label.is_later_round() && view.credits().surplus_syns.spend()) [[unlikely]] {
     placed.label.evidence = Evidence::surplus;
   }
   return placed;
@@ -430,6 +449,27 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   return note_placed(view, arrival, placed);
 }
 
+// A gate's probe goes back to the gate whose stamp it echoes, even while stamps are off. It never draws a lookup.
+HOVER_INLINE Verdict return_reply_probe(const Tables& tables, const Arrival& arrival) {
+  const uint32_t echo = arrival.packet.timestamp_echo;
+  const BackendId gate = Stamp::read(echo, arrival.hash).backend;
+  const Route route = tables.route(gate);
+  if (arrival.bounced || !Stamp::is_one(echo, arrival.hash) || !route.next_hop) return Verdict::drop(Drop::no_owner);
+  return forward(tables, gate, route, Evidence::stamp);
+}
+
+// Turns a verdict that asks for a lookup to the flow's deputy, if there is one. Only a router's packet is handed over,
+// so none goes round. It is no part of decide_arrival(), where the verifier would check it for every way to a verdict.
+HOVER_INLINE void hand_to_deputy(const Tables& tables, FlowHash hash, const Label& label, Verdict& verdict) {
+  if (verdict.errand == Errand::none || verdict.errand > Errand::best_effort_lookup || label.leg != Leg::to_gate)
+    return;
+  const Ipv4 deputy = tables.deputies.of(hash);
+  if (!deputy) return;
+  verdict.next_hop = deputy;
+  verdict.label.leg = Leg::fragment;
+  verdict.errand = Errand::none;
+}
+
 // Decides a parsed packet that came by `label`'s leg. One from a router has the default label.
 template <typename View>
 HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, Label label) {
@@ -452,6 +492,7 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   if (packet.opens()) return decide_syn(view, arrival, label);
   // An ICMP error quotes the server's sequence number, which only the gate can check.
   if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
+  if (is_reply_probe(packet)) return return_reply_probe(view.tables(), arrival);
   return decide_mid_stream(view, arrival, label);
 }
 
@@ -462,7 +503,9 @@ template <typename View>
   const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet);
   if (fault != Drop::none) return Verdict::drop(fault);
   arrival.complete(view.tables().key, label);
-  return decide_arrival(view, arrival, label);
+  Verdict verdict = decide_arrival(view, arrival, label);
+  hand_to_deputy(view.tables(), arrival.hash, label, verdict);
+  return verdict;
 }
 
 // Checks a datagram that `source` sent to the data port: a router's bare packet, or a peer's or gate's labelled one.
@@ -475,8 +518,8 @@ template <typename View>
     packet_at += label_size;
   }
   if (*begin == control_format && tables.is_deaf.get() != 0) return Drop::none;  // Its MAC is checked later.
-  const bool trusted =
-      label.leg == Leg::bounce ? tables.route(label.backend).next_hop == source : tables.trusted.contains(source);
+  const bool is_from_gate = label.leg == Leg::bounce || label.leg == Leg::reply;
+  const bool trusted = is_from_gate ? tables.route(label.backend).next_hop == source : tables.trusted.contains(source);
   return trusted ? Drop::none : Drop::untrusted_source;
 }
 
@@ -490,6 +533,12 @@ template <typename View>
     arrival.packet.source = Address::of(source);
     arrival.packet.length = end - begin;
     return {.errand = Errand::message};
+  }
+  if (label.leg == Leg::reply) {
+    const Drop reason = parse_reply(view.tables().service, begin + arrival.packet_at, end, arrival.packet);
+    if (reason != Drop::none) return Verdict::drop(reason);
+    arrival.hash = hash_flow(view.tables().key, arrival.packet.outbound_flow());
+    return {.errand = Errand::relay_reply};
   }
   return decide_packet(view, begin + arrival.packet_at, end, arrival, label);
 }

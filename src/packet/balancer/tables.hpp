@@ -3,7 +3,9 @@
 // connection.
 #pragma once
 
+#include "packet/balancer/deputies.hpp"
 #include "packet/balancer/moves.hpp"
+#include "packet/balancer/path_table.hpp"
 #include "packet/balancer/recent_syns.hpp"
 #include "packet/balancer/syn_sieve.hpp"
 #include "packet/claim.hpp"
@@ -65,6 +67,7 @@ struct alignas(64) Credits {
   Credit doubts;        // Second looks at packets that were sent to a silent gate.
   Credit claimed_syns;  // SYNs whose 5-tuple some gate may hold.
   Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
+  Credit roaming_syns;  // Rounds in which a gate may pass a SYN on, since it is crowded.
   Credit fragments;
   Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
   Credit second_tries;  // Lookups for the flows that come again in a flood.
@@ -229,7 +232,8 @@ struct Tables {
   Shared<uint32_t> is_deaf;   // Nothing reaches the control port, so the data port takes messages from any node.
   Shared<uint32_t> unfiltered_buckets;  // A starting balancer's filter lacks claims in this many, which are the last.
   Shared<uint64_t> live_table;
-  Credits credits[2];  // By Engine.
+  Shared<uint32_t> is_by_load;  // The live table was built with the controllers' weights by load.
+  Credits credits[2];           // By Engine.
   TrustedHosts trusted;
   Shared<uint64_t> routes[max_backends];
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
@@ -244,6 +248,8 @@ struct Tables {
   ForeignFlows foreign_flows;
   RecentSyns recent_syns;
   Moves moves;
+  PathTable paths;
+  Deputies deputies;
 
   [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
     const uint64_t index = bounded(index_of(id), max_backends);

@@ -4,6 +4,7 @@
 
 #include "packet/gate/socket_view.hpp"
 #include "packet/offer.hpp"
+#include "packet/reply_probe.hpp"
 
 namespace hover {
 
@@ -29,17 +30,28 @@ inline constexpr uint32_t probe_has_timestamps = 1 << 15;
 // come from 203.0.113.128/25 and 2001:db8:ff80::/41. All are reserved for examples.
 inline constexpr uint8_t first_spare_caller = 128;
 
-HOVER_INLINE Flow probe_flow(bool ipv4, uint16_t service_port, uint8_t caller = 0) {
+// Probes take these ports in turn. Each then needs a new entry in a firewall's table of connections, as a phone does.
+inline constexpr uint16_t first_probe_port = 6080;
+inline constexpr uint16_t probe_ports = 64;
+
+HOVER_INLINE Flow probe_flow(bool ipv4, uint16_t service_port, uint8_t caller = 0, uint8_t turn = 0) {
+  const uint16_t port = first_probe_port + turn % probe_ports;
   const uint64_t network = 0x2001'0db8'ff00'0000 | (caller != 0 ? caller << 16 | 1 : 0xff << 16);
   const Address ipv6{__builtin_bswap64(network), __builtin_bswap64(1)};
-  return {ipv4 ? Address::of({0xcb007100U | (caller != 0 ? caller : 1)}) : ipv6, 6080, service_port};
+  return {ipv4 ? Address::of({0xcb007100U | (caller != 0 ? caller : 1)}) : ipv6, port, service_port};
 }
 
 HOVER_INLINE bool is_probe(const Flow& flow) {
   const bool ipv4 = flow.phone.is_ipv4();
   const uint8_t caller = ipv4 ? flow.phone.tail >> 56 : flow.phone.head >> 40;
-  return flow == probe_flow(ipv4, flow.service_port) ||
-         flow == probe_flow(ipv4, flow.service_port, caller | first_spare_caller);
+  const uint8_t turn = flow.phone_port - first_probe_port;
+  return flow == probe_flow(ipv4, flow.service_port, 0, turn) ||
+         flow == probe_flow(ipv4, flow.service_port, caller | first_spare_caller, turn);
+}
+
+// Where to ask the host's routes for a way to. A reply probe must leave the host as a phone's reply would.
+HOVER_INLINE Address routed_as(const Packet& reply) {
+  return is_reply_probe(reply) ? probe_flow(reply.source.is_ipv4(), 0).phone : reply.destination;
 }
 
 // The segment size, the window and the SACK option in each door's answer to its probe, which has passed the listener,

@@ -47,6 +47,15 @@ HOVER_INLINE bool is_handshake_stamp(const GateTables& tables, FlowHash hash, ui
   return echo == handshake_stamp(tables, hash);
 }
 
+HOVER_INLINE uint32_t syn_ack_timestamp(const GateTables& tables, FlowHash hash) {
+  return handshake_stamp(tables, hash) - (tables.stamps ? 0 : 1);
+}
+
+// Whether the phone had heard nothing but its SYN-ACK when it sent this.
+HOVER_INLINE bool echoes_syn_ack(const GateTables& tables, FlowHash hash, const Packet& packet) {
+  return packet.timestamp_at != 0 && packet.timestamp_echo == syn_ack_timestamp(tables, hash);
+}
+
 // Whether the echo shows that its connection got further than a handshake with this boot, or began with another.
 HOVER_INLINE bool is_past_handshake(const GateTables& tables, FlowHash hash, uint32_t echo) {
   return is_own_stamp(tables, hash, echo) && !is_handshake_stamp(tables, hash, echo);
@@ -129,7 +138,7 @@ HOVER_INLINE BareSegment syn_ack_for(const GateTables& tables, FlowHash hash, bo
   if (options.scale != Offer::no_scale) options.scale = own_window_scale;
   return {.seq = cookie,
           .ack = syn.isn + 1,
-          .timestamp = handshake_stamp(tables, hash) - (tables.stamps ? 0 : 1),
+          .timestamp = syn_ack_timestamp(tables, hash),
           .echo = syn.timestamp,
           .options = options,
           .window = first_window,
@@ -183,7 +192,10 @@ HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t
   const uint32_t periods =
       (seal_for(*gate.tables, hash, phone_isn, cookie.offer, now_ms) - cookie.seal) % Cookie::seals;
   cookie.seal += seals_per_generation;
-  if (periods > 1 && !gate.is_spent(hash, cookie.write(hash, phone_isn), now_ms)) return {.is_void = true};
+  if (periods > 1 && !gate.is_spent(hash, cookie.write(hash, phone_isn), now_ms) &&
+      !gate.is_reprieved(hash, number, now_ms)) {
+    return {.is_void = true};
+  }
   return {.valid = true, .offer = cookie.offer, .phone_isn = phone_isn};
 }
 

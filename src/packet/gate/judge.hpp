@@ -23,7 +23,7 @@ enum class Action : uint8_t {
 // What has been done already to clear the way for a new socket. Each step uses up the packet, so a copy comes again.
 // Those that end a remnant keep the turn to open. The values from `waited` on count the turns that it has waited for
 // another core.
-enum class Step : uint8_t { none, reset_remnant, sent_syn, reset_again, opened, reset_rival, waited };
+enum class Step : uint8_t { none, reset_remnant, sent_syn, reset_again, opened, reset_rival, challenged, waited };
 
 // A packet from a balancer.
 struct Inbound {
@@ -33,6 +33,7 @@ struct Inbound {
   Step step = Step::none;
   Evidence evidence = Evidence::table;  // Why the balancer sent it here.
   bool is_later_round = false;          // For a SYN: the table's first choice has bounced this very copy.
+  bool lacks_room = false;              // For a SYN: the gate is full, or it is crowded and may pass it on.
 };
 
 // How to make a socket.
@@ -121,11 +122,13 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
                .in(Handshake::State::repeated, now_ms);
   } else {
     // Any other SYN has come only in case this backend knows it.
-    if (in.evidence != Evidence::table || socket.listener != Listener::ready) return;
+    if (in.evidence != Evidence::table || socket.listener != Listener::ready || in.lacks_room) return;
     next = Handshake::named(in.hash, in.syn.isn, cookie_for(gate, in.hash, in.syn, now_ms))
                .offering(in.syn.offer)
                .in(Handshake::State::answered, now_ms);
     if (gate.is_spent(in.hash, next.cookie, now_ms)) return;
+    tables.bookings.push_through();
+    tables.crowding.count_answer();
   }
   if (cached.state() != Handshake::State::opening && !detail::remember(gate, in.hash, cached, next, now_ms))
     return judgement.drop(Drop::out_of_order);
@@ -180,12 +183,30 @@ HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Judgement& j
   reset_socket(remnant, step == Step::sent_syn ? Step::reset_again : Step::reset_remnant, judgement);
 }
 
+// The backend has filled up since it answered this phone, which had better dial again than wait. A cookie that the
+// cache does not know may be another connection's luck, and so draws no reset.
+HOVER_INLINE void turn_away(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
+                            Judgement& judgement) {
+  if (!finish.is_certain()) return judgement.drop(Drop::not_opened);
+  gate.spend(in.hash, in.packet.ack - 1, now_ms);  // Or a segment that crosses the reset would open a socket.
+  judgement.replace(Action::reset, reset_for(in.packet.ack));
+}
+
 // The rival's answer will stand after its first bytes, and only the cache can tell whose that is.
 HOVER_INLINE void ask_rival(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
                             Judgement& judgement) {
   const Handshake rival = finish.handshake(in.hash, in.packet.ack - 1);
   judgement.replace(Action::answer, question_about(*gate.tables, in.hash, rival));
   if (!finish.is_certain()) (void)gate.syns(in.hash).add(rival.in(Handshake::State::repeated, now_ms), now_ms);
+}
+
+// A bare ACK with a later timestamp than the rival's SYN-ACK had. It draws no answer, but a phone that hears it echoes
+// it from then on (RFC 7323, 4.3), which no packet can that has been on its way since before the contest.
+HOVER_INLINE void hail_rival(const GateView& gate, const Inbound& in, const Finish& finish, Judgement& judgement) {
+  judgement.replace(Action::answer,
+                    question_about(*gate.tables, in.hash, finish.handshake(in.hash, in.packet.ack - 1)));
+  judgement.segment.seq = in.packet.ack;
+  judgement.segment.timestamp = handshake_stamp(*gate.tables, in.hash) + 1;  // Every socket's first is later.
 }
 
 }  // namespace detail
@@ -196,14 +217,18 @@ HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const 
                           uint64_t now_ms, Judgement& judgement) {
   const Packet& packet = in.packet;
   end_handshake(gate, socket, in.hash, now_ms);
+  if (in.step == Step::challenged) return detail::hail_rival(gate, in, finish, judgement);
+  const bool may_be_late = echoes_syn_ack(*gate.tables, in.hash, packet);
   const bool is_answer = packet.end_seq() == packet.seq && packet.seq != finish.phone_isn;  // Nor a keepalive.
   const Contest state = contest(gate, socket, in.hash, packet.ack, is_answer, now_ms);
   if (state == Contest::wait || in.step == Step::reset_rival) return judgement.drop(Drop::out_of_order);
+  if (state == Contest::won && may_be_late) return detail::hail_rival(gate, in, finish, judgement);
   if (state == Contest::won) return detail::reset_socket(socket, Step::reset_rival, judgement);
   if (state == Contest::ask_rival) return detail::ask_rival(gate, in, finish, now_ms, judgement);
   const Syn syn{.isn = socket.phone_isn(), .offer = Cookie::read(socket.own_isn(), in.hash, socket.phone_isn()).offer};
   judgement.replace(Action::answer,
-                    syn_ack_for(*gate.tables, in.hash, in.packet.source.is_ipv4(), syn, socket.own_isn()));
+                    syn_ack_for(*gate.tables, in.hash, in.packet.source.is_ipv4(), syn, socket.own_isn()),
+                    may_be_late ? Step::challenged : Step::none);
 }
 
 HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
@@ -219,6 +244,7 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
     return detail::wait_for_socket(gate, finish, in.step, now_ms, judgement);
   }
   if (socket.state != SocketState::none) return detail::end_remnant(socket, in.step, judgement);
+  if (!gate.tables->turnstile.admit()) return detail::turn_away(gate, in, finish, now_ms, judgement);
 
   judgement.action = Action::open;
   judgement.notice = Notice::Kind::opened;

@@ -40,7 +40,8 @@ HOVER_INLINE uint32_t tcp_in_fragment(const Packet& fragment, const uint8_t* hea
 struct Release {
   Drop reason = Drop::none;  // If it may not leave.
   Notice::Kind notice = Notice::Kind::none;
-  uint32_t timestamp = 0;  // To write into it.
+  uint32_t timestamp = 0;     // To write into it.
+  bool said_nothing = false;  // For the notice.
 };
 
 // `socket` is the one that sent the segment, if that is open. The kernel answers for the others.
@@ -63,6 +64,7 @@ struct Release {
     count = grave != nullptr ? grave->stamp_count : 0;
   } else if (socket.may_end || packet.has(tcp::fin | tcp::rst)) {
     bury(gate, socket, hash, now_ms);
+    release.said_nothing = packet.seq + packet.payload_size() == socket.own_isn() + 1;
     if (packet.has(tcp::fin)) release.notice = Notice::Kind::closing;
     if (packet.has(tcp::rst) || (socket.finished && socket.recovery.timeouts != 0))
       release.notice = Notice::Kind::aborted;

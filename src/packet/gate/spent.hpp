@@ -20,6 +20,11 @@ class alignas(64) SpentRow {
     return remix(uint64_t{hash.high() | 1} << 32 | cookie);
   }
 
+  // For a record of another kind: that a cookie is still good, although the seals have moved on. See Seals::turn().
+  HOVER_INLINE static uint64_t reprieve_key(FlowHash hash, uint32_t cookie) {
+    return remix(uint64_t{hash.high() & ~1U} << 32 | cookie);
+  }
+
   // A record outlasts its cookie by a period, and counts though another core's clock is behind.
   [[nodiscard]] HOVER_INLINE bool has(uint64_t key, uint64_t now_ms) const {
     const uint32_t latest = mark(key, now_ms) + 1;
@@ -33,8 +38,14 @@ class alignas(64) SpentRow {
   }
 
   HOVER_INLINE void add(uint64_t key, uint64_t now_ms) {
-    if (!has(key, now_ms)) marks_[bounded(added_.increment() % ways, ways)].set(mark(key, now_ms));
+    if (!has(key, now_ms)) add_anew(key, now_ms);
   }
+  HOVER_INLINE void add_anew(uint64_t key, uint64_t now_ms) {
+    marks_[bounded(added_.increment() % ways, ways)].set(mark(key, now_ms));
+  }
+
+  // How many records it has ever taken. It wraps.
+  [[nodiscard]] uint32_t added() const { return added_.get(); }
 
  private:
   HOVER_INLINE static uint32_t mark(uint64_t key, uint64_t now_ms) { return key + now_ms / cookie_lifetime_ms; }

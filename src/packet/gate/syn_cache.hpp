@@ -85,6 +85,18 @@ class alignas(64) SynRow {
     return now_ms < lost_until_ms_.get() || ((crowded ^ hash.bits) / instants == 0 && now_ms < crowded % instants);
   }
 
+  // The same, for any flow.
+  [[nodiscard]] bool may_have_lost_any(uint64_t now_ms) const {
+    return now_ms < lost_until_ms_.get() || now_ms < crowded_.get() % instants;
+  }
+
+  // Calls `visit(handshake)` for each that is pending.
+  void for_each(uint64_t now_ms, auto visit) const {
+    for (const Cell& cell : cells_) {
+      if (const Handshake held = cell.read_for({cell.word.get()}); held && held.left_ms(now_ms) != 0) visit(held);
+    }
+  }
+
   // Gives `held` the state, time and offer of `changed`. Returns false if it has changed meanwhile.
   HOVER_INLINE bool change(const Handshake& held, const Handshake& changed) {
 #pragma GCC unroll 11

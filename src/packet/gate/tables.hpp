@@ -8,6 +8,7 @@
 #include "packet/gate/graves.hpp"
 #include "packet/gate/spent.hpp"
 #include "packet/gate/syn_cache.hpp"
+#include "packet/gate/turnstile.hpp"
 #include "packet/gate/waiting_room.hpp"
 #include "packet/offer.hpp"
 
@@ -53,6 +54,7 @@ struct Notice {
   Flow flow;
   Syn syn;
   Kind kind = Kind::none;
+  bool said_nothing = false;  // The server has ended the connection without sending a byte.
 };
 
 // The latest notices of answered SYNs. Only the process uses it, and saves their buckets for the next boot.
@@ -87,6 +89,8 @@ struct alignas(64) GateTables {
   uint64_t drain_began_ms;
   uint32_t router_count;
   Ipv4 routers[max_routers];
+  Crowding crowding;
+  Turnstile bookings;  // Each SYN that is answered holds a place under the cap.
 
   alignas(64) Shared<uint64_t> unsure_until_ms;  // Till then, any row may lack a handshake that is under way.
   Credit syn_notices;                            // So that a flood's cannot crowd out the others.
@@ -94,11 +98,16 @@ struct alignas(64) GateTables {
   Shared<uint32_t> lost_notice;      // The programs set it, and the next census clears it.
   Credit rare_notices;               // For when `syn_notices` has run out, and the SYN is unlike the flood's.
   Shared<uint64_t> flood_offers[4];  // A bit for each packed offer.
+  Turnstile turnstile;
   alignas(64) TrustedHosts balancers;
   AnsweredBuckets answered;
   RecentAnswers recent_answers;
   SynRow contests[contest_rows];  // See contest.hpp.
 
+  // The places may all be held by fakes, so a SYN that has nowhere else to go is answered without one.
+  [[nodiscard]] HOVER_INLINE bool lacks_room_for(const Label& syn) const {
+    return turnstile.is_full() || crowding.passes_on(syn) || (bookings.is_full() && syn.may_be_passed_on());
+  }
   [[nodiscard]] HOVER_INLINE bool is_floods(const Syn& syn) const {
     return (flood_offers[bounded(syn.offer / 64, 4)].get() >> syn.offer % 64 & 1) != 0;
   }
@@ -149,6 +158,15 @@ struct GateView {
     spent(key).add(key, now_ms);
   }
 
+  [[nodiscard]] HOVER_INLINE bool is_reprieved(FlowHash hash, uint32_t cookie, uint64_t now_ms) const {
+    const uint64_t key = SpentRow::reprieve_key(hash, cookie);
+    return spent(key).has(key, now_ms);
+  }
+  void reprieve(uint64_t key, uint64_t answered_ms) const { spent(key).add_anew(key, answered_ms); }
+  [[nodiscard]] HOVER_INLINE SpentRow* spent_rows() const {
+    return reinterpret_cast<SpentRow*>(grave_rows() + layout.rows);
+  }
+
   // Whether the cache may lack a handshake of this flow's that is under way.
   [[nodiscard]] HOVER_INLINE bool is_unsure(FlowHash hash, uint64_t now_ms) const {
     return now_ms < tables->unsure_until_ms.get() || syns(hash).may_have_lost(hash, now_ms);
@@ -160,8 +178,7 @@ struct GateView {
 
  private:
   [[nodiscard]] HOVER_INLINE SpentRow& spent(uint64_t key) const {
-    return reinterpret_cast<SpentRow*>(grave_rows() +
-                                       layout.rows)[row_of({key >> 32}, layout.rows + GateLayout::spare_spent_rows)];
+    return spent_rows()[row_of({key >> 32}, layout.rows + GateLayout::spare_spent_rows)];
   }
   HOVER_INLINE static uint64_t row_of(FlowHash hash, uint32_t rows) { return bounded(scale(hash.low(), rows), rows); }
 };

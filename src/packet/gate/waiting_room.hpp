@@ -34,9 +34,10 @@ class FamiliarNetworks {
     for (Shared<uint64_t>& old : generations_[current()]) old.set(0);
   }
 
- private:
-  static constexpr uint32_t per_generation = 8192;
-  static constexpr uint32_t words = 32 * per_generation / 64;
+  void remove(const FlowKey& key, const Address& phone) {
+    const uint32_t bit = bit_for(key, phone);
+    for (auto& generation : generations_) generation[bit / 64].set(generation[bit / 64].get() & ~(1ULL << bit % 64));
+  }
 
   // A network is a /20 of IPv4 or a /40 of IPv6.
   HOVER_INLINE static uint32_t bit_for(const FlowKey& key, const Address& phone) {
@@ -44,6 +45,11 @@ class FamiliarNetworks {
         phone.is_ipv4() ? __builtin_bswap64(phone.tail) >> 12 : __builtin_bswap64(phone.head) >> 24;
     return remix(network ^ key.first) % (uint64_t{words} * 64);
   }
+
+ private:
+  static constexpr uint32_t per_generation = 8192;
+  static constexpr uint32_t words = 32 * per_generation / 64;
+
   [[nodiscard]] uint32_t current() const { return added_ / per_generation % 2; }
 
   Shared<uint64_t> generations_[2][words];

@@ -8,6 +8,7 @@ import hosts
 from balancer_kit import TRIGGER, Ipv4Phones
 from conftest import eventually
 from hosts import BALANCERS, NEW_FLEET, OPERATOR, ROUTER
+from known import known_issue
 
 site = hosts.site
 FIRST, *OTHERS = BALANCERS
@@ -33,3 +34,18 @@ def test_a_balancer_does_not_yield_to_those_that_the_router_has_dropped(site, tr
     ready = [one["ready"] for one in site.hover("status")["balancers"]]
     assert not failures, (f"BROKEN: {len(failures)} of 30 phones on the old port had no answer for 20 s. The router "
                           f"has {site.next_hops()[0]} balancers, and READY reads {ready}")
+
+
+@known_issue("Balancers that stay")
+def test_balancers_that_never_had_bfd_do_not_read_as_ready(site):
+    site.follow(*NEW_FLEET)
+    eventually(lambda: site.next_hops() == [3, 3])
+    site.sh(ROUTER, "nft 'table inet wall { chain in { type filter hook input priority 0; udp dport 3784 drop; }; "
+                    "chain out { type filter hook output priority 0; udp dport 3784 drop; }; }'")
+    eventually(lambda: site.next_hops() == [0, 0])
+    for verb in ("stop", "start"):
+        for host in BALANCERS:
+            site.sh(host, f"systemctl {verb} windhover-balancer")
+    time.sleep(6)
+    ready = [one["ready"] for one in site.hover("status")["balancers"]]
+    assert not any(ready), f"BROKEN: the router has {site.next_hops()[0]} balancers, and READY reads {ready}"

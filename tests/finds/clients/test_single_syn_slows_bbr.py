@@ -35,6 +35,14 @@ def test_the_gates_handshake_is_timed_only_while_the_firewall_has_a_limit(fleet)
     eventually(lambda: not times_the_gate())
 
 
+def test_legacy_rules_pass_for_a_limit_and_nat_does_not(fleet):
+    times_the_gate = behind_a_firewall(fleet)
+    fleet.lab.sh("backend:0", "iptables-legacy -w -t nat -A PREROUTING -p udp --dport 9 -j REDIRECT")
+    assert not times_the_gate()
+    fleet.lab.sh("backend:0", "iptables-legacy -w -A INPUT -j ACCEPT")
+    assert times_the_gate(), "a second SYN met rules that nobody had read"
+
+
 @known_issue("Backend hosts")
 def test_it_is_not_timed_behind_a_limit_either(fleet):
     with fleet.down("gate", 0):  # It reads the rules as it starts.

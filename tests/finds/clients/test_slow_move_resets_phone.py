@@ -2,9 +2,12 @@
 while there is no socket. The gate comes before that rule, and resets a phone that speaks meanwhile. In the control the
 same is done to callers of the backend's own address, which pass no gate."""
 
+import contextlib
 import select
 import socket
 import time
+
+import pytest
 
 import move_kit
 from clients_kit import TRIGGER, own_wire, take_port, vanish  # noqa: F401
@@ -90,11 +93,12 @@ def test_a_socket_that_has_recovered_from_timeouts_may_be_moved(fleet):
     assert not is_reset_for_speaking(phone)
 
 
-@known_issue("Backend hosts")
-def test_a_socket_that_is_timing_out_may_be_moved(fleet):
-    """It looks like one that has given up, whose phone must be told at once."""
+@pytest.mark.parametrize("process", ["up", pytest.param("down", marks=known_issue("Backend hosts"))])
+def test_a_socket_that_is_timing_out_may_be_moved(fleet, process):
+    """By its packets it looks like one that has given up, whose phone must be told at once."""
     phone, old = spliced_connection(fleet)
     with fleet.losing(received="meta l4proto tcp"):
         push_unheard(old)
-        vanish(old)
+        with fleet.down("gate", 0) if process == "down" else contextlib.nullcontext():
+            vanish(old)
     assert not is_reset_for_speaking(phone), "BROKEN: the phone came back during the move, and was reset"

@@ -1,25 +1,27 @@
 """C4. A server aborts a connection that its firewall has forgotten, and the firewall drops the RST as invalid. The gate
-saw no sign of the end, so it takes the socket for one that is being moved, and does not reset the phone for five
-minutes. In the control the RST is lost after the gate."""
+sees no packet of the end. Unless TCP tells it, which takes its process, it takes the socket for one that is being
+moved, and does not reset the phone for five minutes. In the control the RST is lost after the gate."""
 
+import contextlib
 import select
 import socket
 import struct
 import time
+
+import pytest
 
 from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
 from known import known_issue
 from move_kit import FIREWALL, Attended, accept, talk
 
-pytestmark = known_issue("Phones that are never told")
-
 STRICT = """nft 'table inet strict { chain out { type filter hook output priority 0;
     tcp dport %d ct state invalid drop; }; }'"""
 
 
 @TRIGGER
-def test_a_phone_is_reset_though_the_firewall_dropped_its_servers_reset(fleet, trigger):
+@pytest.mark.parametrize("process", ["up", pytest.param("down", marks=known_issue("Phones that are never told"))])
+def test_a_phone_is_reset_though_the_firewall_dropped_its_servers_reset(fleet, process, trigger):
     listener = Attended(fleet, *take_port(fleet))
     listener.settimeout(20)
     fleet.lab.sh("backend:0", FIREWALL + "; sysctl net.netfilter.nf_conntrack_tcp_timeout_established=1")
@@ -32,7 +34,8 @@ def test_a_phone_is_reset_though_the_firewall_dropped_its_servers_reset(fleet, t
     time.sleep(2)  # The firewall forgets the connection.
     with fleet.losing(received="meta l4proto tcp"):
         server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        server.close()
+        with fleet.down("gate", 0) if process == "down" else contextlib.nullcontext():
+            server.close()
     phone.send(b"hello?")
     poller = select.poll()
     poller.register(phone, select.POLLERR)

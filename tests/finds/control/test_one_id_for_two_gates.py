@@ -24,9 +24,10 @@ def test_both_gates_keep_their_phones(lab, tmp_path, trigger):
 
         plane.change("add", [first])
         dial_once_it_serves(first)
-        for nodes in "gate:1", "control:all", "balancer:all":
+        for nodes in "gate:0-1", "control:all", "balancer:all":
             fleet.do("kill", nodes)
-        fleet.do("start", "balancer:all", "disk=old")
+        for nodes in "gate:0", "balancer:all":  # A gate stores the others' additions too, since it picks its heirs.
+            fleet.do("start", nodes, "disk=old")
         fleet.do("start", "control:all", "disk=empty")
         eventually(lambda: plane.read("/v1/status")["version"]["epoch"] > 1, 60)
         assert first not in plane.members()

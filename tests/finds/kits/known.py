@@ -8,7 +8,7 @@ import pytest
 
 
 def known_issue(kind, at=None):
-    """`kind` is the bold heading of its line under "Known issues" in the README. A lucky pass is no failure.
+    """`kind` is the heading under which docs/known-issues.md lists the bug. A lucky pass is no failure.
 
     Only the bug's own assertion may fail: one whose source matches the pattern `at`, or else the test's last.
     """

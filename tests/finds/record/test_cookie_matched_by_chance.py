@@ -67,15 +67,16 @@ def test_a_crashed_backends_phone_is_not_taken_over_in_mid_stream(small_fleet, e
 
     fleet.activate(1)
     syn_flood(fleet, 1, 200_000)
-    fleet.lab.do("kill", "backend:0")
-    change(fleet, op="remove", backends=["10.128.0.1"], force=True)
-    if entry == "lost":
-        fleet.lab.do("kill", "balancer:0-2")
-        eventually(lambda: not fleet.lab.ecmp())
-        fleet.lab.do("start", "balancer:0-2")
-        eventually(lambda: len(fleet.lab.ecmp()) == 3)
-    with fleet.new_tap("phone-no-timestamps") as tap:
-        answer = ask(phone, "hello", 6)
-        sent = next(packet[TCP] for packet in map(decoded, packets_in(tap)) if b"hello" in bytes(packet))
+    with fleet.losing(received="tcp flags & rst != 0"):  # Or the backend's heirs would tell the phone first.
+        fleet.lab.do("kill", "backend:0")
+        change(fleet, op="remove", backends=["10.128.0.1"], force=True)
+        if entry == "lost":
+            fleet.lab.do("kill", "balancer:0-2")
+            eventually(lambda: not fleet.lab.ecmp())
+            fleet.lab.do("start", "balancer:0-2")
+            eventually(lambda: len(fleet.lab.ecmp()) == 3)
+        with fleet.new_tap("phone-no-timestamps") as tap:
+            answer = ask(phone, "hello", 6)
+            sent = next(packet[TCP] for packet in map(decoded, packets_in(tap)) if b"hello" in bytes(packet))
     assert ((sent.seq, sent.ack) == (ISN + LENGTH + 1, (other + 1) % 2**32)) == trigger
     assert not answer.startswith("backend:1"), f"BROKEN: backend 0's phone was answered by {answer!r} in mid-stream"

@@ -1,6 +1,6 @@
 """B21 and C1 (W4). As in test_flood_imitates_phones, but the flood is faster than the gate's notices of SYNs, and has
-thousands of addresses. If those are in the phones' own network, nothing tells a phone's SYN from a fake. Nor does the
-gate tell them apart if they are in another network from which one handshake has finished."""
+thousands of addresses. If those are in the phones' own network, nothing tells a phone's SYN from a fake. Nor did the
+gate tell them apart if they were in another network from which one handshake has finished."""
 
 import ipaddress
 import time
@@ -31,7 +31,7 @@ def copies_of(syn, network):
 @TRIGGER
 @pytest.mark.parametrize("network", [pytest.param("198.18.0.0/15", id="elsewhere"),
                                      pytest.param("100.64.0.0/20", id="phones-own", marks=known_issue("Handshakes")),
-                                     pytest.param(OTHER_PHONES, id="one-handshake", marks=known_issue("Handshakes"))])
+                                     pytest.param(OTHER_PHONES, id="one-handshake")])
 def test_a_phone_whose_ack_was_lost_in_a_spoofed_flood_is_greeted(small_fleet, network, trigger):  # noqa: F811
     fleet = small_fleet
     fleet.activate(0)

@@ -1,5 +1,5 @@
 """C4. A phone's connection is aborted, and its next one from that port, on another backend, is too. It misses that RST
-while the first backend's gate is down. That gate still claims the port, so the phone is not reset until it is back. In
+while the first backend's gate is down. That gate still claims the port, which must not put off the reset. In
 the control it stays up."""
 
 import contextlib
@@ -7,10 +7,7 @@ import time
 
 from scapy.layers.inet import TCP
 
-from known import known_issue
 from record_kit import TRIGGER, small_fleet  # noqa: F401
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER

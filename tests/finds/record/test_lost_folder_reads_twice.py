@@ -1,6 +1,7 @@
 """C1, C5 and B21 (W4). As in test_reboot_reads_twice, but the backend comes back with an empty disk, which no longer
-says which seals its last boot used. One old cookie in 512 then passes for the new boot's, unless a balancer tells the
-gate those seals. The control has no flood."""
+says which seals its last boot used. One old cookie in 512 then passes for the new boot's, unless a balancer or a
+controller tells the gate those seals. If the balancers restart `alone`, no controller reaches the gate.
+The control has no flood."""
 
 import pytest
 
@@ -11,7 +12,7 @@ from record_kit import (ALL_BUT_SYNS, TRIGGER, many_phones, muted, readers, smal
 
 
 @TRIGGER
-@pytest.mark.parametrize("balancers", ["stay", pytest.param("restart", marks=known_issue("Handshakes"))])
+@pytest.mark.parametrize("balancers", ["stay", "restart", pytest.param("alone", marks=known_issue("Handshakes"))])
 def test_a_message_is_not_read_again_after_a_disk_is_lost(small_fleet, tmp_path, balancers, trigger):  # noqa: F811
     fleet = small_fleet
     fleet.activate(0)
@@ -20,7 +21,9 @@ def test_a_message_is_not_read_again_after_a_disk_is_lost(small_fleet, tmp_path,
         unanswered_notes(fleet, phones, tmp_path / "notes")
         with muted(fleet):
             with fleet.down("backend", 0, disk="empty"):
-                if balancers == "restart":
+                if balancers == "alone":
+                    fleet.lab.do("partition", "backend:0", "from=control:0-2", "for_s=120")
+                if balancers != "stay":
                     fleet.lab.do("kill", "balancer:0-2")
                     eventually(lambda: not fleet.lab.ecmp())
                     fleet.lab.do("start", "balancer:0-2")

@@ -1,13 +1,10 @@
 """C5. A phone without stamps connects, and loses its signal as it sends its last ACK. Its backend reboots twice, with
-its folder kept. A gate knows the cookies of its last boot only, so when the phone speaks it is neither served nor
-reset. After one reboot it is reset."""
+its folder kept. The gate must still know the cookie, and reset the phone when it speaks. In the control it
+reboots once."""
 
 import time
 
-from known import known_issue
 from record_kit import ALL_BUT_SYNS, TRIGGER, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER

@@ -1,12 +1,9 @@
 """C5. A backend reboots while another is down, as one nearly always is in a large fleet. Its phones
-without stamps are not reset, since that takes an answer from every gate. In the control the other backend is up."""
+without stamps must be reset all the same. In the control the other backend is up."""
 
 import time
 
-from known import known_issue
 from record_kit import TRIGGER, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER
@@ -17,8 +14,9 @@ def test_a_rebooted_backends_phones_are_reset_while_another_is_down(small_fleet,
     time.sleep(2)  # A gate writes down what it has opened a little later.
     if trigger:
         small_fleet.lab.do("kill", "backend:2")
-    small_fleet.restart("backend", 0)
-    for call in calls:
-        call.say("anyone there?")
+    with small_fleet.losing_resets():
+        small_fleet.restart("backend", 0)
+        for call in calls:
+            call.say("anyone there?")
     hung = wait_for_all([call.connection for call in calls], 15)
     assert not hung, f"BROKEN: {len(hung)} of {len(calls)} phones were not reset in 15 s"

@@ -14,8 +14,9 @@ def test_a_rebooted_backends_stamped_phones_are_reset_while_another_is_down(smal
     time.sleep(2)  # A gate writes down what it has opened a little later.
     if trigger:
         small_fleet.lab.do("kill", "backend:2")
-    small_fleet.restart("backend", 0)
-    for call in calls:
-        call.say("anyone there?")
+    with small_fleet.losing_resets():
+        small_fleet.restart("backend", 0)
+        for call in calls:
+            call.say("anyone there?")
     hung = wait_for_all([call.connection for call in calls], 15)
     assert not hung, f"BROKEN: {len(hung)} of {len(calls)} phones were not reset in 15 s"

@@ -15,13 +15,15 @@ PORT = 700
 
 
 @TRIGGER
-@pytest.mark.parametrize("late", ["retransmissions", pytest.param("bare-acks", marks=known_issue("Handshakes"))])
+@pytest.mark.parametrize("late", ["retransmissions", "bare-acks",
+                                  pytest.param("without-timestamps", marks=known_issue("Handshakes"))])
 def test_a_phone_without_signal_keeps_its_socket(small_fleet, late, trigger):  # noqa: F811
     wire = small_fleet
     wire.activate(0)
     previous, [phone] = wire.puppet(), wire.phones(1)
     wire.PUPPET_PORT = PORT
     with wire.losing(received=f"tcp dport {PORT}"):  # Or the host's own kernel would answer for it.
+        previous.timestamps = late != "without-timestamps"
         previous.believe(previous.syn(0))
         time.sleep(4.2)  # Until the gate answers another SYN from that port.
     phone.bind((previous.address, PORT))

@@ -9,17 +9,14 @@ A firewall on the backends makes the gates splice. A storm strikes balancers, ga
 
 import collections
 import ipaddress
-import json
 import os
 import random
 import signal
 import socket
 import struct
 import subprocess
-import sys
 import threading
 import time
-import traceback
 
 import record_check as base
 from record_check import EQUALS, LOAD_BYTE, LOAD_HALF, now
@@ -127,7 +124,9 @@ class Record(base.Record):
             answers = lambda what: [each for each in wire[what] if each["flags"] & SYN  # noqa: E731
                                     and isn is not None and each["ack"] == (isn + 1) % 2**32]
             call["answers"], call["answer"] = answers("gate_out"), None
-            if call["connected"] and (taken := answers("phone_in")):
+            # A reset can come before the phone's program has noticed that it is connected.
+            if (call["connected"] or any(end["how"] == "ECONNRESET" for end in call["end"])) and (
+                    taken := answers("phone_in")):
                 call["answer"] = next((each for each in call["answers"] if each["seq"] == taken[0]["seq"]), None)
             if call["answer"]:
                 self.figures["answerer_known"] += 1
@@ -234,9 +233,4 @@ def main(role, *arguments):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main(*sys.argv[1:]))
-    except Exception as failure:  # A run that could not be made is no verdict.
-        traceback.print_exc()
-        print(json.dumps({"verdict": "none", "why": repr(failure)[:200]}))
-        sys.exit(2)
+    base.exit_with(main)

@@ -4,9 +4,6 @@ routers drop a balancer that works. The control has the same share of a core, an
 
 import pytest
 from stress_kit import TRIGGER, starved_in_a_flood
-from known import known_issue
-
-pytestmark = known_issue("Floods")
 
 
 @pytest.mark.alone

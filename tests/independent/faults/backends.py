@@ -5,12 +5,13 @@ import shlex
 import time
 
 from ..diary import now
-from ..fleet import ALL_BALANCERS, BALANCER_NAMES, DRAIN_DEADLINE_S, address_of
+from ..fleet import ALL_BALANCERS, BACKEND_NAMES, BALANCER_NAMES, DRAIN_DEADLINE_S, address_of
 from ..limits import LEFT_OUT_S
 from .lane import DISKS, STARVED_CPU, Lane
 
 
 class BackendFaults(Lane):
+    has_crashed = False
     rest_s = (2, 4)
     plays_with = "backend"
 
@@ -19,7 +20,18 @@ class BackendFaults(Lane):
                 (self.kill_gate, "kept", 3, 4)]
 
     def crash(self, seconds):
-        self.fleet.outage("kill", self.node(), seconds)
+        node = self.node()
+        if not self.has_crashed:
+            self.disinherit(node)
+        self.has_crashed = True
+        self.fleet.outage("kill", node, seconds)
+
+    def disinherit(self, node):
+        """No gate hears this host again. Otherwise its heirs would reset its phones before any of them could speak."""
+        gates = ", ".join(map(address_of, BACKEND_NAMES))
+        rule = f"ip saddr {address_of(node)} ip daddr {{ {gates} }} drop"
+        self.fleet.shell("router:0",
+                         f'nft "table ip heirs {{ chain on {{ type filter hook forward priority 0; {rule}; }}; }}"')
 
     def kill_gate(self, disk, least=0.1, most=2):
         self.fleet.outage("kill", self.node().replace("backend", "gate"), self.seconds(least, most), disk)

@@ -58,6 +58,7 @@ function remember() {
   history = history.filter((sample) => at - sample.at < HISTORY_MS);
   history.push({
     at,
+    ...spreadOfLoad(),
     draining: count("draining"),
     drained: count("drained"),
     leaving: count("leaving"),
@@ -69,6 +70,15 @@ function remember() {
   countShares();
 }
 
+// The connections of the fullest backend, and of the median and emptiest active ones, in percent of their shares.
+function spreadOfLoad() {
+  const perWeight = status.totals.connections / sum(status.backends, (backend) => backend.weight);
+  const percent = (backend) => (perWeight > 0 ? 100 * backend.connections / backend.weight / perWeight : 0);
+  const heard = status.backends.filter((backend) => backend.health !== "silent");
+  const active = heard.filter((backend) => backend.state === "active").map(percent).sort((a, b) => a - b);
+  return { fullest: Math.max(0, ...heard.map(percent)), median: active[active.length >> 1] ?? 0, emptiest: active[0] ?? 0 };
+}
+
 function showVerdict(problems) {
   byId("verdict").textContent = problems.join(" · ") || "Every node is up and current";
   byId("verdict").classList.toggle("bad", problems.length > 0);
@@ -78,6 +88,7 @@ function problems() {
   const counted = (count, noun, fault) => count > 0 && `${text(count)} ${noun}${count > 1 ? "s" : ""} ${fault}`;
   return [
     status.stale && "No quorum",
+    status.full && "Every backend is at its cap",
     status.totals.active === 0 && "No active backend",
     ...(status.totals.active > 0 ? status.ports : []).map(
       (port) => port.serving === 0 && `No backend serves port ${port.port} (${port.family})`),
@@ -157,6 +168,7 @@ function show() {
   showFigures();
   plotHistory(byId("deploy"), history, ["leaving", "drained", "unhealthy", "rejoined", "draining"]);
   showShares();
+  plotHistory(byId("load"), history, ["emptiest", "median", "fullest"]);
   plotHistory(byId("packets"), history, ["packets"]);
   plotHistory(byId("drops"), history, ["drops"]);
   showGrid();

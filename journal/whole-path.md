@@ -1,0 +1,82 @@
+# What the whole path costs
+
+## The problem
+
+The balancer forwards four times as fast as Katran, but the gate adds 45 times the balancer's share to a packet and its reply. No benchmark showed that: `--only backend` times only handshakes, against a kernel with no tunnel.
+
+## The harness
+
+`hover-lab bench --only whole-path` gives each contender a namespace, an epoll server and 10,000 sockets, half of them IPv6, with a Zipf skew of 0.8. Scripted phones write frames into a veth and check every reply.
+The cost is the CPU time of the receive thread, the server and the gate. The contenders take turns, and each ratio is the median of the rounds' ratios to a kernel behind a bare decapsulator.
+
+The *floor* is the roofline. It unwraps, finds the socket, ties the packet to it and rewrites one word of each reply, as any gate must, but judges nothing.
+
+## Where this release began
+
+Three runs of five rounds, on Linux 7.3 and a very busy virtual machine. Single rounds vary by a quarter.
+
+| Times the decapsulator | 0.5.0 | With the fixes and features of 0.6.0 | Floor |
+| --- | --- | --- | --- |
+| A packet and its reply | 1.57, 1.68, 1.56 | 1.70, 1.65, 1.65 | 1.07, 1.11, 1.05 |
+| The same behind a firewall | 1.53, 1.42, 1.71 | 1.51, 1.49, 1.57 | 1.03, 1.06, 1.31 |
+| The same at 3,333 a second, with no firewall | 1.51, 1.37, 1.24 | 1.59, 1.60, 1.51 | 1.05, 1.10, 1.04 |
+| A short connection | 1.36, 1.27, 1.30 | 1.50, 1.33, 1.39 | 1.02, 1.00, 1.03 |
+| The same behind a firewall | 1.93, 1.84, 1.96 | 2.15, 1.97, 2.00 | 1.06, 1.05, 0.99 |
+| A download | 1.57, 1.50, 1.76 | 1.63, 1.62, 1.71 | 1.06, 0.98, 1.04 |
+| An upload | 1.09, 1.16, 1.07 | 1.24, 1.23, 1.24 | 1.04, 1.25, 0.93 |
+| A fake SYN | 0.75, 0.84, 0.85 | 0.82, 0.98, 0.93 | 1.06, 1.12, 1.07 |
+| At rest, in ms of CPU a second | 17, 16, 13 | 35, 33, 29 | 2, 4, 1 |
+
+So the release had made nearly every row worse. A gate at rest cost twice as much, mostly for reading each socket every 5 s for its [will](wills.md).
+
+## Where the time goes
+
+A sampled profile put the gate's extra 5 µs for a packet and its reply at about: 1.1 in the kernel's route lookup for the incoming packet, which tying it to its socket forces; 0.7 in the route lookup for the reply;
+0.9 in the hop through `hover0`; 0.4 in finding the socket; and the rest in the programs and their helpers.
+
+## What was tried
+
+Each change was timed by itself against the build before it, in three runs of seven or nine rounds on a very busy machine. Figures are times the decapsulator.
+
+| | Before | Stopping early | Before | One lookup of the default route |
+| --- | --- | --- | --- | --- |
+| A message, its echo and the ACK | 1.55, 1.57, 1.51 | 1.48, 1.56, 1.50 | 1.47, 1.53, 1.58 | 1.33, 1.40, 1.52 |
+| The same behind a firewall | 1.29, 1.41, 1.50 | 1.41, 1.54, 1.46 | 1.50, 1.49, 1.48 | 1.40, 1.33, 1.41 |
+| A download | 1.54, 1.64, 1.68 | 1.53, 1.47, 1.60 | 1.52, 1.54, 1.48 | 1.41, 1.57, 1.54 |
+| The same behind a firewall | 1.62, 1.45, 1.59 | 1.51, 1.41, 1.52 | 1.50, 1.49, 1.44 | 1.42, 1.46, 1.43 |
+| A fake SYN | | | 0.79, 0.81, 0.88 | 0.68, 0.71, 0.77 |
+
+**Stopping early lost** (`experiments/gate-stop-early.patch`). A routine segment skipped every step but `deliver`, and a socket with no storage skipped three lookups in maps. We had guessed at 0.1, since an earlier trial with a second parser gained that.
+But the gain could not be told from noise, so the skipped steps were not where the time is. Both of the last two columns include this patch.
+
+**Sharing the route lookup was kept.** A cache by destination would do nothing for phones that speak once in seconds. So the process lists the networks that have routes of their own, and every other phone takes the core's last answer,
+for one tick of the coarse clock. The kernel still gives that answer, so a new default route is followed within milliseconds. The list is leased for 250 ms, and without the process every reply is looked up as before.
+As a function of its own, the search of the list took the programs 16 bytes over Linux 6.12's stack. Hosts gain nothing if they have routing rules, over 24 routes in a family or a default route of several paths, or if the fleet tunnels its replies.
+
+## Where it ended
+
+Three runs of seven rounds, each on one core.
+
+| Times the decapsulator | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| A packet and its reply | 1.56, 1.56, 1.57 | 1.59, 1.53, 1.49 |
+| The same behind a firewall | 1.48, 1.46, 1.45 | 1.62, 1.47, 1.46 |
+| A short connection | 1.37, 1.42, 1.42 | 1.66, 1.69, 1.66 |
+| The same behind a firewall | 1.60, 1.58, 1.79 | 1.79, 1.72, 2.03 |
+| A download | 1.52, 1.47, 1.37 | 1.59, 1.55, 1.44 |
+| An upload | 1.23, 1.15, 1.14 | 1.51, 1.15, 1.25 |
+| A fake SYN | 0.79, 0.81, 0.80 | 0.70, 0.76, 0.74 |
+| At rest, in cores | 0.014, 0.015, 0.012 | 0.028, 0.033, 0.022 |
+
+Only a fake SYN is clearly cheaper than on 0.5.0. A short connection has become dearer since the first table, and reading quiet sockets less often did little for the row at rest, which follows the traffic within seconds. Neither has been profiled.
+The gate's [tracepoint](moved-sockets.md#tcps-own-word) runs for every contender's sockets, so part of its cost is in the decapsulator's figure too.
+
+## What is left
+
+Every target is missed. Only removing the hop comes near them: a trial on 0.5.0 reached 1.33 by that alone, but let replies escape by a VPN.
+
+| Not built | Why |
+| --- | --- |
+| Pin the gate's table to the real device | A dead process leaves a stale gateway, and replies die before any filter sees them |
+| Let the rule pass replies on to the host's tables while a TUN device exists that dies with the process | The kernel would end that lease by itself. But a new device is unguarded for a tick, and a spliced segment that escapes has the wrong numbers. Firewalls have also been told that replies leave by `hover0` |
+| Answer polls in the programs, merge uploads before judging them, answer SYNs in XDP | Not attempted |

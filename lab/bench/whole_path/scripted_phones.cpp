@@ -1,0 +1,224 @@
+#include "lab/bench/whole_path/scripted_phones.hpp"
+
+#include "bpf/frame.hpp"
+#include "lab/bench/running_gate.hpp"
+#include "os/routing.hpp"
+#include "os/socket.hpp"
+#include "os/wait.hpp"
+#include "packet/stamp.hpp"
+
+namespace hover::lab {
+namespace {
+
+using namespace site;
+
+constexpr uint32_t first_phone = 0x6440'0000;
+constexpr uint32_t most_phones = 1 << 22;
+constexpr uint32_t message_size = 100;
+constexpr Duration short_rest = 100us;
+
+Flow flow_of_phone(uint32_t id) {
+  const Address ipv6{0x0100'b80d'0120, uint64_t{__builtin_bswap32(first_phone + id)} << 32};  // In 2001:db8:1::/48.
+  return {id % 2 == 0 ? Address::of({first_phone + id}) : ipv6, static_cast<uint16_t>(remix(id) | 0x8000), port};
+}
+
+// Returns where the TCP header goes.
+uint8_t* write_ip_header(uint8_t* ip, const Address& phone, uint32_t tcp_size) {
+  const Address to = phone.is_ipv4() ? Address::of(service) : service_ipv6;
+  uint8_t* end = std::copy_n(to.data(), to.size(), std::copy_n(phone.data(), to.size(), ip + (to.is_ipv4() ? 12 : 8)));
+  if (to.is_ipv4()) {
+    store32(ip, 0x4500'0014 + tcp_size);
+    store32(ip + 4, 0x4000);  // Don't fragment.
+    store16(ip + 8, 64 << 8 | protocol::tcp);
+    seal_ipv4_header(ip, 20);
+  } else {
+    ip[0] = 0x60;
+    store32(ip + 4, tcp_size << 16 | protocol::tcp << 8 | 64);
+  }
+  return end;
+}
+
+}  // namespace
+
+ScriptedPhones::ScriptedPhones(const std::string& device, SentFrames& replies, bool tunnelled,
+                               std::optional<FlowKey> stamp_key)
+    : replies_(replies),
+      tunnelled_(tunnelled),
+      stamp_key_(stamp_key),
+      raw_(checked(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket")),
+      far_end_{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(device_index(device))} {
+  set_option(raw_.get(), SOL_SOCKET, SO_SNDBUFFORCE, 16 << 20);
+  flush();  // Sets the clock.
+}
+
+ScriptedPhones::Id ScriptedPhones::add(State state) {
+  if (phones_.size() == most_phones) throw Error("the phones' addresses have run out; ask for fewer rounds");
+  phones_.push_back({.state = state, .sent = static_cast<uint32_t>(remix(~phones_.size()))});
+  return phones_.size() - 1;
+}
+
+ScriptedPhones::Id ScriptedPhones::call(uint32_t count) {
+  for (uint32_t i = 0; i < count; ++i) emit(add(State::calling), tcp::syn);
+  pending_ += count;
+  settle();
+  return phones_.size() - count;
+}
+
+void ScriptedPhones::say(Id id, Request request) {
+  phones_[id].awaited =
+      request == Request::download ? ChatServer::bulk_size : (request == Request::two_echoes ? 2 : 1) * message_size;
+  emit(id, tcp::ack | tcp::psh, message_size, request);
+  ++pending_;
+}
+
+void ScriptedPhones::hang_up(Id id) {
+  phones_[id].state = State::closing;
+  emit(id, tcp::fin | tcp::ack);
+  ++pending_;
+}
+
+void ScriptedPhones::fake(uint8_t flags) {
+  emit(add(State::faking), flags);
+  ++(flags == tcp::syn ? pending_ : strays_);
+}
+
+void ScriptedPhones::upload(Id id, uint32_t segments) {
+  while (segments-- > 0) emit(id, segments == 0 ? tcp::ack | tcp::psh : tcp::ack, segment_size, Request::upload);
+}
+
+uint32_t ScriptedPhones::room_in_segments(Id id) const {
+  const Phone& phone = phones_[id];
+  return std::max(static_cast<int32_t>(phone.acked + phone.window - phone.sent), 0) / segment_size;
+}
+
+void ScriptedPhones::relay(ByteView balancers_datagram) {
+  uint8_t* ip = new_frame(outer_size + balancers_datagram.size(), true);
+  write_outer_headers(ip, balancer, backend, {}, balancers_datagram.size());
+  std::ranges::copy(balancers_datagram, ip + outer_size);
+}
+
+uint8_t* ScriptedPhones::new_frame(uint32_t size, bool ipv4) {
+  constexpr std::array<uint8_t, 12> addresses = {2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2};
+  if (queued_ == most_queued) flush();
+  Bytes& frame = frames_.at(queued_++);
+  frame.assign(ethernet_size + size, 0);
+  std::ranges::copy(addresses, frame.begin());
+  store16(&frame[12], ipv4 ? ethertype_ipv4 : ethertype_ipv6);
+  return &frame[ethernet_size];
+}
+
+// The options are Linux's.
+void ScriptedPhones::emit(Id id, uint8_t flags, uint32_t payload, Request request) {
+  Phone& phone = phones_[id];
+  const Flow flow = flow_of_phone(id);
+  const bool ipv4 = flow.phone.is_ipv4();
+  const bool opens = flags == tcp::syn;
+  const uint32_t ip_size = ipv4 ? 20 : 40;
+  const uint32_t size = (opens ? 40 : 32) + payload;
+  uint8_t* ip = new_frame((tunnelled_ ? tunnel_overhead : 0) + ip_size + size, ipv4 || tunnelled_);
+  if (tunnelled_) {
+    write_outer_headers(ip, far_balancer, backend, {remix(id)}, label_size + ip_size + size);
+    write_label(ip + outer_size, {.evidence = opens ? Evidence::table : Evidence::stamp}, ipv4);
+    ip += tunnel_overhead;
+  }
+  uint8_t* header = write_ip_header(ip, flow.phone, size);
+  store32(header, flow.phone_port << 16 | port);
+  store32(header + 4, phone.sent);
+  store32(header + 8, phone.received);
+  store32(header + 12, (size - payload) / 4 << 28 | flags << 16 | (opens ? 64'240 : 700));
+  if (opens) {
+    store32(header + 20, 0x0204'0000 + 1440 - ip_size);
+    store32(header + 36, 0x0103'0308);
+  }
+  uint8_t* timestamp = header + (opens ? 24 : 20);
+  store32(timestamp, opens ? 0x0402'080a : 0x0101'080a);
+  store32(timestamp + 4, clock_ms_);
+  store32(timestamp + 8, phone.echo);
+  std::fill_n(header + size - payload, payload, static_cast<uint8_t>(request));
+  const uint32_t addresses_size = 2 * flow.phone.size();
+  store16(header + 16, checksum(add_words(protocol::tcp + size, header - addresses_size, addresses_size + size)));
+  phone.sent += payload + ((flags & (tcp::syn | tcp::fin)) != 0 ? 1 : 0);
+}
+
+void ScriptedPhones::flush() {
+  std::array<iovec, most_queued> parts{};
+  std::array<mmsghdr, most_queued> messages{};
+  for (size_t i = 0; i < queued_; ++i) {
+    parts.at(i) = {frames_.at(i).data(), frames_.at(i).size()};
+    messages.at(i) = {
+        {.msg_name = &far_end_, .msg_namelen = sizeof far_end_, .msg_iov = &parts.at(i), .msg_iovlen = 1}};
+  }
+  for (size_t sent = 0, tries = 0; sent < queued_; ++tries) {
+    if (tries == 10'000) fail("send the phones' frames");
+    if (tries != 0) std::this_thread::sleep_for(short_rest);
+    sent += std::max(sendmmsg(raw_.get(), &messages.at(sent), queued_ - sent, 0), 0);
+  }
+  queued_ = 0;
+  clock_ms_ = now().time_since_epoch() / 1ms;
+}
+
+void ScriptedPhones::take(const SentFrame& reply) {
+  const Id id = reply.phone - first_phone;
+  if (reply.flags == 0 && strays_ != 0) --strays_;
+  if (reply.flags == 0 || id >= phones_.size() || phones_[id].state == State::idle) return;
+  if ((reply.flags & tcp::rst) != 0) throw Error("a backend reset a phone");
+  if (stamp_key_ && !Stamp::is_one(reply.timestamp, hash_flow(*stamp_key_, flow_of_phone(id))) && reply.timestamp != 0)
+    throw Error("a gate sent a reply with no stamp");
+  (reply.flags & tcp::syn) != 0 ? take_syn_ack(id, reply) : take_segment(id, reply);
+}
+
+void ScriptedPhones::take_syn_ack(Id id, const SentFrame& reply) {
+  Phone& phone = phones_[id];
+  if (phone.state >= State::open || reply.ack != phone.sent) return;
+  const State state = phone.state == State::calling ? State::open : State::idle;
+  phone = {state, reply.scale, phone.sent, reply.ack, reply.window, reply.seq + 1, reply.timestamp};
+  if (state == State::open) emit(id, tcp::ack);
+  --pending_;
+}
+
+// A phone acknowledges every second segment.
+void ScriptedPhones::take_segment(Id id, const SentFrame& reply) {
+  Phone& phone = phones_[id];
+  if (after(reply.seq, phone.received)) throw Error("a backend skipped some bytes");
+  if (reply.seq != phone.received) return;
+  if (reply.payload > phone.awaited) throw Error("a backend sent too much");
+  phone.echo = reply.timestamp;
+  phone.acked = reply.ack;
+  phone.window = reply.window << phone.scale;
+  phone.awaited -= reply.payload;
+  if (reply.payload != 0 && phone.awaited == 0) --pending_;
+  for (uint32_t left = reply.payload; left != 0;) {
+    const uint32_t step = std::min(left, 2 * (segment_size + (id % 2 == 0 ? 20 : 0)));
+    phone.received += step;
+    left -= step;
+    if (phone.awaited != message_size || reply.payload != message_size) emit(id, tcp::ack);
+  }
+  if ((reply.flags & tcp::fin) == 0) return;
+  if (phone.state != State::closing) throw Error("a backend hung up");
+  ++phone.received;
+  emit(id, tcp::ack);
+  phone.state = State::idle;
+  --pending_;
+}
+
+void ScriptedPhones::take_replies() {
+  for (; std::atomic_ref(replies_.ring[taken_ % SentFrames::size].serial) == taken_ + 1; ++taken_)
+    take(replies_.ring[taken_ % SentFrames::size]);
+  // After a flood, a gate repeats SYN-ACKs while the other backends have their turns.
+  if (const uint32_t written = std::atomic_ref(replies_.written); written - taken_ > SentFrames::size)
+    taken_ = written - SentFrames::size / 2;
+}
+
+void ScriptedPhones::await(const std::function<bool()>& done) {
+  flush();
+  for (const Instant deadline = now() + 10s; !done(); take_replies()) {
+    if (now() > deadline) throw Error("a backend left {} phones waiting", pending_ + strays_);
+    std::this_thread::sleep_for(short_rest);
+  }
+}
+
+void ScriptedPhones::settle() {
+  await([&] { return pending_ + strays_ == 0; });
+}
+
+}  // namespace hover::lab

@@ -1,0 +1,89 @@
+#include "balancer/departure.hpp"
+
+#include <algorithm>
+
+#include "fleet/build_packet.hpp"
+
+namespace hover {
+namespace {
+
+constexpr uint8_t urgent = 0x20;
+
+// Zero if the segment's checksum is right.
+uint16_t tcp_checksum(const Packet& packet, ByteView bytes) {
+  const uint32_t size = bytes.size() - packet.transport_at;
+  const uint32_t pseudo = pseudo_header_sum(packet.source, packet.destination, protocol::tcp, size);
+  return checksum(add_words(pseudo, &bytes[packet.transport_at], size));
+}
+
+// The segment that carries `size` bytes of the packet's payload, from `offset` on.
+Bytes piece_of(const Packet& packet, ByteView whole, uint32_t offset, uint32_t size) {
+  Bytes datagram(label_size + packet.payload_at + size);
+  const std::span piece = std::span(datagram).subspan(label_size);
+  std::ranges::copy(whole.first(packet.payload_at), piece.begin());
+  std::ranges::copy(whole.subspan(packet.payload_at + offset, size), &piece[packet.payload_at]);
+  if (packet.destination.is_ipv4()) {
+    store16(&piece[2], piece.size());
+    store16(&piece[10], 0);
+    store16(&piece[10], checksum(add_words(0, piece.data(), packet.transport_at)));
+  } else {
+    store16(&piece[4], piece.size() - 40);
+  }
+  uint8_t* header = &piece[packet.transport_at];
+  store32(header + 4, packet.seq + offset);
+  if (offset != 0) header[13] &= ~tcp::cwr;
+  if (packet.payload_at + offset + size != whole.size()) header[13] &= ~(tcp::fin | tcp::psh);
+  if (packet.has(urgent)) {
+    const uint32_t pointer = load16(header + 18);
+    store16(header + 18, pointer - std::min(pointer, offset));
+    if (pointer <= offset) header[13] &= ~urgent;
+  }
+  store16(header + 16, 0);
+  store16(header + 16, tcp_checksum(packet, piece));
+  return datagram;
+}
+
+// A new checksum must not hide damage. One that the sender left to its card holds only the pseudo-header's sum.
+bool is_undamaged(const Packet& packet, ByteView bytes) {
+  const uint32_t size = bytes.size() - packet.transport_at;
+  const uint16_t unfinished = fold(pseudo_header_sum(packet.source, packet.destination, protocol::tcp, size));
+  return tcp_checksum(packet, bytes) == 0 || load16(&bytes[packet.transport_at + 16]) == unfinished;
+}
+
+}  // namespace
+
+Verdict with_detour(Tables& tables, const Verdict& verdict, const Arrival& arrival) {
+  return arrival.next_claimant == 0 ? with_detour(tables, verdict) : verdict;
+}
+
+Verdict with_detour(Tables& tables, Verdict verdict) {
+  const Ipv4 relay{tables.paths.to(verdict.label.backend).relay.get()};
+  if (!relay || verdict.label.leg != Leg::to_gate) return verdict;
+  verdict.next_hop = relay;
+  verdict.label.leg = Leg::detour;
+  return verdict;
+}
+
+std::vector<Bytes> split_for(Tables& tables, const Label& label, ByteView packet) {
+  const bool is_for_gate = label.leg == Leg::to_gate || label.leg == Leg::detour;
+  if (!is_for_gate || !tables.paths.must_split(label.backend, packet.size())) return {};
+  Packet parsed;
+  if (parse(packet.data(), packet.data() + packet.size(), parsed) != Drop::none || parsed.kind != PacketKind::segment ||
+      parsed.has(tcp::syn) || parsed.has(tcp::rst) || parsed.payload_at > largest_small_packet / 2 ||
+      !is_undamaged(parsed, packet)) {
+    return {};
+  }
+  const uint32_t room = largest_small_packet - parsed.payload_at;
+  const uint32_t payload = packet.size() - parsed.payload_at;
+  std::vector<Bytes> pieces;
+  for (uint32_t offset = 0; offset < payload; offset += room)
+    pieces.push_back(piece_of(parsed, packet, offset, std::min(room, payload - offset)));
+  return pieces;
+}
+
+uint8_t label_for_path(Tables& tables, const Label& label, FlowHash hash, std::span<uint8_t> datagram) {
+  write_label(datagram.data(), label, datagram[label_size] >> 4 == 4);
+  return tables.paths.depart(label, hash, datagram.size() - label_size, datagram.data());
+}
+
+}  // namespace hover

@@ -1,0 +1,128 @@
+#include "balancer/laggards.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace hover {
+namespace {
+
+constexpr Duration shortest_period = 500ms;
+constexpr uint32_t periods_between_counts = 8;  // Two swaps of the table can leave its word as it was.
+
+// A backend's shortfall grows by half of what it was due, and shrinks by what it served. For a sound backend, chance
+// takes it this far in under one try of 100 million (journal/serving-health.md).
+constexpr double least_share = 0.5;
+constexpr double shortfall_to_lag = 12;
+constexpr double most_shortfall = 16;
+constexpr double shortfall_on_trial = 8;  // So a backend that comes back unmended is soon out again.
+
+}  // namespace
+
+// Gates are polled at different times, so a burst may be in one's count a period before or after it is in another's.
+// A surplus is therefore kept for a period, and a shortfall has a period in which to be made up.
+bool Laggards::Tally::is_short() const { return shortfall - unbooked >= shortfall_to_lag; }
+
+void Laggards::Tally::close_period(double newly_due) {
+  shortfall = was_open() ? std::clamp(shortfall + least_share * due - unbooked, -unbooked, most_shortfall + served)
+                         : std::clamp(shortfall, 0.0, shortfall_on_trial);
+  due = newly_due;
+  unbooked = std::exchange(served, 0);
+}
+
+void Laggards::note_served(BackendId gate, std::span<const uint32_t> totals) {
+  if (index_of(gate) >= accounts_.size()) {
+    accounts_.resize(index_of(gate) + 1);
+    counted_table_ = 0;
+  }
+  Account& account = accounts_[index_of(gate)];
+  const auto follows = [](uint32_t total, uint32_t before) { return static_cast<int32_t>(total - before) >= 0; };
+  if (!std::ranges::equal(totals, account.totals, follows)) {  // Its process is new, or its doors are.
+    account = {
+        .totals = {totals.begin(), totals.end()}, .doors = std::vector<Tally>(totals.size()), .slots = account.slots};
+  }
+  for (size_t door = 0; door < totals.size(); ++door) {
+    const uint32_t more = totals[door] - std::exchange(account.totals[door], totals[door]);
+    account.doors[door].served += more;
+    account.whole.served += more;
+  }
+  account.is_heard = true;
+}
+
+void Laggards::tick(Duration round, Instant now) {
+  if (now - closed_at_ < std::max(round + round / 4, shortest_period)) return;
+  closed_at_ = now;
+  count_slots();
+  note_open_doors();
+  close_period();
+  name_laggards();
+}
+
+// By the table in use, and so by whatever weights it was built from.
+void Laggards::count_slots() {
+  const bool is_same = std::exchange(counted_table_, tables_.live_table.get()) == tables_.live_table.get();
+  if (is_same && ++periods_since_count_ < periods_between_counts) return;
+  periods_since_count_ = 0;
+  std::vector<uint32_t> slots(max_backends);
+  const LiveTable live = LiveTable::unpack(counted_table_);
+  for (uint32_t slot = 0; slot < live.size; ++slot)
+    ++slots[index_of(tables_.maglev[live.buffer][slot].get()) % max_backends];
+  for (size_t id = 0; id < accounts_.size(); ++id) accounts_[id].slots = slots[id];
+}
+
+void Laggards::note_open_doors() {
+  const auto note = [](Tally& tally, bool is_open) { tally.open_periods = is_open ? tally.open_periods + 1 : 0; };
+  for (size_t id = 0; id < accounts_.size(); ++id) {
+    Account& account = accounts_[id];
+    const uint32_t open = std::exchange(account.is_heard, false) ? tables_.open_doors[id].get() : 0;
+    note(account.whole, open != 0);
+    for (uint32_t door = 0; door < account.doors.size(); ++door)
+      note(account.doors[door], (open & DoorIndex{door}.bit()) != 0);
+  }
+}
+
+void Laggards::close_period() {
+  std::array<double, DoorIndex::count> all_served{};
+  std::array<double, DoorIndex::count> all_slots{};
+  for (const Account& account : accounts_) {
+    for (size_t door = 0; door < account.doors.size(); ++door) {
+      if (!account.doors[door].was_open()) continue;
+      all_served.at(door) += account.doors[door].served;
+      all_slots.at(door) += account.slots;
+    }
+  }
+  for (Account& account : accounts_) {
+    double all_due = 0;
+    for (size_t door = 0; door < account.doors.size(); ++door) {
+      const bool has_share = account.doors[door].was_open() && account.slots != 0;
+      const double due = has_share ? all_served.at(door) * account.slots / all_slots.at(door) : 0;
+      account.doors[door].close_period(due);
+      all_due += due;
+    }
+    account.whole.close_period(all_due);
+  }
+}
+
+// Nobody is named unless half of the pool keeps up. Otherwise it is those few that are unusual, or the pool is
+// overloaded, and each backend that left would push another over.
+void Laggards::name_laggards() {
+  size_t pool = 0;
+  size_t keeping_up = 0;
+  for (Account& account : accounts_) {
+    account.doors_behind = 0;
+    for (uint32_t door = 0; door < account.doors.size(); ++door) {
+      if (account.whole.is_short() || account.doors[door].is_short()) account.doors_behind |= DoorIndex{door}.bit();
+    }
+    if (account.slots == 0) continue;
+    ++pool;
+    const auto has_left = [](const Tally& door) {
+      return door.open_periods == 0 && door.shortfall >= shortfall_on_trial;
+    };
+    if (account.doors_behind == 0 && account.whole.open_periods != 0 && std::ranges::none_of(account.doors, has_left))
+      ++keeping_up;
+  }
+  if (2 * keeping_up >= pool) return;
+  for (Account& account : accounts_) account.doors_behind = 0;
+}
+
+}  // namespace hover

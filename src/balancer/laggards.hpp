@@ -1,0 +1,64 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "fleet/time.hpp"
+#include "packet/balancer/tables.hpp"
+
+namespace hover {
+
+// Finds the backends that serve far fewer new phones than their pool does, for their share of the table. Polls tell
+// their gates, which know why and decide what to do (gate/outcomes.hpp).
+//
+// It counts only phones that were served. Fake SYNs add none and take none away, and a carrier's outage lowers all the
+// counts alike. Each door is judged alone, and all of a backend's are judged together, which takes fewer phones.
+class Laggards {
+ public:
+  explicit Laggards(const Tables& tables) : tables_(tables) {}
+
+  // A gate's running counts by DoorIndex, from its answer to a poll. One of 0.5.0 has none.
+  void note_served(BackendId gate, std::span<const uint32_t> totals);
+  // `round` is the time in which every gate is polled once.
+  void tick(Duration round, Instant now);
+
+  // A bit for each DoorIndex.
+  [[nodiscard]] uint32_t doors_behind(BackendId gate) const {
+    return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_behind : 0;
+  }
+
+ private:
+  struct Tally {
+    double served = 0;    // In this period.
+    double unbooked = 0;  // Served in the last period.
+    double due = 0;       // In the last period.
+    double shortfall = 0;
+    uint32_t open_periods = 0;  // In a row, in which it took SYNs and its gate was heard.
+
+    [[nodiscard]] bool was_open() const { return open_periods >= 2; }
+    [[nodiscard]] bool is_short() const;
+    void close_period(double newly_due);
+  };
+
+  struct Account {
+    std::vector<uint32_t> totals;  // As the gate last gave them.
+    std::vector<Tally> doors;
+    Tally whole;
+    uint32_t slots = 0;
+    uint32_t doors_behind = 0;
+    bool is_heard = false;
+  };
+
+  void count_slots();
+  void note_open_doors();
+  void close_period();
+  void name_laggards();
+
+  const Tables& tables_;
+  std::vector<Account> accounts_;
+  Instant closed_at_;
+  uint64_t counted_table_ = 0;
+  uint32_t periods_since_count_ = 0;
+};
+
+}  // namespace hover

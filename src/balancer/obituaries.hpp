@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "balancer/budget.hpp"
+#include "fleet/channel.hpp"
+
+namespace hover {
+
+// Knows which gates hold the wills of boots that are over, and shows them the segments that may be from those boots'
+// phones. The heir has the proof and sends the reset, so nothing is held here, and no answer is awaited.
+class Obituaries {
+ public:
+  explicit Obituaries(Channel& channel) : channel_(channel) {}
+
+  void take(Ipv4 heir, const Obituary& obituary, Instant now);
+  [[nodiscard]] bool has_heirs(BackendId gate) const { return heirs_.contains(gate); }
+  // It is sent at the next tick, with all the others for the same heir.
+  void refer(BackendId gate, const Orphan& orphan);
+  void tick(Duration elapsed, Instant now);
+
+ private:
+  // With 64 balancers, that is each of 33 M phones every five seconds.
+  static constexpr double referrals_per_second = 100'000;
+
+  Channel& channel_;
+  absl::flat_hash_map<BackendId, absl::btree_map<Ipv4, Instant>> heirs_;  // With when each last said so.
+  absl::btree_map<Ipv4, std::vector<Orphan>> unsent_;
+  Budget referrals_{referrals_per_second};
+  Instant forget_at_;
+};
+
+}  // namespace hover

@@ -1,0 +1,25 @@
+#include "balancer/outbox.hpp"
+
+#include "balancer/departure.hpp"
+
+namespace hover {
+
+void Outbox::send(const Verdict& verdict, ByteView packet) {
+  ++forwarded;
+  const Verdict way = tables != nullptr ? with_detour(*tables, verdict) : verdict;
+  std::vector<Bytes> datagrams = tables != nullptr ? split_for(*tables, way.label, packet) : std::vector<Bytes>();
+  if (datagrams.empty()) std::ranges::copy(packet, &datagrams.emplace_back(label_size + packet.size())[label_size]);
+  Packet parsed;
+  const bool has_path = tables != nullptr && parse(packet.data(), packet.data() + packet.size(), parsed) == Drop::none;
+  for (Bytes& bytes : datagrams) {
+    uint8_t path = 0;
+    if (has_path) {
+      path = label_for_path(*tables, way.label, hash_flow(tables->key, parsed.inbound_flow()), bytes);
+    } else {
+      write_label(bytes.data(), way.label, packet[0] >> 4 == 4);
+    }
+    packets.push_back({way.next_hop, std::move(bytes), data_port, path});
+  }
+}
+
+}  // namespace hover

@@ -1,0 +1,184 @@
+#include "control/leveller.hpp"
+
+#include <cmath>
+
+#include "fleet/records/load_weights.hpp"
+
+namespace hover {
+namespace {
+
+// Weights aim to be level after this long. It exceeds their period plus the age of stale counts, so none overshoots.
+constexpr Duration horizon = 2 * LoadWeights::period;
+// At least this part of all connections is poured, so that differences made by chance move few slots.
+constexpr double least_depth = 0.02;
+
+constexpr double least_factor = 1.0 / LoadWeights::neutral;
+constexpr double first_factor = 1.0 * LoadWeights::starting / LoadWeights::neutral;
+constexpr double most_factor = 1.0 * LoadWeights::most / LoadWeights::neutral;
+
+constexpr double bound_slack = 1.01;
+constexpr double bound_spare_connections = 2;
+
+// Whatever load a server reports, it ends up with between half and twice the connections of a typical one.
+constexpr double most_efficiency = 2;
+constexpr Duration efficiency_memory = 30s;
+
+void smooth(double& average, double latest, Duration elapsed, Duration memory) {
+  average = std::lerp(latest, average, std::exp(-1.0 * elapsed / memory));
+}
+
+}  // namespace
+
+void Leveller::observe(const Policy& policy, std::span<const BackendView> members, Instant now) {
+  policy_ = policy;
+  const std::vector<Vessel> before = std::exchange(vessels_, {});
+  double arrivals = 0;
+  for (const BackendView& member : members) {
+    const size_t id = index_of(member.backend.id);
+    vessels_.resize(std::max(vessels_.size(), id + 1), {.ceiling = policy.slow_start_s != 0 ? first_factor : 1});
+    const bool is_known = id < before.size() && before[id].address == member.backend.address;
+    vessels_[id] =
+        is_known ? before[id] : Vessel{.address = member.backend.address, .is_cold = observed_at_.has_value()};
+    arrivals += follow(vessels_[id], member, now);
+  }
+  const Duration elapsed = now - std::exchange(observed_at_, now).value_or(now);
+  if (elapsed > Duration{}) smooth(arrivals_per_s_, arrivals / (elapsed / 1.0s), elapsed, LoadWeights::period);
+  close_leaks(arrivals);
+  learn_efficiencies(members, elapsed);
+  pour();
+}
+
+// One that does not serve is weighed as if it had just come back empty, since it may do so before the next weights.
+uint32_t Leveller::follow(Vessel& vessel, const BackendView& member, Instant now) const {
+  const GateStatus status = member.status.value_or(GateStatus{});
+  const auto is_unready = [](const Ailment& ailment) { return ailment.ill == Ill::not_ready; };
+  const bool serves = member.backend.state == BackendState::active && status.accepting &&
+                      member.health != GateHealth::silent && member.health != GateHealth::not_listening &&
+                      std::ranges::none_of(member.ailments, is_unready);
+  if (!serves && member.health != GateHealth::unknown) vessel.is_cold = true;
+  if (serves && std::exchange(vessel.is_cold, false)) vessel.started_at = now;
+
+  // Balancers may reach a gate that this controller has no count for, so that one keeps its plain share.
+  const bool is_counted = member.status && !status.is_counting && member.health != GateHealth::silent;
+  vessel.is_open = serves && is_counted && !status.is_full;
+  vessel.weight = member.backend.weight;
+  vessel.connections = member.backend.state == BackendState::active && is_counted ? status.connections : 0;
+  vessel.ceiling = policy_.balance == Balance::weight || !is_counted ? 1 : most_factor;
+  vessel.is_warming = false;
+  if (policy_.slow_start_s != 0 && (vessel.is_cold || vessel.started_at)) {
+    const Duration age = vessel.is_cold ? Duration{} : now - vessel.started_at.value_or(now);
+    const double progress = std::min<double>(1, age / 1.0s / policy_.slow_start_s);
+    vessel.ceiling = first_factor * std::pow(vessel.ceiling / first_factor, progress);
+    vessel.is_warming = progress < 1;
+  }
+  if (serves && status.is_full) vessel.ceiling = first_factor;
+
+  if (!member.status) return 0;
+  const uint32_t before = std::exchange(vessel.opened, status.opened).value_or(status.opened);
+  return std::max(static_cast<int32_t>(status.opened - before), 0);  // A new process counts from zero.
+}
+
+// A server that drops or never gets its phones stays empty, and would draw nearly all the pool's. So one that is far
+// below the mean is favoured only while it fills, and otherwise gets its plain share.
+void Leveller::close_leaks(double arrivals) {
+  constexpr double patience = 20;  // In connections.
+  double width = 0;
+  for (const Vessel& vessel : vessels_) width += vessel.is_open ? vessel.width() : 0;
+  for (Vessel& vessel : vessels_) {
+    if (!vessel.is_open || vessel.connections > std::min(vessel.high_water, mean_ * vessel.width() / 2)) {
+      vessel.high_water = vessel.connections;
+      vessel.owed = 0;
+      continue;
+    }
+    vessel.high_water = std::min(vessel.high_water, vessel.connections + patience);
+    vessel.owed += arrivals * vessel.width() / width;
+    if (vessel.owed < patience) continue;
+    vessel.is_open = false;
+    vessel.ceiling = std::min(vessel.ceiling, 1.0);
+  }
+}
+
+// Load follows connections only after a delay, so steering by it directly would swing. It is used instead to learn,
+// slowly, how many connections each backend should hold.
+void Leveller::learn_efficiencies(std::span<const BackendView> members, Duration elapsed) {
+  const auto yield_of = [&](const BackendView& member) {
+    const Vessel& vessel = vessels_[index_of(member.backend.id)];
+    const bool reports =
+        policy_.balance == Balance::load && vessel.is_open && member.status && member.status->load != 0;
+    return reports ? vessel.connections / vessel.weight / member.status->load : 0;
+  };
+  std::vector<double> yields;
+  std::ranges::transform(members, std::back_inserter(yields), yield_of);
+  std::erase(yields, 0.0);
+  const auto median = yields.begin() + std::ssize(yields) / 2;
+  std::ranges::nth_element(yields, median);
+  for (const BackendView& member : members) {
+    const double yield = yield_of(member);
+    const double latest = yield > 0 ? std::clamp(yield / *median, 1 / most_efficiency, most_efficiency) : 1;
+    smooth(vessels_[index_of(member.backend.id)].efficiency, latest, elapsed, efficiency_memory);
+  }
+}
+
+// What the vessel gets if the water rises to `level`, over its fair share of what is poured.
+double Leveller::factor_at(double level, const Vessel& vessel) const {
+  if (policy_.balance == Balance::weight) return vessel.ceiling;
+  return std::clamp((level - vessel.connections / vessel.width()) / depth_, least_factor, vessel.ceiling);
+}
+
+// Those that start slowly are left out, or the rest would all be over their bounds, and pass them every SYN.
+std::optional<double> Leveller::mean_of_warm(std::span<const Vessel> vessels) {
+  double width = 0;
+  double connections = 0;
+  for (const Vessel& vessel : vessels) {
+    if (vessel.is_warming) continue;
+    width += vessel.width();
+    connections += vessel.connections;
+  }
+  return width > 0 ? std::optional(connections / width) : std::nullopt;
+}
+
+void Leveller::pour() {
+  constexpr int halvings = 24;
+  std::vector<Vessel> open;
+  std::ranges::copy_if(vessels_, std::back_inserter(open), &Vessel::is_open);
+  double width = 0;
+  double connections = 0;
+  double high = 0;
+  for (const Vessel& vessel : open) {
+    width += vessel.width();
+    connections += vessel.connections;
+    high = std::max(high, vessel.connections / vessel.width());
+  }
+  if (open.empty()) return;
+  mean_ = mean_of_warm(open).value_or(connections / width);
+  depth_ = std::max({arrivals_per_s_ * (horizon / 1s), least_depth * connections, 1.0 * std::ssize(open)}) / width;
+  high += depth_;
+  double low = 0;
+  for (int halving = 0; halving < halvings; ++halving) {
+    level_ = (low + high) / 2;
+    double taken = 0;
+    for (const Vessel& vessel : open) taken += vessel.width() * factor_at(level_, vessel);
+    (taken < width ? low : high) = level_;
+  }
+}
+
+std::vector<uint16_t> Leveller::weights() const {
+  std::vector<uint16_t> weights(vessels_.size());
+  std::ranges::transform(vessels_, weights.begin(), [&](const Vessel& vessel) {
+    const double weight = LoadWeights::neutral * vessel.efficiency * factor_at(level_, vessel);
+    return std::clamp<long>(std::lround(weight), 1, LoadWeights::most);
+  });
+  return weights;
+}
+
+std::vector<uint32_t> Leveller::bounds() const {
+  if (policy_.balance == Balance::weight) return {};
+  std::vector<uint32_t> bounds(vessels_.size());
+  std::ranges::transform(vessels_, bounds.begin(), [&](const Vessel& vessel) {
+    const double bound = bound_slack * mean_ * vessel.width() + bound_spare_connections;
+    return static_cast<uint32_t>(std::min<double>(bound, UINT32_MAX));
+  });
+  return bounds;
+}
+
+}  // namespace hover

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "control/view.hpp"
+
+namespace hover {
+
+// Decides how to share new connections so that the backends' loads become level (journal/balancing-by-load.md).
+//
+// It pours the connections that it expects over the backends, like water, emptiest first. What each would get is its
+// weight. Weights may change only every few seconds, so each gate also gets a bound, above which it passes SYNs on.
+class Leveller {
+ public:
+  // Call it a few times a second, with every member.
+  void observe(const Policy& policy, std::span<const BackendView> members, Instant now);
+
+  // By id, as LoadWeights has them.
+  [[nodiscard]] std::vector<uint16_t> weights() const;
+  // By id. Zero means none.
+  [[nodiscard]] std::vector<uint32_t> bounds() const;
+
+ private:
+  struct Vessel {
+    Ipv4 address;
+    bool is_open = false;     // It takes new connections.
+    bool is_cold = false;     // It has been seen not to serve, so it starts slowly once it does.
+    bool is_warming = false;  // Its slow start is not over.
+    std::optional<Instant> started_at;
+    std::optional<uint32_t> opened;
+    double weight = 1;
+    double efficiency = 1;  // The connections that it holds for a given load and weight, over the pool's median.
+    double connections = 0;
+    double high_water = 0;  // The most that it has held lately.
+    double owed = 0;        // Its fair share of the arrivals since then.
+    double ceiling = 1;     // The most that it may get, over its fair share.
+
+    [[nodiscard]] double width() const { return weight * efficiency; }
+  };
+
+  // Returns how many connections it has opened since the last call.
+  uint32_t follow(Vessel& vessel, const BackendView& member, Instant now) const;
+  void close_leaks(double arrivals);
+  void learn_efficiencies(std::span<const BackendView> members, Duration elapsed);
+  [[nodiscard]] static std::optional<double> mean_of_warm(std::span<const Vessel> vessels);
+  void pour();
+  [[nodiscard]] double factor_at(double level, const Vessel& vessel) const;
+
+  Policy policy_;
+  std::vector<Vessel> vessels_;  // By id.
+  std::optional<Instant> observed_at_;
+  double arrivals_per_s_ = 0;
+  // These three are in connections for each unit of width.
+  double mean_ = 0;
+  double depth_ = 1;  // Of what is poured, if it were spread evenly.
+  double level_ = 0;  // That it reaches.
+};
+
+}  // namespace hover

@@ -1,0 +1,39 @@
+#include "daemon/gate/diverter.hpp"
+
+#include "daemon/gate/preflight.hpp"
+#include "daemon/host_names.hpp"
+#include "embedded/divert_bpf.hpp"
+#include "os/traffic_control.hpp"
+
+namespace hover {
+namespace {
+
+constexpr const char* program = "hover_divert";
+
+BpfObject load_program(const Diversion& diversion) {
+  BpfObject object(embedded::divert_bpf());
+  object.set_constants({reinterpret_cast<const uint8_t*>(&diversion), sizeof diversion});
+  object.load();
+  return object;
+}
+
+}  // namespace
+
+void Diverter::tend(const Address& ipv4, const Address& ipv6, std::span<const Link> fleet_devices) {
+  const std::vector<Link> links = list_links();
+  const Link* balancers = find_link(links, service_device);
+  if (balancers == nullptr) return;
+  if (const Diversion wanted{ipv4, ipv6, balancers->index}; !object_ || wanted != loaded_) {
+    object_ = load_program(wanted);
+    loaded_ = wanted;
+  }
+  for (const Link& link : links) {
+    // A bridge is taken to lead to the host's containers, whose calls go straight to its server.
+    const bool may_face_routers = link.master == 0 && link.kind != "bridge" && !link.name.starts_with("hover");
+    if (!link.is_ethernet || (!may_face_routers && find_link(fleet_devices, link.index) == nullptr)) continue;
+    const FilterPlace place{link.index, Side::ingress, divert_filter_priority};
+    if (attached_filter(place) != object_->program_id(program)) attach_filter(place, object_->program_fd(program));
+  }
+}
+
+}  // namespace hover

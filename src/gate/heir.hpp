@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <ranges>
+
+#include "gate/host.hpp"
+#include "gate/word_seeker.hpp"
+
+namespace hover {
+
+// Holds other gates' wills (gate/testator.hpp), and resets their phones when their boots are over.
+//
+// Silence only makes it ask. It sends a reset only while it has a quorum's fresh word that the backend has left the set
+// or has booted again, and only while it hears nothing from that boot itself. It asks about a reboot only if the gate
+// that now has the address is on the same machine.
+class Heir {
+ public:
+  // `secret` is as for WordSeeker.
+  Heir(FleetConfig config, const GateTables& tables, Host& host, Channel& channel, uint64_t secret)
+      : config_(std::move(config)), tables_(tables), host_(host), channel_(channel), secret_(secret) {}
+
+  void handle(const Received& received, std::span<const VerifyingKey> keys, Instant now);
+  // A segment that no live gate owns. Its phone is reset if it fits a line of an ended boot's will. If it is
+  // `tracked`, every member has denied it, and that boot's stamp or the line's 5-tuple is enough.
+  void take(const Orphan& orphan);
+  // For a datagram that the channel refused. That is all that comes from a host whose address a clone has taken.
+  void overhear(Ipv4 source, ByteView datagram);
+  void tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instant now);
+
+  // Whether it has work for an early tick.
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  [[nodiscard]] uint64_t told() const { return told_; }
+
+ private:
+  using Boot = std::pair<Ipv4, uint64_t>;
+
+  // One edition of a boot's will, and how far it has been carried out.
+  struct Estate {
+    WordSeeker seeker;
+    Will terms;  // The latest, without its amendments.
+    uint64_t first_serial = 0;
+    std::deque<Bequest> lines;
+    size_t connections = 0;
+    Duration silent_for{};  // Counted only while this process runs.
+    Instant ask_at = Instant::min();
+    bool has_rebooted = false;  // Another boot of the same machine was the last to answer.
+
+    std::optional<Instant> ended_at;
+    absl::flat_hash_map<uint64_t, uint32_t> line_by_hash;
+    size_t indexed = 0;  // So many lines are in that.
+    std::deque<Orphan> speakers;
+    uint32_t pass = 0;  // Each goes through every other line.
+    size_t step = 0;
+    double tellings_due = 0;
+    Instant announce_at = Instant::min();
+  };
+
+  [[nodiscard]] auto estates_of(const Boot& boot) {
+    const auto [first, last] = estates_.equal_range(boot);
+    return std::ranges::subrange(first, last) | std::views::values;
+  }
+  // Null if there is no room.
+  [[nodiscard]] Estate* estate_for(const Boot& boot, const Will& will);
+  void take(Ipv4 from, const Will& will, Instant now);
+  void take(Ipv4 from, const Successor& successor, Instant now);
+  void inquire(const Boot& boot, Estate& estate, Instant now);
+  void index(Estate& estate) const;
+  void announce(Estate& estate, const absl::btree_set<Ipv4>& balancers, Instant now);
+  void tell_phones(Estate& estate, size_t most, Duration elapsed);
+  void reset(const Flow& flow, std::initializer_list<uint32_t> numbers);
+
+  FleetConfig config_;
+  const GateTables& tables_;
+  Host& host_;
+  Channel& channel_;
+  uint64_t secret_;
+  uint64_t opened_ = 0;
+  std::multimap<Boot, Estate> estates_;
+  uint64_t told_ = 0;
+  bool is_busy_ = false;
+};
+
+}  // namespace hover

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace hover {
+
+// Names this machine by what a copy of its disk does not carry: its first Ethernet address, and its firmware's ids
+// where this user may read them. If none of them lasts, a reboot passes for another machine.
+[[nodiscard]] uint64_t machine_id();
+
+}  // namespace hover

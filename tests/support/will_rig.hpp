@@ -1,0 +1,152 @@
+// Gates that keep each other's wills, and a quorum that says whatever a test wants.
+#pragma once
+
+#include <set>
+
+#include "fleet/records/copy.hpp"
+#include "fleet/text.hpp"
+#include "gate/heir.hpp"
+#include "gate/testator.hpp"
+#include "support/model_host.hpp"
+
+namespace hover::testing {
+
+struct WillRig {
+  static constexpr Ipv4 controller{100};
+  static constexpr SigningKey signing{{6}};
+  static constexpr ControlKey control_key{{9}};
+
+  struct Process {
+    Process(WillRig& rig, Ipv4 address, ModelHost& host, uint64_t machine)
+        : channel(address, {control_key}, rig.fresh()),
+          testator(host.tables(), host, channel, rig.fresh(), machine),
+          heir({.controllers = {controller}}, host.tables(), host, channel, rig.fresh()) {
+      channel.note_upgrade_finished();
+      testator.note_census(host.census());
+    }
+
+    Channel channel;
+    Testator testator;
+    Heir heir;
+  };
+
+  struct Node {
+    Node(const Instant& now, Ipv4 own) : address(own), machine(own.value), host(now, {.rows = 1}) {}
+
+    Ipv4 address;
+    uint64_t machine;
+    ModelHost host;
+    std::unique_ptr<Process> process;
+  };
+
+  // One gate for each letter, which names its zone.
+  explicit WillRig(std::string_view zones = "abc") {
+    auto members = std::make_shared<SignedSet>();
+    members->copy = sign_copy({}, 1, 1, signing);
+    for (const char zone : zones) {
+      const BackendId id = backend_id(nodes.size());
+      Node& node = nodes.emplace_back(now, Ipv4{index_of(id) + 1});
+      members->set.backends.push_back({.id = id, .address = node.address});
+      members->terms.push_back({std::string(1, zone)});
+      node.host.tables().service = {*parse_address("192.0.2.1"), *parse_address("2001:db8::1"), {443}};
+      node.host.tables().self = node.address;
+      boot(node);
+    }
+    set = members;
+    quorum.note_upgrade_finished();
+  }
+
+  uint64_t fresh() { return remix(++draws); }
+  void start(Node& node) { node.process = std::make_unique<Process>(*this, node.address, node.host, node.machine); }
+  void boot(Node& node) {
+    node.host.sockets.clear();
+    node.host.tables().life = fresh();
+    start(node);
+  }
+
+  static Flow flow_of(uint32_t phone) {
+    Flow flow{*parse_address("2001:db8:1::"), 50'000, 443};
+    flow.phone.tail = phone;
+    return flow;
+  }
+  void open(Node& node, uint32_t phone, uint32_t send_next) const {
+    ModelHost::Socket& socket = node.host.sockets[flow_of(phone)];
+    socket.state = SocketState::open;
+    socket.send_next = send_next;
+    if (node.process) node.process->testator.note(flow_of(phone), now);
+  }
+  void close(Node& node, uint32_t phone) const {
+    node.host.sockets.erase(flow_of(phone));
+    if (node.process) node.process->testator.note(flow_of(phone), now);
+  }
+
+  void pass(Duration time, Duration step = 10ms) {
+    for (const Instant end = now + time; now < end;) {
+      now += step;
+      for (Node& node : nodes) {
+        if (!node.process) continue;
+        node.process->testator.tick(set, step, now);
+        node.process->heir.tick({}, step, now);
+        carry(node.address, node.process->channel);
+      }
+      carry(controller, quorum);
+    }
+  }
+
+  // Each RST's phone and number, since the last call.
+  std::set<std::pair<uint32_t, uint32_t>> take_resets() {
+    std::set<std::pair<uint32_t, uint32_t>> resets;
+    for (Node& node : nodes) {
+      for (const Bytes& bytes : std::exchange(node.host.sent, {})) {
+        Packet packet;
+        if (parse(bytes.data(), std::to_address(bytes.end()), packet) == Drop::none)
+          resets.emplace(packet.destination.tail, packet.seq);
+      }
+    }
+    return resets;
+  }
+
+  Instant now = Instant{} + 1h;
+  uint64_t draws = 0;
+  uint32_t loss_percent = 0;
+  uint64_t bytes_carried = 0;
+  bool has_quorum = true;
+  std::set<Ipv4> removed;
+  std::deque<Node> nodes;
+  SharedSet set;
+  Channel quorum{controller, {control_key}, 1};
+  std::vector<VerifyingKey> keys{verifying_key(signing)};
+
+ private:
+  void carry(Ipv4 from, Channel& channel) {
+    for (const Datagram& datagram : channel.take_outgoing()) {
+      bytes_carried += datagram.bytes.size();
+      if (fresh() % 100 < loss_percent) continue;
+      if (datagram.to == controller) answer(from, datagram.bytes);
+      const auto node = std::ranges::find(nodes, datagram.to, &Node::address);
+      if (node != nodes.end() && node->process) hear(*node->process, from, datagram.bytes);
+    }
+  }
+
+  // Like a controller, it cannot tell a clone from a reboot.
+  void answer(Ipv4 from, ByteView bytes) {
+    const auto received = quorum.receive(from, bytes);
+    const AskDrain* ask = received ? part_of(received->message, &Quorum::ask_drain) : nullptr;
+    if (ask == nullptr || !has_quorum) return;
+    const DrainQuestion& question = ask->question;
+    const bool is_over = question.deadline_s == DrainQuestion::of_boot &&
+                         question.drain != nodes.at(question.gate.value - 1).host.tables().life;
+    if (!is_over && !removed.contains(question.gate)) return;
+    const DrainStands word{.question = question, .signature = sign(signing, word_for(question))};
+    quorum.send(from, Quorum{.drain_stands = word});
+  }
+
+  void hear(Process& process, Ipv4 from, ByteView bytes) const {
+    const auto received = process.channel.receive(from, bytes);
+    if (!received) return process.heir.overhear(from, bytes);
+    process.heir.handle(*received, keys, now);
+    if (const auto* receipt = part_of(received->message, &Wills::receipt)) process.testator.take(from, *receipt);
+  }
+};
+
+}  // namespace hover::testing

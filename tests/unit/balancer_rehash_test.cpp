@@ -1,0 +1,68 @@
+// When very many flows need a lookup at once, each must cost less and not more.
+#include "unit/balancer_rig.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct Rehash : ::testing::Test, BalancerRig {
+  static constexpr uint32_t phones = 4'800;
+
+  Rehash() : BalancerRig(1, 8) {
+    for (uint32_t phone = 0; phone < phones; ++phone) gates[0].claims.hold(claim_of(segment(phone)));
+    gates[0].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = Ownership::established}; };
+    run_for(1s);
+  }
+
+  void move_all() {
+    for (uint32_t phone = 0; phone < phones; ++phone) offer(segment(phone));
+  }
+};
+
+TEST_F(Rehash, QuestionsForOneGateShareDatagrams) {
+  size_t queries = 0;
+  is_sent = [&](const Received& sent) {
+    queries += std::holds_alternative<Query>(sent.message) ? 1 : 0;
+    return true;
+  };
+  move_all();
+  run_for(10ms);
+  EXPECT_EQ(gates[0].packets.size(), phones);
+  const size_t named_by_chance = total(&ScriptedGate::asked) - gates[0].asked.size();
+  EXPECT_LE(queries, phones / Questions::per_datagram + named_by_chance);
+  EXPECT_LT(named_by_chance, 10);
+}
+
+TEST_F(Rehash, LateAnswersDrawFewQuestionsToOtherGates) {
+  network = [](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(0) ? 70ms : Duration{}; };
+  move_all();
+  run_for(100ms);
+  EXPECT_EQ(gates[0].packets.size(), phones);
+  EXPECT_LT(total(&ScriptedGate::asked) - gates[0].asked.size(), phones / 8);
+}
+
+TEST_F(Rehash, SynsThatMatchAClaimGoByTheTableOnceAFewHaveReachedTheProcess) {
+  size_t errands = 0;
+  for (uint32_t phone = 0; phone < phones; ++phone) {
+    const Verdict verdict = offer(segment(phone, tcp::syn));
+    ASSERT_EQ(verdict.reason, Drop::none);
+    errands += verdict.errand == Errand::none ? 0 : 1;
+  }
+  EXPECT_EQ(errands, 400);
+}
+
+TEST(DenseGate, StreamsItsClaimsAcrossALongRoundTripThoughPagesAreLost) {
+  constexpr uint32_t claims = 500'000;  // About 1,400 pages with the outline, or 42 s at one for each round trip.
+  BalancerRig rig(1, 2);
+  rig.gates[0].streams = true;
+  for (uint32_t i = 0; i < claims; ++i) rig.gates[0].claims.hold(Claim::exact(i * 8'000));
+  rig.network = [sent = 0](Ipv4 from, Ipv4 /*to*/) mutable -> std::optional<Duration> {
+    if (from == BalancerRig::gate_at(0) && ++sent % 101 == 0) return std::nullopt;
+    return from == BalancerRig::gate_at(0) ? 30ms : 0ms;
+  };
+  rig.start_balancer(0);
+  rig.run_for(3s);
+  EXPECT_EQ(rig.load().claims, claims);
+}
+
+}  // namespace
+}  // namespace hover::testing

@@ -1,0 +1,179 @@
+// How the controllers turn counts into weights and bounds, and what those do to a pool over time.
+#include <gmock/gmock.h>
+
+#include "support/pool_cases.hpp"
+
+namespace hover::testing {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+
+constexpr uint16_t neutral = LoadWeights::neutral;
+
+struct Levelling : ::testing::Test {
+  GateStatus& add(uint32_t connections, uint16_t weight = 1) {
+    BackendView view;
+    view.backend.id = backend_id(members.size());
+    view.backend.address = {static_cast<uint32_t>(members.size() + 1)};
+    view.backend.weight = weight;
+    view.backend.state = BackendState::active;
+    view.health = GateHealth::up;
+    members.push_back(view);
+    return statuses.emplace_back(GateStatus{.accepting = true, .connections = connections});
+  }
+
+  void observe_for(Duration length) {
+    for (size_t id = 0; id < members.size(); ++id) members[id].status = statuses[id];
+    for (const Instant end = now + length; now < end; now += 1s) leveller.observe(policy, members, now);
+  }
+
+  Policy policy{.balance = Balance::connections};
+  std::vector<BackendView> members;
+  std::deque<GateStatus> statuses;
+  Leveller leveller;
+  Instant now;
+};
+
+TEST_F(Levelling, BackendsThatAreLevelForTheirWeightsKeepTheirPlainShares) {
+  add(1000);
+  add(3000, 3);
+  observe_for(1s);
+  EXPECT_THAT(leveller.weights(), Each(neutral));
+  EXPECT_THAT(leveller.bounds(), ElementsAre(1012, 3032));
+}
+
+TEST_F(Levelling, OneEmptyBackendOfAThousandGetsABoundedShare) {
+  add(0);
+  while (members.size() < 1000) add(5000);
+  observe_for(1s);
+  EXPECT_EQ(leveller.weights().front(), LoadWeights::most);
+  EXPECT_NEAR(leveller.weights().back(), neutral, 3);
+}
+
+TEST_F(Levelling, AGateWithNoTrueCountIsNotTakenForEmpty) {
+  add(1000);
+  add(0).is_counting = true;
+  add(0);
+  members[2].health = GateHealth::silent;
+  observe_for(1s);
+  EXPECT_THAT(leveller.weights(), Each(neutral));
+  EXPECT_GT(leveller.bounds()[0], 1000);
+}
+
+TEST_F(Levelling, ABackendThatCannotServeDoesNotLowerTheOthersBounds) {
+  add(1000);
+  add(0);
+  members[1].health = GateHealth::not_listening;
+  observe_for(1s);
+  EXPECT_EQ(leveller.weights()[0], neutral);
+  EXPECT_GT(leveller.bounds()[0], 1000);
+}
+
+TEST_F(Levelling, ABackendThatStaysEmptyThoughFavouredStopsDrawingSyns) {
+  add(0);
+  while (members.size() < 5) add(1000);
+  for (int second = 0; second < 60; ++second) {
+    for (size_t id = 1; id < statuses.size(); ++id) statuses[id].opened += 10;
+    observe_for(1s);
+  }
+  EXPECT_THAT(leveller.weights(), Each(neutral));
+  EXPECT_GT(leveller.bounds()[1], 1000);
+  statuses[0].opened = statuses[0].connections = 1;
+  observe_for(1s);
+  EXPECT_GT(leveller.weights()[0], 2 * neutral);
+}
+
+TEST_F(Levelling, AServerThatHangsUpOnEveryoneIsNotFavouredForBeingEmpty) {
+  add(0);
+  while (members.size() < 5) add(1000);
+  for (int second = 0; second < 10; ++second) {
+    for (GateStatus& status : statuses) status.opened += 10;
+    observe_for(1s);
+  }
+  EXPECT_THAT(leveller.weights(), Each(neutral));
+  EXPECT_GT(leveller.bounds()[1], 1000);
+}
+
+TEST_F(Levelling, ByWeightOnlyAFullBackendLosesItsShare) {
+  policy = {};
+  add(10);
+  add(1000);
+  add(1000).is_full = true;
+  observe_for(1s);
+  EXPECT_THAT(leveller.weights(), ElementsAre(neutral, neutral, LoadWeights::starting));
+  EXPECT_TRUE(leveller.bounds().empty());
+}
+
+TEST_F(Levelling, ASlowStartRisesSteadilyAndSparesThoseThatAlreadyServe) {
+  policy = {.slow_start_s = 60};
+  add(1000);
+  observe_for(1s);
+  add(0);
+  observe_for(1s);
+  for (const int weight : {4, 8, 16, 32, 64, 64}) {
+    EXPECT_THAT(leveller.weights(), ElementsAre(neutral, weight));
+    observe_for(15s);
+  }
+}
+
+TEST_F(Levelling, ADrainedBackendHasItsStartingWeightBeforeItReturnsAndNobodyPassesItSyns) {
+  policy.slow_start_s = 60;
+  add(1000);
+  add(0);
+  members[1].backend.state = BackendState::draining;
+  observe_for(100s);
+  EXPECT_THAT(leveller.weights(), ElementsAre(neutral, LoadWeights::starting));
+  members[1].backend.state = BackendState::active;
+  observe_for(1s);
+  EXPECT_EQ(leveller.weights()[1], LoadWeights::starting);
+  EXPECT_GT(leveller.bounds()[0], 1000);
+}
+
+TEST(LevelledPool, AServerWhoseConnectionsCostMoreEndsWithTheSameLoad) {
+  PoolModel pool(20, 20'000, {.balance = Balance::load});
+  pool.lifetime = 3min;
+  pool.servers[0].cost = 1.5;
+  pool.run_for(5min);
+  EXPECT_NEAR(1.5 * pool.loads()[0] / pool.loads()[1], 1, 0.05);
+}
+
+TEST(LevelledPool, NewBackendsFillAsFastAsPhonesArrive) {
+  PoolModel pool(40, 40'000, {.balance = Balance::connections});
+  pool.run_for(5s);
+  while (pool.servers.size() < 50) pool.add();
+  pool.run_for(13min);  // If every phone that redials went to them, they would need 11.9 minutes.
+  const std::vector<double> loads = pool.loads();
+  EXPECT_GE(std::reduce(loads.begin() + 40, loads.end()) / 10, 0.9);
+}
+
+// From that second on, no backend but the first leaves the band.
+void expect_level(const std::vector<Spread>& spreads, size_t from) {
+  const std::span rest = std::span(spreads).subspan(from);
+  EXPECT_LT(std::ranges::max(rest, {}, &Spread::fullest).fullest, 1.05);
+  EXPECT_GT(std::ranges::min(rest, {}, &Spread::emptiest).emptiest, 0.93);
+}
+
+double peak_of_first(const std::vector<Spread>& spreads) {
+  return std::ranges::max(std::span(spreads).subspan(60), {}, &Spread::first).first;
+}
+
+TEST(LevelledPool, EmptyBackendsFillWithoutOvershoot) {
+  for (const PoolCase& hard : {stale_counts, half_return, flood}) {
+    SCOPED_TRACE(hard.name);
+    const std::vector<Spread> spreads = hard.play();
+    expect_level(spreads, 330);
+    EXPECT_NEAR(peak_of_first(spreads), 1, 0.04);
+  }
+}
+
+TEST(LevelledPool, StaysLevelWhenEveryServerReportsFullLoad) { expect_level(overload.play(), 120); }
+
+TEST(LevelledPool, ALiarGetsTwiceItsShareAtMost) {
+  const std::vector<Spread> spreads = liar.play();
+  expect_level(spreads, 60);
+  EXPECT_LT(peak_of_first(spreads), 2);
+}
+
+}  // namespace
+}  // namespace hover::testing

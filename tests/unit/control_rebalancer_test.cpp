@@ -1,0 +1,87 @@
+#include <gtest/gtest.h>
+
+#include "control/rebalancer.hpp"
+
+namespace hover {
+namespace {
+
+using State = RebalanceProgress::State;
+
+struct Rebalancing : testing::Test {
+  void add(uint32_t connections, uint16_t weight = 1) {
+    backends.push_back({{.address = {static_cast<uint32_t>(backends.size() + 1)}, .weight = weight},
+                        GateHealth::up,
+                        GateStatus{.accepting = true, .connections = connections}});
+  }
+  uint32_t& held(size_t backend) { return backends[backend].status.value().connections; }
+
+  // Closed phones dial these backends in turn, or stay away if there are none.
+  RebalanceProgress run(const std::vector<size_t>& dialled) {
+    for (size_t dials = 0; now < Instant{1h}; now += 1s) {
+      const RebalanceProgress progress = rebalancer.renew({"one", 100}, backends, now);
+      if (progress.state != State::running) return progress;
+      uint64_t rate = 0;
+      for (BackendView& one : backends) {
+        const Shedding part = rebalancer.part_of(one.backend.address, now).value_or(Shedding{});
+        GateStatus& status = one.status.value();
+        rate += part.per_1000_s;
+        for (uint64_t done = 0; done < part.per_1000_s && status.connections > part.keep; done += 1000) {
+          --status.connections;
+          ++status.rebalanced;
+          if (!dialled.empty()) ++held(dialled[dials++ % dialled.size()]);
+        }
+      }
+      EXPECT_LE(rate, 100'000);
+    }
+    return {};
+  }
+
+  Rebalancer rebalancer;
+  std::vector<BackendView> backends;
+  Instant now;
+};
+
+TEST_F(Rebalancing, ItEndsAlthoughPhonesComeBackByWeight) {
+  add(3000);
+  add(1000, 2);
+  add(0);
+  EXPECT_EQ(run({0, 1, 1, 2}).state, State::even);
+  EXPECT_LE(held(0), 1050);
+  EXPECT_LE(held(1), 2100);
+}
+
+TEST_F(Rebalancing, PhonesThatStayAwayDoNotLowerTheShares) {
+  add(2000);
+  add(0);
+  EXPECT_EQ(run({}).state, State::even);
+  EXPECT_GE(held(0), 1000);
+}
+
+TEST_F(Rebalancing, ItGivesUpIfTheEmptyBackendGetsNobody) {
+  add(2000);
+  add(0);
+  const RebalanceProgress end = run({0});
+  EXPECT_EQ(end.state, State::futile);
+  EXPECT_LE(end.closed, 2100);
+  EXPECT_FALSE(rebalancer.part_of({1}, now));
+}
+
+TEST_F(Rebalancing, ABackendThatTakesNoPhonesHasNoShare) {
+  add(2000);
+  add(0);
+  backends[1].health = GateHealth::not_listening;
+  EXPECT_EQ(run({0}).closed, 0);
+}
+
+TEST_F(Rebalancing, ItLapsesUnlessItIsRepeatedAndASecondWaitsForThat) {
+  add(2000);
+  add(0);
+  rebalancer.renew({"one", 100}, backends, now);
+  EXPECT_EQ(rebalancer.renew({"two", 100}, backends, now + 1s).state, State::waiting);
+  EXPECT_TRUE(rebalancer.part_of({1}, now + 1s));
+  EXPECT_FALSE(rebalancer.part_of({1}, now + 2s));
+  EXPECT_EQ(rebalancer.renew({"two", 100}, backends, now + 2s).state, State::running);
+}
+
+}  // namespace
+}  // namespace hover

@@ -1,0 +1,132 @@
+// A gate's cap and bound, and the load that its server reports.
+#include "daemon/gate/ready_check.hpp"
+#include "gate/doorman.hpp"
+#include "unit/gate_cases.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct Room : ::testing::Test {
+  uint32_t admit(uint32_t phones) {
+    uint32_t admitted = 0;
+    while (phones-- > 0) admitted += turnstile.admit() ? 1 : 0;
+    return admitted;
+  }
+
+  [[nodiscard]] uint32_t rounds_passed_on() const {
+    for (Label label;; label.attempt = (label.round() + 1) * attempts_per_round) {
+      label.let_pass_on();
+      if (!crowding.passes_on(label)) return label.round();
+    }
+  }
+
+  Turnstile turnstile{};
+  Turnstile bookings{};
+  Crowding crowding{};
+  Doorman doorman{turnstile, bookings, crowding};
+};
+
+TEST_F(Room, ACapHoldsBetweenTicksAndEachCloseMakesRoomForOne) {
+  doorman.keep_cap(100, 90, false, {});
+  EXPECT_EQ(admit(50), 10);
+  doorman.keep_cap(100, 95, false, {});  // Five notices have yet to come.
+  EXPECT_EQ(admit(50), 0);
+  doorman.keep_cap(100, 97, false, {});
+  EXPECT_EQ(admit(50), 3);
+}
+
+TEST_F(Room, ACountThatMayBeTooLowMakesNoRoom) {
+  doorman.keep_cap(100, 100, false, {});
+  doorman.keep_cap(100, 0, true, {});
+  EXPECT_TRUE(turnstile.is_full());
+}
+
+TEST_F(Room, ALoweredCapTakesBackRoomAndALiftedOneAdmitsAll) {
+  doorman.keep_cap(100, 50, false, {});
+  doorman.keep_cap(40, 50, false, {});
+  EXPECT_EQ(admit(50), 0);
+  doorman.keep_cap(0, 50, false, {});
+  EXPECT_EQ(admit(50), 50);
+}
+
+TEST_F(Room, AnAnsweredSynHoldsAPlaceUntilItsPhoneComesOrIsGivenUp) {
+  doorman.keep_cap(100, 97, false, {});
+  bookings.push_through();
+  bookings.push_through();
+  EXPECT_TRUE(bookings.is_full());
+  EXPECT_EQ(admit(1), 1);
+  doorman.keep_cap(100, 98, false, Instant(1s));
+  EXPECT_TRUE(bookings.is_full());
+  EXPECT_FALSE(turnstile.is_full());
+  doorman.keep_cap(100, 98, false, Instant(3s));
+  EXPECT_FALSE(bookings.is_full());
+}
+
+TEST_F(Room, TheFurtherAGateIsOverItsBoundTheLongerItPassesSynsOn) {
+  doorman.hear_bound(1000, {});
+  doorman.keep_bound(1000, {});
+  EXPECT_EQ(rounds_passed_on(), 0);
+  crowding.count_answer();
+  EXPECT_EQ(rounds_passed_on(), 1);
+  doorman.keep_bound(1030, {});
+  EXPECT_EQ(rounds_passed_on(), 5);
+  doorman.keep_bound(5000, {});
+  EXPECT_EQ(rounds_passed_on(), syn_rounds_by_load - 1);
+  EXPECT_FALSE(crowding.passes_on({}));  // The balancer has promised no other round.
+}
+
+TEST_F(Room, HandshakesUnderWayCountAgainstTheBound) {
+  doorman.hear_bound(1000, {});
+  doorman.keep_cap(0, 900, false, {});
+  for (int syn = 0; syn < 130; ++syn) bookings.push_through();
+  for (const auto& [now, rounds] : {std::pair{Instant(1s), 5}, {Instant(3s), 0}}) {
+    doorman.keep_cap(0, 900, false, now);
+    doorman.keep_bound(900, now);
+    EXPECT_EQ(rounds_passed_on(), rounds);
+    EXPECT_FALSE(turnstile.is_full() || bookings.is_full());
+  }
+}
+
+TEST_F(Room, ABoundLapsesWithoutAController) {
+  doorman.hear_bound(1000, {});
+  doorman.hear_bound(0, Instant(4s));
+  doorman.keep_bound(1001, Instant(4s));
+  EXPECT_EQ(rounds_passed_on(), 1);
+  doorman.keep_bound(1001, Instant(5s));
+  EXPECT_EQ(rounds_passed_on(), 0);
+}
+
+TEST(ReportedLoad, IsTheWholeBodyInThousandths) {
+  EXPECT_EQ(load_in("load=0.5\r\n"), 500);
+  EXPECT_EQ(load_in("load=0"), 1);
+  EXPECT_EQ(load_in("load=1e30"), 100'000'000);
+  for (const char* body : {"", "ok", "load=", "load=-1", "load=nan", "load=1 ok"}) EXPECT_EQ(load_in(body), 0) << body;
+}
+
+// clang-format off
+const Case cases[] = {
+{"AFullBackendLeavesASynToAnotherAndKeepsWhatItHas", [](Phone& phone, Bench& bench) {
+  bench.tables().turnstile.stop_at(1);
+  Phone other = phone;
+  ++other.flow.phone_port;
+  phone.dial();
+  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_EQ(other.send(other.syn()), bounced);
+  expect_conversation(phone, bench);
+}},
+{"ABackendThatFillsDuringAHandshakeResetsThePhone", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  bench.tables().turnstile.stop_at(0);
+  EXPECT_EQ(phone.say(""), reset);
+  EXPECT_TRUE(has_reset(phone.hear()));
+  bench.tables().turnstile.lift_cap();
+  bench.pass(200ms);
+  EXPECT_NE(phone.say("crossed the reset"), opened);
+}},
+};
+// clang-format on
+
+INSTANTIATE_TEST_SUITE_P(Caps, GateCase, ::testing::ValuesIn(cases), ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace hover::testing

@@ -1,0 +1,133 @@
+// Whom heirs reset, and on what proof.
+#include <gtest/gtest.h>
+
+#include "support/will_rig.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct Heirs : ::testing::Test, WillRig {
+  Heirs() : WillRig("aabbcc") {}
+
+  static uint32_t number_of(uint32_t phone) { return static_cast<uint32_t>(remix(phone + 1)); }
+  void fill(uint32_t phones) {
+    for (uint32_t phone = 0; phone < phones; ++phone) open(first, phone, number_of(phone));
+    pass(1s);
+  }
+  void crash_and_remove() {
+    first.process.reset();
+    removed.insert(first.address);
+  }
+  // The phones that are sent their very number.
+  size_t told_within(Duration time) {
+    pass(time);
+    return std::ranges::count_if(take_resets(), [](const auto& one) { return one.second == number_of(one.first); });
+  }
+  bool is_answered(const Orphan& orphan) {
+    nodes[2].process->heir.take(orphan);
+    pass(1s);
+    return take_resets().contains({orphan.flow.phone.tail, orphan.ack});
+  }
+
+  Node& first = nodes[0];
+};
+
+TEST_F(Heirs, SilenceResetsNobodyAndNorDoesARemovalWithoutAQuorum) {
+  fill(100);
+  first.process.reset();
+  EXPECT_EQ(told_within(30s), 0);
+  has_quorum = false;
+  removed.insert(first.address);
+  EXPECT_EQ(told_within(10s), 0);
+  has_quorum = true;
+  EXPECT_EQ(told_within(5s), 100);
+}
+
+TEST_F(Heirs, OneIsEnoughThoughTheZoneIsLostAndSoAreDatagrams) {
+  loss_percent = 20;
+  fill(1000);
+  pass(5s);
+  crash_and_remove();
+  for (const int other : {1, 2, 3}) nodes[other].process.reset();
+  EXPECT_EQ(told_within(15s), 1000);
+}
+
+TEST_F(Heirs, EachPhoneIsToldFourTimesInTwentySecondsEach) {
+  fill(4000);
+  crash_and_remove();
+  EXPECT_EQ(told_within(23s), 4000);
+  EXPECT_EQ(told_within(40s), 4000);
+  EXPECT_EQ(told_within(30s), 4000);
+  EXPECT_EQ(told_within(1min), 0);
+  EXPECT_EQ(nodes[2].process->heir.told() + nodes[4].process->heir.told(), 16'000);
+}
+
+TEST_F(Heirs, ARebootEndsABoot) {
+  fill(100);
+  boot(first);
+  EXPECT_EQ(told_within(5s), 100);
+}
+
+TEST_F(Heirs, ACloneThatTakesTheAddressEndsNothing) {
+  fill(100);
+  first.machine = 77;
+  boot(first);
+  EXPECT_EQ(told_within(30s), 0);
+  removed.insert(first.address);
+  EXPECT_EQ(told_within(5s), 100);
+}
+
+TEST_F(Heirs, ResetsStopWhenTheWordLapses) {
+  fill(20'000);
+  crash_and_remove();
+  pass(3500ms);
+  removed.clear();
+  EXPECT_GT(told_within(word_life), 0);
+  EXPECT_EQ(told_within(10s), 0);
+}
+
+TEST_F(Heirs, TheWillFollowsClosingsAndNumbersEvenWithoutNotices) {
+  fill(3);
+  pass(5s);
+  close(first, 0);
+  first.host.sockets.erase(flow_of(1));
+  first.host.sockets[flow_of(2)].send_next = 7;
+  pass(31s);
+  crash_and_remove();
+  pass(5s);
+  EXPECT_EQ(take_resets(), (std::set<std::pair<uint32_t, uint32_t>>{{2, 7}, {2, 7 + 16'384}}));
+}
+
+TEST_F(Heirs, ACrashJustAfterARestartOfTheGateLosesNoLine) {
+  fill(30'000);
+  start(first);
+  pass(200ms);
+  ASSERT_EQ(first.process->testator.heirs(), 0);
+  crash_and_remove();
+  EXPECT_EQ(told_within(30s), 30'000);
+}
+
+TEST_F(Heirs, AWholeEditionReplacesTheLast) {
+  fill(2);
+  first.host.sockets.erase(flow_of(0));
+  start(first);
+  pass(3s);
+  crash_and_remove();
+  EXPECT_EQ(told_within(10s), 1);
+}
+
+TEST_F(Heirs, ASpeakerNeedsItsLinesNumbersOrEveryMembersNo) {
+  fill(1);
+  const Orphan own{flow_of(0), 0, number_of(0) + 100};
+  EXPECT_FALSE(is_answered(own));
+  crash_and_remove();
+  ASSERT_EQ(told_within(10s), 1);
+  EXPECT_TRUE(is_answered(own));
+  EXPECT_FALSE(is_answered({own.flow, own.seq, own.ack + 20'000}));
+  EXPECT_FALSE(is_answered({own.flow, own.seq + 20'000, own.ack}));
+  EXPECT_TRUE(is_answered({own.flow, own.seq, own.ack + 20'000, 0, true}));
+  EXPECT_FALSE(is_answered({flow_of(1), own.seq, own.ack, 0, true}));
+}
+
+}  // namespace
+}  // namespace hover::testing

@@ -1,0 +1,152 @@
+// Lost replies, and backends that serve nobody: what is noticed, and what must not be.
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+
+#include "balancer/laggards.hpp"
+#include "fleet/build_packet.hpp"
+#include "gate/outcomes.hpp"
+#include "packet/balancer/relay.hpp"
+#include "packet/gate/reply_ways.hpp"
+
+namespace hover {
+namespace {
+
+// Four backends with equal shares, and two doors each.
+struct Pool {
+  using Mean = std::function<double(int period, uint32_t id, uint32_t door)>;
+
+  Pool() {
+    tables->live_table.set(LiveTable{.counter = 1, .size = 4}.pack());
+    for (uint32_t id = 0; id < 4; ++id) {
+      tables->maglev[0][id].set(backend_id(id));
+      tables->open_doors[id].set(3);
+    }
+  }
+
+  // Returns the period in which one is first found behind, if any is.
+  std::optional<int> first_laggard(int periods, const Mean& mean) {
+    std::mt19937 dice(periods);
+    std::array<std::array<uint32_t, 2>, 4> served{};
+    const auto draw = [&](double phones) { return phones > 0 ? std::poisson_distribution<uint32_t>(phones)(dice) : 0; };
+    for (int period = 1; period <= periods; ++period) {
+      for (uint32_t id = 0; id < 4; ++id) {
+        for (const uint32_t door : {0, 1}) served.at(id).at(door) += draw(mean(period, id, door));
+        laggards.note_served(backend_id(id), served.at(id));
+        if (laggards.doors_behind(backend_id(id)) != 0) return period;
+      }
+      laggards.tick(400ms, Instant{period * 500ms});
+    }
+    return std::nullopt;
+  }
+
+  std::unique_ptr<Tables> tables = std::make_unique<Tables>();
+  Laggards laggards{*tables};
+};
+
+TEST(Laggards, ChanceAndOutagesPutNoSoundBackendBehind) {
+  for (const double mean : {0.1, 1.0, 10.0, 1000.0})
+    EXPECT_FALSE(Pool().first_laggard(50'000, [&](int period, auto...) { return period % 100 < 80 ? mean : 0; }));
+}
+
+TEST(Laggards, ABurstMayBeCountedAPeriodLate) {
+  EXPECT_FALSE(
+      Pool().first_laggard(20, [](int period, uint32_t id, auto) { return period == (id == 0 ? 11 : 10) ? 5000 : 0; }));
+}
+
+TEST(Laggards, OneThatServesNobodyIsFoundOnEnoughSamples) {
+  const auto found_at = [](double mean) {
+    return Pool().first_laggard(200, [&](int, uint32_t id, auto) { return id == 0 ? 0 : mean; }).value();
+  };
+  EXPECT_LE(found_at(50), 6);
+  EXPECT_GE(found_at(0.5), 20);
+}
+
+TEST(Laggards, ALittleUsedDoorIsFoundBesideASoundOne) {
+  Pool pool;
+  ASSERT_TRUE(
+      pool.first_laggard(100, [](int, uint32_t id, uint32_t door) { return door == 0 ? 100 : std::min(id, 1U); }));
+  EXPECT_EQ(pool.laggards.doors_behind(backend_id(0)), 2);
+}
+
+TEST(Laggards, ACrowdOnOneBackendPutsNoOtherBehind) {
+  EXPECT_FALSE(Pool().first_laggard(100, [](int, uint32_t id, auto) { return id == 0 ? 1000 : 1; }));
+}
+
+TEST(Laggards, NoneIsNamedOnceHalfOfThePoolIsOut) {
+  Pool pool;
+  for (const uint32_t id : {0, 1}) pool.tables->open_doors[id].set(0);
+  EXPECT_FALSE(pool.first_laggard(100, [](int, uint32_t id, auto) { return id == 3 ? 100 : 0; }));
+}
+
+TEST(Outcomes, FakeSynsAloneBlameNobodyAndNorDoesBeingSentFew) {
+  Outcomes flooded;
+  for (int fakes = 0; fakes < 1000; ++fakes) flooded.note_answered();
+  flooded.tick();
+  EXPECT_FALSE(flooded.ill());
+
+  Outcomes spared;
+  spared.note_answered();
+  spared.note_opened({});
+  spared.note_behind();
+  EXPECT_FALSE(spared.ill());
+}
+
+TEST(Outcomes, ABackendStaysOutForLongerAfterEachFailedTrial) {
+  Outcomes outcomes;
+  for (const int spell : {50, 150, 450, 600, 600}) {
+    for (uint16_t port = 0; port < 4; ++port) {
+      outcomes.note_opened({.phone_port = port});
+      outcomes.note_hung_up({.phone_port = port});
+    }
+    spell == 50 ? outcomes.note_behind() : outcomes.tick();
+    for (int tick = 0; tick < spell; ++tick) {
+      ASSERT_EQ(outcomes.ill(), Ill::hanging_up);
+      outcomes.tick();
+    }
+    EXPECT_FALSE(outcomes.ill());
+  }
+}
+
+TEST(Outcomes, AQueueMustStandForSecondsBeforeItsPhonesCountAsUnserved) {
+  Outcomes outcomes;
+  uint16_t ticks = 0;
+  for (; ticks < 100 && !outcomes.ill(); ++ticks) {
+    outcomes.note_opened({.phone_port = ticks});
+    outcomes.note_queue_stands();
+    outcomes.note_behind();
+    outcomes.tick();
+  }
+  EXPECT_GT(ticks, 20);
+  EXPECT_EQ(outcomes.ill(), Ill::slow);
+}
+
+TEST(Relays, WithoutTheProcessOneThatBringsNoPacketsIsPassedOver) {
+  Relays relays{};
+  relays.count.set(2);
+  relays.addresses[0].set(1);
+  relays.addresses[1].set(2);
+  relays.hear({1}, 1000);
+  relays.hear({2}, 2000);
+  for (uint64_t flow = 0; flow < 100; ++flow) EXPECT_EQ(relays.choose({remix(flow)}, 0, 2000).value, 2U);
+}
+
+TEST(Relays, ABalancerPassesOnOnlyTheServicesReplies) {
+  const Address vip = Address::of({0xc000020a});
+  const Address phone = Address::of({0xc6336401});
+  const auto passes = [&](const Address& from, uint16_t port, const Address& to, uint8_t flags) {
+    const Bytes bytes = build_segment({.source = from, .destination = to, .source_port = port, .flags = flags});
+    Packet packet;
+    return parse_reply({.ipv4 = vip, .ports = {443}}, bytes.data(), bytes.data() + bytes.size(), packet) == Drop::none;
+  };
+  EXPECT_TRUE(passes(vip, 443, phone, tcp::ack));
+  EXPECT_TRUE(passes(vip, 50'000, vip, tcp::syn | tcp::ack));
+  EXPECT_FALSE(passes(phone, 443, phone, tcp::ack));
+  EXPECT_FALSE(passes(vip, 22, phone, tcp::ack));
+  EXPECT_FALSE(passes(vip, 443, phone, tcp::syn));
+  EXPECT_FALSE(passes(vip, 443, vip, tcp::ack));
+}
+
+}  // namespace
+}  // namespace hover
