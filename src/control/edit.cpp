@@ -110,7 +110,7 @@ class Edit {
     } else if (target.state || !is_listed || is_new) {
       member.drain = {{}, date_};
     }
-    const bool was_in_default = old.pool.empty() || old.pool == default_name;
+    const bool was_in_default = old.terms.pool.empty() || old.terms.pool == default_name;
     if (change_.pool != default_name || !was_in_default) member.pool = {change_.pool, date_};
     return member;
   }
@@ -139,8 +139,8 @@ class Edit {
       if (index_of(ids[i]) < set_.backends.size()) check_rested(change_, set_.backends[index_of(ids[i])]);
       const RecordKey<MemberRecord> key = key_of(newcomers_[i]->address);
       const MemberRecord former = key.in(records_);
-      const MemberTerms terms{former.zone.value, former.max_connections.value};
-      MemberRecord member = enrolled({.pool = former.pool.value, .terms = terms}, *newcomers_[i]);
+      const MemberTerms terms{former.zone.value, former.max_connections.value, 0, former.pool.value};
+      MemberRecord member = enrolled({.terms = terms}, *newcomers_[i]);
       member.id = {ids[i], date_};
       if (former.crashed.value) member.crashed = {false, date_};
       put(key, member);
@@ -154,7 +154,7 @@ class Edit {
     for (const Backend& backend : set_.backends) {
       if (!backend.is_member() || listed.contains(backend.address)) continue;
       const Membership old = membership_of(records_, change_.service, backend.address).value_or(Membership{});
-      if (old.pool != change_.pool) continue;
+      if (old.terms.pool != change_.pool) continue;
       put(key_of(backend.address), {.presence = {Presence::leaving, date_}, .drain = drain_for(old)});
     }
   }

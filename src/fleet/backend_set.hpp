@@ -66,7 +66,7 @@ struct FleetSettings {
   friend bool operator==(const FleetSettings&, const FleetSettings&) = default;
 };
 
-// One service's members and former members. `backends[i].id` is i, and an address has at most one entry that is a
+// The fleet's members and former members. `backends[i].id` is i, and an address has at most one entry that is a
 // member. An entry that no backend has had is no member, and has no address, or in format 1 is a note.
 struct BackendSet {
   uint64_t epoch = 1;
@@ -81,7 +81,7 @@ struct BackendSet {
 
 struct SignedCopy;
 
-// One service, as a version that the controllers signed has it. It is immutable, and may be shared between threads.
+// The fleet, as a version that the controllers signed has it. It is immutable, and may be shared between threads.
 struct SignedSet {
   BackendSet set;
   Version version;
@@ -93,6 +93,8 @@ struct SignedSet {
   std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
   Policy policy;
   std::vector<MemberTerms> terms;  // By id. Those beyond its end have the defaults.
+  SharedServices services;         // Null in format 1, and until the default service has settings. Act on in_force().
+  bool has_clashing_services = false;  // A join has left no room for a listener or a service, so it is not listed.
   // A balancer adds these two for the builder of its table.
   std::vector<uint16_t> load_weights;  // By id, or empty.
   uint32_t load_serial = 0;            // Rises whenever they change.

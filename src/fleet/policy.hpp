@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "fleet/services.hpp"
+
 namespace hover {
 
 // How new connections are shared.
@@ -31,6 +33,7 @@ struct MemberTerms {
   std::string zone;              // Empty if it has none.
   uint32_t max_connections = 0;  // Zero means no cap.
   uint32_t spread_s = 0;         // Its drain closes connections evenly over so long before the deadline.
+  std::string pool{default_name};
 
   friend bool operator==(const MemberTerms&, const MemberTerms&) = default;
 };

@@ -120,12 +120,12 @@ TEST_F(CopyExchange, AChangeToAFullServiceCostsAFewPagesToSendAndToStore) {
   EXPECT_EQ(load_holdings(disk, keys.set).copies.at(0)->version.counter, 1U) << "after a power cut in the last write";
 }
 
-TEST_F(CopyExchange, AGateFetchesOnlyItsOwnServices) {
-  for (uint32_t service = 1; service <= 100; ++service) store.add({service * 100}, 20, "s" + std::to_string(service));
-  store.add(gate_address, 1, "s7");
-  publish();
-  run(1s);
-  store.add(gate_address, 1, "s70");
+TEST_F(CopyExchange, AGateFetchesEveryServiceButNoBlocks) {
+  store.add(gate_address, 21);
+  store.add({100}, 21, "s70");
+  std::vector<Row> blocks;
+  for (uint64_t net = 1; net <= 2'000; ++net) blocks.push_back(block_key({net}, 64).row({.until = {1, store.date()}}));
+  store.commit(store.records.with(blocks));
   publish();
   run(1s);
   const SharedCopy held = load_holdings(store_holdings(gate.exchange.holdings()), keys.set).copies.at(0);

@@ -21,11 +21,6 @@ bool have_same_founding(const Version& left, const Version& right) {
   return load<uint64_t>(&left.content[founding_at]) == load<uint64_t>(&right.content[founding_at]);
 }
 
-void Scope::add(const std::string& document) {
-  const auto place = std::ranges::lower_bound(documents, document);
-  if (place == documents.end() || *place != document) documents.insert(place, document);
-}
-
 bool Scope::includes(const Scope& other) const {
   return documents.empty() || (!other.documents.empty() && std::ranges::includes(documents, other.documents));
 }

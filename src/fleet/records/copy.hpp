@@ -33,7 +33,6 @@ struct CopyHead {
 struct Scope {
   std::vector<std::string> documents;  // In order.
 
-  void add(const std::string& document);
   [[nodiscard]] bool includes(const Scope& other) const;
   [[nodiscard]] bool fits_a_datagram() const;
   [[nodiscard]] bool overlaps(const KeyPrefix& prefix) const;

@@ -98,16 +98,9 @@ void CopyFetcher::ask(Fetch& fetch, Instant now) {
   channel_.send(fetch.source, request, fetch.via);
 }
 
-// It includes the services of the kept copies, so that the gate can tell when those are superseded.
+// A gate needs every service, since it may be the heir of any backend. It has no use for the blocks.
 Scope CopyFetcher::own_scope() const {
-  if (!gate_) return {};
-  Scope scope{{fleet_document(), node_document(gate_)}};
-  for (const SharedCopy& copy : shelf_.copies()) {
-    for (const std::string& service : services_in(copy->records)) {
-      if (copy->records.find(member_key(service, gate_).text)) scope.add(service_document(service));
-    }
-  }
-  return scope.fits_a_datagram() ? scope : Scope{};
+  return gate_ ? Scope{{fleet_document(), node_document(gate_), all_service_documents()}} : Scope{};
 }
 
 }  // namespace hover

@@ -12,7 +12,7 @@ struct CopyRequest {
   Version version;
   Date since;                 // The latest date that the asker holds.
   std::vector<PageGap> gaps;  // In that copy. With none, it asks for the root.
-  Scope scope;                // Unless it is all, the services that list the asker are added to it.
+  Scope scope;                // The documents that the asker wants.
 
   static void fields(auto& self, auto& field) {
     field(1, self.version);

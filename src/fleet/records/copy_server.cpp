@@ -27,7 +27,7 @@ void CopyServer::serve(const Received& message, const CopyRequest& request) {
   if (!copy || copy->version < request.version) return;
   note_recent(copy);
 
-  const Scope scope = copy->records.is_whole() ? scope_for(message.from, request.scope) : copy->scope;
+  const Scope scope = copy->records.is_whole() ? request.scope : copy->scope;
   std::vector<Bytes> pages;
   if (named && !request.gaps.empty()) {
     for (const PageGap& gap : request.gaps) add_pages_for(pages, copy->records, gap, scope, max_pages);
@@ -95,24 +95,6 @@ SharedCopy CopyServer::find(const CopyRequest& request) const {
   if (const auto offered = std::ranges::find_if(offers, is_it); offered != offers.end()) return *offered;
   const auto recent = std::ranges::find_if(recent_, is_it);
   return recent != recent_.end() ? *recent : nullptr;
-}
-
-// A gate that is in more services than a datagram can name is sent everything.
-Scope CopyServer::scope_for(Ipv4 asker, Scope wanted) {
-  if (wanted.documents.empty()) return wanted;
-  for_each_difference(indexed_, followed_, [&](const Row* old, const Row* now) {
-    const std::string& key = (now != nullptr ? now : old)->key;
-    if (kind_in(key) != RecordKind::member) return;
-    const std::pair entry(member_in(key).value, std::string(document_of(key)));
-    if (old == nullptr) services_by_member_.insert(entry);
-    if (now == nullptr) services_by_member_.erase(entry);
-  });
-  indexed_ = followed_;
-  for (auto entry = services_by_member_.lower_bound({asker.value, {}});
-       entry != services_by_member_.end() && entry->first == asker.value; ++entry) {
-    wanted.add(entry->second);
-  }
-  return wanted.fits_a_datagram() ? wanted : Scope{};
 }
 
 }  // namespace hover

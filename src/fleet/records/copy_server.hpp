@@ -28,7 +28,6 @@ class CopyServer {
   void send(Ipv4 to, Ipv4 via, std::vector<Bytes> pages, CopyPart last);
   void note_recent(const SharedCopy& copy);
   [[nodiscard]] SharedCopy find(const CopyRequest& request) const;
-  [[nodiscard]] Scope scope_for(Ipv4 asker, Scope wanted);
 
   Channel& channel_;
   const Shelf& shelf_;
@@ -36,8 +35,6 @@ class CopyServer {
   Records followed_;
   Records previous_;
   std::optional<std::vector<Bytes>> pushed_;
-  Records indexed_;
-  std::set<std::pair<uint32_t, std::string>> services_by_member_;  // Addresses and documents, as of `indexed_`.
 };
 
 }  // namespace hover

@@ -53,9 +53,8 @@ Membership membership_of(const Records& records, const Row& row) {
                                     std::clamp<uint16_t>(member.weight.value, 1, max_weight), state, 0, row.changed_at},
                         .has_crashed = member.crashed.value || state == BackendState::abandoned,
                         .stamped_id = (member.stamped_id.date >= member.id.date ? member.stamped_id : member.id).value,
-                        .pool = std::move(pool),
                         .endpoint = member.endpoint.value,
-                        .terms = {member.zone.value, member.max_connections.value}};
+                        .terms = {member.zone.value, member.max_connections.value, 0, std::move(pool)}};
   if (state != BackendState::draining && state != BackendState::leaving) return membership;
 
   DrainOrder drain = member.drain.value;
@@ -75,12 +74,35 @@ std::optional<Membership> membership_of(const Records& records, std::string_view
 
 std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service) {
   const ServiceRecord record = service_key(service).in(records);
-  if (!record.exists.value) return std::nullopt;
+  if (stage_of(record) == ServiceStage::gone) return std::nullopt;
   ServiceSettings settings{.ipv4 = record.ipv4.value, .ipv6 = record.ipv6.value};
   settings.drain_deadline_s = record.drain_deadline_s.value_or(settings.drain_deadline_s);
   settings.mtu = fleet_key().in(records).mtu.value_or(settings.mtu);
   add_ports(settings, records, service, record.listed.date);
   return settings;
+}
+
+ServiceStage stage_of(const ServiceRecord& service) {
+  if (!service.exists.value) return ServiceStage::gone;
+  if (service.removal.value.serial == 0) return ServiceStage::open;
+  const bool has_moved_on = service.reached.date == service.removal.date && service.held.date < service.removal.date;
+  return has_moved_on ? std::max(service.reached.value, ServiceStage::draining) : ServiceStage::draining;
+}
+
+std::optional<ServiceEntry> entry_of(const Records& records, std::string_view service) {
+  const std::optional<ServiceSettings> settings = settings_of(records, service);
+  if (!settings) return std::nullopt;
+  ServiceEntry entry{
+      std::string(service), settings->ipv4, settings->ipv6, {}, stage_of(service_key(service).in(records))};
+  const auto add = [&](uint16_t port, bool is_open) {
+    ServiceListener listener{port, is_open && entry.stage == ServiceStage::open};
+    std::vector<PoolShare> split = listener_key(service, Protocol::tcp, port).in(records).split.value;
+    if (!split.empty() && split.size() <= ServiceListener::max_pools) listener.split = std::move(split);
+    entry.listeners.push_back(std::move(listener));
+  };
+  for (const uint16_t port : settings->ports) add(port, true);
+  for (const uint16_t port : settings->removed_ports) add(port, false);
+  return entry;
 }
 
 }  // namespace hover

@@ -13,7 +13,6 @@ struct Membership {
   bool is_held = false;
   bool has_crashed = false;
   BackendId stamped_id = {};  // Its own, unless a join has changed that while its gate had connections.
-  std::string pool;
   MemberEndpoint endpoint;
   MemberTerms terms;
 
@@ -27,5 +26,9 @@ struct Membership {
 
 // Its addresses and TCP ports. Nothing if the service does not exist.
 [[nodiscard]] std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service);
+
+[[nodiscard]] ServiceStage stage_of(const ServiceRecord& service);
+// Nothing if the service does not exist.
+[[nodiscard]] std::optional<ServiceEntry> entry_of(const Records& records, std::string_view service);
 
 }  // namespace hover

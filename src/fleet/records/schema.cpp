@@ -37,6 +37,7 @@ void collect_services(const SharedPage& page, std::vector<std::string>& names) {
 std::string fleet_document() { return {'f', '\0'}; }
 std::string node_document(Ipv4 node) { return fmt::format("n{}{}", node, '\0'); }
 std::string service_document(std::string_view service) { return fmt::format("{}{}{}", service_mark, service, '\0'); }
+std::string all_service_documents() { return {service_mark}; }
 std::string keys_of(std::string document, RecordKind kind) { return std::move(document) + static_cast<char>(kind); }
 
 RecordKey<FleetRecord> fleet_key() { return {keys_of(fleet_document(), RecordKind::fleet)}; }

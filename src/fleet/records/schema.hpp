@@ -10,10 +10,6 @@
 
 namespace hover {
 
-inline constexpr size_t max_name = 63;  // Of a service, pool or zone. A name has no zero byte.
-// The service and the pool that a request means if it names none.
-inline constexpr std::string_view default_name = "default";
-
 struct FleetRecord {
   Dated<uint16_t> mtu;
   Dated<bool> touched;      // Dating this concerns every gate, so all fetch the next version. A new key needs that.
@@ -51,6 +47,19 @@ struct BootRecord {
 
 // ---- Services ----
 
+struct DrainOrder {
+  uint64_t serial = 0;  // Tells it from the member's other drains, in 43 bits. Zero means no drain.
+  uint32_t deadline_s = 0;
+  uint32_t spread_s = 0;  // Connections are closed evenly over so long before the deadline.
+
+  friend bool operator==(const DrainOrder&, const DrainOrder&) = default;
+  static void fields(auto& self, auto& field) {
+    field(1, self.serial);
+    field(2, self.deadline_s);
+    field(3, self.spread_s);
+  }
+};
+
 struct ServiceRecord {
   Dated<bool> exists;
   Dated<Address> ipv4;
@@ -62,6 +71,11 @@ struct ServiceRecord {
   Dated<uint32_t> slow_start_s;  // Zero turns off this and the next two.
   Dated<uint32_t> evict_silent_after_s;
   Dated<uint32_t> syns_per_source;
+  Dated<DrainOrder> removal;
+
+  // These two are the controllers' own findings.
+  Dated<ServiceStage> reached;  // How far the removal with this very date has got.
+  Dated<bool> held;             // Any removal from before this date turned up late, and resets nothing.
 
   static void fields(auto& self, auto& field) {
     field(1, self.exists);
@@ -74,6 +88,9 @@ struct ServiceRecord {
     field(8, self.slow_start_s);
     field(9, self.evict_silent_after_s);
     field(10, self.syns_per_source);
+    field(20, self.removal);
+    field(21, self.reached);
+    field(22, self.held);
   }
 };
 
@@ -87,21 +104,8 @@ enum class Listening : uint8_t {
 };
 constexpr Listening last_of(Listening /*tag*/) { return Listening::open; }
 
-struct PoolShare {
-  std::string pool;
-  uint16_t parts = 0;
-
-  friend bool operator==(const PoolShare&, const PoolShare&) = default;
-  static void fields(auto& self, auto& field) {
-    field(1, self.pool, max_name);
-    field(2, self.parts);
-  }
-};
-
 // One protocol and port, on each of its service's addresses.
 struct ListenerRecord {
-  static constexpr size_t max_pools = 8;
-
   Dated<Listening> state;
   Dated<std::vector<PoolShare>> split;  // Of new connections. If it is empty, the default pool gets them all.
   Dated<uint64_t> rank;                 // Ports are listed in this order.
@@ -128,19 +132,6 @@ enum class Presence : uint8_t {
   forced_out,
 };
 constexpr Presence last_of(Presence /*tag*/) { return Presence::forced_out; }
-
-struct DrainOrder {
-  uint64_t serial = 0;  // Tells it from the member's other drains, in 43 bits. Zero means no drain.
-  uint32_t deadline_s = 0;
-  uint32_t spread_s = 0;  // Connections are closed evenly over so long before the deadline.
-
-  friend bool operator==(const DrainOrder&, const DrainOrder&) = default;
-  static void fields(auto& self, auto& field) {
-    field(1, self.serial);
-    field(2, self.deadline_s);
-    field(3, self.spread_s);
-  }
-};
 
 // Where a member's server is, if not on a host of its own or on the listener's port.
 struct MemberEndpoint {
@@ -232,6 +223,8 @@ enum class RecordKind : char {
 [[nodiscard]] std::string fleet_document();
 [[nodiscard]] std::string node_document(Ipv4 node);
 [[nodiscard]] std::string service_document(std::string_view service);
+// What every service's document starts with. In a scope, it stands for them all.
+[[nodiscard]] std::string all_service_documents();
 // What the keys of one kind in one document start with.
 [[nodiscard]] std::string keys_of(std::string document, RecordKind kind);
 

@@ -1,6 +1,7 @@
 #include "fleet/records/view.hpp"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 namespace hover {
 namespace {
@@ -77,6 +78,45 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   }
 }
 
+// Two histories can give one address and port to two services. An open listener has the first claim, and then the
+// earlier in the list. Returns whether any listener was left out.
+bool drop_clashes(Services& services) {
+  absl::flat_hash_set<std::tuple<uint64_t, uint64_t, uint16_t>> taken;
+  size_t dropped = 0;
+  for (const bool is_open : {true, false}) {
+    for (ServiceEntry& service : services) {
+      dropped += std::erase_if(service.listeners, [&](const ServiceListener& listener) {
+        const auto clashes = [&](const Address& address) {
+          return address && !taken.emplace(address.head, address.tail, listener.port).second;
+        };
+        return listener.is_open == is_open && (clashes(service.ipv4) || clashes(service.ipv6));
+      });
+    }
+  }
+  return dropped > 0;
+}
+
+// Reads only the services that differ from those of `view.copy`.
+void read_services(SignedSet& view, const Records& records) {
+  std::optional<ServiceEntry> first = entry_of(records, default_name);
+  if (!first) return view.services.reset();
+  const bool starts_afresh = !view.services || view.has_clashing_services;
+  std::vector<std::string> names = starts_afresh ? services_in(records) : changed_services(view.copy->records, records);
+  std::erase(names, default_name);
+  if (!starts_afresh && names.empty() && view.services->front() == first) return;
+
+  Services services = starts_afresh ? Services(1) : *view.services;
+  services.front() = std::move(*first);
+  for (const std::string& name : names) {
+    auto place = std::ranges::lower_bound(services.begin() + 1, services.end(), name, {}, &ServiceEntry::name);
+    if (place != services.end() && place->name == name) place = services.erase(place);
+    if (std::optional<ServiceEntry> entry = entry_of(records, name)) services.insert(place, std::move(*entry));
+  }
+  view.has_clashing_services = drop_clashes(services) || services.size() > max_services;
+  services.resize(std::min(services.size(), max_services));
+  if (!view.services || *view.services != services) view.services = std::make_shared<Services>(std::move(services));
+}
+
 }  // namespace
 
 BackendSet backends_of(const Records& records, std::string_view service, const Version& version) {
@@ -92,6 +132,7 @@ SharedSet view_of(const SharedCopy& copy, std::string_view service, const Shared
     read_members(view, copy->records, service);
   }
   read_settings(view, copy->records, service, copy->version);
+  if (service == default_name) read_services(view, copy->records);
   view.copy = copy;
   return std::make_shared<SignedSet>(std::move(view));
 }
