@@ -47,7 +47,7 @@ Reminders::Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host
   absl::flat_hash_set<std::pair<Flow, uint32_t>> seated;
   const auto resume = [&](const Seat& waiting, Seat* seat) {
     const auto began_ms = static_cast<int64_t>(clock_ms - waiting.handshake.age_ms(clock_ms));
-    put_off(admit(waiting, seat, Instant{began_ms * 1ms}));
+    carry_on(admit(waiting, seat, Instant{began_ms * 1ms}), waiting.repeats);
     seated.emplace(waiting.flow, waiting.syn.isn);
   };
   for (Seat& seat : std::span(gate.room->seats(), WaitingRoom::seats_for(gate.layout.rows)))
@@ -57,6 +57,17 @@ Reminders::Reminders(const GateView& gate, Host& host) : gate_(gate), host_(host
     if (notice.kind != Notice::Kind::answered || seated.contains({notice.flow, notice.syn.isn})) continue;
     if (const Seat waiting = seat_for(notice); waiting.handshake) resume(waiting, take_seat(waiting));
   }
+}
+
+// A repeat may have gone unsent with the last process, so the next is early. But it keeps to the backoff: a quarter of
+// its wait must have passed, so no number of restarts adds a repeat to a cookie's life.
+void Reminders::carry_on(Due due, uint8_t repeats) {
+  if (repeats == 0) return put_off(due);
+  const Duration wait = first_wait * (1 << std::min<int>(repeats, 16));
+  const Duration least_age = wait - first_wait + wait / 4;
+  due.at += least_age - first_wait;
+  due.next_wait = 2 * wait;
+  due.known.age_ms(host_.clock_ms()) * 1ms >= least_age ? put_off(due) : queue_.push(due);
 }
 
 void Reminders::take(const Notice& notice, Instant now, bool earns) {
@@ -277,6 +288,7 @@ void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
                                  : question_about(tables, hash, cached));
   budget_ -= 1;
   ++sent_;
+  if (due.seat != nullptr) ++due.seat->repeats;
   host_.reply_ways().relays_to(due.flow.phone).note_repeat();
   asked_.emplace(due.flow, syn.isn);
   due.at = now + due.next_wait;

@@ -70,6 +70,7 @@ class Reminders {
   [[nodiscard]] bool is_familiar(const Flow& flow) const;
   [[nodiscard]] Seat seat_for(const Notice& notice);
   [[nodiscard]] Due admit(const Seat& waiting, Seat* seat, Instant began);
+  void carry_on(Due due, uint8_t repeats);
   void dismiss(const Due& due);
   [[nodiscard]] Seat* take_seat(const Seat& waiting);
 

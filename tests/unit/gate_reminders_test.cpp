@@ -80,6 +80,14 @@ TEST_F(Reminding, TheNextProcessAsksAPhoneThoughMoreFakesFollowedThanThereAreSea
   EXPECT_THAT(reminded_within(1s, waiting), ElementsAre(0));
 }
 
+TEST_F(Reminding, RestartsDoNotBeginTheBackoffAnew) {
+  Phone fake = next_phone();
+  fake.dial();
+  size_t repeats = 0;
+  for (const Instant end = bench.now + 1h; bench.now < end; restart()) repeats += reminded_within(5s, fake).size();
+  EXPECT_EQ(repeats, 11);
+}
+
 TEST_F(Reminding, TheProcessAfterOneWithNoWaitingRoomAsksTheLatestPhones) {
   Phone waiting = next_phone();
   waiting.dial();

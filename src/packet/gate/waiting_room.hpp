@@ -61,6 +61,7 @@ struct Seat {
   Flow flow;
   Syn syn;
   Handshake handshake;  // None in a seat that is free.
+  uint8_t repeats = 0;
 };
 
 // The seats follow it in memory. Only the process uses those.
