@@ -10,6 +10,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   has_timestamp_ = packet.timestamp_at != 0;
   gathered_.reset();
   named_.clear();
+  rebooted_.clear();
   for_each_cookie_owner(hash_, packet, [&](BackendId id) {
     poller_->for_each_bearer(id, [&](BackendId gate) { named_.push_back(gate); });
   });
@@ -59,6 +60,15 @@ void Inquiry::heed_stamp(const TableView& view) {
   stamp_ = echo_;
   poller_->for_each_bearer(Stamp::read(echo_, hash_).backend,
                            [&](BackendId gate) { consider(view, gate, &Candidate::stamped); });
+}
+
+// Such a gate is told and never asked, so no socket opens this way. A phone sends again, and most fakes do not.
+void Inquiry::heed_cookie(const TableView& view, Instant booted_since) {
+  for (const BackendId gate : named_) {
+    if (!any([&](const Candidate& one) { return one.gate == gate; }) &&
+        poller_->may_have_booted_since(gate, booted_since) && view.tables().turned_away.comes_again(hash_))
+      rebooted_.push_back(gate);
+  }
 }
 
 // Any ACK names some gate. If that were enough to ask it, a blind ACK would have to guess only the cookie's seal.
@@ -135,7 +145,8 @@ std::optional<BackendId> Inquiry::silent_owner(const TableView& view) const {
 std::optional<Tracked> Inquiry::entry_for(BackendId owner) const {
   if (!expects_reply_ || any([&](const Candidate& one) { return one.gate == owner && one.remnant; })) return {};
   const bool is_its_stamp = any([&](const Candidate& one) { return one.gate == owner && one.stamped; });
-  return Tracked::make(hash_, {question_.proof, question_.seq, question_.ack}, owner,
+  const Numbers numbers{question_.proof, question_.seq, question_.ack};
+  return Tracked::make(hash_, is_named(owner) ? ahead_of_first(numbers) : numbers, owner,
                        has_timestamp_ ? !is_its_stamp : foreign_to_ == owner);
 }
 
@@ -170,8 +181,10 @@ bool Inquiry::is_denied(const TableView& view) const {
   });
 }
 
+bool Inquiry::rests_on_cookie() const { return !rebooted_.empty() && !unsure_ && !any(&Candidate::has_evidence); }
+
 bool Inquiry::may_be_orphan() const {
-  return expects_reply_ && any([&](const Candidate& candidate) { return is_told_of_orphan(candidate); });
+  return expects_reply_ && (rests_on_cookie() || any([&](const Candidate& one) { return is_told_of_orphan(one); }));
 }
 
 void Inquiry::report_orphan(Poller& poller) const {
@@ -181,6 +194,8 @@ void Inquiry::report_orphan(Poller& poller) const {
     report.tracked = candidate.tracked && !unsure_;
     poller.tell(candidate.gate, report);
   }
+  if (!rests_on_cookie()) return;
+  for (const BackendId gate : rebooted_) poller.tell(gate, orphan());
 }
 
 }  // namespace hover

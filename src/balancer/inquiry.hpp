@@ -53,6 +53,8 @@ class Inquiry {
   void recall(const TableView& view, BackendId gate);
   // Takes in the gate that the echo names. A socket goes on stamping after stamps are turned off.
   void heed_stamp(const TableView& view);
+  // Notes a gate that only the cookie names, if a reboot may have cut that handshake short.
+  void heed_cookie(const TableView& view, Instant booted_since);
 
   // Asks everyone again.
   void reopen(uint64_t serial);
@@ -104,13 +106,15 @@ class Inquiry {
   Candidate* consider(const TableView& view, BackendId gate, bool Candidate::* reason = nullptr);
   [[nodiscard]] bool is_named(BackendId gate) const { return std::ranges::count(named_, gate) != 0; }
   [[nodiscard]] bool is_told_of_orphan(const Candidate& candidate) const;
+  [[nodiscard]] bool rests_on_cookie() const;
 
   const Poller* poller_;
   Lookup question_;
   FlowHash hash_;
   uint32_t echo_ = 0;
-  uint32_t stamp_ = 0;                       // The latest echo that was taken for one.
-  absl::InlinedVector<BackendId, 4> named_;  // By the cookie that the question would answer.
+  uint32_t stamp_ = 0;                          // The latest echo that was taken for one.
+  absl::InlinedVector<BackendId, 4> named_;     // By the cookie that the question would answer.
+  absl::InlinedVector<BackendId, 2> rebooted_;  // Those of them that heed_cookie() has noted.
   absl::InlinedVector<Candidate, 2> candidates_;
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.
   std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.

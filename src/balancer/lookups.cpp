@@ -36,6 +36,8 @@ constexpr double least_to_widen = 64;
 // Questions a second to peers. They are spared while so many lookups have nothing to speak for them, as in a flood.
 constexpr double recalls_per_second = 2'000;
 constexpr size_t most_unknown_to_recall = 256;
+// As long as a rebooted gate claims the connections that it has a record of.
+constexpr Duration reboot_remembered_for = 1h;
 
 // Fair shares. An upload brings a whole window of packets in one round trip, and an abort a burst of RSTs.
 // A flow is sure of room for the first few packets of its first few lookups in each second.
@@ -58,6 +60,13 @@ uint64_t key_for(const Arrival& arrival) {
   if (question.proof == Proof::seq) return remix(arrival.hash.bits + question.seq + 1) >> edition_bits;
   const uint32_t numbers = question.ack >> 20 << 14 | question.seq >> 20 << 2 | static_cast<uint32_t>(question.proof);
   return remix(remix(arrival.hash.bits) + numbers) >> edition_bits;
+}
+
+// A 5-tuple's next connection has the last one's key once in 4,096, but starts 64 KiB or more further on.
+bool may_be_of_another_connection(const Lookup& question, const Packet& packet) {
+  const auto is_near = [](uint32_t one, uint32_t other) { return between(one - UINT16_MAX, other, one + UINT16_MAX); };
+  return question.proof == Proof::seq_and_ack && !is_near(question.seq, packet.seq) &&
+         !is_near(question.ack, packet.ack);
 }
 
 bool is_tracked_to_silent_gate(const TableView& view, const Arrival& arrival) {
@@ -88,8 +97,10 @@ Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller
 // Only a phone's first segment matches a cookie, so an earlier segment begins the lookup anew. So does one that finds
 // the lookup waiting on past its questions.
 void Lookups::hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
-  const uint64_t key = key_for(arrival);
-  const auto found = pending_.find(key);
+  uint64_t key = key_for(arrival);
+  auto found = pending_.find(key);
+  while (found != pending_.end() && may_be_of_another_connection(found->second.inquiry.question(), arrival.packet))
+    found = pending_.find(key = remix(key + 1) >> edition_bits);
   if (found == pending_.end()) {
     if (const Drop refusal = begin(key, errand, arrival, bytes, now, now); refusal != Drop::none)
       outbox_.drops.count(refusal);
@@ -226,7 +237,7 @@ void Lookups::join(Pending& pending, Errand errand, const Arrival& arrival, Byte
   if (!is_news && now - pending.posed_at < reopen_after) return;
   if (!repeats_.spend(static_cast<double>(inquiry.candidates().size()))) return;
 
-  const uint64_t serial = next_serial(key_for(arrival));
+  const uint64_t serial = next_serial(inquiry.question().serial >> edition_bits);
   if (replaces) {
     inquiry.pose(view_, arrival, serial);
   } else {
@@ -429,6 +440,7 @@ void Lookups::seek_evidence(Pending& pending) {
   if (inquiry.any(is_enough) || poller_.any_silent()) return;
   pending.has_asked_peers = true;
   if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
+  inquiry.heed_cookie(view_, pending.began - reboot_remembered_for);
   ask_peers(inquiry);
 }
 

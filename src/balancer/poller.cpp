@@ -367,7 +367,10 @@ void Poller::note_vouched(Instant time, Instant now) {
 
 // The gate and its balancers each remember a confirmation, so it outlasts a restart of either's process.
 void Poller::note_life(Watched& gate, const GateStatus& status, Instant now) {
-  if (std::exchange(gate.life, status.life) != status.life) gate.confirmed_after = Instant::max();
+  if (std::exchange(gate.life, status.life) != status.life) {
+    gate.confirmed_after = Instant::max();
+    gate.life_heard_at = now;
+  }
   // The gate's clock may run a little fast.
   const Instant began = status.unconfirmed_ms ? now - *status.unconfirmed_ms * 998us : Instant::min();
   gate.confirmed_after = std::min(gate.confirmed_after, began);

@@ -105,6 +105,10 @@ class Poller {
   [[nodiscard]] bool has_joined_since(BackendId id, Instant time) const {
     return index_of(id) < gates_.size() && gates_[index_of(id)].joined_at >= time;
   }
+  // Whether this balancer first heard of the member's present boot after `time`.
+  [[nodiscard]] bool may_have_booted_since(BackendId id, Instant time) const {
+    return index_of(id) < gates_.size() && gates_[index_of(id)].life_heard_at >= time;
+  }
 
   // Visits the members that a stamp or a cookie with this id may be from. That is the id's own, and after two histories
   // have been joined, any other whose gate still has connections under it.
@@ -149,6 +153,7 @@ class Poller {
     uint64_t drain = 0;
     Instant drain_began;
     uint64_t life = 0;
+    Instant life_heard_at = Instant::min();
     Instant confirmed_after = Instant::max();  // A quorum's word from after this time confirms that life.
     bool lacks_confirmation = false;           // By its own last answer.
     std::vector<Ailment> ailments;

@@ -22,7 +22,7 @@ bool answers_cookie(const GateTables& tables, const Orphan& orphan, const Sealin
   const FlowHash hash = hash_flow(tables.key, orphan.flow);
   return std::ranges::any_of(std::array{orphan.seq - 1, orphan.seq}, [&](uint32_t phone_isn) {
     const Cookie cookie = Cookie::read(orphan.ack - 1, hash, phone_isn);
-    return tables.has_id && cookie.backend == tables.id &&
+    return tables.has_id && cookie.backend == tables.id && cookie.is_possible() &&
            (latest.seal(tables.key, hash, phone_isn, cookie.offer) - cookie.seal) % Cookie::seals < periods;
   });
 }

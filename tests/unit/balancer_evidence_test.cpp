@@ -152,6 +152,62 @@ TEST_F(ReusedPort, AfterANewSynEvenBothNumbersOfTheOldEntryNeedALookup) {
   EXPECT_EQ(receivers_of(segment(0)), std::vector{fresh});
 }
 
+// Linux starts a port's next connection 65,537 further on. Here its cookie falls near the last one's by chance.
+struct NextConnection : ReusedPort {
+  // The first segment of a connection that `gate` alone owns.
+  Segment open_at(size_t gate) {
+    Segment first = segment(0);
+    first.seq |= 1 << 19;
+    const uint32_t seal = Sealing{}.seal(nodes[0].view.tables().key, hash_of(first), first.seq - 1, 0);
+    first.ack = Cookie{backend_id(gate), seal, 0}.write(hash_of(first), first.seq - 1) + 1;
+    gates[gate].judge = [first](const Lookup& lookup) {
+      return LookupAnswer{0, lookup.ack == first.ack ? Ownership::established : Ownership::none};
+    };
+    return first;
+  }
+  static Segment late_segment(Segment first, uint32_t ack) {
+    first.seq -= 65'538;
+    first.ack = ack;
+    return first;
+  }
+  bool ever_arrives(const Segment& sent) {
+    run_for(3s);
+    return std::ranges::any_of(
+        gates, [&](const ScriptedGate& gate) { return std::ranges::count(gate.packets, build_segment(sent)) != 0; });
+  }
+};
+
+TEST_F(NextConnection, ItsEntryTakesAKeepaliveButNoLateSegmentOfTheLastOne) {
+  gates[live].claims.hold(claim_of(segment(0)).whole_bucket());
+  run_for(500ms);
+  for (const size_t gate : {tables_choice(segment(0)), live}) {
+    Segment first = open_at(gate);
+    ASSERT_EQ(bool{send(first).next_hop}, gate != live) << "a cookie makes one entry, and a lookup the other";
+    const Segment near = late_segment(first, first.ack + 1'000);
+    send(near);
+    EXPECT_FALSE(ever_arrives(near));
+
+    gates[gate].up = false;
+    run_for(1s);
+    const Segment leap = late_segment(first, first.ack + (4 << 20));
+    send(leap);
+    EXPECT_FALSE(ever_arrives(leap));
+    --first.seq;
+    EXPECT_EQ(send(first).next_hop, gate_at(gate));
+  }
+}
+
+TEST_F(NextConnection, ItsLookupTakesNoLateSegmentOfTheLastOneAlong) {
+  const Segment first = open_at(live);
+  gates[live].claims.hold(claim_of(first));
+  run_for(500ms);
+  const Segment late = late_segment(first, first.ack ^ 1 << 19);
+  offer(first);
+  send(late);
+  EXPECT_TRUE(ever_arrives(first));
+  EXPECT_FALSE(ever_arrives(late));
+}
+
 TEST_F(ReusedPort, ASynThatAClaimantKeepsForSecondsGoesByTheTable) {
   const Segment syn = segment(0, tcp::syn);
   gates[former].claims.hold(claim_of(syn));

@@ -86,6 +86,27 @@ TEST_F(InquiryTest, ACookieAloneGetsNoGateAsked) {
   EXPECT_EQ(asks_of(first), 0);
 }
 
+TEST_F(InquiryTest, ACookieAloneMakesAnOrphanOnlyIfItComesAgainWithinAnHourOfItsGatesBoot) {
+  const auto orphans_after_a_copy = [&] {
+    send(answer_cookie(first));
+    run_for(2500ms);
+    return total(&ScriptedGate::orphans);
+  };
+  const auto reboot = [&] {
+    ++gates[first].life;
+    run_for(1s);
+  };
+  reboot();
+  EXPECT_EQ(orphans_after_a_copy(), 0);
+  EXPECT_EQ(orphans_after_a_copy(), 1);
+  now += 1h;
+  run_for(5s);
+  for (int copy = 0; copy < 2; ++copy) EXPECT_EQ(orphans_after_a_copy(), 1);
+  reboot();
+  EXPECT_EQ(orphans_after_a_copy(), 2);
+  EXPECT_EQ(asks_of(first), 0);
+}
+
 TEST_F(InquiryTest, ABucketClaimThatComesDuringTheLookupIsPickedUpThoughLaterSegmentsFollow) {
   Segment ack = answer_cookie(first);
   send(ack);

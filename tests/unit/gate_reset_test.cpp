@@ -154,6 +154,16 @@ TEST_P(Resets, AHandshakeThatARebootCutShortIsResetThoughItsGateIsInNoTable) {
   EXPECT_TRUE(is_reset_by(waiting.from_phone()));
 }
 
+TEST_P(Resets, SoIsOneOfWhichNothingIsLeftButItsCookie) {
+  const Call waiting = dial(Call(2, GetParam()));
+  backends[waiting.backend].opened = {};
+  reboot(waiting.backend);
+  set_state(waiting.backend, BackendState::draining);
+  start_balancer(1);
+  run_for(2s);
+  EXPECT_TRUE(is_reset_by(waiting.from_phone()));
+}
+
 TEST_P(Resets, NobodyResetsAStranger) { EXPECT_FALSE(is_reset_by(Call(2, GetParam()).from_phone())); }
 
 TEST_P(Resets, AResetDrawsNone) {

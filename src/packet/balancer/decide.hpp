@@ -222,6 +222,13 @@ HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
   return Verdict::drop(Drop::over_budget);
 }
 
+// The numbers to track a connection by, from its first segment. An entry fits both ways, but only a keepalive comes
+// before this one. So all of the slack is put ahead, away from the late packets of the 5-tuple's last connection.
+HOVER_INLINE Numbers ahead_of_first(Numbers first) {
+  first.seq += (Tracked::max_steps << 16) - 1;
+  return first;
+}
+
 // Makes a tracking entry, unless that would push out one that a gate may claim.
 template <typename View>
 HOVER_INLINE bool track_if_room(const View& view, FlowHash hash, Tracked fresh) {
@@ -256,7 +263,7 @@ HOVER_INLINE Verdict answered_choice(const Tables& tables, const Arrival& arriva
 template <typename View>
 HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival, Verdict choice) {
   if (may_be_claimed(view, Claim::exact(arrival.hash.high())) || view.tables().is_unfiltered(arrival.hash)) return {};
-  const Tracked entry = Tracked::make(arrival.hash, Numbers::of(arrival.packet), choice.label.backend);
+  const Tracked entry = Tracked::make(arrival.hash, ahead_of_first(Numbers::of(arrival.packet)), choice.label.backend);
   if (!track_if_room(view, arrival.hash, entry)) return {};
   choice.label.evidence = Evidence::tracked;
   choice.label.attempt = 0;
