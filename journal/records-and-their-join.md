@@ -43,7 +43,7 @@ The member's record [names that id too](bugs/kept_id_needs_the_gates_process.md)
 - Until a lost member's gate returns, its phones' stamps may name another backend, which bounces them.
 - When the horizon first moves, a gate that nothing has concerned for that long may report its own copy as too old, though it holds no lost change.
 - A copy from after the horizon, of a history that parted before it, can bring back a member whose tombstone is gone. Its row is the same whether we removed and forgot that member or never heard of its addition, so to drop it would lose an acknowledged change. Only unbounded tombstones could tell. It takes two stores that both ran on, apart, for 16,384 removals.
-- Flow keys by address and protocol are defined (`flow_key.hpp`). The packet path carries only the default service, which keeps the fleet's key.
+- A flow key for each address and protocol was defined, and later dropped: the address's name is hashed instead.
 
 ## The evidence
 

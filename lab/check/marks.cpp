@@ -89,6 +89,11 @@ Address service_address(bool ipv6) {
   return ipv6 ? address6 : address4(vip4);
 }
 
+bool is_in_vip_block(const Address& address) {
+  const Address first = service_address(!address.is_ipv4());
+  return std::equal(address.data(), address.data() + address.size() - 1, first.data());
+}
+
 std::optional<uint32_t> phone_tail(const Address& address) {
   static const Address prefix = parse_address(phone_prefix6).value();
   const uint32_t tail = load32(address.data() + address.size() - 4);

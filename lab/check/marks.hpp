@@ -42,6 +42,7 @@ void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries);
 [[nodiscard]] Address fake_address(bool ipv6, uint32_t tail);
 [[nodiscard]] Address phone_address(FlowId flow);
 [[nodiscard]] Address service_address(bool ipv6);
+[[nodiscard]] bool is_in_vip_block(const Address& address);
 
 // The last 32 bits of a real phone's address.
 [[nodiscard]] std::optional<uint32_t> phone_tail(const Address& address);

@@ -28,6 +28,12 @@ namespace hover::lab {
 
 inline constexpr std::uint32_t vip4 = ipv4(203, 0, 113, 10);
 inline constexpr std::string_view vip6 = "2001:db8:5::10";
+// Routers send the balancers every address that differs from these two only in its last byte.
+inline constexpr std::uint32_t vip_block_mask = 0xffff'ff00;
+inline constexpr std::string_view vip4_block = "203.0.113.0/24";
+inline constexpr std::string_view vip6_block = "2001:db8:5::/120";
+inline constexpr std::string_view spare_vip4 = "203.0.113.11";
+inline constexpr std::string_view spare_vip6 = "2001:db8:5::11";
 inline constexpr std::uint16_t vip_port = 5222;
 inline constexpr std::uint32_t fabric_address = ipv4(10, 0, 0, 1);
 inline constexpr int lab_mtu = 1500;

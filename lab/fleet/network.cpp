@@ -224,7 +224,7 @@ PhoneNetwork Network::make_phones(int router, bool timestamps) const {
       fmt::arg("mtu", lab_mtu), fmt::arg("queue", phone_queue_packets), fmt::arg("first4", ipv4_text(block + 1)),
       fmt::arg("first6", phone_ipv6_text(block + 1)), fmt::arg("block4", ipv4_text(block)),
       fmt::arg("block6", phone_ipv6_text(block)), fmt::arg("bits4", phone_prefix_bits),
-      fmt::arg("bits6", 96 + phone_prefix_bits), fmt::arg("vip4", ipv4_text(vip4)), fmt::arg("vip6", vip6)));
+      fmt::arg("bits6", 96 + phone_prefix_bits), fmt::arg("vip4", vip4_block), fmt::arg("vip6", vip6_block)));
   {
     const NetNamespace::Visit visit(space);
     run_tool({"tc", "qdisc", "replace", "dev", "wan0", "root", "noqueue"});  // The device has a queue of its own.

@@ -101,6 +101,8 @@ Command Programs::role(std::string_view name, int index) const {
 Environment service_environment(std::string_view node) {
   return {{"HOVER_VIP4", ipv4_text(vip4)},
           {"HOVER_VIP6", std::string(vip6)},
+          {"HOVER_SPARE_VIP4", std::string(spare_vip4)},
+          {"HOVER_SPARE_VIP6", std::string(spare_vip6)},
           {"HOVER_PORT", std::to_string(vip_port)},
           {"HOVER_NODE", std::string(node)}};
 }

@@ -36,8 +36,8 @@ table ip return_path {{
   chain readdress {{
     @th,64,8 & 0xf0 == 0x40 {steer} @th,192,32 & {mask:#x} map @router_of accept
     @th,64,8 & 0xf0 == 0x60 {steer} @th,352,32 & {mask:#x} map @router_of accept
-    @th,64,8 & 0xf0 == 0x40 @th,192,32 == {service4:#x} accept
-    @th,64,8 & 0xf0 == 0x60 @th,352,32 == {service6:#x} accept
+    @th,64,8 & 0xf0 == 0x40 @th,192,32 & {block:#x} == {service4:#x} accept
+    @th,64,8 & 0xf0 == 0x60 @th,352,32 & {block:#x} == {service6:#x} accept
     drop
   }}
   chain mark_sender {{
@@ -54,14 +54,16 @@ table ip return_path {{
                      fmt::arg("blocks", fmt::join(blocks, ", ")), fmt::arg("mask", ~(2 * phone_block_size - 1)),
                      fmt::arg("first", addresses.front()), fmt::arg("last", addresses.back()), fmt::arg("steer", steer),
                      fmt::arg("port", data_port), fmt::arg("reply", static_cast<int>(Leg::reply) << 4),
-                     fmt::arg("service4", vip4), fmt::arg("service6", vip6_tail()));
+                     fmt::arg("block", vip_block_mask), fmt::arg("service4", vip4 & vip_block_mask),
+                     fmt::arg("service6", vip6_tail() & vip_block_mask));
 }
 
 bool readdress_reply(std::span<std::uint8_t> packet, const Plan& plan) {
   const std::size_t tail_at = outer_size + (packet[outer_size] >> 4U == 4 ? 16 : 36);
   if (packet.size() < tail_at + 4) return false;
   const std::uint32_t tail = load32(&packet[tail_at]);
-  if (tail == vip4 || tail == vip6_tail()) return true;  // Any router turns a gate's probe back.
+  // Any router turns a gate's probe back.
+  if (((tail ^ vip4) & vip_block_mask) == 0 || ((tail ^ vip6_tail()) & vip_block_mask) == 0) return true;
   const std::uint32_t router = router_of_phone(tail);
   if (router >= static_cast<std::uint32_t>(plan.routers)) return false;
   store32(&packet[16], address_of({NodeKind::router, static_cast<int>(router)}));

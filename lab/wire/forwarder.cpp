@@ -327,7 +327,7 @@ void Forwarder::take_from_gate(std::span<uint8_t> bytes, uint32_t sender) {
 void Forwarder::turn_back(ByteView bytes) {
   Packet packet;
   if (parse(bytes.data(), bytes.data() + bytes.size(), packet) != Drop::none) return;
-  if (packet.destination != service_address(!packet.destination.is_ipv4())) return;
+  if (!is_in_vip_block(packet.destination)) return;
   const FlowId flow = flow_id(!packet.destination.is_ipv4(), 0, packet.source_port);
   if (const uint32_t balancer = group_.pick(flow)) uplink_.add(balancer, remix(flow), bytes);
   uplink_.flush();

@@ -37,10 +37,11 @@ constexpr Ill stand_in_for(Ill /*tag*/) { return Ill::unknown; }
 inline constexpr const char* relayed_replies =
     "replies go through balancers, since they are lost on the direct way; check the routes and filters towards phones";
 
-// One of the service's ports, in one family.
+// One of a service's ports, in one family.
 struct Door {
   uint16_t port = 0;
   bool ipv6 = false;
+  uint32_t called = 0;  // As in Flow.
 
   [[nodiscard]] const Address& address_in(const Service& service) const { return ipv6 ? service.ipv6 : service.ipv4; }
   friend bool operator==(Door, Door) = default;
@@ -48,6 +49,7 @@ struct Door {
   static void fields(auto& self, auto& field) {
     field(1, self.port);
     field(2, self.ipv6);
+    field.fixed(3, self.called);
   }
 };
 

@@ -57,6 +57,7 @@ struct Tags<Flow> {
     field(1, self.phone);
     field(2, self.phone_port);
     field(3, self.service_port);
+    field.fixed(4, self.called);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include "fleet/time.hpp"
 #include "gate/census.hpp"
+#include "gate/held_addresses.hpp"
 
 namespace hover {
 
@@ -14,7 +15,7 @@ class Closer {
   virtual ~Closer() = default;
 
   // Any that it has not reached by `until` are spared.
-  virtual void close(const Service& service, std::span<const Sighting> sockets, Instant until) = 0;
+  virtual void close(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) = 0;
   // Spares all that are left. None is closed after this returns.
   virtual void stop() = 0;
 

@@ -1,6 +1,13 @@
 #include "gate/closing_queue.hpp"
 
 namespace hover {
+namespace {
+
+// The resets are spread out, and with them the phones' return.
+constexpr Duration closing_time = 4s;
+constexpr size_t least_closed_at_once = 16;
+
+}  // namespace
 
 void ClosingQueue::fill(const Census& census) {
   census_ = census;
@@ -14,7 +21,16 @@ void ClosingQueue::close(size_t most, Instant until, absl::FunctionRef<bool(cons
   for (const size_t end = next_ + std::min(waiting(), Closer::most_pending); chosen.size() < most && next_ < end;) {
     if (const Sighting& socket = census_.live()[next_++]; due(socket.flow)) chosen.push_back(socket);
   }
-  closer_->close(tables_.service, chosen, until);
+  closer_->close(HeldAddresses(gate_), chosen, until);
+}
+
+// The kernel would also destroy a socket that has entered TIME_WAIT since the census, whose phone may yet need its last
+// ACK again. Such a one has given notice of its FIN, so only those that have are looked at afresh.
+void ClosingQueue::close_all_soon(Duration elapsed, Instant until) {
+  const size_t due = std::max<size_t>(listed() * elapsed / closing_time, least_closed_at_once);
+  close(due, until, [&](const Flow& flow) {
+    return claims_.is_open(flow) || host_.socket(address_for(gate_, flow), flow).state != SocketState::time_wait;
+  });
 }
 
 // The notices of so many resets may be lost, and one whose server had sent a FIN would then pass for an orderly end.

@@ -10,13 +10,15 @@ namespace hover {
 // has closed. Its owner decides when, and how many.
 class ClosingQueue {
  public:
-  ClosingQueue(const GateTables& tables, Claims& claims, Host& host)
-      : tables_(tables), claims_(claims), closer_(host.make_closer()) {}
+  ClosingQueue(const GateView& gate, Claims& claims, Host& host)
+      : gate_(gate), claims_(claims), host_(host), closer_(host.make_closer()) {}
 
   // In place of those that are waiting.
   void fill(const Census& census);
   // Hands over up to `most`. The census is out of date, so it passes over each that is no longer `due`.
   void close(size_t most, Instant until, absl::FunctionRef<bool(const Flow&)> due);
+  // Hands over the share for `elapsed`, at the pace of a deadline, which closes them all within a few seconds.
+  void close_all_soon(Duration elapsed, Instant until);
   // Call it at each tick.
   void note_closed();
   // Empties the queue. Nothing is closed after this returns.
@@ -29,8 +31,9 @@ class ClosingQueue {
   [[nodiscard]] uint64_t closed() const { return closed_; }
 
  private:
-  const GateTables& tables_;
+  GateView gate_;
   Claims& claims_;
+  Host& host_;
   std::unique_ptr<Closer> closer_;
   Census census_;
   size_t next_ = 0;

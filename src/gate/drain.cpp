@@ -9,10 +9,6 @@ namespace {
 constexpr Duration count_interval = 1s;
 constexpr Duration draining_count_interval = 100ms;
 
-// The resets are spread out, and with them the phones' return.
-constexpr Duration closing_time = 4s;
-constexpr size_t least_closed_at_once = 16;
-
 }  // namespace
 
 void Drain::follow(uint64_t drain) {
@@ -35,7 +31,7 @@ void Drain::tick(Instant close_until, Duration elapsed, Instant now) {
     const bool opened_nothing = std::exchange(opens_nothing_, drain_ != 0 && ticks_ > 1 && handshakes_ == 0);
     if (opens_nothing_ && !opened_nothing) forget_handshakes();  // Those that it does not wait for.
   }
-  if (must_close_) close_some(elapsed, close_until);
+  if (must_close_) doomed_.close_all_soon(elapsed, close_until);
   doomed_.note_closed();
 }
 
@@ -55,16 +51,6 @@ void Drain::finish_census(const Census& census) {
   if (!census_is_final_) return;
   empty_censuses_ = census.live().empty() ? empty_censuses_ + 1 : 0;
   if (!is_closing()) doomed_.fill(census);
-}
-
-// The kernel would also destroy a socket that has entered TIME_WAIT since the census, whose phone may yet need its last
-// ACK again. Such a one has given notice of its FIN, so only those that have are looked at afresh.
-void Drain::close_some(Duration elapsed, Instant until) {
-  const size_t due = std::max<size_t>(doomed_.listed() * elapsed / closing_time, least_closed_at_once);
-  doomed_.close(due, until, [&](const Flow& flow) {
-    return claims_.is_open(flow) ||
-           host_.socket(gate_.tables->service.address_for(flow), flow).state != SocketState::time_wait;
-  });
 }
 
 }  // namespace hover

@@ -11,8 +11,7 @@ namespace hover {
 // empty after that stays so.
 class Drain {
  public:
-  Drain(const GateView& gate, Claims& claims, Host& host)
-      : gate_(gate), claims_(claims), host_(host), doomed_(*gate.tables, claims, host) {}
+  Drain(const GateView& gate, Claims& claims, Host& host) : gate_(gate), host_(host), doomed_(gate, claims, host) {}
 
   // `drain` names the drain, or is zero. Call it once the gate refuses SYNs. Nothing more is closed for an earlier one.
   void follow(uint64_t drain);
@@ -37,10 +36,8 @@ class Drain {
   [[nodiscard]] bool is_empty() const { return empty_censuses_ >= 2; }
   void count_handshakes();
   void forget_handshakes();
-  void close_some(Duration elapsed, Instant until);
 
   GateView gate_;
-  const Claims& claims_;
   Host& host_;
   uint64_t drain_ = 0;
   uint32_t ticks_ = 0;  // Of this drain.

@@ -44,11 +44,11 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       claims_(tables_, remix(identity.seed + 2) | 1, stored.opened, now),
       reminders_(view, host),
       drain_(view, claims_, host),
-      paced_(member_, {identity.address, config, channel_, remix(identity.secret_seed) + 1}, tables_, claims_, host,
+      paced_(member_, {identity.address, config, channel_, remix(identity.secret_seed) + 1}, view, claims_, host,
              identity.seed),
       health_(host),
-      testator_(tables_, host, channel_, remix(identity.seed + 3), identity.machine),
-      heir_(config, tables_, host, channel_, remix(identity.secret_seed + 3)),
+      testator_(view, host, channel_, remix(identity.seed + 3), identity.machine),
+      heir_(config, view, host, channel_, remix(identity.secret_seed + 3)),
       reply_paths_{{{tables_, host, false, identity.seed + 4}, {tables_, host, true, identity.seed + 6}}},
       balancers_(config.balancers.begin(), config.balancers.end()),
       caught_up_at_(now + catch_up_time),
@@ -83,7 +83,8 @@ void Gate::follow_standing(Instant now) {
   if (is_abreast()) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
-    tables_.service = member_.opening();
+    tenancy_.follow(member_.services(), member_.pool());
+    service_closing_.follow(member_.services());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
   }
@@ -174,7 +175,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   ++stats_.polls;
   follow_standing(now);  // So that the programs do what the answer says.
   // Or a new door would pass for one that is served.
-  if (!health_.watches(tables_.service)) examine(now);
+  if (!health_.watches(tenancy_.doors())) examine(now);
   take_notices(now);
   doorman_.hear_bound(poll.bound, now);
   health_.note_behind(poll.doors_behind);
@@ -256,15 +257,17 @@ Instant Gate::tick(Instant now) {
   watch_replies(now);
   drain_.tick(now >= caught_up_at_ ? member_.close_until(now) : Instant::min(), elapsed, now);
   paced_.tick(elapsed, now);
+  if (now >= caught_up_at_) service_closing_.tick(elapsed, now);
   if (claims_.is_busy()) return now;
   if (std::ranges::any_of(reply_paths_, &ReplyPath::is_busy)) return now + closing_tick_interval;
-  if (testator_.is_busy() || heir_.is_busy()) return now + closing_tick_interval;
+  if (testator_.is_busy() || heir_.is_busy() || service_closing_.is_closing()) return now + closing_tick_interval;
   return now + (drain_.is_closing() || paced_.would_bunch_in(tick_interval) ? closing_tick_interval : tick_interval);
 }
 
 bool Gate::begin_census(Instant now) {
   if (in_census_ || drain_.is_closing()) return false;
-  const bool urgent = drain_.needs_census() || paced_.needs_census() || tables_.lost_notice.get() != 0;
+  const bool urgent = drain_.needs_census() || paced_.needs_census() || service_closing_.needs_census() ||
+                      tables_.lost_notice.get() != 0;
   if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
     return false;
   }
@@ -282,6 +285,8 @@ void Gate::finish_census(const Census& census, Instant now) {
   claims_.finish_census(census, now);
   drain_.finish_census(census);
   paced_.finish_census(census);
+  service_closing_.finish_census(census);
+  tenancy_.finish_census(census, now);
   testator_.note_census(census);
   has_sockets_ = claims_.connections() != 0 || !census.live().empty();
   is_listed_ = true;
@@ -324,7 +329,7 @@ GateStats Gate::stats(Instant now) const {
   stats.ailments = health_.ailments();
   stats.standing = member_.standing();
   stats.drain_deadline = member_.drain_deadline();
-  stats.closed_at_deadline = drain_.closed();
+  stats.closed_at_deadline = drain_.closed() + service_closing_.closed();
   stats.closed_before_deadline = paced_.closed_by_spreads();
   stats.repeated_syn_acks = reminders_.sent();
   stats.heirs = testator_.heirs();
@@ -367,7 +372,7 @@ void Gate::watch_replies(Instant now) {
   for (const bool ipv6 : {false, true}) {
     ReplyPath& path = reply_paths_.at(ipv6 ? 1 : 0);
     const bool had_relays = path.relays() != 0;
-    path.tick(balancers_, now);
+    path.tick(tenancy_.doors(), balancers_, now);
     // A backend that turns phones away on purpose is behind for that reason, whatever a flood's SYNs suggest.
     const bool turns_away = !member_.is_active() || tables_.lacks_room_for({.attempt = Label::pass_on_bit});
     if (turns_away || (!had_relays && path.relays() != 0)) health_.forgive(ipv6);
@@ -376,7 +381,7 @@ void Gate::watch_replies(Instant now) {
 
 void Gate::examine(Instant now) {
   examine_at_ = now + tick_interval - closing_tick_interval;
-  health_.examine(tables_.service, member_.is_active());
+  health_.examine(tenancy_.doors(), member_.is_active());
   const std::optional<Ill> unready = ready_ ? std::nullopt : std::optional(Ill::not_ready);
   health_.set_general(wired_.ipv4 ? unready : Ill::not_wired, wired_.ipv6 ? unready : Ill::not_wired);
 }

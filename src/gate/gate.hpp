@@ -14,7 +14,9 @@
 #include "gate/reminders.hpp"
 #include "gate/reply_path.hpp"
 #include "gate/seals.hpp"
+#include "gate/service_closing.hpp"
 #include "gate/standing.hpp"
+#include "gate/tenancy.hpp"
 #include "gate/testator.hpp"
 
 namespace hover {
@@ -43,7 +45,7 @@ struct GateStats {
 // reads, answers polls and lookups, keeps the claims and runs the drain. It makes no system call but through Host.
 //
 // Give it each control datagram, and call tick() when it asks. After either, write take_standing() to disk, or
-// call set_storing(), and send take_datagrams(). Whenever begin_census() says so, list the service's sockets for
+// call set_storing(), and send take_datagrams(). Whenever begin_census() says so, list the services' sockets for
 // finish_census(), however long that takes. Until it has taken in the first, it answers polls without claims.
 class Gate {
  public:
@@ -94,7 +96,6 @@ class Gate {
   // Whether what take_standing() last gave has yet to reach the disk. A drain is confirmed only once it has.
   void set_storing(bool storing) { member_.set_storing(storing); }
 
-  [[nodiscard]] const Service& carried() const { return member_.carried(); }
   // What the server says of itself. It steers balancers, and refuses nobody.
   void set_ready(bool ready) { ready_ = ready; }
   void set_load(uint32_t load) { stats_.status.load = load; }
@@ -141,6 +142,8 @@ class Gate {
   Reminders reminders_;
   Drain drain_;
   PacedClosing paced_;
+  Tenancy tenancy_{view_, host_};
+  ServiceClosing service_closing_{view_, claims_, host_};
   Health health_;
   Testator testator_;
   Heir heir_;

@@ -26,25 +26,23 @@ std::optional<Ill> Health::Watched::ill() const {
   return std::nullopt;
 }
 
-bool Health::watches(const Service& service) const {
-  return std::ranges::equal(doors_of(service), doors_, {}, {}, &Watched::door);
+bool Health::watches(std::span<const PoolDoor> doors) const {
+  return std::ranges::equal(doors, doors_, {}, {}, &Watched::at);
 }
 
-void Health::examine(const Service& service, bool may_knock) {
-  if (!watches(service)) {
+void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
+  if (!watches(doors)) {
     std::vector<Watched> next;
-    for (const Door door : doors_of(service)) {
-      const auto known = std::ranges::find(doors_, door, &Watched::door);
-      next.push_back(known != doors_.end() ? *known : Watched{door});
+    for (const PoolDoor& at : doors) {
+      const Watched* known = find(at.door);
+      next.emplace_back(known != nullptr ? *known : Watched{}).at = at;
     }
     doors_ = std::move(next);
   }
   for (uint32_t index = 0; index < doors_.size(); ++index) {
     Watched& watched = doors_[index];
-    watch_queue(watched, watched.door.address_in(service), may_knock);
-    probe(watched, watched.door.address_in(service), index);
-    const auto port_place = std::ranges::find(service.ports, watched.door.port) - std::begin(service.ports);
-    watched.place = 2 * port_place + (watched.door.ipv6 ? 1 : 0);
+    watch_queue(watched, may_knock);
+    probe(watched, index);
     if (watched.waited >= waited_until_slow) watched.outcomes.note_queue_stands();
     // A look shows the end of a fault that it can see, at once and at no phone's cost.
     if (watched.ill()) watched.outcomes.forgive();
@@ -52,8 +50,8 @@ void Health::examine(const Service& service, bool may_knock) {
   }
 }
 
-Health::Watched* Health::door_of(const Flow& flow) {
-  const auto found = std::ranges::find(doors_, Door{flow.service_port, !flow.phone.is_ipv4()}, &Watched::door);
+Health::Watched* Health::find(Door door) {
+  const auto found = std::ranges::find_if(doors_, [&](const Watched& watched) { return watched.at.door == door; });
   return found != doors_.end() ? &*found : nullptr;
 }
 
@@ -72,30 +70,31 @@ void Health::note_dropped(const Flow& flow) {
 
 void Health::note_behind(uint32_t doors) {
   for (Watched& watched : doors_) {
-    if ((doors >> watched.place & 1) != 0) watched.outcomes.note_behind();
+    if ((doors >> watched.at.index & 1) != 0) watched.outcomes.note_behind();
   }
 }
 
 void Health::forgive(bool ipv6) {
   for (Watched& watched : doors_) {
-    if (watched.door.ipv6 == ipv6) watched.outcomes.forgive();
+    if (watched.at.door.ipv6 == ipv6) watched.outcomes.forgive();
   }
 }
 
 std::vector<uint32_t> Health::served() const {
   std::vector<uint32_t> counts;
   for (const Watched& watched : doors_) {
-    counts.resize(std::max<size_t>(counts.size(), watched.place + 1));
-    counts[watched.place] = watched.outcomes.served();
+    counts.resize(std::max<size_t>(counts.size(), watched.at.index + 1));
+    counts[watched.at.index] = watched.outcomes.served();
   }
   return counts;
 }
 
 // A busy server is slow to accept, but the oldest connection in its queue keeps changing.
-void Health::watch_queue(Watched& watched, const Address& service, bool may_knock) {
+void Health::watch_queue(Watched& watched, bool may_knock) {
+  const Address& service = watched.at.address;
   // No phone has port 0, so this flow can only find a listener.
   const Address caller{service.head, service.tail ^ uint64_t{watched.caller} << 56};
-  const QueueView queue = host_.queue(service, {caller, 0, watched.door.port});
+  const QueueView queue = host_.queue(service, {caller, 0, watched.at.door.port});
   watched.listener = queue.listener;
   const bool progressed = std::exchange(watched.oldest, queue.oldest) != queue.oldest;
   watched.waited = queue.oldest == 0 || progressed ? 0 : watched.waited + 1;
@@ -108,11 +107,12 @@ void Health::watch_queue(Watched& watched, const Address& service, bool may_knoc
     watched.stuck_for = queue.oldest == 0 && !queue.unattended ? 0 : watched.stuck_for - 1;
   }
   if (may_knock && watched.unattended % (2 * unattended_until_knock) == unattended_until_knock) {
-    host_.knock(service, watched.door.port);
+    host_.knock(service, watched.at.door.port);
   }
 }
 
-void Health::probe(Watched& watched, const Address& service, uint32_t index) {
+void Health::probe(Watched& watched, uint32_t index) {
+  const Address& service = watched.at.address;
   if (const ProbeAnswer answer = host_.take_probe_answer(index); answer != ProbeAnswer::none) {
     watched.unanswered = 0;
     watched.diverted = answer == ProbeAnswer::diverted;
@@ -126,17 +126,17 @@ void Health::probe(Watched& watched, const Address& service, uint32_t index) {
   // A firewall may have had enough of one address, or may know only the first.
   if (watched.unanswered++ != 0)
     watched.prober = watched.prober != 0 ? 0 : static_cast<uint8_t>(++watched.spare_prober | first_spare_caller);
-  host_.probe(service, probe_flow(service.is_ipv4(), watched.door.port, watched.prober, watched.probes++), index);
+  host_.probe(service, probe_flow(service.is_ipv4(), watched.at.door.port, watched.prober, watched.probes++), index);
 }
 
 std::vector<Ailment> Health::ailments() const {
   std::vector<Ailment> ailments;
   for (const Watched& watched : doors_) {
     const auto own = watched.ill() ? watched.ill() : watched.outcomes.ill();
-    const auto general = general_[watched.door.ipv6 ? 1 : 0];
+    const auto general = general_[watched.at.door.ipv6 ? 1 : 0];
     // A host that is not set up answers no probe either.
     if (const auto ill = general && own.value_or(Ill::blocked) == Ill::blocked ? general : own) {
-      ailments.push_back({watched.door, *ill});
+      ailments.push_back({watched.at.door, *ill});
     }
   }
   return ailments;

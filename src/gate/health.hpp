@@ -3,14 +3,14 @@
 #include <array>
 #include <optional>
 
-#include "fleet/checkup.hpp"
+#include "fleet/pool_doors.hpp"
 #include "gate/host.hpp"
 #include "gate/outcomes.hpp"
 
 namespace hover {
 
-// Finds out, for each door of the service, whether a phone would be served there. A server that is well sees nothing of
-// it, unless it is both busy and without phones.
+// Finds out, for each door of the gate's pool, whether a phone would be served there. A server that is well sees
+// nothing of it, unless it is both busy and without phones.
 //
 // Time is counted in calls of examine(), which should come every 100 ms. So a pause of the whole host blames nobody.
 class Health {
@@ -18,7 +18,7 @@ class Health {
   explicit Health(Host& host) : host_(host) {}
 
   // `may_knock` says that the gate may open a connection of its own to a server that may be frozen.
-  void examine(const Service& service, bool may_knock);
+  void examine(std::span<const PoolDoor> doors, bool may_knock);
 
   // While phones come, they show whether they are served. `is_new` says that the notice is a connection's first.
   void take(const Notice& notice, bool is_new);
@@ -37,11 +37,11 @@ class Health {
   // Running counts of the phones that were served: for each port, those of IPv4 and then those of IPv6.
   [[nodiscard]] std::vector<uint32_t> served() const;
   // Whether these are the doors that it last examined.
-  [[nodiscard]] bool watches(const Service& service) const;
+  [[nodiscard]] bool watches(std::span<const PoolDoor> doors) const;
 
  private:
   struct Watched {
-    Door door;
+    PoolDoor at;
     Listener listener = Listener::none;
     uint8_t caller = 0;  // Picks one of the listeners that share a port.
     uint32_t oldest = 0;
@@ -54,15 +54,17 @@ class Health {
     uint8_t spare_prober = 0;  // The last that was tried.
     uint8_t probes = 0;
     bool diverted = false;
-    uint32_t place = 0;  // In served().
     Outcomes outcomes;
 
     [[nodiscard]] std::optional<Ill> ill() const;
   };
 
-  [[nodiscard]] Watched* door_of(const Flow& flow);
-  void watch_queue(Watched& watched, const Address& service, bool may_knock);
-  void probe(Watched& watched, const Address& service, uint32_t index);
+  [[nodiscard]] Watched* find(Door door);
+  [[nodiscard]] Watched* door_of(const Flow& flow) {
+    return find({flow.service_port, !flow.phone.is_ipv4(), flow.called});
+  }
+  void watch_queue(Watched& watched, bool may_knock);
+  void probe(Watched& watched, uint32_t index);
 
   Host& host_;
   std::vector<Watched> doors_;

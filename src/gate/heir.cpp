@@ -206,7 +206,7 @@ void Heir::tell_phones(Estate& estate, size_t most, Duration elapsed) {
 
 // A phone that has a connection here on the same 5-tuple has redialled already.
 void Heir::reset(const Flow& flow, std::initializer_list<uint32_t> numbers) {
-  const Address& service = tables_.service.address_for(flow);
+  const Address service = address_for(gate_, flow);
   if (!service) return;
   if (const SocketView own = host_.socket(service, flow); own.state == SocketState::open || own.is_away) return;
   for (const uint32_t number : numbers) host_.send_to_phone(service, flow, reset_for(number));

@@ -18,8 +18,13 @@ namespace hover {
 class Heir {
  public:
   // `secret` is as for WordSeeker.
-  Heir(FleetConfig config, const GateTables& tables, Host& host, Channel& channel, uint64_t secret)
-      : config_(std::move(config)), tables_(tables), host_(host), channel_(channel), secret_(secret) {}
+  Heir(FleetConfig config, const GateView& gate, Host& host, Channel& channel, uint64_t secret)
+      : config_(std::move(config)),
+        gate_(gate),
+        tables_(*gate.tables),
+        host_(host),
+        channel_(channel),
+        secret_(secret) {}
 
   void handle(const Received& received, std::span<const VerifyingKey> keys, Instant now);
   // A segment that no live gate owns. Its phone is reset if it fits a line of an ended boot's will. If it is
@@ -72,6 +77,7 @@ class Heir {
   void reset(const Flow& flow, std::initializer_list<uint32_t> numbers);
 
   FleetConfig config_;
+  GateView gate_;
   const GateTables& tables_;
   Host& host_;
   Channel& channel_;

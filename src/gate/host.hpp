@@ -28,6 +28,9 @@ class Host {
   // Of the way in. Phones are invited to send no more than fits it, whatever the fleet's setting.
   [[nodiscard]] virtual uint32_t device_mtu() { return UINT32_MAX; }
 
+  // Whether the host has been set up with an address that the gate's tables hold.
+  [[nodiscard]] virtual bool has_address(const Address& /*service*/) { return true; }
+
   // What the programs would see for the flow's next packet to `service`.
   [[nodiscard]] virtual SocketView socket(const Address& service, const Flow& flow) = 0;
 

@@ -35,7 +35,7 @@ bool answers_cookie_of(const GateTables& tables, const Orphan& orphan, std::span
 }
 
 LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& lookup) {
-  const Address& service = gate.tables->service.address_for(lookup.flow);
+  const Address service = address_for(gate, lookup.flow);
   if (!service) return {lookup.serial};
   const uint64_t clock_ms = host.clock_ms();
   const FlowHash hash = hash_flow(gate.tables->key, lookup.flow);
@@ -62,7 +62,7 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
 }
 
 std::optional<Located> locate(const GateView& gate, Host& host, const Flow& flow) {
-  const Address& service = gate.tables->service.address_for(flow);
+  const Address service = address_for(gate, flow);
   const SocketView socket = service ? host.socket(service, flow) : SocketView{};
   if (socket.state != SocketState::open) return std::nullopt;
   return Located{flow, socket.receive_next, socket.send_unacked};
@@ -78,7 +78,7 @@ bool reset_at_grave(const GateView& gate, Host& host, const Orphan& orphan) {
 
 bool reset_orphan(const GateView& gate, Host& host, const Orphan& orphan, bool claimed) {
   const GateTables& tables = *gate.tables;
-  const Address& service = tables.service.address_for(orphan.flow);
+  const Address service = address_for(gate, orphan.flow);
   const FlowHash hash = hash_flow(tables.key, orphan.flow);
   const bool opened_here = claimed || orphan.tracked || is_own_stamp(tables, hash, orphan.timestamp_echo) ||
                            answers_cookie(tables, orphan, sealing_at(tables, host.clock_ms()), 2);

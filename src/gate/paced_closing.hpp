@@ -12,12 +12,11 @@ namespace hover {
 class PacedClosing {
  public:
   // `seeker` is its own, for rebalances.
-  PacedClosing(const Member& member, WordSeeker seeker, const GateTables& tables, Claims& claims, Host& host,
-               uint64_t seed)
+  PacedClosing(const Member& member, WordSeeker seeker, const GateView& gate, Claims& claims, Host& host, uint64_t seed)
       : member_(member),
         seeker_(std::move(seeker)),
-        spread_(tables, claims, host, seed),
-        rebalance_(tables, claims, host, seed) {}
+        spread_(gate, claims, host, seed),
+        rebalance_(gate, claims, host, seed) {}
 
   void handle(const Received& message, Instant now);
   // `may_close` is false while the gate may have missed a change, or has yet to count its connections.

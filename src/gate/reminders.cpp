@@ -248,7 +248,7 @@ Handshake Reminders::pending(const Due& due) {
   const Handshake cached = unfinished(due);
   if (!cached) return {};
 
-  const Address& service = gate_.tables->service.address_for(due.flow);
+  const Address service = address_for(gate_, due.flow);
   const SocketView socket = host_.socket(service, due.flow);
   end_handshake(gate_, socket, hash, clock_ms);
   // The kernel dropped the ACK, so the connection that was counted is not there, and only a census can say so.
@@ -275,12 +275,12 @@ void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
   if (cached.state() == Handshake::State::answered) {
     gate_.syns(hash).change(cached, cached.in(Handshake::State::repeated, cached.word));
   }
-  const Address& service = tables.service.address_for(due.flow);
+  const Address service = address_for(gate_, due.flow);
   Syn syn = due.syn;
   syn.offer = cached.offer();
   const uint64_t clock_ms = host_.clock_ms();
   // Without the cache, a copy of its SYN may have had another answer since.
-  const bool may_invite = takes_phones(tables, due.flow.service_port, clock_ms) &&
+  const bool may_invite = takes_phones(gate_, due.flow, clock_ms) &&
                           find_cookie(gate_, hash, cached.cookie, clock_ms) &&
                           !find_rival(gate_, hash, syn.isn, cached.age_ms(clock_ms), clock_ms);
   host_.send_to_phone(service, due.flow,

@@ -47,8 +47,10 @@ ReplyPath::ReplyPath(const GateTables& tables, Host& host, bool ipv6, uint64_t s
   for (uint32_t place = 0; place < relays(); ++place) candidates_.push_back({{relays_.addresses[place].get()}});
 }
 
-void ReplyPath::tick(const absl::btree_set<Ipv4>& balancers, Instant now) {
-  if (!address() || !tables_.has_id || tables_.service.ports[0] == 0) return;
+void ReplyPath::tick(std::span<const PoolDoor> doors, const absl::btree_set<Ipv4>& balancers, Instant now) {
+  const auto door = std::ranges::find_if(doors, [&](const PoolDoor& one) { return one.door.ipv6 == ipv6_; });
+  if (door != doors.end()) door_ = *door;  // Or else the last one serves for the connections that are left.
+  if (!door_.address || !tables_.has_id) return;
   take_late_probes(now);
   if (is_relaying_) relays_.checked_until_ms.set(host_.clock_ms() + lease_ms);
   if (awaits_probes(now)) return;
@@ -187,12 +189,12 @@ void ReplyPath::send_pairs(size_t count) {
 }
 
 uint32_t ReplyPath::send_probe(uint16_t port, Ipv4 relay) {
-  const uint16_t service_port = tables_.service.ports[0];
-  const FlowHash on_return = hash_flow(tables_.key, {address(), port, service_port});
+  const uint16_t service_port = door_.door.port;
+  const FlowHash on_return = hash_flow(tables_.key, {door_.address, port, service_port, door_.door.called});
   seq_ += 2;
   ++sent_;
-  Segment probe{.source = address(),
-                .destination = address(),
+  Segment probe{.source = door_.address,
+                .destination = door_.address,
                 .source_port = port,
                 .destination_port = service_port,
                 .seq = seq_,

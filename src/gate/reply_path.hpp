@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "fleet/pool_doors.hpp"
 #include "gate/host.hpp"
 
 namespace hover {
@@ -19,7 +20,8 @@ class ReplyPath {
   ReplyPath(const GateTables& tables, Host& host, bool ipv6, uint64_t seed);
 
   // Call it every 100 ms, and every 10 ms while it is busy.
-  void tick(const absl::btree_set<Ipv4>& balancers, Instant now);
+  // Its probes are from the first of `doors` that is in its family.
+  void tick(std::span<const PoolDoor> doors, const absl::btree_set<Ipv4>& balancers, Instant now);
 
   [[nodiscard]] bool is_busy() const { return !is_relaying_ && (lost_scout() != nullptr || !pairs_.empty()); }
   [[nodiscard]] uint32_t relays() const { return relays_.count.get(); }
@@ -66,10 +68,10 @@ class ReplyPath {
   void send_scouts(size_t count);
   uint32_t send_probe(uint16_t port, Ipv4 relay);
   uint16_t next_port() { return static_cast<uint16_t>(first_port | ++turn_); }
-  [[nodiscard]] const Address& address() const { return ipv6_ ? tables_.service.ipv6 : tables_.service.ipv4; }
 
   const GateTables& tables_;
   Host& host_;
+  PoolDoor door_;
   bool ipv6_;
   Relays& relays_;
   std::vector<Candidate> candidates_;

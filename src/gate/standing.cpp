@@ -121,6 +121,7 @@ void Member::follow_set(Instant now) {
   standing_ = {set.version, entry, set.set.settings.stamps, poll_for(set, entry).concerns};
   seeker_.set_drain_date(latest_drain_date(exchange_.copies(), self_));
   in_force_ = in_force(&set, config_);
+  if (found != nullptr && found->is_member()) pool_ = set.terms_of(entry.id).pool;
   spread_ = std::min<Duration>(found != nullptr ? set.terms_of(entry.id).spread_s * 1s : 0s, drain_deadline());
   unstored_ = true;
 }

@@ -63,6 +63,9 @@ class Member {
   [[nodiscard]] const Service& service() const { return in_force_.service; }
   [[nodiscard]] const Service& opening() const { return in_force_.opening; }
   [[nodiscard]] const Service& carried() const { return in_force_.service; }
+  [[nodiscard]] const SharedServices& services() const { return in_force_.services; }
+  // A backend that has left the set stays in its last pool.
+  [[nodiscard]] const std::string& pool() const { return pool_; }
   [[nodiscard]] uint32_t mtu() const { return in_force_.mtu; }
   // Of the drain, or of the fleet if there is none.
   [[nodiscard]] Duration drain_deadline() const { return deadline_of(standing_.entry.drain, in_force_.drain_deadline); }
@@ -115,6 +118,7 @@ class Member {
   uint64_t life_;
   SetExchange exchange_;
   InForce in_force_;
+  std::string pool_{default_name};
   Enrolment standing_;
   Instant drain_began_;
   Duration spread_{};

@@ -74,7 +74,7 @@ void Testator::note_census(const Census& census) {
 }
 
 void Testator::read_socket(const Flow& flow, Instant now) {
-  const Address& service = tables_.service.address_for(flow);
+  const Address service = address_for(gate_, flow);
   const SocketView socket = service ? host_.socket(service, flow) : SocketView{};
   if (socket.is_away) return;
   const uint64_t hash = hash_flow(tables_.key, flow).bits;

@@ -19,8 +19,8 @@ namespace hover {
 class Testator {
  public:
   // `edition` differs between starts. `machine` is as in Successor.
-  Testator(const GateTables& tables, Host& host, Channel& channel, uint64_t edition, uint64_t machine)
-      : tables_(tables), host_(host), channel_(channel), edition_(edition), machine_(machine) {}
+  Testator(const GateView& gate, Host& host, Channel& channel, uint64_t edition, uint64_t machine)
+      : gate_(gate), tables_(*gate.tables), host_(host), channel_(channel), edition_(edition), machine_(machine) {}
 
   // The flow's connection may have opened or closed.
   void note(const Flow& flow, Instant now);
@@ -66,6 +66,7 @@ class Testator {
   void queue_all(Copy& copy) const;
   void send(size_t rank, Instant now);
 
+  GateView gate_;
   const GateTables& tables_;
   Host& host_;
   Channel& channel_;

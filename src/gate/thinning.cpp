@@ -10,8 +10,8 @@ constexpr Duration longest_step = 150ms;
 
 }  // namespace
 
-Thinning::Thinning(const GateTables& tables, Claims& claims, Host& host, uint64_t seed)
-    : claims_(claims), queue_(tables, claims, host), owed_(static_cast<double>(remix(seed) % 1000) / 1000) {}
+Thinning::Thinning(const GateView& gate, Claims& claims, Host& host, uint64_t seed)
+    : claims_(claims), queue_(gate, claims, host), owed_(static_cast<double>(remix(seed) % 1000) / 1000) {}
 
 void Thinning::follow(const std::optional<Pace>& pace) {
   if (std::exchange(pace_, pace) && !pace) queue_.stop();

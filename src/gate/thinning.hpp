@@ -19,7 +19,7 @@ struct Pace {
 class Thinning {
  public:
   // `seed` keeps gates that close less than one a tick from all doing so in the same tick.
-  Thinning(const GateTables& tables, Claims& claims, Host& host, uint64_t seed);
+  Thinning(const GateView& gate, Claims& claims, Host& host, uint64_t seed);
 
   // Without a pace it stops, and closes nothing after it has returned.
   void follow(const std::optional<Pace>& pace);

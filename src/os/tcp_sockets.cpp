@@ -68,7 +68,7 @@ DestroyRequest request_to_destroy(const Address& service, const Sighting& socket
 
 TcpSockets::TcpSockets() : netlink_(NETLINK_SOCK_DIAG) {}
 
-std::vector<Sighting> TcpSockets::list(const Service& service, bool with_silences) {
+std::vector<Sighting> TcpSockets::list(const HeldAddresses& held, bool with_silences) {
   const uint8_t extras = with_silences ? 1 << (INET_DIAG_INFO - 1) : 0;
   std::vector<Sighting> sockets;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
@@ -83,9 +83,11 @@ std::vector<Sighting> TcpSockets::list(const Service& service, bool with_silence
             .sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_ext = extras, .idiag_states = states});
     const int error = netlink_.finish([&](const nlmsghdr& answer) {
       const inet_diag_msg& socket = socket_in(answer);
-      const Flow flow{address_of(socket.id.idiag_dst), ntohs(socket.id.idiag_dport), ntohs(socket.id.idiag_sport)};
-      // The host's own calls to the service are no phone's.
-      if (service.has_address(address_of(socket.id.idiag_src)) && !service.has_address(flow.phone) && !is_probe(flow)) {
+      const Address own = address_of(socket.id.idiag_src);
+      const Flow flow{address_of(socket.id.idiag_dst), ntohs(socket.id.idiag_dport), ntohs(socket.id.idiag_sport),
+                      held.called_at(own)};
+      // The host's own calls to a service are no phone's.
+      if (held.contains(own) && !held.contains(flow.phone) && !is_probe(flow)) {
         sockets.push_back({flow,
                            is_live(socket),
                            has_finished(socket),
@@ -115,11 +117,11 @@ bool TcpSockets::has_connection_on(uint16_t port) {
   return false;
 }
 
-std::vector<Flow> TcpSockets::destroy(const Service& service, std::span<const Sighting> sockets, Instant until) {
+std::vector<Flow> TcpSockets::destroy(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) {
   std::vector<DestroyRequest> requests;
   requests.reserve(sockets.size());
   for (const Sighting& socket : sockets)
-    requests.push_back(request_to_destroy(service.address_for(socket.flow), socket, requests.size()));
+    requests.push_back(request_to_destroy(held.address_for(socket.flow), socket, requests.size()));
   // The clock is read last, since the process may have been paused at any point.
   if (requests.empty() || now() >= until) return {};
   requests.back().header.nlmsg_flags |= NLM_F_ACK;

@@ -3,6 +3,7 @@
 
 #include "fleet/time.hpp"
 #include "gate/census.hpp"
+#include "gate/held_addresses.hpp"
 #include "os/netlink.hpp"
 
 namespace hover {
@@ -15,14 +16,14 @@ class TcpSockets {
 
   TcpSockets();
 
-  // All that are on the service's addresses, but for listeners. Their silences make the listing slower.
-  [[nodiscard]] std::vector<Sighting> list(const Service& service, bool with_silences = false);
+  // All that are on those addresses, but for listeners. Their silences make the listing slower.
+  [[nodiscard]] std::vector<Sighting> list(const HeldAddresses& held, bool with_silences = false);
 
   // Whether a connection is established that has this port at either end.
   [[nodiscard]] bool has_connection_on(uint16_t port);
 
   // Aborts up to `most_destroyed` that list() gave, unless `until` has come. Returns those that were still there.
-  std::vector<Flow> destroy(const Service& service, std::span<const Sighting> sockets, Instant until);
+  std::vector<Flow> destroy(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until);
 
  private:
   Netlink netlink_;

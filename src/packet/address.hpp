@@ -43,18 +43,29 @@ struct Address {
   [[nodiscard]] uint32_t size() const { return is_ipv4() ? 4 : 16; }
 };
 
-// A connection's 5-tuple. The protocol is TCP, and the phone's family tells which of the service's addresses it called.
+// What stands for a service's address in a flow. It is never zero. Two IPv6 addresses can have the same name, but not
+// if they differ only in their last 32 bits.
+HOVER_INLINE uint32_t called_name(const Address& address) {
+  constexpr uint64_t odd = 0x9e3779b97f4a7c15;
+  const uint64_t network = address.head * odd;
+  const uint64_t prefix = (network ^ network >> 32) + (static_cast<uint32_t>(address.tail) ^ Address::ipv4_marker);
+  const uint64_t name = (address.tail ^ prefix * odd) >> 32;
+  return name | (name - 1) >> 63;
+}
+
+// A connection's 5-tuple. The protocol is TCP, and the phone's family tells which of a service's addresses it called.
 struct Flow {
   Address phone;
   uint16_t phone_port = 0;
   uint16_t service_port = 0;
+  uint32_t called = 0;  // Zero at the default service's addresses, and otherwise the address's called_name().
 
   HOVER_INLINE friend bool operator==(const Flow&, const Flow&) = default;
 
   template <typename State>
   friend State AbslHashValue(State state, const Flow& flow) {  // NOLINT(readability-identifier-naming)
     return State::combine(static_cast<State&&>(state), flow.phone.head, flow.phone.tail, flow.phone_port,
-                          flow.service_port);
+                          flow.service_port, flow.called);
   }
 };
 

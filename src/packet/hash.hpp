@@ -77,8 +77,11 @@ struct FlowWords {
 
   [[nodiscard]] HOVER_INLINE bool is_ipv4() const { return last == ipv4_last; }
 
-  [[nodiscard]] HOVER_INLINE FlowHash hash(const FlowKey& key) const {
+  // `called` is as in Flow, so flows that differ only in the address called share no claim, stamp, entry or cookie.
+  [[nodiscard]] HOVER_INLINE FlowHash hash(const FlowKey& key, uint32_t called = 0) const {
     SipHash hash(key);
+    if (called != 0) [[unlikely]]
+      hash.add(called);
     if (!is_ipv4()) hash.add(head);
     hash.add(body);
     return {hash.finish(last, 0)};
@@ -92,8 +95,8 @@ struct FlowWords {
 
 HOVER_INLINE FlowHash hash_flow(const FlowKey& key, const Flow& flow) {
   if (flow.phone.is_ipv4())
-    return FlowWords::of_ipv4(flow.phone.tail >> 32, flow.phone_port, flow.service_port).hash(key);
-  return FlowWords::of_ipv6(flow.phone, flow.phone_port, flow.service_port).hash(key);
+    return FlowWords::of_ipv4(flow.phone.tail >> 32, flow.phone_port, flow.service_port).hash(key, flow.called);
+  return FlowWords::of_ipv6(flow.phone, flow.phone_port, flow.service_port).hash(key, flow.called);
 }
 
 // Derives more well-spread bits from bits that are already unpredictable (the SplitMix64 step).

@@ -44,11 +44,12 @@ struct Packet {
   uint16_t window = 0;
   uint8_t flags = 0;
   PacketKind kind = PacketKind::segment;
+  uint32_t called = 0;  // As in Flow. Whoever finds the packet's service sets it.
 
   [[nodiscard]] HOVER_INLINE bool has(uint8_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] HOVER_INLINE bool opens() const { return (flags & (tcp::syn | tcp::ack)) == tcp::syn; }
-  [[nodiscard]] HOVER_INLINE Flow inbound_flow() const { return {source, source_port, destination_port}; }
-  [[nodiscard]] HOVER_INLINE Flow outbound_flow() const { return {destination, destination_port, source_port}; }
+  [[nodiscard]] HOVER_INLINE Flow inbound_flow() const { return {source, source_port, destination_port, called}; }
+  [[nodiscard]] HOVER_INLINE Flow outbound_flow() const { return {destination, destination_port, source_port, called}; }
   [[nodiscard]] HOVER_INLINE uint32_t echo_at() const { return timestamp_at + 4U; }
   [[nodiscard]] HOVER_INLINE uint32_t payload_size() const { return length - payload_at; }
   [[nodiscard]] HOVER_INLINE uint32_t end_seq() const {

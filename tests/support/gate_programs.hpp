@@ -49,14 +49,17 @@ inline bool is_intact(const uint8_t* ip, const Packet& packet) {
   return checksum(add_words(fold(pseudo), ip + packet.transport_at, size)) == 0;
 }
 
-inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& label, Inbound& in) {
+inline Drop read_inbound(const GateView& gate, ByteView datagram, Label& label, Inbound& in) {
+  const GateTables& tables = *gate.tables;
   const uint8_t* end = datagram.data() + datagram.size();
   if (const Drop fault = read_label(datagram.data(), end, label); fault != Drop::none) return fault;
   if (label.leg != Leg::to_gate) return Drop::bad_tunnel;
   const uint8_t* ip = datagram.data() + label_size;
   Packet& packet = in.packet;
   if (const Drop fault = parse(ip, end, packet, Seek::except_in_syns); fault != Drop::none) return fault;
-  if (!tables.service.has_address(packet.destination)) return Drop::not_service;
+  packet.called = called_at(tables.service, packet.destination);
+  in.calling = packet.called == 0 ? Calling::this_host : calling(*gate.services, packet.destination);
+  if (in.calling == Calling::nobody) return Drop::not_service;
   if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;
   in.hash = hash_flow(tables.key, packet.inbound_flow());
   in.step = static_cast<Step>(label.attempt);
@@ -80,7 +83,7 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
   Admission admission;
   auto& [in, judgement, notice, bytes, copy] = admission;
   Label label;
-  judgement.reason = gate.tables->balancers.contains(source) ? detail::read_inbound(*gate.tables, datagram, label, in)
+  judgement.reason = gate.tables->balancers.contains(source) ? detail::read_inbound(gate, datagram, label, in)
                                                              : Drop::untrusted_source;
   if (judgement.reason != Drop::none) return admission;
 
@@ -115,14 +118,17 @@ inline Drop read_inbound(const GateTables& tables, ByteView datagram, Label& lab
 // The same for a host that needs no splice. `view_socket(flow)` gives what the kernel holds.
 [[nodiscard]] Admission take_in(const GateView& gate, Ipv4 source, ByteView datagram, auto view_socket,
                                 uint64_t now_us) {
-  return take_in(gate, source, datagram,
-                 [&](const Inbound& in) { return judge(gate, view_socket(in.packet.inbound_flow()), in, now_us); });
+  return take_in(gate, source, datagram, [&](const Inbound& in) {
+    const bool is_here = in.calling == Calling::this_host;
+    return judge(gate, is_here ? view_socket(in.packet.inbound_flow()) : SocketView{}, in, now_us);
+  });
 }
 
 // Stamps a TCP segment in place. `sender` is the open socket that sent it, if one did.
 [[nodiscard]] inline Departure let_out(const GateView& gate, const SocketView& sender, Bytes& bytes, uint64_t now_ms) {
   Packet packet;
   if (const Drop fault = parse(bytes.data(), bytes.data() + bytes.size(), packet); fault != Drop::none) return {fault};
+  packet.called = called_at(gate.tables->service, packet.source);
   const Flow flow = packet.outbound_flow();
   const Release leaving = release(gate, sender, packet, hash_flow(gate.tables->key, flow), now_ms);
   const Notice notice{flow, {.isn = packet.ack - 1}, leaving.notice, leaving.said_nothing};
@@ -140,7 +146,8 @@ class GateMemory {
         room_(WaitingRoom::size_for(layout.rows) / sizeof(Line) + 1) {}
 
   [[nodiscard]] GateView view() {
-    return {reinterpret_cast<GateTables*>(lines_.data()), layout_, reinterpret_cast<WaitingRoom*>(room_.data())};
+    return {reinterpret_cast<GateTables*>(lines_.data()), layout_, reinterpret_cast<WaitingRoom*>(room_.data()),
+            services_.data()};
   }
 
  private:
@@ -151,6 +158,7 @@ class GateMemory {
   GateLayout layout_;
   std::vector<Line> lines_;
   std::vector<Line> room_;
+  std::vector<ServiceTable> services_ = std::vector<ServiceTable>(1);
 };
 
 }  // namespace hover

@@ -24,8 +24,8 @@ class ModelHost final : public PromptHost {
   };
   struct FlowOrder {
     bool operator()(const Flow& a, const Flow& b) const {
-      return std::tie(a.phone_port, a.service_port, a.phone.tail, a.phone.head) <
-             std::tie(b.phone_port, b.service_port, b.phone.tail, b.phone.head);
+      return std::tie(a.phone_port, a.service_port, a.phone.tail, a.phone.head, a.called) <
+             std::tie(b.phone_port, b.service_port, b.phone.tail, b.phone.head, b.called);
     }
   };
   // What became of a datagram, at its last step.
@@ -52,6 +52,7 @@ class ModelHost final : public PromptHost {
   void reboot() {
     std::memset(static_cast<void*>(&tables()), 0, view_.layout.size());
     std::memset(static_cast<void*>(view_.room), 0, WaitingRoom::size_for(view_.layout.rows));
+    std::memset(static_cast<void*>(view_.services), 0, sizeof(ServiceTable));
     tables().host = {};
     notices_.clear();
     sockets.clear();
@@ -121,6 +122,7 @@ class ModelHost final : public PromptHost {
   void transmit(const Flow& flow, uint8_t flags, const Bytes& payload = {}) {
     Socket& socket = sockets.at(flow);
     Segment segment = to_phone(tables().service, flow, socket.send_next, flags);
+    segment.source = address_for(view_, flow);
     segment.ack = socket.receive_next;
     segment.payload = payload;
     if (socket.terms.options.timestamps) segment.timestamp = {socket.terms.clock, 1};
@@ -152,6 +154,7 @@ class ModelHost final : public PromptHost {
   void hand_to_kernel(const Judgement& judgement, const Bytes& bytes) {
     Packet packet;
     std::ignore = parse(bytes.data(), std::to_address(bytes.end()), packet);
+    packet.called = called_at(tables().service, packet.destination);
     if (judgement.action == Action::open) open(packet, judgement.terms);
     if (packet.kind == PacketKind::segment) receive(packet, {bytes.data() + packet.payload_at, packet.payload_size()});
     delivered.push_back(bytes);

@@ -19,9 +19,9 @@ class PromptHost : public Host {
    public:
     explicit PromptCloser(PromptHost& host) : host_(host) {}
 
-    void close(const Service& service, std::span<const Sighting> sockets, Instant /*until*/) override {
+    void close(const HeldAddresses& held, std::span<const Sighting> sockets, Instant /*until*/) override {
       for (const Sighting& socket : sockets) {
-        if (host_.destroy_socket(service.address_for(socket.flow), socket.flow)) closed_.push_back(socket.flow);
+        if (host_.destroy_socket(held.address_for(socket.flow), socket.flow)) closed_.push_back(socket.flow);
       }
     }
     void stop() override {}

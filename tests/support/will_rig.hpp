@@ -19,8 +19,8 @@ struct WillRig {
   struct Process {
     Process(WillRig& rig, Ipv4 address, ModelHost& host, uint64_t machine)
         : channel(address, {control_key}, rig.fresh()),
-          testator(host.tables(), host, channel, rig.fresh(), machine),
-          heir({.controllers = {controller}}, host.tables(), host, channel, rig.fresh()) {
+          testator(host.view(), host, channel, rig.fresh(), machine),
+          heir({.controllers = {controller}}, host.view(), host, channel, rig.fresh()) {
       channel.note_upgrade_finished();
       testator.note_census(host.census());
     }

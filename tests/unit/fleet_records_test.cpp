@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "fleet/records/flow_key.hpp"
 #include "fleet/records/load_weights.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "unit/requests.hpp"
@@ -281,18 +280,6 @@ TEST(RecordKeys, ServicesAreListedWithoutReadingTheirMembers) {
   EXPECT_EQ(services_in(store.records), (std::vector<std::string>{"a", "chat", "chats"}));
   EXPECT_EQ(node_key(first).in(store.records).zone.value, "west");
   EXPECT_TRUE(boot_key(first, 0).in(store.records).has_ended.value);
-}
-
-TEST(FlowKeys, FlowsDifferByAddressAndProtocolAndTheDefaultServiceKeepsItsHashes) {
-  const FlowKey fleet{3, 4};
-  const Flow flow{Address::of({7}), 40'000, 443};
-  const auto hash = [&](std::string_view service, Ipv4 address, Protocol protocol) {
-    return hash_flow(flow_key_for(fleet, service, Address::of(address), protocol), flow).bits;
-  };
-  EXPECT_EQ(hash(default_name, first, Protocol::tcp), hash_flow(fleet, flow).bits);
-  const std::set hashes{hash(default_name, first, Protocol::tcp), hash(default_name, first, Protocol::quic),
-                        hash("media", second, Protocol::tcp), hash("media", {3}, Protocol::tcp)};
-  EXPECT_EQ(hashes.size(), 4U);
 }
 
 TEST(SignedStatement, PassesOnlyForItsOwnKeyAndType) {

@@ -102,7 +102,8 @@ TEST_F(GateClaims, AFinThatIsSentAgainMayNotBeHeard) {
 }
 
 TEST_F(GateClaims, AHandshakeThatCameRoundTheGateIsClaimedThoughItsNoticeIsLost) {
-  Bytes syn_ack = build_segment({.source = *parse_address("192.0.2.10"),
+  tables.service.ipv4 = *parse_address("192.0.2.10");
+  Bytes syn_ack = build_segment({.source = tables.service.ipv4,
                                  .destination = flow.phone,
                                  .source_port = flow.service_port,
                                  .destination_port = flow.phone_port,

@@ -1,4 +1,5 @@
 // Health means that a phone would be served, on that port and family. Time is in looks, of 100 ms each.
+#include "fleet/in_force.hpp"
 #include "gate/health.hpp"
 
 #include <poll.h>
@@ -46,11 +47,15 @@ struct ScriptedHost : PromptHost {
   int probes = 0;
 };
 
+std::vector<PoolDoor> doors_at(const Service& service) {
+  return doors_of(*in_force(nullptr, {.service = service}).services, default_name);
+}
+
 struct Examining : ::testing::Test {
   Examining() { look(1); }
 
   void look(int times, bool may_knock = true) {
-    for (int i = 0; i < times; ++i) examiner.examine(service, may_knock);
+    for (int i = 0; i < times; ++i) examiner.examine(doors_at(service), may_knock);
   }
   // Until the ailments change. At most 100.
   int looks_until_news() {
@@ -160,7 +165,7 @@ TEST_F(Examining, ANewPortDoesNotClearWhatIsKnownOfAnother) {
 struct ExaminingTheKernel : ::testing::Test {
   std::vector<Ailment> ailments_after(int looks, bool may_knock = false) {
     for (int i = 0; i < looks; ++i) {
-      examiner.examine(test_service, may_knock);
+      examiner.examine(doors_at(test_service), may_knock);
       KernelBench::settle();
     }
     return examiner.ailments();

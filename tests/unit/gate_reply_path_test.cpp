@@ -14,7 +14,6 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   ReplyPaths() {
     tables->has_id = true;
     tables->mtu = 1460;
-    tables->service = {.ipv4 = Address::of({0xc000020a}), .ports = {443}};
   }
 
   uint64_t clock_ms() override { return now.time_since_epoch() / 1ms; }
@@ -49,7 +48,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
       return_due_probes();
       const bool relayed = path.relays() != 0;
       if (repeats_replies) reply_ways().relays[0].note_repeat();
-      path.tick(balancers, now);
+      path.tick(doors, balancers, now);
       changes += relayed != (path.relays() != 0) ? 1 : 0;
     }
     return changes;
@@ -68,6 +67,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   std::mt19937 dice{balancers.size()};
   Instant now{1h};
   std::unique_ptr<GateTables> tables = std::make_unique<GateTables>();
+  std::vector<PoolDoor> doors{{{443}, Address::of({0xc000020a})}};
   ReplyPath path{*tables, *this, false, 1};
 };
 
@@ -115,7 +115,7 @@ TEST_F(ReplyPaths, AProbeMayReturnBetweenAnyTwoReadsOfTheTable) {
   for (uint32_t way = 0; way <= 4; ++way) loss[{way}] = 1;
   for (int reads = 1; reads <= 8; ++reads) {
     reply_ways().relays[0].note_repeat();
-    path.tick(balancers, now);
+    path.tick(doors, balancers, now);
     now += 50ms;
     reads_until_all_return = reads;
     EXPECT_EQ(run(1s, false), 0);

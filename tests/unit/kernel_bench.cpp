@@ -100,7 +100,7 @@ KernelBench::KernelBench()
   const int living = programs.object().map_fd(GatePrograms::living_map);
   for (const uint64_t hash : list_keys(living)) erase_key(living, hash);
   programs.local().has_no_syn_limit.set(false);
-  if (const std::string fault = wiring_.mend(wiring_.plan({})).fault; !fault.empty()) throw Error("{}", fault);
+  if (const std::string fault = wiring_.mend(wiring_.plan()).fault; !fault.empty()) throw Error("{}", fault);
 }
 
 uint64_t KernelBench::clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }

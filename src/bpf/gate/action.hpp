@@ -70,7 +70,7 @@ HOVER_STEP(put_segment) {
   const Packet& packet = work.in.packet;
   if (const auto* local = only_value<GateLocal>(&local_map);
       local != nullptr && work.judgement.action == Action::answer)
-    local->segment_limits.apply(gate.tables->service, packet.inbound_flow(), work.judgement.segment.options);
+    local->segment_limits.apply(packet.inbound_flow(), work.judgement.segment.options);
   const BarePacket bare(packet.destination, packet.inbound_flow(), work.judgement.segment);
   return replace_packet(buffer, bare) ? TC_ACT_OK : TC_ACT_SHOT;
 }

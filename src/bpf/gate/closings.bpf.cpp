@@ -2,6 +2,7 @@
 // Hears from TCP itself that a socket has closed, and whether that was to be moved. The gate's filters must guess both
 // from the packets that pass them. See living.hpp.
 #include "bpf/gate/living.hpp"
+#include "bpf/gate/services.hpp"
 #include "bpf/gate/socket.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the kernel's name
@@ -30,17 +31,17 @@ HOVER_INLINE Address address_at(const in6_addr* address) {
   return {words[0] | uint64_t{words[1]} << 32, words[2] | uint64_t{words[3]} << 32};
 }
 
-// Returns false if the socket is not the service's. One of IPv6 holds an IPv4 address in the form that Address has.
-HOVER_INLINE bool read_flow(const sock* socket, const Service& service, Flow& flow) {
+// Returns the socket's own address. One of IPv6 holds an IPv4 address in the form that Address has.
+HOVER_INLINE Address read_flow(const sock* socket, Flow& flow) {
   constexpr uint16_t inet6 = 10;
   const auto* common = detail::struct_around<sock_common>(socket);
   const auto* whole = detail::struct_around<inet_sock>(socket);
   flow = {Address::of({__builtin_bswap32(HOVER_FIELD(common->skc_daddr))}),
           __builtin_bswap16(HOVER_FIELD(common->skc_dport)), __builtin_bswap16(HOVER_FIELD(whole->inet_sport))};
   if (!HOVER_HAS(common->skc_v6_daddr) || HOVER_FIELD(common->skc_family) != inet6)
-    return service.has_address(Address::of({__builtin_bswap32(HOVER_FIELD(common->skc_rcv_saddr))}));
+    return Address::of({__builtin_bswap32(HOVER_FIELD(common->skc_rcv_saddr))});
   flow.phone = address_at(HOVER_FIELD(&common->skc_v6_daddr));
-  return service.has_address(address_at(HOVER_FIELD(&common->skc_v6_rcv_saddr)));
+  return address_at(HOVER_FIELD(&common->skc_v6_rcv_saddr));
 }
 
 HOVER_INLINE void note_closing(const sock* socket) {
@@ -48,8 +49,11 @@ HOVER_INLINE void note_closing(const sock* socket) {
   if (HOVER_FIELD(host->net_cookie) != own_namespace) return;
   const auto* tables = only_value<GateTables>(&hover_tables_2);
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tables == nullptr || tcp == nullptr) return;
   Flow flow;
-  if (tables == nullptr || tcp == nullptr || !read_flow(socket, tables->service, flow)) return;
+  const Address own = read_flow(socket, flow);
+  if (!is_held(tables->service, own)) return;
+  flow.called = called_at(tables->service, own);
   const FlowHash hash = hash_flow(tables->key, flow);
   if (HOVER_BITS(tcp, repair) == 0) return strike_off(hash);
   // A listed flow has its splice already, which a socket that has seen no packet may lack.

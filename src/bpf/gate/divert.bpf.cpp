@@ -12,6 +12,22 @@ extern "C" {
 [[gnu::section(".rodata")]] extern const volatile uint64_t constants[sizeof(hover::Diversion) / sizeof(uint64_t)] = {};
 }
 
+namespace hover {
+namespace {
+
+HOVER_INLINE bool is_held(const volatile Diversion& diversion, const Address& address) {
+#pragma GCC unroll 1
+  for (const volatile Address& place : diversion.held) {
+    const Address held{place.head, place.tail};
+    if (!held) break;
+    if (held == address) return true;
+  }
+  return false;
+}
+
+}  // namespace
+}  // namespace hover
+
 extern "C" [[gnu::section("tc")]] int hover_divert(__sk_buff* buffer) {
   using namespace hover;
   if (buffer->tc_index != 0) return TC_ACT_UNSPEC;  // The gate marks its probes of the server so.
@@ -24,8 +40,7 @@ extern "C" [[gnu::section("tc")]] int hover_divert(__sk_buff* buffer) {
   }
   const Address destination = ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24);
   const auto& diversion = reinterpret_cast<const volatile Diversion&>(constants);
-  const volatile Address& service = ipv4 ? diversion.ipv4 : diversion.ipv6;
-  if (destination.head != service.head || destination.tail != service.tail) return TC_ACT_UNSPEC;
+  if (!is_held(diversion, destination)) return TC_ACT_UNSPEC;
   call<long>(BPF_FUNC_skb_vlan_pop, buffer);  // A TUN device would write the tag into the packet.
   return call<int>(BPF_FUNC_redirect, static_cast<uint32_t>(diversion.device), 0ULL);
 }

@@ -1,14 +1,13 @@
 // What the diverting filter and its loader agree on.
 #pragma once
 
-#include "packet/address.hpp"
+#include "packet/gate/service_table.hpp"
 
 namespace hover {
 
 struct Diversion {
-  Address ipv4;
-  Address ipv6;
-  uint64_t device = 0;  // The balancer's.
+  Address held[ServiceTable::max_held];  // Unused places, all at the end, are zero.
+  uint64_t device = 0;                   // The balancer's.
 
   friend bool operator==(const Diversion&, const Diversion&) = default;
 };

@@ -18,7 +18,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer) || !is_from_service(buffer, tables->service)) return lost;
-  return let_out(buffer, *tables, false);
+  return let_out(buffer, false);
 }
 
 // On the devices that replies leave by, for when that rule has been removed. One segment with the socket's real clock
@@ -28,7 +28,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   if (buffer->tc_index == released) return not_ours;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
-  return let_out(buffer, *tables, false);
+  return let_out(buffer, false);
 }
 
 // What the process writes into the gate's own device: a packet for a phone, a probe, or a datagram that came in
@@ -37,7 +37,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
-  if (is_from_service(buffer, tables->service)) return let_out(buffer, *tables, true);
+  if (is_from_service(buffer, tables->service) || is_reset(buffer)) return let_out(buffer, true);
   return send_inward(buffer);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/action.hpp"
+#include "bpf/gate/services.hpp"
 #include "packet/knock.hpp"
 
 namespace hover {
@@ -24,8 +25,9 @@ HOVER_STEP(parse_syn) {
 
 HOVER_STEP(judge_syn) {
   auto* room = only_value<WaitingRoom>(&hover_waiting_1);
-  if (room != nullptr)
-    answer_syn({gate.tables, gate.layout, room}, work.socket, work.in, work.now_us / 1000, work.judgement);
+  auto* services = only_value<ServiceTable>(&hover_serves_1);
+  if (room != nullptr && services != nullptr)
+    answer_syn({gate.tables, gate.layout, room, services}, work.socket, work.in, work.now_us / 1000, work.judgement);
   return 0;
 }
 HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
@@ -99,7 +101,7 @@ HOVER_INLINE void follow_life(__sk_buff* buffer, bpf_sock* socket, Splice* splic
 
 HOVER_STEP(narrow_answer) {
   if (const auto* local = only_value<GateLocal>(&local_map))
-    local->segment_limits.narrow(gate.tables->service, work.in.packet.inbound_flow(), work.judgement.segment.window);
+    local->segment_limits.narrow(work.in.packet.inbound_flow(), work.judgement.segment.window);
   return 0;
 }
 
@@ -184,17 +186,20 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
 }
 
 HOVER_STEP(place_inbound) {
+  Packet& packet = work.in.packet;
+  work.in.calling = find_calling(gate.tables->service, packet.destination);
+  packet.called = called_at(gate.tables->service, packet.destination);
   work.now_us = call<uint64_t>(BPF_FUNC_ktime_get_ns) / 1000;
-  work.in.hash = hash_flow(gate.tables->key, work.in.packet.inbound_flow());
+  work.in.hash = hash_flow(gate.tables->key, packet.inbound_flow());
   return 0;
 }
 
-HOVER_INLINE Drop read_inbound(__sk_buff* buffer, const Service& service, Work& work) {
+HOVER_INLINE Drop read_inbound(__sk_buff* buffer, Work& work) {
   const Packet& packet = work.in.packet;
   if (const auto fault = static_cast<Drop>(parse_tunnelled(buffer, work)); fault != Drop::none) return fault;
-  if (!service.has_address(packet.destination)) return Drop::not_service;
-  if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;  // Balancers reassemble.
   place_inbound(buffer, work);
+  if (work.in.calling == Calling::nobody) return Drop::not_service;
+  if (packet.kind == PacketKind::fragment) return Drop::bad_fragment;  // Balancers reassemble.
   if (needs_checksum(packet) && is_damaged(buffer, work) != 0) return Drop::bad_checksum;
   return !packet.opens() || parse_syn(buffer, work) == TC_ACT_OK ? Drop::none : Drop::truncated;
 }
@@ -218,10 +223,11 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   work.in.evidence = label.evidence;
   work.in.is_later_round = label.is_later_round();
   work.in.lacks_room = gate.tables->lacks_room_for(label);
-  if (const Drop fault = read_inbound(buffer, gate.tables->service, work); fault != Drop::none) return drop(fault);
+  if (const Drop fault = read_inbound(buffer, work); fault != Drop::none) return drop(fault);
 
   const Packet& packet = work.in.packet;
-  bpf_sock* socket = find_socket(buffer, packet.destination, packet.inbound_flow());
+  bpf_sock* socket =
+      work.in.calling == Calling::this_host ? find_socket(buffer, packet.destination, packet.inbound_flow()) : nullptr;
   if (socket != nullptr) view_socket(buffer, packet.destination, packet.inbound_flow(), socket, work.socket);
   Splice* splice = socket != nullptr ? follow_splice(socket, work.in.hash, work.socket) : nullptr;
   if (packet.opens() && refuses_family_of(packet.source)) work.socket.listener = Listener::none;

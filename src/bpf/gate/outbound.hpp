@@ -4,6 +4,7 @@
 
 #include "bpf/gate/probe.hpp"
 #include "bpf/gate/reply.hpp"
+#include "bpf/gate/services.hpp"
 #include "packet/gate/too_big.hpp"
 
 namespace hover {
@@ -65,14 +66,34 @@ HOVER_STEP(parse_fragment) {
   return static_cast<int>(detail::parse_tcp(tcp, frame.end, packet, Seek::everywhere));
 }
 
-HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& service) {
+// None unless the frame holds an IP packet.
+HOVER_INLINE Address source_of(__sk_buff* buffer) {
   const Frame frame = reach(buffer, ethernet_size + 24);
   const uint8_t* ip = frame.begin + ethernet_size;
-  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4)) {
-    return ip + 16 <= frame.end && service.has_address(Address::from_ipv4(ip + 12));
-  }
-  return buffer->protocol == __builtin_bswap16(ethertype_ipv6) && ip + 24 <= frame.end &&
-         service.has_address(Address::from_ipv6(ip + 8));
+  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4))
+    return ip + 16 <= frame.end ? Address::from_ipv4(ip + 12) : Address{};
+  const bool is_ipv6 = buffer->protocol == __builtin_bswap16(ethertype_ipv6) && ip + 24 <= frame.end;
+  return is_ipv6 ? Address::from_ipv6(ip + 8) : Address{};
+}
+
+HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& by_default) {
+  return is_held(by_default, source_of(buffer));
+}
+
+// For a packet of the process's, which has no IP options. It may reset the phones of any service of the fleet.
+HOVER_INLINE bool is_reset(__sk_buff* buffer) {
+  const bool ipv4 = buffer->protocol == __builtin_bswap16(ethertype_ipv4);
+  uint8_t transport = 0;
+  uint8_t flags = 0;
+  return read_bytes(buffer, ethernet_size + (ipv4 ? 9 : 6), &transport, 1) && transport == protocol::tcp &&
+         read_bytes(buffer, ethernet_size + (ipv4 ? 20 : 40) + 13, &flags, 1) && flags == tcp::rst;
+}
+
+HOVER_STEP(place_outbound) {
+  Packet& packet = work.in.packet;
+  packet.called = called_at(gate.tables->service, packet.source);
+  work.in.hash = hash_flow(gate.tables->key, packet.outbound_flow());
+  return 0;
 }
 
 // A step, so that its stack is not added to stamping's: Linux 6.12 gives a chain of calls 512 bytes in all.
@@ -112,7 +133,7 @@ HOVER_INLINE bool may_leave(const Packet& packet, bool is_the_gates) {
 }
 
 // `stamped` says that the gate's process made the packet, and it is finished.
-HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamped) {
+HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
   Work work;
   const Packet& packet = work.in.packet;
   auto fault = static_cast<Drop>(parse_plain(buffer, work));
@@ -120,10 +141,10 @@ HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, bool stamp
     fault = static_cast<Drop>(parse_fragment(buffer, work));
   if (fault != Drop::none) return lose(fault);
   if (!may_leave(packet, stamped)) return lose(Drop::not_service);
+  place_outbound(buffer, work);
   if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
   if (!stamped && is_probe(packet.outbound_flow()))
     return take_probe_answer(buffer, work) == TC_ACT_OK ? answer_host(buffer, work) : lost;
-  work.in.hash = hash_flow(tables.key, packet.outbound_flow());
   const uint32_t kernels_seq = packet.seq;
   if (!stamped && packet.kind == PacketKind::segment) {
     const int viewed = view_sender(buffer, work);

@@ -32,8 +32,9 @@ HOVER_STEP(learn_limits) {
   const Offer& offer = work.judgement.terms.options;
   const bool timestamps = ((packet.ack - 1) & probe_has_timestamps) != 0;
   if (auto* local = only_value<GateLocal>(&local_map)) {
-    local->segment_limits.set(gate.tables->service, packet.outbound_flow(), offer.mss, packet.window);
-    local->segment_limits.set_sack(gate.tables->service, packet.outbound_flow(), timestamps, offer.sack);
+    const uint64_t index = bounded((packet.ack - 1) % max_probes, max_probes);
+    local->segment_limits.set(index, packet.outbound_flow(), offer.mss, packet.window);
+    local->segment_limits.set_sack(index, timestamps, offer.sack);
   }
   return 0;
 }

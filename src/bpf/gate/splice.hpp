@@ -197,7 +197,7 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
   const bool ipv4 = work.in.packet.source.is_ipv4();
   Offer& options = work.judgement.terms.options;
   if (const auto* local = only_value<GateLocal>(&local_map))
-    local->segment_limits.apply_sack(tables.service, work.in.packet.inbound_flow(), options);
+    local->segment_limits.apply_sack(work.in.packet.inbound_flow(), options);
   const auto* small = call<uint16_t*>(BPF_FUNC_map_lookup_elem, &hover_sizes_1, &work.in.hash.bits);
   if (small != nullptr && options.mss == Offer::unpack(0, ipv4).mss) {
     options.mss = *small;

@@ -19,11 +19,13 @@ BpfObject load_program(const Diversion& diversion) {
 
 }  // namespace
 
-void Diverter::tend(const Address& ipv4, const Address& ipv6, std::span<const Link> fleet_devices) {
+void Diverter::tend(std::span<const Address> held, std::span<const Link> fleet_devices) {
   const std::vector<Link> links = list_links();
   const Link* balancers = find_link(links, service_device);
   if (balancers == nullptr) return;
-  if (const Diversion wanted{ipv4, ipv6, balancers->index}; !object_ || wanted != loaded_) {
+  Diversion wanted{.device = balancers->index};
+  std::copy_n(held.begin(), std::min(held.size(), std::size(wanted.held)), wanted.held);
+  if (!object_ || wanted != loaded_) {
     object_ = load_program(wanted);
     loaded_ = wanted;
   }

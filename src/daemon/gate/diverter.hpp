@@ -15,7 +15,7 @@ class Diverter {
  public:
   // Does nothing on a host with no balancer. Call it before the host gets the addresses, or its kernel would reset
   // other backends' connections. Throws Error.
-  void tend(const Address& ipv4, const Address& ipv6, std::span<const Link> fleet_devices);
+  void tend(std::span<const Address> held, std::span<const Link> fleet_devices);
 
  private:
   Diversion loaded_;

@@ -38,7 +38,7 @@ constexpr Duration rest_after_fault = 100ms;
 GateView keyed_alike(const GateView& view, const FlowKey& key) {
   const GateTables& tables = *view.tables;
   if (!tables.has_id || tables.key.first == key.first) return view;
-  const auto open = std::ranges::count_if(TcpSockets().list(tables.service), &Sighting::live);
+  const auto open = std::ranges::count_if(TcpSockets().list(HeldAddresses(view)), &Sighting::live);
   if (open == 0) return view;
   throw Error(
       "the flow key is not the one that this host's {} connections were opened under. Start the gate with the "
@@ -77,7 +77,7 @@ class GateDaemon {
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();
     check_firewall();
-    const auto [wired, fault] = wiring_.mend(wiring_.plan(gate_.carried()));
+    const auto [wired, fault] = wiring_.mend(wiring_.plan());
     if (!wired.any() && !succeeds_a_gate_) throw Error("{}", fault);
     wiring_alarm_.set(fault);
     gate_.set_wired(wired);
@@ -122,7 +122,8 @@ class GateDaemon {
   // It goes by the settings in force. A member that can serve one of the service's families does so.
   void refuse_unfit_host() const {
     FleetConfig fleet = options_.fleet;
-    const Service service = programs_.view().tables->service;
+    const Wiring::Plan plan = wiring_.plan();
+    const Service service{plan.ipv4, plan.ipv6};
     const auto faults_with = [&](const Service& wanted) {
       fleet.service = wanted;
       return gate_host_faults(fleet, options_.address, options_.interface);
@@ -155,7 +156,7 @@ class GateDaemon {
   }
 
   void check_firewall() {
-    programs_.local().has_no_syn_limit.set(!firewall_.may_limit_syns(programs_.view().tables->service, now()));
+    programs_.local().has_no_syn_limit.set(!firewall_.may_limit_syns(open_ports(programs_.view()), now()));
   }
 
   // A kernel can be built without tracepoints.
@@ -174,7 +175,7 @@ class GateDaemon {
 
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
-    gate_.set_wired(mender_->ask(wiring_.plan(gate_.carried())));
+    gate_.set_wired(mender_->ask(wiring_.plan()));
     gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(time));
@@ -202,11 +203,11 @@ class GateDaemon {
   // Listing a million sockets takes a second.
   void begin_census() {
     absl::Cleanup abandon = [this] { gate_.abandon_census(); };
-    census_ = std::async(std::launch::async, [this, service = programs_.view().tables->service,
-                                              with_silences = gate_.census_wants_silences()] {
-      const absl::Cleanup ring = [this] { census_done_.ring(); };
-      return Census(TcpSockets().list(service, with_silences));
-    });
+    census_ = std::async(std::launch::async,
+                         [this, held = HeldAddresses(programs_.view()), with_silences = gate_.census_wants_silences()] {
+                           const absl::Cleanup ring = [this] { census_done_.ring(); };
+                           return Census(TcpSockets().list(held, with_silences));
+                         });
     std::move(abandon).Cancel();
   }
 

@@ -5,6 +5,7 @@
 
 #include "embedded/closings_bpf.hpp"
 #include "embedded/gate_bpf.hpp"
+#include "gate/held_addresses.hpp"
 #include "os/links.hpp"
 
 namespace hover {
@@ -13,6 +14,7 @@ namespace {
 constexpr const char* look_program = "hover_gate_look";
 constexpr const char* tables_map = "hover_tables_2";
 constexpr const char* room_map = "hover_waiting_1";
+constexpr const char* services_map = "hover_serves_1";
 constexpr const char* ways_map = "hover_ways_1";
 constexpr const char* notices_map = "hover_notices_1";
 constexpr const char* splices_map = "hover_splices_1";
@@ -42,6 +44,8 @@ BpfObject load_first(GateLayout& layout, std::span<const uint32_t> earlier) {
   }
   object.set_value_size(room_map, WaitingRoom::size_for(layout.rows));
   if (const auto room = find_map(earlier, room_map)) object.reuse(room_map, *room);
+  object.set_value_size(services_map, sizeof(ServiceTable));
+  if (const auto services = find_map(earlier, services_map)) object.reuse(services_map, *services);
   object.set_value_size(ways_map, sizeof(ReplyWays));
   if (const auto ways = find_map(earlier, ways_map)) object.reuse(ways_map, *ways);
   if (const auto notices = find_map(earlier, notices_map)) {
@@ -78,6 +82,7 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
       rest_(earlier.empty() ? std::shared_future<BpfObject>() : load_the_rest(first_, layout_)),
       tables_(first_.map_fd(tables_map), layout_.size()),
       room_(first_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
+      services_(first_.map_fd(services_map), sizeof(ServiceTable)),
       ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),
       local_(first_.map_fd("local_map"), sizeof(GateLocal)),
       look_(first_.program_fd(look_program)),
@@ -111,7 +116,7 @@ SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) cons
 
 Fd GatePrograms::hear_closings() const {
   BpfObject closings(embedded::closings_bpf());
-  for (const char* map : {tables_map, living_map, splices_map, "hover_shifts_1", "resets_map"})
+  for (const char* map : {tables_map, services_map, living_map, splices_map, "hover_shifts_1", "resets_map"})
     closings.reuse(map, first_.map_fd(map));
   const uint64_t own_namespace = namespace_id();
   closings.set_constants({reinterpret_cast<const uint8_t*>(&own_namespace), sizeof own_namespace});
@@ -121,6 +126,9 @@ Fd GatePrograms::hear_closings() const {
 
 std::vector<Notice> GatePrograms::take_notices() {
   ring_.read();
+  for (Notice& notice : notices_) {
+    if (!address_for(view(), notice.flow)) notice.flow.called = 0;  // The programs of 0.5.0 leave any bytes there.
+  }
   return std::exchange(notices_, {});
 }
 

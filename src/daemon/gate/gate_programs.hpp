@@ -29,7 +29,8 @@ class GatePrograms {
 
   [[nodiscard]] GateView view() const {
     return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_,
-            reinterpret_cast<WaitingRoom*>(room_.bytes().data())};
+            reinterpret_cast<WaitingRoom*>(room_.bytes().data()),
+            reinterpret_cast<ServiceTable*>(services_.bytes().data())};
   }
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
@@ -51,6 +52,7 @@ class GatePrograms {
   std::shared_future<BpfObject> rest_;
   Mapping tables_;
   Mapping room_;
+  Mapping services_;
   Mapping ways_;
   Mapping local_;
   int look_;

@@ -21,8 +21,8 @@ void LinuxHost::send_to_phone(const Address& service, const Flow& flow, const Ba
   BareSegment limited = segment;
   if ((segment.flags & tcp::syn) != 0) {
     const SegmentLimits& limits = programs_.local().segment_limits;
-    limits.apply(programs_.view().tables->service, flow, limited.options);
-    limits.narrow(programs_.view().tables->service, flow, limited.window);
+    limits.apply(flow, limited.options);
+    limits.narrow(flow, limited.window);
   }
   write({service, flow, limited});
 }

@@ -14,6 +14,7 @@ class LinuxHost final : public Host {
   [[nodiscard]] uint64_t clock_ms() override;
   [[nodiscard]] bool has_passed(Instant time) override { return now() >= time; }
   [[nodiscard]] uint32_t device_mtu() override { return wiring_.device_mtu(); }
+  [[nodiscard]] bool has_address(const Address& service) override { return wiring_.has_address(service); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
   [[nodiscard]] Arrivals* arrivals() override { return programs_.is_loading() ? nullptr : &programs_.local().arrivals; }

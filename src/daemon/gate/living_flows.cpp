@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "gate/held_addresses.hpp"
+
 namespace hover {
 
 void LivingFlows::correct(std::span<const Sighting> census, Instant now, const std::stop_token& stop) {
   const GateTables& tables = *programs_.view().tables;
+  const HeldAddresses held(programs_.view());
   const int list = programs_.object().map_fd(GatePrograms::living_map);
   const std::vector<uint64_t> listed = list_keys(list);
   absl::flat_hash_set<uint64_t> unseen(listed.begin(), listed.end());
@@ -14,7 +17,7 @@ void LivingFlows::correct(std::span<const Sighting> census, Instant now, const s
     const bool is_listed = unseen.erase(hash_flow(tables.key, socket.flow).bits) != 0;
     // The census is already out of date, so the programs decide by the socket as it is now.
     if (is_listed ? !socket.live : socket.live && !socket.finished)
-      std::ignore = programs_.look(tables.service.address_for(socket.flow), socket.flow);
+      std::ignore = programs_.look(held.address_for(socket.flow), socket.flow);
   }
 
   absl::erase_if(away_since_, [&](const auto& away) { return !unseen.contains(away.first); });

@@ -20,13 +20,13 @@ class SocketCloser final : public Closer {
   SocketCloser(const SocketCloser&) = delete;
   ~SocketCloser() override { stop(); }
 
-  void close(const Service& service, std::span<const Sighting> sockets, Instant until) override {
+  void close(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) override {
     std::erase_if(threads_, [](const auto& thread) { return thread.wait_for(0s) == std::future_status::ready; });
     const std::scoped_lock lock(mutex_);
     unfinished_ += sockets.size();
     while (!sockets.empty()) {
       const auto some = sockets.first(std::min(sockets.size(), TcpSockets::most_destroyed));
-      waiting_.push_back({service, {some.begin(), some.end()}, until});
+      waiting_.push_back({held, {some.begin(), some.end()}, until});
       sockets = sockets.subspan(some.size());
     }
     for (; working_ < most_threads_ && working_ * batches_per_thread < waiting_.size(); ++working_)
@@ -52,7 +52,7 @@ class SocketCloser final : public Closer {
 
  private:
   struct Batch {
-    Service service;
+    HeldAddresses held;
     std::vector<Sighting> sockets;
     Instant until;
   };
@@ -68,7 +68,7 @@ class SocketCloser final : public Closer {
       std::string fault;
       try {
         if (!kernel) kernel.emplace();
-        closed = kernel->destroy(batch.service, batch.sockets, batch.until);
+        closed = kernel->destroy(batch.held, batch.sockets, batch.until);
       } catch (const Error& error) {
         fault = error.what();
         kernel.reset();  // It may hold the rest of the answers.

@@ -6,6 +6,7 @@
 #include "bpf/frame.hpp"
 #include "daemon/gate/source_checks.hpp"
 #include "daemon/host_names.hpp"
+#include "gate/held_addresses.hpp"
 #include "os/host_facts.hpp"
 #include "packet/tunnel.hpp"
 
@@ -100,12 +101,14 @@ void Wiring::note_blocked(Instant now) {
   if (now - heard_at > longest_between_probes) note_missed(now);
 }
 
-Wiring::Plan Wiring::plan(const Service& carried) const {
-  const GateTables& tables = *programs_.view().tables;
-  Plan plan{tables.service.ipv4, tables.service.ipv6, tables.mtu, {ways_in_.begin(), ways_in_.end()}};
+Wiring::Plan Wiring::plan() const {
+  const GateView gate = programs_.view();
+  Plan plan{
+      .addresses = HeldAddresses(gate).all(), .mtu = gate.tables->mtu, .ways_in = {ways_in_.begin(), ways_in_.end()}};
+  for (const Address& address : plan.addresses) (address.is_ipv4() ? plan.ipv4 : plan.ipv6) = address;
   for (const auto& way : programs_.local().ways_out) plan.ways_out.insert(way.get());
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
-  if (tables.service.has_port(UINT16_MAX) || carried.has_port(UINT16_MAX)) plan.ipv6_capture = Capture::own;
+  if (gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port) plan.ipv6_capture = Capture::own;
   plan.missed_at = missed_at_;
   return plan;
 }
@@ -143,13 +146,10 @@ Wiring::Outcome Wiring::set_up() {
     attach_filters(devices);
     overtake_filters(devices);
     std::ignore = take_stray_replies();
-    diverter_.tend(plan_.ipv4, plan_.ipv6, devices);
+    diverter_.tend(plan_.addresses, devices);
     if (shares_host_with_a_balancer()) attempt(lesser, [&] { hear_own_balancer(devices); });
     if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
-    const std::array<SourceRule, 2> rules{{{plan_.ipv4, Capture::own, decoy_group}, {plan_.ipv6, plan_.ipv6_capture}}};
-    attempt(faults.ipv4, [&] { route_service(rules[0]); });
-    attempt(faults.ipv6, [&] { route_service(rules[1]); });
-    attempt(lesser, [&] { DeviceRouting(gate_device).keep_only(rules, gate_routing_table); });
+    route_services(faults, lesser);
     if (plan_.ipv4) attempt(lesser, lay_decoy);
     attempt(lesser, [&] { tend_other_devices(devices); });
   });
@@ -296,10 +296,30 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
   if (unguarded) throw Error("{}", *unguarded);
 }
 
+void Wiring::route_services(HostFaults& faults, std::vector<std::string>& lesser) {
+  std::vector<SourceRule> rules;
+  std::vector<Address> routed;
+  for (const Address& address : plan_.addresses) {
+    const bool ipv4 = address.is_ipv4();
+    rules.push_back(ipv4 ? SourceRule{address, Capture::own, decoy_group} : SourceRule{address, plan_.ipv6_capture});
+    attempt(ipv4 ? faults.ipv4 : faults.ipv6, [&] {
+      route_service(rules.back());
+      routed.push_back(address);
+    });
+  }
+  attempt(lesser, [&] { DeviceRouting(gate_device).keep_only(rules, gate_routing_table); });
+  const std::scoped_lock lock(routed_mutex_);
+  routed_ = std::move(routed);
+}
+
+bool Wiring::has_address(const Address& address) const {
+  const std::scoped_lock lock(routed_mutex_);
+  return std::ranges::find(routed_, address) != routed_.end();
+}
+
 // The route comes before the address, so that no packet from the service ever leaves by another way.
 void Wiring::route_service(const SourceRule& rule) const {
   const Address& address = rule.source;
-  if (!address) return;
   if (!address.is_ipv4()) {
     set_own("ipv6", "disable_ipv6", 0);
     set_own("ipv6", "ignore_routes_with_linkdown", 0);  // The device has a carrier only while this process runs.

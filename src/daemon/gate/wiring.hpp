@@ -22,13 +22,14 @@ namespace hover {
 // The programs that are in a gate's places on this host, by id. It changes nothing.
 [[nodiscard]] std::vector<uint32_t> attached_gate_programs();
 
-// What a gate sets up on its host: its own device, the service's addresses, the rule that routes replies into that
+// What a gate sets up on its host: its own device, the services' addresses, the rules that route replies into that
 // device, and the filters. All of it outlives the process.
 class Wiring {
  public:
   // What it follows of the programs' tables, and of the way that packets have taken.
   struct Plan {
-    Address ipv4;
+    std::vector<Address> addresses;
+    Address ipv4;  // One of them in each family, if there is any.
     Address ipv6;
     uint32_t mtu = 0;
     std::set<unsigned> ways_in;   // Devices by which balancers' datagrams have reached the process.
@@ -52,8 +53,7 @@ class Wiring {
   void note_way_in(unsigned device);
   void note_missed(Instant now);   // A phone's packet has got past the filters.
   void note_blocked(Instant now);  // Probes go unanswered.
-  // `carried` has the removed ports too, which the tables lack.
-  [[nodiscard]] Plan plan(const Service& carried) const;
+  [[nodiscard]] Plan plan() const;
 
   // Sets up whatever is missing, if the host or the plan has changed since all was well. An earlier gate's filters are
   // replaced with no gap. While the host is too short of something to say how it stands, the last verdict holds.
@@ -61,6 +61,9 @@ class Wiring {
 
   // The least of the devices that take the balancers' packets, as of the last mending. Any thread may ask.
   [[nodiscard]] uint32_t device_mtu() const { return device_mtu_; }
+
+  // Whether a mending has given the host that address, with its rule. Any thread may ask.
+  [[nodiscard]] bool has_address(const Address& address) const;
 
   // Hands hover_gate_own an IP packet. It may be lost. One thread may do this while another mends.
   void write(ByteView packet) const;
@@ -78,6 +81,7 @@ class Wiring {
   void overtake_filters(std::span<const Link> devices);
   void tend_other_devices(std::span<const Link> devices) const;
   [[nodiscard]] bool take_stray_replies() const;
+  void route_services(HostFaults& faults, std::vector<std::string>& lesser);
   void route_service(const SourceRule& rule) const;
 
   const NodeOptions& options_;
@@ -86,6 +90,8 @@ class Wiring {
   Diverter diverter_;
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
+  mutable std::mutex routed_mutex_;
+  std::vector<Address> routed_;
   std::deque<unsigned> ways_in_;
   std::optional<Instant> missed_at_;
   bool has_missed_replies_ = false;

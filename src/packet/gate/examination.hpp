@@ -2,6 +2,7 @@
 // What a gate's programs find out for its process about whether a phone would be served.
 #pragma once
 
+#include "packet/gate/service_table.hpp"
 #include "packet/gate/socket_view.hpp"
 #include "packet/offer.hpp"
 #include "packet/reply_probe.hpp"
@@ -45,8 +46,9 @@ HOVER_INLINE bool is_probe(const Flow& flow) {
   const bool ipv4 = flow.phone.is_ipv4();
   const uint8_t caller = ipv4 ? flow.phone.tail >> 56 : flow.phone.head >> 40;
   const uint8_t turn = flow.phone_port - first_probe_port;
-  return flow == probe_flow(ipv4, flow.service_port, 0, turn) ||
-         flow == probe_flow(ipv4, flow.service_port, caller | first_spare_caller, turn);
+  const Flow at_any_address{flow.phone, flow.phone_port, flow.service_port};
+  return at_any_address == probe_flow(ipv4, flow.service_port, 0, turn) ||
+         at_any_address == probe_flow(ipv4, flow.service_port, caller | first_spare_caller, turn);
 }
 
 // Where to ask the host's routes for a way to. A reply probe must leave the host as a phone's reply would.
@@ -58,42 +60,51 @@ HOVER_INLINE Address routed_as(const Packet& reply) {
 // the routes and the firewall. A gate announces no more.
 class SegmentLimits {
  public:
-  HOVER_INLINE void set(const Service& service, const Flow& flow, uint16_t size, uint16_t window) {
-    windows_[index_for(service, flow)].set(window);
-    sizes_[index_for(service, flow)].set(size);
+  // `index` is the probe's. Doors take other indexes when the listeners change.
+  HOVER_INLINE void set(uint64_t index, const Flow& flow, uint16_t size, uint16_t window) {
+    windows_[index].set(window);
+    sizes_[index].set(size);
+    const uint64_t earlier = index_for(flow);
+    doors_[index].set(door_key(flow));
+    if (earlier != index) doors_[earlier].set(0);
   }
-  HOVER_INLINE void set_sack(const Service& service, const Flow& flow, bool timestamps, bool sack) {
-    declines_sack_[timestamps ? 1 : 0][index_for(service, flow)].set(!sack);
+  HOVER_INLINE void set_sack(uint64_t index, bool timestamps, bool sack) {
+    declines_sack_[timestamps ? 1 : 0][index].set(!sack);
   }
-  HOVER_INLINE void apply(const Service& service, const Flow& flow, Offer& offer) const {
-    const uint64_t index = index_for(service, flow);
+  HOVER_INLINE void apply(const Flow& flow, Offer& offer) const {
+    const uint64_t index = index_for(flow);
     const uint16_t limit = sizes_[index].get();
     if (limit != 0 && limit < offer.mss) offer.mss = limit;
     limit_sack(index, offer);
   }
   // For the options of a new socket, whose segment size is the phone's own.
-  HOVER_INLINE void apply_sack(const Service& service, const Flow& flow, Offer& offer) const {
-    limit_sack(index_for(service, flow), offer);
-  }
-  HOVER_INLINE void narrow(const Service& service, const Flow& flow, uint16_t& window) const {
-    const uint16_t limit = windows_[index_for(service, flow)].get();
+  HOVER_INLINE void apply_sack(const Flow& flow, Offer& offer) const { limit_sack(index_for(flow), offer); }
+  HOVER_INLINE void narrow(const Flow& flow, uint16_t& window) const {
+    const uint16_t limit = windows_[index_for(flow)].get();
     if (limit != 0 && limit < window) window = limit;
   }
 
  private:
-  HOVER_INLINE static uint64_t index_for(const Service& service, const Flow& flow) {
-    uint32_t place = 0;
-    while (place + 1 < Service::max_ports && service.ports[place] != flow.service_port) ++place;
-    return bounded(2 * place + (flow.phone.is_ipv4() ? 0 : 1), max_probes);
+  static constexpr uint32_t places = max_probes + 1;  // The last has no limits, for a door that has not answered yet.
+
+  [[nodiscard]] HOVER_INLINE uint64_t index_for(const Flow& flow) const {
+    const uint64_t door = door_key(flow);
+    uint64_t index = 0;
+#pragma GCC unroll 1
+    for (; index < max_probes; ++index) {
+      if (doors_[index].get() == door) break;
+    }
+    return bounded(index, places);
   }
 
   HOVER_INLINE void limit_sack(uint64_t index, Offer& offer) const {
     if (declines_sack_[bounded(offer.timestamps ? 1 : 0, 2)][index].get()) offer.sack = false;
   }
 
-  Shared<bool> declines_sack_[2][max_probes];  // To phones without timestamps, and to those with.
-  Shared<uint16_t> sizes_[max_probes];
-  Shared<uint16_t> windows_[max_probes];
+  Shared<uint64_t> doors_[places];
+  Shared<bool> declines_sack_[2][places];  // To phones without timestamps, and to those with.
+  Shared<uint16_t> sizes_[places];
+  Shared<uint16_t> windows_[places];
 };
 
 }  // namespace hover

@@ -21,8 +21,10 @@ HOVER_INLINE bool may_be_phone(const Address& address) {
   return ipv4 != 0 && ipv4 != ~0U && ipv4 >> 24 != 127 && ipv4 >> 28 != 0xe;
 }
 
-HOVER_INLINE bool takes_phones(const GateTables& tables, uint16_t port, uint64_t now_ms) {
-  return now_ms < tables.answers_until_ms.get() && tables.service.has_port(port);
+HOVER_INLINE bool takes_phones(const GateView& gate, const Flow& flow, uint64_t now_ms) {
+  if (now_ms >= gate.tables->answers_until_ms.get()) return false;
+  return (flow.called == 0 && gate.tables->service.has_port(flow.service_port)) ||
+         gate.services->is_open(door_key(flow));
 }
 
 HOVER_INLINE Sealing sealing_at(const GateTables& tables, uint64_t time_ms) {

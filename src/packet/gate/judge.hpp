@@ -34,6 +34,7 @@ struct Inbound {
   Evidence evidence = Evidence::table;  // Why the balancer sent it here.
   bool is_later_round = false;          // For a SYN: the table's first choice has bounced this very copy.
   bool lacks_room = false;              // For a SYN: the gate is full, or it is crowded and may pass it on.
+  Calling calling = Calling::nobody;
 };
 
 // How to make a socket.
@@ -111,7 +112,7 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
     return judgement.replace(Action::answer, question_about(tables, in.hash, rival));
   judgement.action = Action::bounce;
   const Handshake cached = find_handshake(gate, in.hash, in.syn, now_ms);
-  if (!takes_phones(tables, in.packet.destination_port, now_ms)) {
+  if (!takes_phones(gate, in.packet.inbound_flow(), now_ms)) {
     if (cached && cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
     return;
   }

@@ -6,6 +6,7 @@
 #include "packet/claim.hpp"
 #include "packet/cookie.hpp"
 #include "packet/gate/graves.hpp"
+#include "packet/gate/service_table.hpp"
 #include "packet/gate/spent.hpp"
 #include "packet/gate/syn_cache.hpp"
 #include "packet/gate/turnstile.hpp"
@@ -77,7 +78,7 @@ struct alignas(64) GateTables {
   uint64_t reserved;  // Keeps the layout of 0.5.0, whose tables a gate takes over. It may hold any value.
   uint64_t epoch;     // These two name the last change of the set that the rest follows.
   uint64_t counter;
-  Service service;
+  Service service;  // The default one, with only the ports at which this gate takes its phones.
   Ipv4 self;
   uint32_t mtu;  // What the tunnel leaves.
   HostOptions host;
@@ -134,7 +135,8 @@ struct GateLayout {
 struct GateView {
   GateTables* tables = nullptr;
   GateLayout layout;
-  WaitingRoom* room = nullptr;  // The programs find it only to answer a SYN.
+  WaitingRoom* room = nullptr;  // The programs find these two only to answer a SYN.
+  ServiceTable* services = nullptr;
 
   // Whether to send the process a notice of this SYN.
   [[nodiscard]] HOVER_INLINE bool may_report(const Address& phone, const Syn& syn) const {

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "fleet/pool_doors.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Decides which services' addresses the host has, and at which doors it takes new connections, and keeps both in the
+// gate's tables. An address comes before its doors open, and stays for as long as the host has sockets there. So a
+// listener or a backend that changes pool breaks no connection (journal/one-gate-many-services.md).
+//
+// Call follow() at each tick, and give it every census.
+class Tenancy {
+ public:
+  // An address that no listener needs goes once it has had no socket for this long, since one may be away, being moved.
+  static constexpr Duration linger = 5min;
+
+  Tenancy(const GateView& gate, Host& host);
+
+  void follow(const SharedServices& services, const std::string& pool);
+  void finish_census(const Census& census, Instant now);
+
+  // Those that it should serve, even if the host has yet to get their addresses.
+  [[nodiscard]] const std::vector<PoolDoor>& doors() const { return doors_; }
+
+ private:
+  struct Leftover {
+    Address address;
+    std::optional<Instant> empty_since;
+  };
+
+  void list_known(const Services& services);
+  void choose_addresses(const Services& services);
+  void publish_addresses();
+  void publish_doors();
+
+  GateView gate_;
+  ServiceTable& table_;
+  Host& host_;
+  SharedServices services_;
+  std::string pool_;
+  std::vector<PoolDoor> doors_;
+  std::vector<Address> needed_;
+  std::vector<Leftover> leftovers_;
+  bool is_settled_ = true;  // Every door is open.
+};
+
+// The default service, but with the ports of every door that is open.
+[[nodiscard]] Service open_ports(const GateView& gate);
+
+}  // namespace hover

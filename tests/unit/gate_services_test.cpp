@@ -1,0 +1,200 @@
+// One gate serves the services of its pool and no others, and only a removal's deadline ends a connection.
+#include "daemon/gate/linux_host.hpp"
+#include "gate/ownership.hpp"
+#include "gate/service_closing.hpp"
+#include "gate/tenancy.hpp"
+#include "os/tcp_sockets.hpp"
+#include "unit/gate_part.hpp"
+#include "unit/kernel_bench.hpp"
+
+namespace hover::testing {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+ServiceEntry chat() { return {"default", test_service.ipv4, test_service.ipv6, {{5222}}}; }
+
+ServiceEntry media(const std::string& pool, ServiceStage stage = ServiceStage::open) {
+  const ServiceListener listener{5222, stage == ServiceStage::open, {{pool, 100}}};
+  return {"media", *parse_address("192.0.2.2"), *parse_address("2001:db8::2"), {listener}, stage};
+}
+
+SharedServices fleet_of(Services services) { return std::make_shared<const Services>(std::move(services)); }
+
+// A phone that may call any service.
+struct Caller {
+  Caller(Bench& bench, uint32_t number, const ServiceEntry& service)
+      : phone(bench, number), address(phone.is_ipv4() ? service.ipv4 : service.ipv6) {
+    phone.flow.service_port = service.listeners.at(0).port;
+    phone.flow.called = called_at(test_service, address);
+  }
+
+  Fate send(Segment segment) {
+    segment.destination = address;
+    return phone.send(segment);
+  }
+  // The fate of its ACK, or of its SYN if that is not answered.
+  Fate connect() {
+    if (const Fate fate = send(phone.syn()); fate != answered) return fate;
+    const Packet answer = parsed(phone.bench.take_sent().back());
+    EXPECT_EQ(answer.source, address);
+    phone.hear_answer(answer);
+    return speak();
+  }
+  Fate speak() { return send(phone.next()); }
+
+  Phone phone;
+  Address address;
+};
+
+struct GateServices : GatePart {
+  void follow(Services services, const std::string& pool = "default") {
+    const SharedServices shared = fleet_of(std::move(services));
+    tenancy->follow(shared, pool);
+    closing.follow(shared);
+  }
+  void run_for(Duration time) {
+    for (const Instant end = bench.now + time; bench.now <= end; bench.now += 1s) {
+      tenancy->finish_census(bench.host.census(), bench.now);
+      closing.finish_census(bench.host.census());
+      closing.tick(1s, bench.now);
+    }
+  }
+  Caller caller(const ServiceEntry& service) { return {bench, phones++, service}; }
+  [[nodiscard]] std::vector<Address> held() const { return HeldAddresses(bench.view()).all(); }
+
+  std::optional<Tenancy> tenancy{std::in_place, bench.view(), bench.host};
+  Claims claims{bench.tables(), 1, {}, bench.now};
+  ServiceClosing closing{bench.view(), claims, bench.host};
+};
+
+TEST_F(GateServices, AHostTakesOnlyItsOwnPoolsPhonesWhateverItListensOn) {
+  for (const std::string pool : {"default", "default", "media", "media"}) {
+    follow({chat(), media("media")}, pool);
+    EXPECT_EQ(Caller(bench, phones, chat()).connect(), pool == "default" ? opened : bounced);
+    EXPECT_EQ(caller(media("media")).connect(), pool == "media" ? opened : bounced);
+  }
+}
+
+TEST_F(GateServices, AServiceThatSharesOneOfTheDefaultsAddressesOpensOnlyThatDoor) {
+  const ServiceEntry push{"push", test_service.ipv4, {}, {{443, true, {{"push", 100}}}}};
+  follow({chat(), push}, "push");
+  EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6)) << "the second is left over";
+  EXPECT_EQ(Caller(bench, 0, push).connect(), opened);
+  EXPECT_EQ(Caller(bench, 1, {"", {}, test_service.ipv6, {{443}}}).connect(), bounced);
+  EXPECT_EQ(Caller(bench, 0, chat()).connect(), bounced);
+}
+
+TEST_F(GateServices, AnAddressStaysWhileItHasSocketsEvenOverARestart) {
+  follow({chat(), media("default")});
+  Caller old = caller(media("default"));
+  ASSERT_EQ(old.connect(), opened);
+  follow({chat(), media("media")});
+  tenancy.emplace(bench.view(), bench.host);
+  follow({chat(), media("media")});
+  run_for(2 * Tenancy::linger);
+  EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6, old.address));
+  EXPECT_EQ(old.speak(), delivered);
+  EXPECT_EQ(Caller(bench, 100, media("media")).connect(), bounced);
+
+  bench.vanish(old.phone.flow);
+  run_for(Tenancy::linger / 2);
+  EXPECT_EQ(held().size(), 3) << "the socket may be on the move";
+  run_for(Tenancy::linger / 2);
+  EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6));
+}
+
+TEST_F(GateServices, AGateThatJoinsAnotherPoolGivesUpTheDefaultAddressesAtOnce) {
+  bench.tables().has_id = false;
+  follow({chat(), media("media")}, "media");
+  EXPECT_THAT(held(), UnorderedElementsAre(media("").ipv4, media("").ipv6));
+}
+
+TEST_F(GateServices, AProcessWithNoSetKnowsTheDoorsAndSocketsOfTheLast) {
+  follow({chat(), media("default")});
+  Caller old(bench, 1, media("default"));
+  ASSERT_EQ(old.connect(), opened);
+  EXPECT_EQ(Tenancy(bench.view(), bench.host).doors(), tenancy->doors());
+  const Lookup lookup{1, old.phone.flow, Proof::seq_and_ack, old.phone.phone_seq, old.phone.server_seq};
+  EXPECT_EQ(answer_lookup(bench.view(), bench.host, lookup).ownership, Ownership::established);
+}
+
+TEST_F(GateServices, OnlyTheDeadlineOfARemovalClosesConnectionsAndOnlyThatServices) {
+  follow({chat(), media("default")});
+  Caller spared(bench, 0, chat());
+  Caller doomed(bench, 0, media("default"));
+  for (Caller* one : {&spared, &doomed}) ASSERT_EQ(one->connect(), opened);
+  for (const Services& harmless : {Services{chat()}, Services{chat(), media("default", ServiceStage::draining)}}) {
+    follow(harmless);
+    run_for(2 * Tenancy::linger);
+    EXPECT_EQ(doomed.speak(), delivered);
+    EXPECT_EQ(Caller(bench, 2, media("default")).connect(), bounced);
+  }
+  follow({chat(), media("another", ServiceStage::closing)});
+  run_for(1s);
+  EXPECT_EQ(closing.closed(), 1);
+  EXPECT_EQ(bench.socket(doomed.phone.flow).state, SocketState::none);
+  EXPECT_EQ(spared.speak(), delivered);
+}
+
+TEST_F(GateServices, AGateKnowsEveryAddressOfTheFleetAndHoldsOnlyItsOwn) {
+  Services services{chat()};
+  while (services.size() < max_services) {
+    ServiceEntry& next = services.emplace_back(media("media"));
+    next.ipv4 = Address::of({0xcb00'0000 + static_cast<uint32_t>(services.size())});
+    next.ipv6 = *parse_address(fmt::format("2001:db8:{:x}::1", services.size()));
+  }
+  follow(services);
+  EXPECT_EQ(held().size(), 2);
+  for (const ServiceEntry& service : services) {
+    for (const Caller& one : {caller(service), caller(service)})
+      ASSERT_EQ(address_for(bench.view(), one.phone.flow), one.address);
+  }
+}
+
+struct GateServicesOnLinux : ::testing::Test {
+  ~GateServicesOnLinux() override { std::memset(static_cast<void*>(bench.view().services), 0, sizeof(ServiceTable)); }
+
+  void mend() { ASSERT_THAT(bench.wiring().mend(bench.wiring().plan()).fault, IsEmpty()); }
+
+  KernelBench bench;
+  LinuxHost host{bench.programs, bench.wiring()};
+  Tenancy tenancy{bench.view(), host};
+};
+
+TEST_F(GateServicesOnLinux, OnePhonePortCallsTwoAddressesOnceTheHostHasBoth) {
+  const SharedServices services = fleet_of({chat(), media("default")});
+  tenancy.follow(services, "default");
+  EXPECT_EQ(Caller(bench, 0, media("default")).connect(), bounced);
+  mend();
+  tenancy.follow(services, "default");
+  for (const uint32_t number : {40'000, 40'001}) {
+    for (const ServiceEntry& service : *services) {
+      Caller one(bench, number, service);
+      ASSERT_EQ(one.connect(), opened);
+      const std::vector<Sighting> listed = TcpSockets().list(HeldAddresses(bench.view()));
+      EXPECT_EQ(std::ranges::count(listed, one.phone.flow, &Sighting::flow), 1);
+      EXPECT_EQ(one.send(one.phone.next("hello")), delivered);
+      const Packet reply = parsed(bench.take_sent().back());
+      EXPECT_EQ(reply.source, one.address);
+      EXPECT_TRUE(is_own_stamp(bench.tables(), one.phone.hash(), reply.timestamp));
+    }
+  }
+}
+
+TEST_F(GateServicesOnLinux, AnotherPoolsPhonesCanBeResetAndTheHostsOwnAddressIsNeverServed) {
+  tenancy.follow(fleet_of({chat(), media("media")}), "default");
+  mend();
+  EXPECT_EQ(Caller(bench, 0, {"", Address::of(Bench::self), {}, {{5222}}}).connect(), bounced);
+  for (const uint32_t number : {0, 1}) {
+    const Caller one(bench, number, media("media"));
+    host.send_to_phone(address_for(bench.view(), one.phone.flow), one.phone.flow, reset_for(7));
+    KernelBench::settle();
+    const Packet sent = parsed(bench.take_sent().at(0));
+    EXPECT_EQ(std::tuple(sent.source, sent.flags, sent.seq), std::tuple(one.address, tcp::rst, 7U));
+  }
+}
+
+}  // namespace
+}  // namespace hover::testing
