@@ -20,6 +20,7 @@ struct ChangeFlags {
   unsigned deadline_s = 0;
   std::optional<unsigned> spread_s;
   std::optional<unsigned> max_connections;
+  std::optional<std::string> pool;
   std::optional<std::string> zone;        // To put the backends in.
   std::optional<std::string> whole_zone;  // In place of addresses.
   unsigned timeout_s = 60;
@@ -87,7 +88,14 @@ json::object make_change(ApiClient& api, const std::string& op, const ChangeFlag
   for (const Ipv4 address : node_addresses("ADDRESS", flags.backends)) addresses.insert(to_string(address));
   if (flags.whole_zone) addresses = members_of_zone(api, *flags.whole_zone);
   json::object request = {{"op", op}, {"dry_run", flags.dry_run}};
-  request["backends"] = op == "apply" ? parse_backend_list(read_toml(flags.file)) : targets_for(addresses, flags);
+  if (op == "apply") {
+    const TomlValue document = read_toml(flags.file);
+    request["backends"] = parse_backend_list(document);
+    if (auto services = parse_service_list(document)) request["services"] = std::move(*services);
+  } else {
+    request["backends"] = targets_for(addresses, flags);
+  }
+  if (flags.pool) request["pool"] = *flags.pool;
   if (flags.weight != 0) request["weight"] = flags.weight;
   if (flags.deadline_s != 0) request["deadline_s"] = flags.deadline_s;
   if (flags.spread_s) request["spread_s"] = *flags.spread_s;
@@ -157,6 +165,8 @@ void add_backend_group(CLI::App& app) {
   const auto add = add_backend_change(backend, "add", "Make backends active members");
   add.app.add_option("--weight", add.flags.weight, "By default a member keeps its own, and a newcomer gets 1")
       ->transform(whole_number(1, max_weight));
+  add.app.add_option("--pool", add.flags.pool, "The one pool that each is to be in. A member keeps its connections");
+  add.app.add_flag("--force", add.flags.force, "Even if they leave a service without a backend");
   add.app.add_option("--zone", add.flags.zone, "Names the backends that may fail together");
   add.app.add_option("--max-connections", add.flags.max_connections, "Each takes no more than this; 0 is no cap")
       ->transform(whole_number(0, MemberTerms::largest_cap));
@@ -194,10 +204,13 @@ void add_backend_commands(CLI::App& app) {
   add_backend_group(app);
 
   const auto apply = add_change(app, "apply", "Make the backend set match a file, as one change");
-  apply.app.add_option("FILE", apply.flags.file, "A TOML list of every backend")->required();
+  apply.app.add_option("FILE", apply.flags.file, "A TOML list of every backend, and perhaps of every service")
+      ->required();
+  apply.app.add_option("--pool", apply.flags.pool, "The file lists only this pool's backends");
   apply.app.add_flag("--force", apply.flags.force,
                      "Even if it takes over half of the capacity, or a port, out of service");
 
+  add_service_commands(app);
   add_settings_command(app);
 
   const auto setting = std::make_shared<std::string>();

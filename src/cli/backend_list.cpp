@@ -4,16 +4,53 @@
 
 #include "daemon/config.hpp"
 #include "fleet/backend_set.hpp"
+#include "fleet/service_text.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
+namespace {
+
+// `owners` names the service that has each address and port so far.
+boost::json::object parse_service(const TomlTable& entry,
+                                  std::map<std::pair<std::string, int64_t>, std::string>& owners) {
+  const std::string name = entry.at("name").parse(checked_name);
+  boost::json::object service = {{"name", name}};
+  std::vector<std::string> addresses;
+  for (const std::string_view family : {"ipv4", "ipv6"}) {
+    const auto read = [&](const std::string& text) { return to_string(service_address(text, family == "ipv4")); };
+    if (const auto address = entry.find(family)) service[family] = addresses.emplace_back(address->parse(read));
+  }
+  if (addresses.empty()) entry.refuse("needs an address; give ipv4, ipv6 or both");
+
+  const std::vector<TomlValue> ports = entry.at("ports").list();
+  if (ports.empty() || ports.size() > Service::max_ports) {
+    entry.at("ports").refuse(fmt::format("must list 1 to {} ports", Service::max_ports));
+  }
+  boost::json::array numbers;
+  for (const TomlValue& value : ports) {
+    const int64_t port = numbers.emplace_back(value.integer(1, UINT16_MAX)).as_int64();
+    for (const std::string& address : addresses) {
+      const auto [owner, is_free] = owners.try_emplace({address, port}, name);
+      if (!is_free) value.refuse(fmt::format("port {} of {} is already listed for {}", port, address, owner->second));
+    }
+  }
+  service["ports"] = std::move(numbers);
+  const std::optional<TomlValue> pool = entry.find("pool");
+  const std::optional<TomlValue> split = entry.find("split");
+  if (pool && split) split->refuse("give either this or pool");
+  if (pool) service["pool"] = pool->parse(checked_name);
+  if (split) service["split"] = split->parse(split_json);
+  return service;
+}
+
+}  // namespace
 
 boost::json::array parse_backend_list(const TomlValue& document) {
   const std::vector<std::string_view> states = {"active", "draining"};
   absl::flat_hash_set<Ipv4> seen;
   boost::json::array backends;
-  for (const TomlValue& value : document.table({"backend"}).at("backend").list()) {
-    const TomlTable entry = value.table({"address", "weight", "state", "zone", "max_connections"});
+  for (const TomlValue& value : document.table({"backend", "service"}).at("backend").list()) {
+    const TomlTable entry = value.table({"address", "weight", "state", "zone", "max_connections", "pool"});
     const Ipv4 address = entry.at("address").parse(node_address);
     if (!seen.insert(address).second) entry.at("address").refuse(fmt::format("{} is listed twice", address));
     if (seen.size() > max_backends) entry.refuse(fmt::format("a fleet has {} backends at most", max_backends));
@@ -26,9 +63,32 @@ boost::json::array parse_backend_list(const TomlValue& document) {
       if (!is_zone_name(zone->text())) zone->refuse(zone_rule);
       backend["zone"] = zone->text();
     }
+    if (const auto pool = entry.find("pool")) backend["pool"] = pool->parse(checked_name);
     backends.push_back(std::move(backend));
   }
   return backends;
+}
+
+std::optional<boost::json::array> parse_service_list(const TomlValue& document) {
+  const std::optional<TomlValue> list = document.table({"backend", "service"}).find("service");
+  if (!list) return std::nullopt;
+  absl::flat_hash_set<std::string> names;
+  std::map<std::pair<std::string, int64_t>, std::string> owners;
+  boost::json::array services;
+  for (const TomlValue& value : list->list()) {
+    const TomlTable entry = value.table({"name", "ipv4", "ipv6", "ports", "pool", "split"});
+    const std::string name = entry.at("name").parse(checked_name);
+    if (!names.insert(name).second) entry.at("name").refuse(fmt::format("{} is listed twice", name));
+    if (names.size() > max_services) entry.refuse(fmt::format("a fleet has {} services at most", max_services));
+    services.push_back(parse_service(entry, owners));
+  }
+  return services;
+}
+
+boost::json::object split_json(const std::string& text) {
+  boost::json::object split;
+  for (const auto& [pool, parts] : parse_split(text)) split[pool] = parts;
+  return split;
 }
 
 }  // namespace hover

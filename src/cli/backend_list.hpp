@@ -9,4 +9,10 @@ namespace hover {
 // The file that `hover apply` takes, as the API's `backends`.
 [[nodiscard]] boost::json::array parse_backend_list(const TomlValue& document);
 
+// The same file's [[service]] sections, in the API's form. Nothing if it has none.
+[[nodiscard]] std::optional<boost::json::array> parse_service_list(const TomlValue& document);
+
+// Reads one pool's name, or shares such as "stable=95 canary=5".
+[[nodiscard]] boost::json::object split_json(const std::string& text);
+
 }  // namespace hover

@@ -15,6 +15,7 @@ void add_node_commands(CLI::App& app);   // balancer, gate, controller
 void add_backend_commands(CLI::App& app);
 void add_settings_command(CLI::App& app);  // backend, apply, stamps
 void add_fleet_commands(CLI::App& app);    // status, log, explain, backup, restore
+void add_service_commands(CLI::App& app);
 void add_rebalance_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 

@@ -28,6 +28,8 @@ void add_explain(CLI::App& app) {
       .add_option_function<std::string>(
           "--port", [query](const std::string& port) { (*query)["port"] = port; }, "Only this port of the service")
       ->transform(whole_number(1, 65535));
+  command.add_option_function<std::string>(
+      "--service", [query](const std::string& name) { (*query)["service"] = name; }, "If not the default one");
 }
 
 void add_backup_and_restore(CLI::App& app) {

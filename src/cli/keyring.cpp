@@ -131,13 +131,13 @@ void issue_certificate(const KeyFolder& folder, const FleetConfig& config) {
   write_public_file(folder.certificate(), credential.certificate);
 }
 
-void add_token(const KeyFolder& folder, const std::string& name, bool write) {
+void add_token(const KeyFolder& folder, const std::string& name, bool write, const std::string& service) {
   const Fd turn = lock(folder);
   std::vector<Token> tokens = read_tokens(folder.tokens());
   if (std::ranges::count(tokens, checked_token_name(name), &Token::name) != 0) {
     throw Error("there is a token named {}; choose another name, or revoke it first", name);
   }
-  tokens.push_back(new_token(folder, name, write));
+  tokens.emplace_back(new_token(folder, name, write)).service = service;
   write_private_file(folder.tokens(), format_tokens(tokens));
 }
 

@@ -24,7 +24,7 @@ void rotate_keys(const KeyFolder& folder, RotationStep step);
 void issue_certificate(const KeyFolder& folder, const FleetConfig& config);
 
 // The secret is written to the token's own file.
-void add_token(const KeyFolder& folder, const std::string& name, bool write);
+void add_token(const KeyFolder& folder, const std::string& name, bool write, const std::string& service = "");
 void revoke_token(const KeyFolder& folder, const std::string& name);
 
 }  // namespace hover

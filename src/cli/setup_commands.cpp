@@ -6,6 +6,7 @@
 #include "cli/keyring.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/controller/tokens.hpp"
+#include "fleet/service_text.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -121,13 +122,16 @@ void add_tokens(CLI::App& app) {
   token.require_subcommand(1);
   const auto name = std::make_shared<std::string>();
   const auto role = std::make_shared<std::string>("read");
+  const auto service = std::make_shared<std::string>();
 
-  CLI::App& add = add_file_command(token, "add", "Make a token", [name, role](const std::string& config) {
-    add_token(KeyFolder(config), *name, *role == "write");
+  CLI::App& add = add_file_command(token, "add", "Make a token", [name, role, service](const std::string& config) {
+    add_token(KeyFolder(config), *name, *role == "write", *service);
     return fmt::format("The secret is in {}.\n{}", KeyFolder(config).secret_of(*name).string(), next);
   });
   add.add_option("NAME", *name, "Who holds it, for the log")->required();
   add.add_option("--role", *role, "What it may do")->check(CLI::IsMember({"read", "write"}))->capture_default_str();
+  add.add_option("--service", *service, "It may change only this service's split and backends")
+      ->each([](const std::string& text) { checked_name(text); });
 
   CLI::App& revoke = add_file_command(token, "revoke", "Withdraw a token", [name](const std::string& config) {
     revoke_token(KeyFolder(config), *name);
@@ -138,7 +142,8 @@ void add_tokens(CLI::App& app) {
   add_file_command(token, "list", "List the tokens", [](const std::string& config) {
     std::vector<TextRow> rows = {{"NAME", "ROLE"}};
     for (const Token& known : read_tokens(KeyFolder(config).tokens())) {
-      rows.push_back({known.name, known.write ? "write" : "read"});
+      rows.push_back(
+          {known.name, (known.write ? "write" : "read") + (known.service.empty() ? "" : ", for " + known.service)});
     }
     return text_table(rows);
   });

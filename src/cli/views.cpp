@@ -2,8 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 
+#include "cli/json_text.hpp"
+#include "cli/service_views.hpp"
 #include "cli/text_table.hpp"
 #include "control/phone_search.hpp"
 #include "fleet/checkup.hpp"
@@ -14,17 +17,6 @@ namespace {
 
 namespace json = boost::json;
 
-std::string cell(const json::value& value) {
-  if (value.is_null()) return "-";
-  if (value.is_bool()) return value.get_bool() ? "yes" : "no";
-  if (value.is_double()) return fmt::format("{:.0f}", value.get_double());
-  return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
-}
-
-std::string version_text(const json::value& version) {
-  return version.is_null() ? "-" : cell(version.at("epoch")) + "." + cell(version.at("counter"));
-}
-
 std::string member_text(const json::value& member) {
   return member.is_null() ? "absent" : cell(member.at("state")) + " weight " + cell(member.at("weight"));
 }
@@ -34,34 +26,6 @@ std::string on_or_off(const json::value& enabled) { return enabled.as_bool() ? "
 std::string settings_change(const json::value& effect) {
   const json::value* text = effect.as_object().if_contains("settings");
   return text != nullptr ? cell(*text) : "";
-}
-
-// Null if it is missing, as it is from a controller that has yet to be upgraded.
-json::value field(const json::value& object, std::string_view key) {
-  const json::value* value = object.as_object().if_contains(key);
-  return value != nullptr ? *value : json::value();
-}
-
-struct Column {
-  std::string title;
-  std::string_view key;
-};
-
-std::string table_of(const json::array& items, const std::vector<Column>& columns) {
-  std::vector<TextRow> rows(1);
-  for (const Column& column : columns) rows[0].push_back(column.title);
-  for (const json::value& item : items) {
-    TextRow& row = rows.emplace_back();
-    for (const Column& column : columns) {
-      const json::value value = field(item, column.key);
-      row.push_back(column.key == "version" ? version_text(value) : cell(value));
-    }
-  }
-  return text_table(rows);
-}
-
-std::string staleness(const json::object& answer) {
-  return answer.at("stale").as_bool() ? "NO QUORUM: this is the last set that a controller knew.\n" : "";
 }
 
 std::string unhealthy_backends(const json::array& backends) {
@@ -201,6 +165,7 @@ std::string status_view(const json::object& status) {
                       cell(totals.at("unhealthy")), cell(totals.at("connections")));
   text += unhealthy_backends(status.at("backends").as_array());
   text += relaying_backends(status.at("backends").as_array()) + ports_text(field(status, "ports"));
+  text += services_summary(status);
   if (field(status, "full") == true) text += "FULL: every backend is at its cap, so new connections are refused.\n";
   if (const json::value missing = field(status, "loads_missing"); !missing.is_null() && missing != 0)
     text += fmt::format("Backends that report no load, and so are balanced by connections: {}.\n", cell(missing));
@@ -236,6 +201,10 @@ std::string backends_view(const json::object& listing) {
                                  {"WEIGHT", "weight"},           {"HEALTH", "health"},
                                  {"CONNECTIONS", "connections"}, {"DEADLINE IN S", "drain_left_s"},
                                  {"RELEASE", "release"}};
+  const auto has_own_pool = [](const json::value& backend) {
+    return field(backend, "pool").is_string() && backend.at("pool") != "default";
+  };
+  if (std::ranges::any_of(backends, has_own_pool)) columns.push_back({"POOL", "pool"});
   for (const Column& optional : {Column{"ZONE", "zone"}, Column{"CAP", "max_connections"}}) {
     const auto has_it = [&](const json::value& backend) { return !field(backend, optional.key).is_null(); };
     if (std::ranges::any_of(backends, has_it)) columns.push_back(optional);
@@ -269,11 +238,12 @@ std::string change_view(const json::object& outcome) {
     rows.push_back({"stamps", on_or_off(stamps.at("before")), "->", on_or_off(stamps.at("after"))});
   }
   if (const std::string settings = settings_change(outcome); !settings.empty()) rows.push_back({settings});
-  std::string text = text_table(rows);
+  std::string text = boost::replace_all_copy(text_table(rows), "; service ", "\nservice ");
   if (const size_t unlisted = outcome.at("count").to_number<size_t>() - outcome.at("changed").as_array().size()) {
     text += fmt::format("and {} more\n", unlisted);
   }
-  if (outcome.at("dry_run").as_bool()) return text + fmt::format("Dry run: {} would change.\n", rows.size());
+  if (outcome.at("dry_run").as_bool())
+    return text + fmt::format("Dry run: {} would change.\n", std::ranges::count(text, '\n'));
   text += fmt::format("{} version {}.\n", rows.empty() ? "Already so, at" : "Committed as",
                       version_text(outcome.at("version")));
   if (const auto silent = json::value_to<std::vector<std::string>>(outcome.at("unconfirmed")); !silent.empty()) {

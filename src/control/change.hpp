@@ -31,15 +31,23 @@ enum class Op : uint8_t {
   settings,
   upgrade,  // Moves the store to the current format.
   keep_id,  // A controller's own: a gate has begun or ceased to stamp with an id that is not its entry's.
+  add_service,
+  split,
+  remove_service,
+  close_service,  // A controller's own: a service's removal is due for its next stage.
 };
-constexpr Op last_of(Op /*tag*/) { return Op::keep_id; }
+constexpr Op last_of(Op /*tag*/) { return Op::close_service; }
 
 // Every controller reports these, and a repeat does no harm.
-[[nodiscard]] constexpr bool is_finding(Op op) { return op == Op::finish || op == Op::crashed || op == Op::keep_id; }
+[[nodiscard]] constexpr bool is_finding(Op op) {
+  return op == Op::finish || op == Op::crashed || op == Op::keep_id || op == Op::close_service;
+}
+[[nodiscard]] constexpr bool is_about_a_service(Op op) { return op >= Op::add_service && op <= Op::close_service; }
 
 [[nodiscard]] inline const char* to_string(Op op) {
-  constexpr std::array names = {"add",     "drain",  "undrain", "weight", "remove",   "apply",   "stamps",
-                                "restore", "finish", "crashed", "rekey",  "settings", "upgrade", "keep_id"};
+  constexpr std::array names = {"add",     "drain",   "undrain",     "weight",  "remove",         "apply",
+                                "stamps",  "restore", "finish",      "crashed", "rekey",          "settings",
+                                "upgrade", "keep_id", "add_service", "split",   "remove_service", "close_service"};
   return names.at(static_cast<size_t>(op));
 }
 
@@ -59,10 +67,23 @@ struct Target {
   std::optional<BackendState> state;  // For `apply` and `finish`.
   uint64_t drain = 0;                 // For `finish`: the drain that has ended. Any other is left alone.
   BackendId stamped_id = {};          // For `keep_id`.
-  std::optional<std::string> zone;    // This and the next are for `add` and `apply`.
+  std::optional<std::string> zone;    // This and the next two are for `add` and `apply`.
   std::optional<uint32_t> max_connections;
+  std::optional<std::string> pool;
 
   friend bool operator==(const Target&, const Target&) = default;
+};
+
+// One service that a change names.
+struct ServiceEdit {
+  std::string name;
+  std::optional<Address> ipv4;  // The zero address takes a family away.
+  std::optional<Address> ipv6;
+  std::vector<uint16_t>
+      ports;  // All that it is to have, or for `split` those to change. Empty means those that it has.
+  std::vector<PoolShare> split;
+  uint64_t removal = 0;  // For `close_service`: the removal that is due for `stage`. Any other is left alone.
+  ServiceStage stage = ServiceStage::open;
 };
 
 struct HealthSurvey;
@@ -98,7 +119,10 @@ struct Change {
   uint64_t as_of = UINT64_MAX;  // The latest date that its sender had seen.
 
   std::string service{default_name};
-  std::string pool{default_name};  // For `add` and `apply`.
+  // For `add` and `apply`: the pool of each target that names none. A list then leaves the other pools alone.
+  std::optional<std::string> pool;
+  std::optional<std::vector<ServiceEdit>> services;  // A list without these leaves the services alone.
+  std::string only_service;                          // If its sender's token is limited to one.
 };
 
 // A backend's state and weight, before or after a change.
@@ -130,8 +154,9 @@ enum class Ruling : uint8_t {
   unknown_backend,
   conflict,     // The change does not fit the present set.
   unavailable,  // No quorum answered in time, so the change may or may not have been committed.
-  // These two are not logged, so the request can be made again under its id.
+  // These three are not logged, so the request can be made again under its id.
   overtaken,  // It would alter what was asked for after its `as_of`.
+  forbidden,  // It goes beyond the service that its sender is limited to.
   undecided,  // It depends on a backend whose gate has yet to answer. The controller waits, and tries again.
 };
 constexpr Ruling last_of(Ruling /*tag*/) { return Ruling::unavailable; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/service_view.hpp"
 #include "control/upgrade/finish.hpp"
 #include "fleet/release.hpp"
 #include "fleet/text.hpp"
@@ -119,7 +120,7 @@ void Controller::pass_on(Arrival arrival, Instant now) {
   }
   change.file_deadline_s = config_.drain_deadline / 1s;
   if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
-  if (change.op == Op::add || change.op == Op::apply || change.op == Op::settings) {
+  if (change.op == Op::add || change.op == Op::apply || change.op == Op::settings || change.op == Op::add_service) {
     change.resting_from = gates_.resting_from(arrival.at);
     change.nodes = addresses_of(balancers_.up(arrival.at));
     for (const auto* listed : {&config_.controllers, &config_.balancers, &config_.routers}) {
@@ -257,6 +258,7 @@ void Controller::tick(Instant now) {
     report_at_ = now + report_interval;
     introduce(now);
     evict_silent(now);
+    advance_removals(now);
     gates_.set_blocked(balancers_.blocked_gates(now));
     gates_.set_reach_is_told(balancers_.all_tell_reach(now));
   }
@@ -337,6 +339,12 @@ void Controller::evict_silent(Instant now) {
     submit(no_answer, std::move(*change), now);
 }
 
+// A store that is behind the fleet, or has copies to join in, may not know that a removal was called off.
+void Controller::advance_removals(Instant now) {
+  std::optional<Change> change = set() ? removals_.tick(*set(), now) : std::nullopt;
+  if (change && has_quorum(now) && !keeper_->has_offers()) submit(no_answer, std::move(*change), now);
+}
+
 // A store that has lost data vouches for nothing, and only the balancers can show that it has.
 void Controller::begin_notary_read(Instant now) {
   if (!settled(now) || !notary_.begin_read(now)) return;
@@ -402,13 +410,8 @@ FleetWitness Controller::witness(Instant now) const {
 
 FleetView Controller::view(Instant now) const {
   FleetView view{set(), gates_.view(now), balancers_.view(now), controllers_.view(now), true};
-  for (const Door door : doors_of(settings_.opening)) {
-    const auto serves = [&](const BackendView& one) {
-      const bool listens = one.health == GateHealth::up || one.health == GateHealth::ailing;
-      return one.backend.state == BackendState::active && listens && !ails(one.ailments, door);
-    };
-    view.doors.push_back({door, static_cast<size_t>(std::ranges::count_if(view.backends, serves))});
-  }
+  view.services = settings_.services;
+  view.doors = service_views(view, {view.services->front()}).front().doors;
   for (const auto& [line, at] : refusals_) view.refused_copies.push_back(line);
   const Greeting* first = nullptr;
   for (const NodeView& balancer : view.balancers) {

@@ -11,6 +11,7 @@
 #include "control/phone_search.hpp"
 #include "control/rebalancer.hpp"
 #include "control/record_keeper.hpp"
+#include "control/service_removals.hpp"
 #include "control/upgrade/committer.hpp"
 #include "control/weigher.hpp"
 #include "fleet/in_force.hpp"
@@ -125,6 +126,7 @@ class Controller {
   void introduce(Instant now);
   [[nodiscard]] bool is_of_living_boot(const DrainQuestion& question, Instant now) const;
   void evict_silent(Instant now);
+  void advance_removals(Instant now);
   void begin_notary_read(Instant now);
   void end_notary_read(const Outcome& outcome, Instant now);
   void collect_finished(Instant now);
@@ -163,6 +165,7 @@ class Controller {
   PhoneSearch phone_search_;
   Notary notary_;
   Eviction eviction_;
+  ServiceRemovals removals_;
   Version notary_needs_;             // The fleet's newest when the notary's read began.
   std::vector<Arrival> unsurveyed_;  // They came before this controller knew which backends serve.
   Weigher weigher_{address_, channel_, {gates_, balancers_, controllers_}};

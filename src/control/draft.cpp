@@ -60,7 +60,7 @@ Outcome Draft::add(const Change& change) {
 
   Records result = records_;
   Effect effect = apply_change(result, change, next_date(), counter_, viewer_);
-  const bool may_be_retried = effect.ruling == Ruling::overtaken || effect.ruling == Ruling::undecided;
+  const bool may_be_retried = effect.ruling > last_of(Ruling{});
   const bool dates_nothing = effect.ruling == Ruling::done && result == records_;
   if (change.dry_run || may_be_retried || dates_nothing) return {std::move(effect), version()};
   records_ = result;

@@ -4,6 +4,9 @@
 #include <fmt/ranges.h>
 
 #include "control/guards.hpp"
+#include "control/last_server.hpp"
+#include "control/service_edit.hpp"
+#include "control/service_guards.hpp"
 #include "fleet/drain.hpp"
 #include "fleet/some_of.hpp"
 #include "fleet/text.hpp"
@@ -12,13 +15,12 @@
 namespace hover {
 namespace {
 
-bool lists(const std::vector<uint16_t>& ports, uint16_t port) { return std::ranges::count(ports, port) > 0; }
-
 // Turns one change into rows, and throws if it has to be refused.
 class Edit {
  public:
   Edit(const SignedSet& before, const Change& change, const Date& date, uint64_t counter)
-      : records_(before.copy->records),
+      : before_(before),
+        records_(before.copy->records),
         set_(before.set),
         settings_(before.service),
         change_(change),
@@ -32,6 +34,7 @@ class Edit {
     if (change_.op == Op::settings) edit_settings();
     if (change_.op == Op::stamps) put(service_key(change_.service), {.stamps = {change_.stamps, date_}});
     if (change_.op == Op::rekey) put(fleet_key(), {.touched = {true, date_}});
+    put(service_rows(before_, change_, date_, serial()));
     return std::move(rows_);
   }
 
@@ -40,6 +43,8 @@ class Edit {
   void put(const RecordKey<T>& key, const T& record) {
     if (Row row = key.row(record); !row.cells.empty()) rows_.push_back(std::move(row));
   }
+  void put(std::vector<Row> rows) { std::ranges::move(rows, std::back_inserter(rows_)); }
+  [[nodiscard]] uint64_t serial() const { return drain_serial(counter_, remix(date_.clock ^ date_.founding)); }
   [[nodiscard]] RecordKey<MemberRecord> key_of(Ipv4 address) const { return member_key(change_.service, address); }
 
   void edit(const Target& target) {
@@ -110,8 +115,9 @@ class Edit {
     } else if (target.state || !is_listed || is_new) {
       member.drain = {{}, date_};
     }
+    const std::optional<std::string> pool = target.pool ? target.pool : change_.pool;
     const bool was_in_default = old.terms.pool.empty() || old.terms.pool == default_name;
-    if (change_.pool != default_name || !was_in_default) member.pool = {change_.pool, date_};
+    if (pool || (starts_afresh && !was_in_default)) member.pool = {pool.value_or(std::string(default_name)), date_};
     return member;
   }
 
@@ -121,7 +127,7 @@ class Edit {
     const DrainOrder running = key_of(old.backend.address).in(records_).drain.value;
     const bool has_same_deadline = change_.deadline_s.value_or(running.deadline_s) == running.deadline_s;
     const uint32_t usual_s = settings_ ? settings_->drain_deadline_s : change_.file_deadline_s;
-    DrainOrder order{drain_serial(counter_, remix(date_.clock ^ date_.founding)), change_.deadline_s.value_or(usual_s)};
+    DrainOrder order{serial(), change_.deadline_s.value_or(usual_s)};
     if (old.backend.drain != 0 && !old.is_held && has_same_deadline) order = running;
     order.spread_s = change_.spread_s.value_or(order.spread_s);
     if (order.spread_s > order.deadline_s) {
@@ -148,15 +154,19 @@ class Edit {
   }
 
   void remove_unlisted() {
-    put(pool_key(change_.service, change_.pool), {.listed = {true, date_}});
+    std::set<std::string> pools = {change_.pool.value_or(std::string(default_name))};
     absl::flat_hash_set<Ipv4> listed;
-    for (const Target& target : change_.targets) listed.insert(target.address);
+    for (const Target& target : change_.targets) {
+      listed.insert(target.address);
+      if (target.pool && !change_.pool) pools.insert(*target.pool);
+    }
     for (const Backend& backend : set_.backends) {
       if (!backend.is_member() || listed.contains(backend.address)) continue;
       const Membership old = membership_of(records_, change_.service, backend.address).value_or(Membership{});
-      if (old.terms.pool != change_.pool) continue;
+      if (change_.pool && old.terms.pool != change_.pool) continue;
       put(key_of(backend.address), {.presence = {Presence::leaving, date_}, .drain = drain_for(old)});
     }
+    for (const std::string& pool : pools) put(pool_key(change_.service, pool), {.listed = {true, date_}});
   }
 
   void edit_settings() {
@@ -175,25 +185,20 @@ class Edit {
     if (edit.evict_silent_after_s) service.evict_silent_after_s = {*edit.evict_silent_after_s, date_};
     put(service_key(change_.service), service);
     if (edit.mtu) put(fleet_key(), {.mtu = {wanted.mtu, date_}});
-    edit_ports(old, wanted);
+    put(port_rows(change_.service, old, wanted, edit, date_));
+    inherit_split(old, wanted);
   }
 
-  void edit_ports(const ServiceSettings& old, const ServiceSettings& wanted) {
+  // A new port leads to the same pools as the first.
+  void inherit_split(const ServiceSettings& old, const ServiceSettings& wanted) {
     const auto key = [&](uint16_t port) { return listener_key(change_.service, Protocol::tcp, port); };
-    uint64_t rank = date_.clock * Service::max_ports;
+    const auto split = old.ports.empty() ? ListenerRecord{}.split : key(old.ports.front()).in(records_).split;
     for (const uint16_t port : wanted.ports) {
-      if (lists(change_.settings.add_ports, port)) put(key(port), {.state = {Listening::open, date_}});
-      if (!lists(old.ports, port)) put(key(port), {.rank = {rank++, date_}});
-    }
-    for (const uint16_t port : change_.settings.remove_ports) {
-      put(key(port), {.state = {lists(wanted.removed_ports, port) ? Listening::closed : Listening::forgotten, date_}});
-    }
-    for (const uint16_t port : old.removed_ports) {
-      const bool has_lost_its_place = !lists(wanted.removed_ports, port) && !lists(wanted.ports, port);
-      if (has_lost_its_place) put(key(port), {.state = {Listening::forgotten, date_}});
+      if (split.date && std::ranges::count(old.ports, port) == 0) put(key(port), {.split = {split.value, date_}});
     }
   }
 
+  const SignedSet& before_;
   const Records& records_;
   const BackendSet& set_;
   const std::optional<ServiceSettings>& settings_;
@@ -246,9 +251,14 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
     const SharedSet before = viewer.view(records, change.service);
     const Records result = records.with(Edit(*before, change, date, counter).rows());
     const SharedSet after = viewer.view(result, change.service);
+    if (!change.only_service.empty()) check_within_service(change, *before, *after);
     if (records.latest().clock > change.as_of) check_not_overtaken(change, records, result);
     check_result(change, before->set, after->set, after->service);
-    records = result;
+    check_services(change, *before, *after);
+    if (!change.force) check_pools(change, *before, *after);
+    // Every gate holds every service, and this makes them all fetch the next version.
+    const bool concerns_all = change.services && before->services != after->services;
+    records = concerns_all ? result.with({fleet_key().row({.touched = {true, date}})}) : result;
     return compare_views(*before, *after);
   } catch (const Refusal& refusal) {
     return refusal.effect();
@@ -268,7 +278,8 @@ Effect compare_views(const SignedSet& before, const SignedSet& after) {
   Effect effect = compare_members(before.set, after.set);
   const ServiceSettings none;
   std::vector parts = {describe_difference(before.service.value_or(none), after.service.value_or(none)),
-                       describe_difference(before.policy, after.policy), changed_terms(before, after)};
+                       describe_difference(before.policy, after.policy),
+                       describe_difference(before.services, after.services), changed_terms(before, after)};
   std::erase(parts, "");
   effect.reason = fmt::to_string(fmt::join(parts, "; "));
   return effect;

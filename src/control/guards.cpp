@@ -1,6 +1,5 @@
 #include "control/guards.hpp"
 
-#include "control/last_server.hpp"
 #include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
@@ -69,7 +68,6 @@ void check_result(const Change& change, const BackendSet& before, const BackendS
   }
   if (change.force) return;
   if (change.op == Op::apply || (change.op == Op::remove && change.targets.size() > 1)) check_capacity(before, after);
-  if (change.survey) check_last_server(before, after, settings, *change.survey);
 }
 
 Effect compare_members(const BackendSet& before, const BackendSet& after) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "control/change.hpp"
 #include "control/view.hpp"
 
 namespace hover {
@@ -19,9 +20,8 @@ struct HealthSurvey {
   bool is_final = false;  // The gates that are still unknown have had their time to answer.
 };
 
-// Throws Error if `after` has no active backend for a door that `before` has one for. The ruling is
+// Throws Error if a door's pools have no active backend for it after the change, and had one before. The ruling is
 // `undecided` if that depends on a member whose gate may yet answer.
-void check_last_server(const BackendSet& before, const BackendSet& after,
-                       const std::optional<ServiceSettings>& settings, const HealthSurvey& survey);
+void check_pools(const Change& change, const SignedSet& before, const SignedSet& after);
 
 }  // namespace hover

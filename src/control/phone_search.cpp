@@ -27,7 +27,8 @@ void PhoneSearch::handle(const PhoneFound& found) {
   const std::optional<Question> page = take_question(found.serial);
   if (!page) return;
   for (size_t i = 0; i < std::min(found.phone_ports.size(), found.gates.size()); ++i) {
-    const Flow flow{page->flow.phone, found.phone_ports[i], page->flow.service_port};
+    Flow flow = page->flow;
+    flow.phone_port = found.phone_ports[i];
     searches_.front().open[++last_serial_] = {flow, found.gates[i]};
   }
 }

@@ -22,6 +22,7 @@ Digest content_of(const Change& change) {
     writer.write(target.state.value_or(BackendState::removed));
     write_named("zone", target.zone);
     write_named("max_connections", target.max_connections);
+    write_named("pool", target.pool);
   }
   if (change.deadline_s) writer.write(*change.deadline_s);
   if (!change.backup.empty()) writer.write(digest(change.backup));
@@ -32,8 +33,17 @@ Digest content_of(const Change& change) {
                                  edit.drain_deadline_s.value_or(0), edit.mtu.value_or(0), edit.add_ports,
                                  edit.remove_ports});
   }
-  if (change.service != default_name || change.pool != default_name) {
-    writer.write(std::array{change.service, change.pool});
+  if (change.service != default_name) writer.write(change.service);
+  write_named("pool", change.pool);
+  if (change.services) {
+    writer.write(std::string("services"));
+    for (const ServiceEdit& edit : *change.services) {
+      writer.write(edit.name);
+      write_named("ipv4", edit.ipv4);
+      write_named("ipv6", edit.ipv6);
+      writer.write(edit.ports);
+      writer.write(edit.split);
+    }
   }
   write_named("spread_s", change.spread_s);
   write_named("balance", change.settings.balance);

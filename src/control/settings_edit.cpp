@@ -97,6 +97,7 @@ std::string describe_difference(const Policy& before, const Policy& after) {
 
 std::string describe_difference(const MemberTerms& before, const MemberTerms& after) {
   return Comparison(before, after)
+      .by("pool", &MemberTerms::pool)
       .by("zone", &MemberTerms::zone)
       .by("max_connections", &MemberTerms::max_connections)
       .by("spread_s", &MemberTerms::spread_s)

@@ -54,8 +54,9 @@ struct FleetView {
   std::vector<NodeView> balancers;
   std::vector<NodeView> controllers;
   bool tables_agree = false;
-  std::vector<DoorView> doors;
+  std::vector<DoorView> doors;              // The default service's.
   std::vector<std::string> refused_copies;  // A sentence about each that was lately offered, and is too old.
+  SharedServices services = std::make_shared<Services>();
 
   // Under balancing by load, how many backends that serve report none.
   [[nodiscard]] size_t loads_missing() const {

@@ -33,7 +33,8 @@ void read_any_file(FuzzedDataProvider& input) {
   const KeyFolder& keys = fleet.keys;
   const auto config = fleet.root / "fleet.toml";
   const std::string backends = "[[backend]]\naddress = \"10.0.2.1\"\nweight = 2\nstate = \"draining\"\n";
-  switch (input.ConsumeIntegralInRange(0, 5)) {
+  const std::string service = "[[service]]\nname = 'a'\nipv4 = '192.0.2.1'\nports = [443]\nsplit = 'a=95 b=5'\n";
+  switch (input.ConsumeIntegralInRange(0, 6)) {
     case 0:
       return round_trip(config, edited(format_config(fleet.config), input),
                         [&] { return format_config(load_config(config)); });
@@ -51,6 +52,8 @@ void read_any_file(FuzzedDataProvider& input) {
         const ReadyTarget target = ReadyTarget::parse(edited(std::string("http://[::1]:8080/ready?deep=1"), input));
         require(target.port != 0 && target.request.target.starts_with('/'));
       });
+    case 5:
+      return attempt([&] { return parse_service_list(parse_toml(edited(service + service, input), "backends.toml")); });
     default:
       attempt([&] { return parse_backend_list(parse_toml(edited(backends + backends, input), "backends.toml")); });
   }

@@ -6,6 +6,7 @@
 #include "control/upgrade/roster.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/text.hpp"
+#include "unit/edits.hpp"
 
 namespace hover {
 namespace {
@@ -21,44 +22,6 @@ std::vector<Target> targets(uint32_t from, size_t count) {
   for (Target& target : all) target.address = {from++};
   return all;
 }
-
-class Edits : public testing::Test {
- protected:
-  Edits() { found(); }
-
-  void found() {
-    archive = {};
-    unix_ms += 60'000;
-    commit([](Draft& draft) { draft.open_epoch(); });
-  }
-
-  void commit(const std::function<void(Draft&)>& fill) {
-    Draft draft(archive, viewer, unix_ms, unix_ms);
-    fill(draft);
-    const std::optional<Commit> made = draft.commit();
-    written = made ? write_commit(*made).size() : 0;
-    if (made) archive.apply(*made);
-  }
-
-  Effect ask(Change change) {
-    if (change.request_id.empty()) change.request_id = std::to_string(++requests);
-    Effect effect;
-    commit([&](Draft& draft) { effect = draft.add(change).effect; });
-    return effect;
-  }
-  Effect ask(Op op, Ipv4 address) { return ask({.op = op, .targets = {{address}}}); }
-  Effect restore(const Bytes& backup) { return ask({.op = Op::restore, .backup = backup, .backup_is_ours = true}); }
-
-  [[nodiscard]] Membership member(Ipv4 address, std::string_view service = default_name) const {
-    return membership_of(archive.records, service, address).value_or(Membership{});
-  }
-
-  Archive archive;
-  Viewer viewer;
-  uint64_t unix_ms = 1'800'000'000'000;
-  size_t requests = 0;
-  size_t written = 0;
-};
 
 Change any_change(std::mt19937& random) {
   const auto draw = [&](uint32_t choices) { return static_cast<uint16_t>(random() % choices); };
@@ -115,10 +78,12 @@ TEST_F(Edits, ChangeToOneOf20000MembersInAThousandServicesWritesOnlyItself) {
   EXPECT_EQ(member({11}, "s0").backend.state, active);
 }
 
-TEST_F(Edits, ListIsOfOnePool) {
+TEST_F(Edits, ListIsOfEveryPoolUnlessItNamesOne) {
   ask({.targets = {{first}}, .pool = "canary"});
-  EXPECT_EQ(ask({.op = Op::apply, .targets = {{second}}}).count, 1);
+  EXPECT_EQ(ask({.op = Op::apply, .targets = {{second}}, .pool = "default"}).count, 1);
   EXPECT_EQ(member(first).backend.state, active);
+  EXPECT_EQ(ask({.op = Op::apply, .targets = {{second}}}).count, 1);
+  EXPECT_EQ(member(first).backend.state, leaving);
 }
 
 TEST_F(Edits, RequestThatOutlivesItsSenderUndoesNoLaterOne) {

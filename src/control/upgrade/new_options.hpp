@@ -10,9 +10,12 @@ namespace hover {
   if (change.settings.slow_start_s > 0U) return "slow_start_s";
   if (change.settings.evict_silent_after_s > 0U) return "evict_silent_after_s";
   if (change.spread_s > 0U) return "spread_s";
+  if (change.services) return "service";
+  if (change.pool && change.pool != default_name) return "pool";
   for (const Target& target : change.targets) {
     if (!target.zone.value_or("").empty()) return "zone";
     if (target.max_connections > 0U) return "max_connections";
+    if (target.pool && target.pool != default_name) return "pool";
   }
   return std::nullopt;
 }

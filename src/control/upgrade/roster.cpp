@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/guards.hpp"
+#include "control/last_server.hpp"
 #include "control/upgrade/parts.hpp"
 #include "fleet/text.hpp"
 
@@ -31,6 +32,8 @@ class Edit {
     edit_settings();
     mark_changes();
     check_result(change_, before_.set, after_.set, settings_in(after_.set));
+    if (change_.survey && !change_.force)
+      check_pools(change_, {before_.set}, {.set = after_.set, .service = settings_in(after_.set)});
     return std::move(after_);
   }
 

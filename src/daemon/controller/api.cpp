@@ -8,6 +8,7 @@
 
 #include "daemon/controller/api_json.hpp"
 #include "daemon/controller/api_requests.hpp"
+#include "daemon/controller/api_services.hpp"
 #include "daemon/controller/page.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
@@ -28,7 +29,7 @@ HttpResponse no_set() {
 }
 
 HttpResponse refusal(const Effect& effect) {
-  constexpr std::array statuses = {200U, 404U, 409U, 503U, 412U};
+  constexpr std::array statuses = {200U, 404U, 409U, 503U, 412U, 403U};
   return error_response(statuses.at(static_cast<size_t>(effect.ruling)), effect.reason);
 }
 
@@ -57,11 +58,17 @@ void Api::set_tokens(std::vector<Token> tokens) { tokens_ = std::make_shared<std
 
 const Api::Route* Api::find_route(std::string_view path) {
   static const std::vector<Route> routes = {
-      {"POST", "/v1/changes", {}, &Api::change},         {"POST", "/v1/restore", {}, &Api::restore},
-      {"POST", "/v1/upgrade", {}, &Api::upgrade},        {"GET", "/v1/backends", {"address"}, &Api::backends},
-      {"GET", "/v1/status", {"backends"}, &Api::status}, {"GET", "/v1/settings", {}, &Api::settings},
-      {"GET", "/v1/log", {"limit"}, &Api::log},          {"GET", "/v1/explain", {"client", "port"}, &Api::explain},
-      {"GET", "/v1/backup", {}, &Api::backup},           {"POST", "/v1/rebalance", {}, &Api::rebalance},
+      {"POST", "/v1/changes", {}, &Api::change},
+      {"POST", "/v1/restore", {}, &Api::restore},
+      {"POST", "/v1/upgrade", {}, &Api::upgrade},
+      {"GET", "/v1/backends", {"address"}, &Api::backends},
+      {"GET", "/v1/status", {"backends"}, &Api::status},
+      {"GET", "/v1/settings", {}, &Api::settings},
+      {"GET", "/v1/log", {"limit"}, &Api::log},
+      {"GET", "/v1/explain", {"client", "port", "service"}, &Api::explain},
+      {"GET", "/v1/backup", {}, &Api::backup},
+      {"POST", "/v1/rebalance", {}, &Api::rebalance},
+      {"GET", "/v1/services", {}, &Api::services},
   };
   const auto route = std::ranges::find(routes, path, &Route::path);
   return route == routes.end() ? nullptr : &*route;
@@ -94,6 +101,9 @@ std::optional<HttpResponse> Api::screen(const HttpRequest& request) const {
   }
   if (request.method != "GET" && !token->write) {
     return error_response(403, fmt::format("token: {} may only read; use a write token", token->name));
+  }
+  if (!token->service.empty() && request.method != "GET" && request.path != "/v1/changes") {
+    return error_response(403, fmt::format("token: {} is limited to the service {}", token->name, token->service));
   }
   return std::nullopt;
 }
@@ -154,7 +164,19 @@ void Api::status(HttpRequest& request, const Respond& respond) {
       if (!view.set) return no_set();
       json::object object = status_json(view, stale, options_.address, member_.leader());
       object["format"] = format;
+      add_services_json(object, view);
       if (list) object["backends"] = backends_json(std::move(view.backends));
+      return answer(object);
+    };
+  });
+}
+
+void Api::services(HttpRequest& /*request*/, const Respond& respond) {
+  read(respond, [](const Controller& controller, bool stale, Instant time) -> Render {
+    return [stale, view = controller.view(time)] {
+      if (!view.set) return no_set();
+      json::object object = set_json(view, stale);
+      add_services_json(object, view);
       return answer(object);
     };
   });
@@ -196,7 +218,8 @@ void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
 }
 
 void Api::explain(HttpRequest& request, const Respond& respond) {
-  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], loop_.service());
+  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], *loop_.services(),
+                                              request.query.emplace("service", default_name).first->second);
   const auto inquire = flows.front().phone_port == 0 ? &Controller::explain_phone : &Controller::explain;
   loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
             [this, respond](const Controller& controller, Controller::Answer found, Instant) {
@@ -210,6 +233,7 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   const std::optional<Token> token = holder(request);
   if (!token || !token->write) return respond(error_response(401, "token: it has just been withdrawn"));
   change.who = token->name;
+  change.only_service = token->service;
   change.expires = request.expires;
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome,
                                                                    const std::vector<Ipv4>& silent) {

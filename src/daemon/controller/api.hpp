@@ -50,6 +50,7 @@ class Api {
   void rebalance(HttpRequest& request, const Respond& respond);
   void backends(HttpRequest& request, const Respond& respond);
   void status(HttpRequest& request, const Respond& respond);
+  void services(HttpRequest& request, const Respond& respond);
   void settings(HttpRequest& request, const Respond& respond);
   void log(HttpRequest& request, const Respond& respond);
   void explain(HttpRequest& request, const Respond& respond);

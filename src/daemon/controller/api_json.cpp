@@ -88,6 +88,7 @@ json::object backend_json(const BackendView& view) {
           {"id", index_of(view.backend.id)},
           {"state", to_string(view.backend.state)},
           {"weight", view.backend.weight},
+          {"pool", view.terms.pool},
           {"zone", text_json(view.terms.zone)},
           {"max_connections", known_if(view.terms.max_connections != 0, view.terms.max_connections)},
           {"health", to_string(view.health)},
@@ -168,6 +169,7 @@ json::object joined_json(const FleetView& view) {
   }
   return {{"held", std::move(held)},
           {"contested_ids", std::move(contested)},
+          {"clashing_services", view.set->has_clashing_services},
           {"emptied", view.is_emptied_by_join()},
           {"refused_copies", list_of(view.refused_copies, text_json)}};
 }

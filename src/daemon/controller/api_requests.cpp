@@ -10,6 +10,8 @@
 #include "control/archive.hpp"
 #include "control/upgrade/import_store.hpp"
 #include "daemon/config.hpp"
+#include "daemon/controller/api_fields.hpp"
+#include "daemon/controller/api_services.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
@@ -18,40 +20,9 @@ namespace hover {
 namespace {
 
 namespace json = boost::json;
-using Names = std::vector<std::string_view>;
 
 constexpr size_t max_request_id = 64;
-constexpr size_t max_depth = 8;
 constexpr Ipv4 localhost{0x7f000001};
-
-json::object parse_object(std::string_view body) {
-  if (body.starts_with("\xef\xbb\xbf")) body.remove_prefix(3);
-  json::error_code error;
-  json::value value = json::parse(body, error, {}, {.max_depth = max_depth});
-  if (error) throw Error("body: not valid JSON: {}", error.message());
-  if (!value.is_object()) throw Error("body: must be a JSON object");
-  return std::move(value.as_object());
-}
-
-void allow_only(const json::object& object, const Names& names) {
-  for (const auto& [name, value] : object) {
-    if (std::ranges::find(names, std::string_view(name)) != names.end()) continue;
-    throw Error("{:.64}: not a field here; use {}", std::string_view(name), fmt::join(names, ", "));
-  }
-}
-
-std::string text_in(const json::object& object, std::string_view name) {
-  const json::value* value = object.if_contains(name);
-  if (value == nullptr || !value->is_string()) throw Error("{}: must be given, as a string", name);
-  return std::string(value->as_string());
-}
-
-std::optional<bool> flag_in(const json::object& object, std::string_view name) {
-  const json::value* value = object.if_contains(name);
-  if (value == nullptr) return std::nullopt;
-  if (!value->is_bool()) throw Error("{}: must be true or false", name);
-  return value->as_bool();
-}
 
 std::optional<uint16_t> weight_in(const json::object& object) {
   const json::value* value = object.if_contains("weight");
@@ -60,40 +31,6 @@ std::optional<uint16_t> weight_in(const json::object& object) {
     throw Error("weight: must be a whole number from 1 to {}; to stop new connections, drain", max_weight);
   }
   return value->as_int64();
-}
-
-uint32_t number_from(const json::value& value, std::string_view name, uint32_t least, uint32_t most) {
-  if (!value.is_int64() || value.as_int64() < least || value.as_int64() > most) {
-    throw Error("{}: must be a whole number from {} to {}", name, least, most);
-  }
-  return value.as_int64();
-}
-
-std::optional<uint32_t> number_in(const json::object& object, std::string_view name, uint32_t least, uint32_t most) {
-  if (!object.contains(name)) return std::nullopt;
-  return number_from(object.at(name), name, least, most);
-}
-
-std::vector<uint16_t> ports_in(const json::object& object, std::string_view name) {
-  if (!object.contains(name)) return {};
-  const json::array* list = object.at(name).if_array();
-  if (list == nullptr || list->size() > Service::max_ports) {
-    throw Error("{}: must be a list of up to {} ports", name, Service::max_ports);
-  }
-  std::vector<uint16_t> ports;
-  for (const json::value& port : *list) ports.push_back(number_from(port, name, 1, UINT16_MAX));
-  return ports;
-}
-
-std::optional<Address> address_in(const json::object& object, std::string_view name) {
-  if (!object.contains(name)) return std::nullopt;
-  if (object.at(name).is_null()) return Address{};
-  const std::string text = boost::trim_copy(text_in(object, name));
-  try {
-    return service_address(text, name == "ipv4");
-  } catch (const Error& error) {
-    throw Error("{}: {}", name, error.what());
-  }
 }
 
 std::optional<Balance> balance_in(const json::object& object) {
@@ -136,7 +73,8 @@ std::optional<BackendState> state_in(const json::object& object) {
 
 Op op_in(const json::object& object) {
   Names names;
-  for (const Op op : {Op::add, Op::drain, Op::undrain, Op::weight, Op::remove, Op::apply, Op::stamps, Op::settings}) {
+  for (const Op op : {Op::add, Op::drain, Op::undrain, Op::weight, Op::remove, Op::apply, Op::stamps, Op::settings,
+                      Op::add_service, Op::split, Op::remove_service}) {
     if (object.contains("op") && object.at("op") == to_string(op)) return op;
     names.emplace_back(to_string(op));
   }
@@ -151,8 +89,13 @@ Names fields_of(Op op) {
     names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
     names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s"});
   }
+  if (op == Op::add_service) names = {"op", "service", "ipv4", "ipv6", "ports", "pool", "split"};
+  if (op == Op::split) names = {"op", "service", "ports", "split"};
+  if (op == Op::remove_service) names = {"op", "service", "deadline_s"};
   names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
+  if (op == Op::add || op == Op::apply) names.emplace_back("pool");
+  if (op == Op::apply) names.emplace_back("services");
   if (op == Op::drain || op == Op::remove) names.insert(names.end(), {"deadline_s", "spread_s"});
   return names;
 }
@@ -175,7 +118,7 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   Names names = {"address"};
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::apply) names.emplace_back("state");
-  if (op == Op::add || op == Op::apply) names.insert(names.end(), {"zone", "max_connections"});
+  if (op == Op::add || op == Op::apply) names.insert(names.end(), {"zone", "max_connections", "pool"});
   allow_only(entry, names);
 
   const Ipv4 address = node_address(boost::trim_copy(text_in(entry, "address")));
@@ -184,7 +127,8 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
           .weight = weight_in(entry),
           .state = state_in(entry),
           .zone = zone_in(entry),
-          .max_connections = number_in(entry, "max_connections", 0, MemberTerms::largest_cap)};
+          .max_connections = number_in(entry, "max_connections", 0, MemberTerms::largest_cap),
+          .pool = pool_in(entry)};
 }
 
 std::vector<Target> targets_in(const json::object& object, Op op, const FleetConfig& fleet) {
@@ -263,10 +207,14 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   change.as_of = date_in(object);
   change.deadline_s = number_in(object, "deadline_s", 1, max_drain_deadline_s);
   change.spread_s = number_in(object, "spread_s", 0, max_drain_deadline_s);
-  if (change.op == Op::remove && change.force && (change.deadline_s || change.spread_s)) {
+  if ((change.op == Op::remove || change.op == Op::remove_service) && change.force &&
+      (change.deadline_s || change.spread_s)) {
     throw Error("force: it resets the connections at once, and so cannot keep {}; drain first, then remove",
                 change.deadline_s ? "deadline_s" : "spread_s");
   }
+  change.services = service_edits_in(object, change.op);
+  if (is_about_a_service(change.op)) return change;
+  change.pool = pool_in(object);
   if (change.op == Op::settings) {
     change.settings = settings_edit_in(object);
   } else if (change.op != Op::stamps) {
@@ -351,7 +299,8 @@ std::vector<Ipv4> parse_addresses(const std::string& list) {
   return addresses;
 }
 
-std::vector<Flow> parse_flows(const std::string& client, const std::string& port, const Service& service) {
+std::vector<Flow> parse_flows(const std::string& client, const std::string& port, const Services& services,
+                              std::string_view name) {
   const bool bare = parse_address(client) || client.ends_with(']');
   const size_t colon = bare ? client.size() : client.rfind(':');
   std::string_view host = std::string_view(client).substr(0, colon);
@@ -365,9 +314,13 @@ std::vector<Flow> parse_flows(const std::string& client, const std::string& port
       static_cast<uint16_t>(bare ? 0 : parse_number("client's port", client.substr(colon + 1), UINT16_MAX));
   const uint32_t wanted = port.empty() ? 0 : parse_number("port", port, UINT16_MAX);
 
+  const auto service = std::ranges::find(services, name, &ServiceEntry::name);
+  if (service == services.end()) throw Error("service: there is none of that name; see `hover service list`");
+  const auto family = phone->is_ipv4() ? &ServiceEntry::ipv4 : &ServiceEntry::ipv6;
+  const uint32_t called = *service.*family == services.front().*family ? 0 : called_name(*service.*family);
   std::vector<Flow> flows;
-  for (const uint16_t ours : service.ports) {
-    if (ours != 0 && (wanted == 0 || ours == wanted)) flows.push_back({*phone, phone_port, ours});
+  for (const ServiceListener& listener : service->listeners) {
+    if (wanted == 0 || listener.port == wanted) flows.push_back({*phone, phone_port, listener.port, called});
   }
   if (flows.empty()) throw Error("port: {} is not one of the service's ports", wanted);
   return flows;

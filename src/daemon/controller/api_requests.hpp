@@ -25,7 +25,8 @@ inline constexpr size_t max_backup_mib = 64;
 
 // The flows from "ADDRESS:PORT" or "[ADDRESS]:PORT" to one of the service's ports, or to each if `port` is empty.
 // From a bare address, the phone's port in them is 0.
-[[nodiscard]] std::vector<Flow> parse_flows(const std::string& client, const std::string& port, const Service& service);
+[[nodiscard]] std::vector<Flow> parse_flows(const std::string& client, const std::string& port,
+                                            const Services& services, std::string_view name);
 
 [[nodiscard]] uint32_t parse_number(std::string_view field, std::string_view text, uint32_t most);
 

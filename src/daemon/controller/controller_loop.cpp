@@ -16,7 +16,7 @@ ControllerLoop::ControllerLoop(const Controller::Options& options, std::optional
       in_file_(settings_in(options.fleet)),
       socket_(socket),
       metrics_("controller", options.address, options.keys),
-      service_(options.fleet.service) {
+      in_force_(controller_.settings()) {
   if (!signed_with_.empty()) controller_.recall_signature(signed_with_);
 }
 
@@ -27,7 +27,12 @@ void ControllerLoop::set_keys(const NodeKeys& keys, const SigningKey& signing) {
 
 Service ControllerLoop::service() const {
   const std::scoped_lock lock(mutex_);
-  return service_;
+  return in_force_.service;
+}
+
+SharedServices ControllerLoop::services() const {
+  const std::scoped_lock lock(mutex_);
+  return in_force_.services;
 }
 
 void ControllerLoop::notice_settings() {
@@ -41,7 +46,7 @@ void ControllerLoop::notice_settings() {
     spdlog::info("the set's settings are in force, not fleet.toml's: {}; `hover settings` changes them", difference);
   }
   const std::scoped_lock lock(mutex_);
-  service_ = controller_.settings().service;
+  in_force_ = controller_.settings();
 }
 
 // If the write fails, the next start at worst has the set signed once more.

@@ -27,8 +27,9 @@ class ControllerLoop {
   // `question` makes a request under the ticket that it is given, and `reader` gets the answer.
   void ask(Question question, Reader reader);
 
-  // The service in force. Any thread may ask.
+  // The default service, and all the services, that are in force. Any thread may ask.
   [[nodiscard]] Service service() const;
+  [[nodiscard]] SharedServices services() const;
 
   // Only between calls of run().
   void set_keys(const NodeKeys& keys, const SigningKey& signing);
@@ -58,7 +59,7 @@ class ControllerLoop {
   absl::flat_hash_map<Ticket, Reader> readers_;
 
   mutable std::mutex mutex_;
-  Service service_;
+  InForce in_force_;
   std::vector<Job> jobs_;
   Doorbell doorbell_;
 };

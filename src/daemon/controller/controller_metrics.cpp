@@ -1,8 +1,10 @@
 #include "daemon/role_metrics.hpp"
 
 #include <map>
+#include <ranges>
 
 #include "control/controller.hpp"
+#include "control/service_view.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -54,6 +56,26 @@ void describe_doors(Metrics& metrics, const std::vector<DoorView>& doors) {
   }
 }
 
+// A fleet with only the default service and pool gets no series here.
+void describe_services(Metrics& metrics, const FleetView& view) {
+  const std::vector<ServiceView> all = service_views(view, *view.services);
+  const auto services = std::span(all).subspan(1);
+  for (const ServiceView& service : services) {
+    if (service.doors.empty()) continue;
+    metrics.gauge("service_backends", "Active backends that serve the worst served port of a service.",
+                  std::ranges::min(service.doors, {}, &DoorView::serving).serving, {{"service", service.entry->name}});
+  }
+  if (!services.empty()) {
+    metrics.gauge("held_services", "Services whose removal turned up late, and resets nothing.",
+                  std::ranges::count_if(services, &ServiceView::is_held));
+  }
+  const std::map<std::string, PoolView> pools = pool_views(view);
+  if (pools.size() < 2) return;
+  for (const auto& [name, pool] : pools | std::views::take(max_services)) {
+    metrics.gauge("pool_connections", "Connections on a pool's backends.", pool.connections, {{"pool", name}});
+  }
+}
+
 void describe_releases(Metrics& metrics, const FleetView& view) {
   std::map<std::array<std::string, 3>, size_t> counts;
   for (const BackendView& gate : view.backends)
@@ -96,6 +118,7 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
                 view.set && view.set->policy.balance != Balance::weight);
   describe_joins(metrics, view);
   describe_doors(metrics, view.doors);
+  describe_services(metrics, view);
   describe_balancers(metrics, view.balancers);
   describe_releases(metrics, view);
   metrics.drops(controller.drops());

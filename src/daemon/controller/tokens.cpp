@@ -7,6 +7,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
 
+#include "fleet/service_text.hpp"
 #include "os/toml.hpp"
 
 namespace hover {
@@ -39,10 +40,12 @@ std::string checked_token_name(const std::string& name) {
 std::vector<Token> read_tokens(const std::filesystem::path& path) {
   std::vector<Token> tokens;
   for (const TomlValue& value : read_toml(path).table({"token"}).at("token").list()) {
-    const TomlTable token = value.table({"name", "role", "sha256"});
+    const TomlTable token = value.table({"name", "role", "sha256", "service"});
+    const std::optional<TomlValue> service = token.find("service");
     tokens.push_back({.name = token.at("name").parse(checked_token_name),
                       .write = token.at("role").choice({"read", "write"}) == 1,
-                      .digest = token.at("sha256").parse(checked_digest)});
+                      .digest = token.at("sha256").parse(checked_digest),
+                      .service = service ? service->parse(checked_name) : ""});
   }
   return tokens;
 }
@@ -52,6 +55,7 @@ std::string format_tokens(std::span<const Token> tokens) {
   for (const Token& token : tokens) {
     text += fmt::format("\n[[token]]\nname = \"{}\"\nrole = \"{}\"\nsha256 = \"{}\"\n", token.name,
                         token.write ? "write" : "read", token.digest);
+    if (!token.service.empty()) text += fmt::format("service = \"{}\"\n", token.service);
   }
   return text;
 }

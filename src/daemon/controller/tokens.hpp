@@ -12,7 +12,8 @@ namespace hover {
 struct Token {
   std::string name;  // Stands in the change log.
   bool write = false;
-  std::string digest;  // SHA-256 of the secret, in lower-case hex.
+  std::string digest;   // SHA-256 of the secret, in lower-case hex.
+  std::string service;  // If it has one, it may change nothing else.
 };
 
 [[nodiscard]] std::string token_digest(std::string_view secret);

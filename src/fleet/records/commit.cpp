@@ -22,6 +22,7 @@ class Findings {
       : ours_(ours), theirs_(theirs), records_(std::move(joined)), service_(service), date_(date) {}
 
   Records make() && {
+    hold_late_removal();
     hold_late_drains();
     part_twin_ids();
     keep_stamped_ids();
@@ -47,6 +48,17 @@ class Findings {
     const MemberRecord ours = member_key(service_, address).in(ours_);
     return member.drain.date > std::max(ours.drain.date, ours.crashed.date) &&
            member_of(theirs_, address).backend.state < BackendState::leaving;
+  }
+
+  void hold_late_removal() {
+    const RecordKey<ServiceRecord> key = service_key(service_);
+    const ServiceRecord old = key.in(ours_);
+    const ServiceRecord now = key.in(records_);
+    const bool is_news = now.removal.value.serial != old.removal.value.serial || is_held(old);
+    const bool stays_gone = stage_of(old) == ServiceStage::gone && stage_of(now) == ServiceStage::gone;
+    if (now.removal.value.serial != 0 && is_news && !stays_gone && !is_held(now)) {
+      records_ = records_.with({key.row({.held = {true, date_}})});
+    }
   }
 
   void hold_late_drains() {

@@ -82,11 +82,16 @@ std::optional<ServiceSettings> settings_of(const Records& records, std::string_v
   return settings;
 }
 
+bool is_held(const ServiceRecord& service) {
+  return service.removal.value.serial != 0 && service.held.date > service.removal.date;
+}
+
 ServiceStage stage_of(const ServiceRecord& service) {
   if (!service.exists.value) return ServiceStage::gone;
   if (service.removal.value.serial == 0) return ServiceStage::open;
-  const bool has_moved_on = service.reached.date == service.removal.date && service.held.date < service.removal.date;
-  return has_moved_on ? std::max(service.reached.value, ServiceStage::draining) : ServiceStage::draining;
+  if (is_held(service)) return ServiceStage::draining;
+  if (service.ended.date >= service.removal.date) return ServiceStage::gone;
+  return service.closing.date >= service.removal.date ? ServiceStage::closing : ServiceStage::draining;
 }
 
 std::optional<ServiceEntry> entry_of(const Records& records, std::string_view service) {

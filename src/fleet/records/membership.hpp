@@ -27,6 +27,8 @@ struct Membership {
 // Its addresses and TCP ports. Nothing if the service does not exist.
 [[nodiscard]] std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service);
 
+// Whether its removal turned up late. It then drains, but resets nothing until someone asks again.
+[[nodiscard]] bool is_held(const ServiceRecord& service);
 [[nodiscard]] ServiceStage stage_of(const ServiceRecord& service);
 // Nothing if the service does not exist.
 [[nodiscard]] std::optional<ServiceEntry> entry_of(const Records& records, std::string_view service);

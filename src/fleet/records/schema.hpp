@@ -73,9 +73,10 @@ struct ServiceRecord {
   Dated<uint32_t> syns_per_source;
   Dated<DrainOrder> removal;
 
-  // These two are the controllers' own findings.
-  Dated<ServiceStage> reached;  // How far the removal with this very date has got.
-  Dated<bool> held;             // Any removal from before this date turned up late, and resets nothing.
+  // The rest are the controllers' own findings, and never overrule a request.
+  Dated<bool> closing;  // Any removal that was asked for up to this date has passed its deadline.
+  Dated<bool> ended;    // Any such removal has finished.
+  Dated<bool> held;     // Any removal from before this date turned up late, and resets nothing.
 
   static void fields(auto& self, auto& field) {
     field(1, self.exists);
@@ -89,8 +90,9 @@ struct ServiceRecord {
     field(9, self.evict_silent_after_s);
     field(10, self.syns_per_source);
     field(20, self.removal);
-    field(21, self.reached);
-    field(22, self.held);
+    field(21, self.closing);
+    field(22, self.ended);
+    field(23, self.held);
   }
 };
 

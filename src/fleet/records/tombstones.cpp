@@ -5,15 +5,22 @@
 namespace hover {
 namespace {
 
+// Whether the row's service has been removed, and has got at least this far.
+bool has_reached(ServiceStage stage, const Records& records, const Row& row) {
+  const ServiceRecord service = service_key(service_in(row.key)).in(records);
+  return service.exists.date && stage_of(service) >= stage;
+}
+
 bool is_tombstone(const Records& records, const Row& row) {
   switch (kind_in(row.key)) {
     case RecordKind::member:
       return !membership_of(records, row).backend.is_member();
     case RecordKind::listener:
-      return record_in<ListenerRecord>(row).state.value == Listening::forgotten;
+      return record_in<ListenerRecord>(row).state.value == Listening::forgotten ||
+             has_reached(ServiceStage::gone, records, row);
     case RecordKind::service:
     case RecordKind::pool:
-      return !service_key(service_in(row.key)).in(records).exists.value_or(true);
+      return has_reached(ServiceStage::gone, records, row);
     case RecordKind::node:
       return !record_in<NodeRecord>(row).is_enrolled.value_or(true);
     case RecordKind::boot:
@@ -32,8 +39,8 @@ uint64_t horizon_of(const Records& records) { return fleet_key().in(records).hor
 // the removal's own date, so a copy from after the horizon may still show it under way.
 bool is_forgotten(uint64_t horizon, const Records& theirs, const Row& row) {
   if (clock_of(row) >= horizon) return false;
-  return kind_in(row.key) == RecordKind::member ? membership_of(theirs, row).backend.state >= BackendState::leaving
-                                                : is_tombstone(theirs, row);
+  if (kind_in(row.key) == RecordKind::member) return membership_of(theirs, row).backend.state >= BackendState::leaving;
+  return is_tombstone(theirs, row) || has_reached(ServiceStage::draining, theirs, row);
 }
 
 }  // namespace

@@ -78,22 +78,34 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   }
 }
 
-// Two histories can give one address and port to two services. An open listener has the first claim, and then the
-// earlier in the list. Returns whether any listener was left out.
-bool drop_clashes(Services& services) {
-  absl::flat_hash_set<std::tuple<uint64_t, uint64_t, uint16_t>> taken;
-  size_t dropped = 0;
-  for (const bool is_open : {true, false}) {
-    for (ServiceEntry& service : services) {
-      dropped += std::erase_if(service.listeners, [&](const ServiceListener& listener) {
-        const auto clashes = [&](const Address& address) {
-          return address && !taken.emplace(address.head, address.tail, listener.port).second;
-        };
-        return listener.is_open == is_open && (clashes(service.ipv4) || clashes(service.ipv6));
-      });
+using Socket = std::tuple<uint64_t, uint64_t, uint16_t>;  // An address's halves, and a port.
+
+// Two histories can give one address and port to two services. An open listener has the first claim, and then the one
+// that was asked for last. Returns whether any listener was left out.
+bool drop_clashes(Services& services, const Records& records) {
+  using Claim = std::pair<const ServiceEntry*, const ServiceListener*>;
+  const auto rank = [&](const Claim& claim) {
+    const auto& [service, listener] = claim;
+    return std::pair(listener->is_open,
+                     listener_key(service->name, Protocol::tcp, listener->port).in(records).state.date);
+  };
+  absl::flat_hash_map<Socket, Claim> holders;
+  std::set<std::pair<const ServiceEntry*, uint16_t>> losers;
+  for (const ServiceEntry& service : services) {
+    for (const ServiceListener& listener : service.listeners) {
+      for (const Address& address : {service.ipv4, service.ipv6}) {
+        Claim claim(&service, &listener);
+        const auto [holder, is_free] = holders.try_emplace({address.head, address.tail, listener.port}, claim);
+        if (is_free || !address) continue;
+        if (rank(claim) > rank(holder->second)) std::swap(claim, holder->second);
+        losers.emplace(claim.first, listener.port);
+      }
     }
   }
-  return dropped > 0;
+  for (ServiceEntry& service : services) {
+    std::erase_if(service.listeners, [&](const ServiceListener& one) { return losers.contains({&service, one.port}); });
+  }
+  return !losers.empty();
 }
 
 // Reads only the services that differ from those of `view.copy`.
@@ -112,7 +124,7 @@ void read_services(SignedSet& view, const Records& records) {
     if (place != services.end() && place->name == name) place = services.erase(place);
     if (std::optional<ServiceEntry> entry = entry_of(records, name)) services.insert(place, std::move(*entry));
   }
-  view.has_clashing_services = drop_clashes(services) || services.size() > max_services;
+  view.has_clashing_services = drop_clashes(services, records) || services.size() > max_services;
   services.resize(std::min(services.size(), max_services));
   if (!view.services || *view.services != services) view.services = std::make_shared<Services>(std::move(services));
 }

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "control/change.hpp"
+
+namespace hover {
+
+// Times the removals of services. Every controller does so from when it first sees each stage, so no step comes early.
+class ServiceRemovals {
+ public:
+  // Balancers carry a closing service for this long, so that its gates can reset every phone.
+  static constexpr Duration closing_time = 60s;
+
+  // Returns the steps that are due, if any. It repeats them until the set shows them.
+  [[nodiscard]] std::optional<Change> tick(const SignedSet& set, Instant now);
+
+ private:
+  std::map<std::tuple<std::string, uint64_t, ServiceStage>, Instant> seen_at_;  // By name, removal and stage.
+};
+
+}  // namespace hover

@@ -1,0 +1,220 @@
+#include "cli/backend_list.hpp"
+#include "control/service_removals.hpp"
+#include "daemon/controller/api_requests.hpp"
+#include "fleet/records/tombstones.hpp"
+#include "fleet/service_text.hpp"
+#include "fleet/text.hpp"
+#include "unit/edits.hpp"
+
+namespace hover {
+namespace {
+
+using testing::HasSubstr;
+
+class ServiceEdits : public Edits {
+ protected:
+  ServiceEdits() {
+    must(R"("op":"settings", "ipv4":"192.0.2.1", "add_ports":[443])");
+    must(R"("op":"add", "backends":["10.0.0.1", "10.0.0.2"])");
+    must(R"("op":"add", "backends":["10.0.1.1"], "pool":"stable")");
+    must(R"("op":"add", "backends":["10.0.2.1"], "pool":"canary")");
+    must(R"("op":"add_service", "service":"media", "ipv4":"192.0.2.2", "ports":[443, 80], "pool":"stable")");
+  }
+
+  Effect post(const std::string& fields, const std::string& only_service = "") {
+    Change change = parse_change("{" + fields + "}", {});
+    change.only_service = only_service;
+    return ask(change);
+  }
+  std::string must(const std::string& fields) {
+    const Effect effect = post(fields);
+    EXPECT_EQ(effect.ruling, Ruling::done) << fields << ": " << effect.reason;
+    return effect.reason;
+  }
+  std::string refusal(const std::string& fields, const std::string& only_service = "") {
+    const Records before = archive.records;
+    try {
+      const Effect effect = post(fields, only_service);
+      EXPECT_TRUE(archive.records == before) << fields;
+      return effect.ruling == Ruling::done ? "" : effect.reason;
+    } catch (const Error& error) {
+      return error.what();
+    }
+  }
+
+  // The view that is kept up to date must match one that is read afresh.
+  SharedSet set() {
+    SharedSet kept = viewer.view(archive.records, "default");
+    EXPECT_TRUE(*kept->services == *Viewer().view(archive.records, "default")->services);
+    return kept;
+  }
+  ServiceEntry media() {
+    return entry_of(archive.records, "media").value_or(ServiceEntry{.stage = ServiceStage::gone});
+  }
+
+  void wait(Duration time) {
+    for (const Instant end = now + time; now < end; now += 1s) {
+      if (std::optional<Change> step = removals.tick(*set(), now)) ask(*step);
+    }
+  }
+
+  ServiceRemovals removals;
+  Instant now;
+};
+
+TEST_F(ServiceEdits, EachChangeIsDescribedAndConcernsEveryGate) {
+  EXPECT_EQ(must(R"("op":"split", "service":"media", "split":{"stable":95, "canary":5})"),
+            "service media: pools stable -> canary=5 stable=95");
+  EXPECT_EQ(set()->set.settings.changed_at, archive.counter);
+  EXPECT_EQ(must(R"("op":"add_service", "service":"media", "ports":[443, 8443])"),
+            "service media: ports 443 80 -> 443 8443");
+  EXPECT_EQ(media().listeners.size(), 3) << "the removed port's connections are still carried";
+  EXPECT_EQ(must(R"("op":"split", "service":"media", "ports":[443], "split":{"canary":100})"),
+            "service media: pools canary=5 stable=95 -> 443: canary / 8443: canary=5 stable=95");
+  EXPECT_EQ(must(R"("op":"add", "backends":["10.0.0.2"], "pool":"canary")"), "10.0.0.2 pool default -> canary");
+  EXPECT_EQ(must(R"("op":"add", "backends":["10.0.0.2"])"), "") << "a member keeps its pool";
+}
+
+TEST_F(ServiceEdits, MistakesAreRefusedAndChangeNothing) {
+  const std::string add = R"("op":"add_service", "service":"new", )";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {add + R"("ipv4":"192.0.2.2", "ports":[80])", "80 of 192.0.2.2 belongs to the service media"},
+      {R"("op":"add_service", "service":"a", "ipv4":"192.0.2.2", "ports":[80])", "belongs to the service media"},
+      {add + R"("ipv4":"192.0.2.1", "ports":[443])", "belongs to the service default"},
+      {add + R"("ipv4":"10.0.1.1", "ports":[80])", "both a backend's address"},
+      {add + R"("ports":[80])", "needs an address"},
+      {add + R"("ipv4":"192.0.2.3")", "needs at least one"},
+      {add + R"("ipv4":"192.0.2.3", "pool":"stable", "ports":[1,2,3,4,5,6,7,8,9,10,11,12,13,14,15])", "17 ports"},
+      {R"("op":"add_service", "service":"<b>")", "service: must be 1 to 63"},
+      {R"("op":"add", "backends":["192.0.2.2"])", "that of the service media"},
+      {R"("op":"add", "backends":["10.0.1.1"], "pool":"canary")", "no backend that serves IPv4 port"},
+      {R"("op":"split", "service":"medai", "split":{"stable":100})", "none named medai"},
+      {R"("op":"split", "service":"media", "split":{"stable":95, "canray":5})", "canray has no active backend"},
+      {R"("op":"split", "service":"media", "split":{"stable":95})", "add up to 95"},
+      {R"("op":"remove_service", "service":"default")", "cannot be removed"},
+      {R"("op":"remove_service", "service":"medai")", "none named medai"}};
+  for (const auto& [fields, reason] : cases) EXPECT_THAT(refusal(fields), HasSubstr(reason)) << fields;
+  must(add + R"("ipv4":"192.0.2.2", "ipv6":"2001:db8::2", "ports":[8883])");
+  EXPECT_THAT(refusal(R"("op":"settings", "ipv6":"2001:db8::2")"), HasSubstr("breaks the connections of new"));
+}
+
+TEST_F(ServiceEdits, RemovalDrainsThenClosesThenFreesTheAddress) {
+  const std::string next = R"("op":"add_service", "service":"next", "ipv4":"192.0.2.2", "ports":[443])";
+  must(R"("op":"remove_service", "service":"media", "deadline_s":100)");
+  wait(99s);
+  must(R"("op":"remove_service", "service":"media")");
+  EXPECT_EQ(media().stage, ServiceStage::draining);
+  EXPECT_EQ(ports_text(media()), "");
+  wait(2s);
+  EXPECT_EQ(media().stage, ServiceStage::closing);
+  EXPECT_THAT(refusal(next), HasSubstr("until its removal is over"));
+  wait(ServiceRemovals::closing_time + 1s);
+  EXPECT_EQ(set()->services->size(), 1);
+  must(next);
+
+  must(R"("op":"add_service", "service":"media", "ipv6":"2001:db8::2", "ports":[443])");
+  EXPECT_EQ(media(), (ServiceEntry{"media", {}, *parse_address("2001:db8::2"), {{443}}}));
+}
+
+TEST_F(ServiceEdits, RemovalThatIsCalledOffClosesNothing) {
+  must(R"("op":"remove_service", "service":"media", "deadline_s":1)");
+  wait(1s);
+  const std::optional<Change> late = removals.tick(*set(), now);
+  ASSERT_TRUE(late);
+  must(R"("op":"add_service", "service":"media")");
+  ask(late.value_or(Change{}));
+  EXPECT_EQ(ports_text(media()), "443 80");
+  must(R"("op":"remove_service", "service":"media")");
+  ask(late.value_or(Change{}));
+  EXPECT_EQ(media().stage, ServiceStage::draining);
+}
+
+TEST_F(ServiceEdits, RemovalThatTurnsUpLateIsHeldUntilItIsAskedForAgain) {
+  const Archive earlier = archive;
+  must(R"("op":"remove_service", "service":"media", "force":true)");
+  const Bytes lost = std::exchange(archive, earlier).whole();
+  restore(lost);
+  wait(20min);
+  EXPECT_EQ(media().stage, ServiceStage::draining);
+  must(R"("op":"remove_service", "service":"media")");
+  wait(599s);
+  EXPECT_EQ(media().stage, ServiceStage::draining);
+  wait(2min);
+  EXPECT_EQ(media().stage, ServiceStage::gone);
+  restore(earlier.whole());
+  restore(lost);
+  EXPECT_EQ(media().stage, ServiceStage::gone);
+  const Date much_later{archive.records.latest().clock + 2 * tombstone_life_us};
+  EXPECT_TRUE(without_old_tombstones(archive.records, much_later, 0).rows(service_document("media")).empty());
+}
+
+TEST_F(ServiceEdits, TwoHistoriesThatGaveOutOneAddressLeaveItWithOneService) {
+  const Archive earlier = archive;
+  must(R"("op":"add_service", "service":"a", "ipv4":"192.0.2.3", "ports":[443])");
+  const Bytes lost = std::exchange(archive, earlier).whole();
+  unix_ms += 1000;
+  must(R"("op":"add_service", "service":"b", "ipv4":"192.0.2.3", "ports":[443])");
+  restore(lost);
+  EXPECT_TRUE(set()->has_clashing_services);
+  EXPECT_EQ(ports_text(set()->services->at(1)), "");
+  EXPECT_EQ(ports_text(set()->services->at(2)), "443") << "the later request stands";
+  must(R"("op":"remove_service", "service":"a", "force":true)");
+  wait(2min);
+  EXPECT_FALSE(set()->has_clashing_services);
+}
+
+TEST_F(ServiceEdits, LimitedTokenChangesOnlyItsOwnService) {
+  for (const char* fields :
+       {R"("op":"drain", "backends":["10.0.0.1"])", R"("op":"add", "backends":["10.0.0.9"])",
+        R"("op":"add", "backends":["10.0.0.1"], "pool":"stable")", R"("op":"stamps", "enabled":false)",
+        R"("op":"split", "service":"media", "split":{"canary":100})",
+        R"("op":"split", "service":"default", "split":{"stable":100})",
+        R"("op":"apply", "force":true, "backends":[{"address":"10.0.1.1", "pool":"stable"}])",
+        R"("op":"add_service", "service":"media", "ports":[22])"}) {
+    EXPECT_THAT(refusal(fields, "media"), HasSubstr("limited to the service media")) << fields;
+  }
+  EXPECT_EQ(post(R"("op":"add", "backends":["10.0.1.2"], "pool":"stable")", "media").count, 1);
+  EXPECT_EQ(post(R"("op":"drain", "backends":["10.0.1.2"])", "media").count, 1);
+  must(R"("op":"split", "service":"default", "split":{"default":50, "stable":50})");
+  EXPECT_THAT(refusal(R"("op":"undrain", "backends":["10.0.1.2"])", "media"), HasSubstr("the pool stable"));
+}
+
+TEST_F(ServiceEdits, ListOfAThousandServicesIsOneChangeAndDrainsThoseLeftOut) {
+  std::string file;
+  for (int i = 0; i < 1000; ++i) {
+    file += fmt::format(
+        "[[backend]]\naddress = '10.1.{0}.{1}'\npool = 'p{2}'\n"
+        "[[service]]\nname = 's{2}'\nipv4 = '198.18.{0}.{1}'\nports = [443]\npool = 'p{2}'\n",
+        i / 250, i % 250 + 1, i);
+  }
+  const TomlValue document = parse_toml(file, "fleet-list.toml");
+  const std::string backends =
+      R"("op":"apply", "force":true, "backends":)" + boost::json::serialize(parse_backend_list(document));
+  const std::string whole = backends + R"(, "services":)" +
+                            boost::json::serialize(parse_service_list(document).value_or(boost::json::array()));
+  EXPECT_THAT(must(whole), HasSubstr("service media: state open -> draining; service s0: state none -> open"));
+  EXPECT_EQ(set()->services->size(), 1002);
+  EXPECT_EQ(must(whole), "");
+  EXPECT_EQ(must(backends), "") << "a list without services leaves them alone";
+  must(R"("op":"split", "service":"s7", "split":{"p7":95, "p8":5})");
+  EXPECT_LT(written, 500);
+}
+
+TEST(ServiceList, NamesTheLineOfEachMistake) {
+  const std::string first = "[[service]]\nname = 'a'\nipv4 = '192.0.2.1'\nports = [443]\n";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {first + "split = 'stable=90 canary=5'", "list.toml:5: "},
+      {first + "split = 'stable=95.5 canary=4.5'", "whole percentages"},
+      {first + "pool = 'a b'", "list.toml:5: "},
+      {first + first, "list.toml:6: "},
+      {first + "[[service]]\nname = 'b'\nipv4 = '192.0.2.1'\nports = [443]", "already listed for a"},
+      {"[[service]]\nname = 'a'\nports = [443]", "needs an address"}};
+  for (const auto& one : cases) {
+    EXPECT_THAT([&] { return parse_service_list(parse_toml(one.first, "list.toml")); },
+                testing::ThrowsMessage<Error>(HasSubstr(one.second)));
+  }
+  EXPECT_EQ(parse_split(" stable = 95%, canary=5 %"), parse_split("canary=5 stable=95"));
+}
+
+}  // namespace
+}  // namespace hover
