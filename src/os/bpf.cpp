@@ -20,8 +20,12 @@ bpf_object* open_quietly(std::string_view elf) {
   return bpf_object__open_mem(elf.data(), elf.size(), nullptr);
 }
 
+// A later kernel has fields where these structs have padding, and refuses the call unless that is zero too.
 template <typename Info>
-Info info_of(int fd, Info info = {}) {
+Info info_of(int fd, const std::function<void(Info&)>& ask = [](Info&) {}) {
+  Info info;
+  std::memset(&info, 0, sizeof info);
+  ask(info);
   uint32_t size = sizeof info;
   checked(bpf_obj_get_info_by_fd(fd, &info, &size), "ask about a BPF object");
   return info;
@@ -62,7 +66,10 @@ std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view na
   constexpr std::string_view what = "take over a BPF program's maps, which takes CAP_SYS_ADMIN";
   const Fd program(checked(bpf_prog_get_fd_by_id(program_id), what));
   std::array<uint32_t, 64> ids{};  // The most that a program may use.
-  info_of(program.get(), bpf_prog_info{.nr_map_ids = ids.size(), .map_ids = reinterpret_cast<uintptr_t>(ids.data())});
+  info_of<bpf_prog_info>(program.get(), [&](bpf_prog_info& info) {
+    info.nr_map_ids = ids.size();
+    info.map_ids = reinterpret_cast<uintptr_t>(ids.data());
+  });
   for (const uint32_t id : ids) {
     if (id == 0) break;
     Fd map(checked(bpf_map_get_fd_by_id(id), what));
