@@ -53,7 +53,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Drains that turned up after a recovery have left no backend active."}
       - alert: WindhoverDrainHeld
-        expr: max(hover_controller_held_backends) > 0
+        expr: max(hover_controller_held_backends) > 0 or max(hover_controller_held_services) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} drains or removals turned up after a recovery, and wait to be repeated."}
       - alert: WindhoverIdContested
@@ -84,6 +84,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No backend serves port {{ $labels.port }} over {{ $labels.family }}."}
+      - alert: WindhoverServiceUnserved
+        expr: max by (service) (hover_controller_service_backends) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No backend serves one of the ports of the service {{ $labels.service }}."}
       - alert: WindhoverNoBackend
         expr: rate(hover_balancer_drops_total{reason="no_backend"}[2m]) > 0
         for: 2m
@@ -141,12 +146,13 @@ groups:
             and min_over_time(hover_gate_accepting[10m]) == 1
             and changes(hover_gate_weight[10m]) == 0
             and hover_gate_accepting offset 10m == 1
-      # Below 2,500 connections, chance alone could make the difference.
+      # Below 2,500 connections, chance alone could make the difference. Backends of different pools cannot be compared.
       - alert: WindhoverShareOff
         expr: |
           abs(hover:opened_per_weight:increase10m / scalar(quantile(0.5, hover:opened_per_weight:increase10m)) - 1) > 0.1
             and hover_gate_weight * scalar(quantile(0.5, hover:opened_per_weight:increase10m)) >= 2500
             unless on () hover_controller_balances_by_load == 1
+            unless on () hover_controller_pool_connections
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is over 10% off its share of new connections."}

@@ -1,5 +1,7 @@
 #include "control/guards.hpp"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 

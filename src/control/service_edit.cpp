@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "control/guards.hpp"
-#include "fleet/records/membership.hpp"
+#include "fleet/records/view.hpp"
 #include "fleet/service_text.hpp"
 #include "fleet/text.hpp"
 

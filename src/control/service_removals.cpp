@@ -1,6 +1,6 @@
 #include "control/service_removals.hpp"
 
-#include "fleet/records/membership.hpp"
+#include "fleet/records/view.hpp"
 
 namespace hover {
 

@@ -4,7 +4,7 @@
 
 #include "control/door_watch.hpp"
 #include "fleet/pool_doors.hpp"
-#include "fleet/records/membership.hpp"
+#include "fleet/records/view.hpp"
 
 namespace hover {
 

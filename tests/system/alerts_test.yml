@@ -66,6 +66,7 @@ tests:
       - {series: 'hover_controller_unhealthy_backends{instance="c1",health="silent"}', values: 11x30}
       - {series: 'hover_controller_serving_backends{instance="c1",port="443",family="ipv6"}', values: 0x30}
       - {series: 'hover_controller_balancer_lag_seconds{instance="c1",balancer="b1"}', values: 3.5x30}
+      - {series: 'hover_controller_service_backends{instance="c1",service="media"}', values: 0x30}
       - {series: 'hover_controller_full_pools{instance="c1"}', values: 1x30}
       - {series: 'hover_controller_emptied_pools{instance="c1"}', values: 1x30}
       - {series: 'hover_controller_held_backends{instance="c1"}', values: 1x30}
@@ -102,6 +103,7 @@ tests:
           - {labels: '{alertname="WindhoverPortUnserved"}', value: 1}
           - {labels: '{alertname="WindhoverPoolFull"}', value: 1}
           - {labels: '{alertname="WindhoverPoolEmptied"}', value: 1}
+          - {labels: '{alertname="WindhoverServiceUnserved"}', value: 1}
           - {labels: '{alertname="WindhoverDrainHeld"}', value: 1}
           - {labels: '{alertname="WindhoverIdContested"}', value: 1}
           - {labels: '{alertname="WindhoverCopyRefused"}', value: 1}

@@ -49,6 +49,22 @@ def test_a_new_fleet_serves_mosquitto_through_a_deploy_and_an_upgrade(site, opti
     assert ("in XDP" in site.sh(BALANCERS[0], "hover doctor")) == (not options)
 
 
+def test_a_second_service_and_a_canary_get_only_their_own_clients(site, talkers):
+    site.follow("Add a second service", "Try a canary")
+    talkers.ask("check")
+
+    def publish(address, name, times):
+        """Returns how many of the clients reached each backend."""
+        site.sh(PHONES, f"for n in $(seq {times}); do mosquitto_pub -h {address} -i {name}-$n -q 1 -t t -m m; done")
+        return [site.sh(backend, "cat /var/log/mosquitto/mosquitto.log").count(f" as {name}-") for backend in BACKENDS]
+
+    assert publish("192.0.2.11", "sensor", 30) == [0, 0, 30]
+    eventually(lambda: publish(IPV4, "early", 40)[1] > 0)
+    stable, canary, sensors = publish(IPV4, "phone", 400)
+    assert (stable + canary, sensors) == (400, 0)
+    assert 2 <= canary <= 48  # Chance leaves this range less than once in a million runs.
+
+
 @pytest.fixture
 def talkers(site):
     """Both roles get options in node.env, as hosts that were set up for an older release still have."""

@@ -39,6 +39,25 @@ def test_the_page_needs_a_token_follows_the_fleet_and_says_when_it_cannot(tmp_pa
         shows("#verdict", "backends unhealthy")
 
 
+def test_the_page_finds_one_of_a_thousand_services(tmp_path):
+    with ControlPlane(tmp_path) as fleet, open_browser() as browser:
+        fleet.bootstrap()
+        browser.get(f"https://{fleet.addresses[0]}:6082/")
+        sign_in(browser, fleet.secret("viewer"))
+        eventually(lambda: "No active backend" in text_of(browser, "#verdict"))
+        assert not browser.find_element("id", "services-section").is_displayed()
+
+        services = [{"name": f"s{n}", "ipv6": f"2001:db8:9::{n + 1}", "ports": [8443], "pool": f"p{n}"}
+                    for n in range(1000)]
+        fleet.change("apply", [{"address": backend(n), "pool": f"p{n}"} for n in range(1000)], services=services)
+        eventually(lambda: "1,000 services unserved" in text_of(browser, "#verdict"))
+        browser.find_element("id", "service-filter").send_keys("S999")
+        eventually(lambda: text_of(browser, "#service-matches").startswith("1 of 1,"))
+        assert text_of(browser, "#services tbody tr").split()[:6] == ["s999", "–", "2001:db8:9::1000", "8443", "open",
+                                                                      "p999"]
+        assert browser.execute_script("return document.documentElement.scrollWidth <= innerWidth")
+
+
 # Answers in the API's place. Weights 1 and 2 get their shares, and the last backend gets 20% too few. The first is
 # draining at first and then comes back.
 FAKE_FLEET = """

@@ -28,6 +28,7 @@ function text(value) {
 }
 
 const isUnhealthy = (backend) => backend.health !== "up" && backend.health !== "unknown";
+const isUnserved = (listener) => listener.open && listener.serving === 0;
 const isTroubled = (balancer) => !balancer.up || !balancer.ready || balancer.lag_ms > PROMISED_LAG_MS;
 
 function kindOf(backend) {
@@ -36,16 +37,27 @@ function kindOf(backend) {
   return backend.state === "draining" && backend.drained ? "drained" : backend.state;
 }
 
-// Shares out the connections opened since the last answer among the backends that served throughout.
+// Adds up two values over each pool's backends. Returns what gives the ratio of those sums for a backend's pool.
+function ratioInPool(backends, above, below) {
+  const sums = new Map();
+  for (const backend of backends) {
+    const [top, bottom] = sums.get(backend.pool) ?? [0, 0];
+    sums.set(backend.pool, [top + (above(backend) ?? 0), bottom + below(backend)]);
+  }
+  return (backend) => sums.get(backend.pool).reduce((top, bottom) => top / bottom);
+}
+
+// Shares out each pool's connections since the last answer among its backends that served throughout.
 function countShares() {
   const serving = status.backends.filter((backend) => backend.state === "active" && backend.health === "up");
   const steady = serving.filter((backend) => backend.opened >= shares.get(backend.address)?.last);
   const fresh = (backend) => backend.opened - shares.get(backend.address).last;
-  const perWeight = sum(steady, fresh) / sum(steady, (backend) => backend.weight);
+  const perWeight = ratioInPool(steady, fresh, (backend) => backend.weight);
   const next = new Map(serving.map((backend) => [backend.address, { last: backend.opened, got: 0, due: 0 }]));
   for (const backend of steady) {
     const { got, due } = shares.get(backend.address);
-    Object.assign(next.get(backend.address), { got: got + fresh(backend), due: due + perWeight * backend.weight });
+    Object.assign(next.get(backend.address),
+      { got: got + fresh(backend), due: due + perWeight(backend) * backend.weight });
   }
   shares = next;
 }
@@ -72,8 +84,9 @@ function remember() {
 
 // The connections of the fullest backend, and of the median and emptiest active ones, in percent of their shares.
 function spreadOfLoad() {
-  const perWeight = status.totals.connections / sum(status.backends, (backend) => backend.weight);
-  const percent = (backend) => (perWeight > 0 ? 100 * backend.connections / backend.weight / perWeight : 0);
+  const open = (backend) => (backend.health === "silent" ? 0 : backend.connections);
+  const perWeight = ratioInPool(status.backends, open, (backend) => backend.weight);
+  const percent = (backend) => 100 * backend.connections / backend.weight / perWeight(backend) || 0;
   const heard = status.backends.filter((backend) => backend.health !== "silent");
   const active = heard.filter((backend) => backend.state === "active").map(percent).sort((a, b) => a - b);
   return { fullest: Math.max(0, ...heard.map(percent)), median: active[active.length >> 1] ?? 0, emptiest: active[0] ?? 0 };
@@ -92,6 +105,7 @@ function problems() {
     status.totals.active === 0 && "No active backend",
     ...(status.totals.active > 0 ? status.ports : []).map(
       (port) => port.serving === 0 && `No backend serves port ${port.port} (${port.family})`),
+    counted(sum(status.services.slice(1), (service) => service.listeners.some(isUnserved)), "service", "unserved"),
     counted(sum(status.controllers, (controller) => !controller.up), "controller", "down"),
     counted(sum(status.balancers, isTroubled), "balancer", "down, unready or behind"),
     counted(history.at(-1).unhealthy, "backend", "unhealthy"),
@@ -138,18 +152,43 @@ function showTable(id, items, columns, isBad) {
   byId(id).replaceChildren(element("thead", {}, head), element("tbody", {}, ...rows));
 }
 
+const matchesText = (found) => `${text(Math.min(found.length, MOST_ROWS))} of ${text(found.length)}, troubled first`;
+
 function showBackends() {
   const wanted = byId("filter").value.trim().toLowerCase();
   const order = ["unhealthy", "leaving", "draining", "drained", "rejoined", "active"];
   const found = status.backends
     .filter((backend) => `${backend.address} ${backend.state} ${backend.health} ${kindOf(backend)}`.includes(wanted) ||
-      `${backend.release ?? ""} ${backend.why ?? ""}`.toLowerCase().includes(wanted))
+      `${backend.pool} ${backend.release ?? ""} ${backend.why ?? ""}`.toLowerCase().includes(wanted))
     .sort((a, b) => order.indexOf(kindOf(a)) - order.indexOf(kindOf(b)));
-  byId("matches").textContent = `${text(Math.min(found.length, MOST_ROWS))} of ${text(found.length)}, troubled first`;
+  byId("matches").textContent = matchesText(found);
   showTable("backends", found.slice(0, MOST_ROWS), {
     address: "Address", state: "State", weight: "Weight", health: "Health", connections: "Connections",
     drain_left_s: "Deadline in s", release: "Release", why: "Not served",
+    ...(status.pools.length > 1 && { pool: "Pool" }),
   }, isUnhealthy);
+}
+
+// One row for each port. A fleet with one service and one pool needs none of this.
+function showServices() {
+  byId("services-section").hidden = status.services.length < 2 && status.pools.length < 2;
+  const wanted = byId("service-filter").value.trim().toLowerCase();
+  const connections = new Map(status.pools.map((pool) => [pool.name, pool.connections]));
+  const found = status.services
+    .flatMap((service) => service.listeners.map((listener) => ({
+      ...service,
+      ...listener,
+      port: String(listener.port),
+      pools: Object.entries(listener.split).map(([pool, percent]) => `${pool} ${percent}%`).join(", "),
+      connections: sum(Object.keys(listener.split), (pool) => connections.get(pool)),
+    })))
+    .filter((row) => [row.name, row.ipv4, row.ipv6, row.state, row.pools].join(" ").toLowerCase().includes(wanted))
+    .sort((a, b) => isUnserved(b) - isUnserved(a));
+  byId("service-matches").textContent = matchesText(found);
+  showTable("services", found.slice(0, MOST_ROWS), {
+    name: "Service", ipv4: "IPv4", ipv6: "IPv6", port: "Port", state: "State", pools: "Pools",
+    serving: "Serving backends", connections: "Connections in those pools",
+  }, isUnserved);
 }
 
 function showGrid() {
@@ -180,6 +219,7 @@ function show() {
     drops_per_s: "Drops/s", lookups_per_s: "Lookups/s", release: "Release", engine: "Engine", fault: "Fault",
   }, isTroubled);
   showBackends();
+  showServices();
 }
 
 function askForToken(reason) {
@@ -199,7 +239,7 @@ async function refresh() {
     if (response.status === 401) return askForToken("That token is not accepted");
     const answer = await response.json();
     if (!response.ok) throw new Error(answer.error);
-    status = answer;
+    status = { services: [], pools: [], ...answer };
     Object.assign(main, { hidden: false, className: "" });
     remember();
     show();
@@ -211,6 +251,7 @@ async function refresh() {
 }
 
 byId("filter").oninput = showBackends;
+byId("service-filter").oninput = showServices;
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", byId("token").value.trim());
