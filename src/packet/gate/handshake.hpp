@@ -102,7 +102,8 @@ HOVER_INLINE uint32_t cookie_for(const GateView& gate, FlowHash hash, const Syn&
 #pragma GCC unroll 1
   for (uint32_t step = Cookie::seals / 2; step >= seals_per_generation; step /= 2) {
     cookie.seal -= step;
-    if (!gate.is_spent(hash, cookie.write(hash, syn.isn), now_ms)) cookie.seal += step;
+    // A branch here would make the verifier follow all 512 ways through the search.
+    cookie.seal += step * detail::is_zero(gate.is_spent(hash, cookie.write(hash, syn.isn), now_ms) ? 1 : 0);
   }
   cookie.seal -= seals_per_generation;
   return cookie.write(hash, syn.isn);
