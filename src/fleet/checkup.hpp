@@ -94,7 +94,7 @@ struct Checkup {
 
 // A controller tells the others which doors a backend has served: when it sees a new one, and while it has a fault.
 struct ServedDoors {
-  static constexpr size_t max_doors = 64;
+  static constexpr size_t max_doors = 60;
 
   struct Entry {
     Door door;

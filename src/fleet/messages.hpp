@@ -160,12 +160,15 @@ struct PollAnswer {
   bool is_early_page = false;  // Then only `claims` counts, and the answer itself follows.
 
   // How many claims fit in the datagram. An ailment takes the room of three, and so do the status's rare fields.
+  // An ailment that names the address called takes five.
   [[nodiscard]] size_t room_for_claims() const {
     const size_t rare = status.is_counting || status.rebalanced != 0 ? 3 : 0;
     const size_t for_served = status.served.empty() ? 0 : status.served.size() + 2;
     constexpr size_t for_arrivals = path_counters / 4 + 4;
-    return ClaimPage::max_claims - (arrivals ? for_arrivals : 0) - rare - for_served -
-           (checkup ? 3 * checkup->ailments.size() : 0);
+    const auto is_named = [](const Ailment& ailment) { return ailment.door.called != 0; };
+    const size_t for_ailments =
+        checkup ? 3 * checkup->ailments.size() + 2 * std::ranges::count_if(checkup->ailments, is_named) : 0;
+    return ClaimPage::max_claims - (arrivals ? for_arrivals : 0) - rare - for_served - for_ailments;
   }
 
   static void fields(auto& self, auto& field) {
