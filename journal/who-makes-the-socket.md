@@ -38,6 +38,7 @@ Each view of a socket is put into the phone's numbers as it is read, so no other
 - A second core took the first's half-open socket for a remnant, and reset it. Then, with reused ports, two cores ending one TIME_WAIT left conntrack and TCP with different handshakes: 1 hang in about 7,000 calls, and twice a reset.
   A repeat of the SYN before the RST only made it rarer. The turn to open is now taken before a remnant is touched, and six runs of about 7,000 calls showed nothing.
 - A SYN proxy's first ACK left with the socket's clock, ahead of the stamps, so phones refused all that followed. Linux also refuses the proxy's own ACK for its echo, so the gate sends another.
+- On Linux 6.18.44 no IPv6 phone got past nftables' SYN proxy. That kernel checks the segment's checksum as if it were IPv4's, unless the device has vouched for it: with no gate, 2 of 2 IPv6 calls over a veth pair passed with checksum offload, and 0 of 2 without. The gate now vouches for the segments that it makes itself. A phone's own segments are still checked by the kernel.
 - On Debian's kernel every connection was spliced, with no firewall. AppArmor has a hook after routing in each namespace. A lone hook there that carries no rules is now passed over.
 
 ## Cost

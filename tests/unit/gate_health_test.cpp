@@ -184,6 +184,14 @@ TEST_F(ExaminingTheKernel, ProbesLeaveNothingOnTheWireOrInTheServersQueue) {
   EXPECT_THAT(TcpSockets().list(test_service), IsEmpty());
 }
 
+TEST_F(ExaminingTheKernel, ASynProxyBlocksNoDoor) {
+  lab::run_tool({"nft", "-f", "-"}, R"(table inet wall {
+    chain raw { type filter hook prerouting priority raw; tcp dport 5222 tcp flags syn notrack; }
+    chain in { type filter hook input priority 0; iif != lo ct state untracked tcp dport 5222 synproxy mss 1400; }
+  })");
+  EXPECT_THAT(ailments_after(10), IsEmpty());
+}
+
 TEST_F(ExaminingTheKernel, AFirewallOrALostRouteBlocksADoor) {
   lab::run_tool({"nft", "table ip wall { chain in { type filter hook input priority 0; tcp dport 5222 drop; }; }"});
   EXPECT_THAT(ailments_after(10), ElementsAre(Ailment{ipv4_door, Ill::blocked}));

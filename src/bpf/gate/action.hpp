@@ -66,6 +66,13 @@ HOVER_STEP(queue_copy) {
   return marked ? call<int>(BPF_FUNC_clone_redirect, buffer, buffer->ifindex, uint64_t{BPF_F_INGRESS}) : TC_ACT_SHOT;
 }
 
+// For a segment that the gate has made for its own host. Some kernels' nftables check an IPv6 segment for a SYN proxy
+// as if it were IPv4, and drop it, unless a network card has checked it already (journal/who-makes-the-socket.md).
+HOVER_INLINE void vouch_for_checksum(__sk_buff* buffer) {
+  if (buffer->protocol == __builtin_bswap16(ethertype_ipv6))
+    call<long>(BPF_FUNC_csum_level, buffer, uint64_t{BPF_CSUM_LEVEL_INC});
+}
+
 HOVER_STEP(put_segment) {
   const Packet& packet = work.in.packet;
   if (const auto* local = only_value<GateLocal>(&local_map);
@@ -186,6 +193,7 @@ HOVER_INLINE int act(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& 
   if (prepare(buffer, work) != TC_ACT_OK) return drop(Drop::send_failed);
   if (judgement.notice != Notice::Kind::none) tell_process(buffer, work);
   if (action == Action::answer || action == Action::reset) return reply(buffer, work);
+  if (judgement.replaced) vouch_for_checksum(buffer);
   if (splice != nullptr && action == Action::deliver && !judgement.replaced &&
       splice_inbound(buffer, work, splice) != TC_ACT_OK) {
     return drop(Drop::send_failed);

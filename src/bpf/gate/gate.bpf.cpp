@@ -38,6 +38,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
   if (is_from_service(buffer, tables->service) || is_reset(buffer)) return let_out(buffer, true);
+  vouch_for_checksum(buffer);
   return send_inward(buffer);
 }
 

@@ -2,6 +2,7 @@
 // Has packet/gate/release.hpp stamp a segment of the server's, and sends it to its phone.
 #pragma once
 
+#include "bpf/gate/action.hpp"
 #include "bpf/gate/probe.hpp"
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
@@ -124,7 +125,9 @@ inline constexpr int lost = TC_ACT_STOLEN;
 HOVER_INLINE int lose(Drop reason) { return drop(reason), lost; }
 
 HOVER_INLINE int answer_host(__sk_buff* buffer, Work& work) {
-  return put_next_segment(buffer, work) == TC_ACT_OK ? send_inward(buffer) : lost;
+  if (put_next_segment(buffer, work) != TC_ACT_OK) return lost;
+  vouch_for_checksum(buffer);
+  return send_inward(buffer);
 }
 
 // A balancer on this host cannot relay, since its packets would be stamped again. So the probes that it passes on fail.
