@@ -63,3 +63,18 @@ No bug showed in 4,300 seeds with 118,000 spliced calls, nor in 600 partitions. 
 | The independent check | `unanswered_handshakes_are_repeated` counted only SYN-ACKs. A draining gate asks with a bare ACK, so the README listed a bug that the product did not have | It counts a bare ACK with the SYN-ACK's own numbers, and a forgery shows that no other will do. `test_draining_gate_greets.py` shows that the phones are greeted |
 
 `test_record_check.py` has made-up records for the first two. Four of its eleven cases failed before.
+
+## Changes to tests in 0.6.0
+
+A model that wrote none of them read these afterwards.
+
+| Change | Verdict |
+| --- | --- |
+| Eight finds drop the phones' RSTs while a backend reboots, and the independent check cuts one host off from its heirs | **As strict.** Heirs would reset each phone before it spoke, and the old path would go untested. The assertions are the same |
+| `one_id_for_two_gates` also rolls back the first gate's disk | **As strict.** Gates now store the whole set, so without that the id is not given out twice |
+| The lab excuses a wait while a backend's links lose packets at random | **Right.** It needs loss on the links to every balancer during the first 10 s of that wait, and excuses no reset |
+| The test of `waits_by_second` also cuts the backends from the balancer | **As strict.** Replies would otherwise be relayed, and nobody would wait |
+| `lab_zones` sets a cap and a slow start | **Stricter** |
+
+The suite has eleven skips. Eight are for what a kernel or a user lacks, and one is a scenario that cannot be scaled down.
+Two finds skip if the machine is too busy to send their copies of a SYN in time, so a busy machine tests less.
