@@ -165,10 +165,10 @@ def make_faults(do, log, seed, faults_end, floods):
 class Record(wire.Record):
     def find_changes(self):
         super().find_changes()
-        for held in self.sockets.values():
-            drains = self.drains[held["socket"].split("/")[0]]
-            if held.get("how") == "ECONNABORTED" and self.is_rebalancing(held["gone"]) and not any(
-                    drain["deadline"] <= held["gone"] <= drain["undone"] for drain in drains):
+        for name, closed in self.closing_times().items():
+            held, drains = self.sockets[name], self.drains[name.split("/")[0]]
+            if held["how"] == "ECONNABORTED" and self.is_rebalancing(closed) and not any(
+                    drain["deadline"] <= closed <= drain["undone"] for drain in drains):
                 held["how"] = "rebalanced"
 
     def is_rebalancing(self, at):

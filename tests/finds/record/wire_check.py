@@ -27,6 +27,11 @@ FIREWALL = """table inet host { chain in { type filter hook input priority 0;
     meta l4proto tcp ct state invalid drop; ct state established,related accept; }; }"""
 
 
+def wall_clock_lead():
+    """A thread can be held up between the two readings, which only adds to their difference."""
+    return min(-now() + time.time() for _ in range(100))
+
+
 def tap(log, what, device, direction, start, ipv6, to_phone, **notes):
     """Notes the real phones' SYNs, SYN-ACKs and RSTs, whose IP header is at `start`."""
     size, tcp = (16, start + 40) if ipv6 else (4, start + 20)
@@ -36,6 +41,7 @@ def tap(log, what, device, direction, start, ipv6, to_phone, **notes):
                               (LOAD_BYTE, tcp + 13, HAS_BITS, SYN | RST))
     link.setsockopt(socket.SOL_SOCKET, 33, 8 << 20)  # SO_RCVBUFFORCE
     link.setsockopt(socket.SOL_SOCKET, 35, 1)  # SO_TIMESTAMPNS, since this thread may be late.
+    lead = wall_clock_lead()
     while True:
         try:
             frame, stamps, *_ = link.recvmsg(256, 64)
@@ -44,7 +50,7 @@ def tap(log, what, device, direction, start, ipv6, to_phone, **notes):
         seconds, nanoseconds = struct.unpack("qq", stamps[0][2])
         source, destination, seq, ack, _, flags = struct.unpack_from("!HHIIBB", frame, tcp)
         if frame[start] >> 4 == (6 if ipv6 else 4):
-            log(what, t=now() - time.time() + seconds + nanoseconds / 1e9, seq=seq, ack=ack, flags=flags,
+            log(what, t=seconds - lead + nanoseconds / 1e9, seq=seq, ack=ack, flags=flags,
                 address=str(ipaddress.ip_address(frame[phone:phone + size])),
                 port=destination if to_phone else source, **notes)
 
@@ -168,11 +174,17 @@ class Record(base.Record):
             if self.ending(call, call["ended"]) != "crash" and any("gone" not in held for held in call["sockets"]):
                 self.breaks("C1/C8 reset by another backend", call["ended"], f"{senders}: {self.describe(call)}")
 
+    def closing_times(self):
+        """A server that is busy with a late answer notices a socket's end up to a second after the phone does."""
+        resets = {held["socket"]: call["ended"] for call in self.calls.values() for held in call["sockets"]
+                  if call["end"] and call["end"][0]["how"] == "ECONNRESET"}
+        return {name: max(held["gone"] - 1.5, min(held["gone"], resets.get(name, base.NEVER)))
+                for name, held in self.sockets.items() if "gone" in held}
+
     def check_sockets(self):
         """No port has more sockets than calls, and no socket is aborted but by its phone or a deadline."""
         dials = collections.Counter((call["address"], call["port"]) for call in self.calls.values())
-        resets = {held["socket"]: call["ended"] for call in self.calls.values() for held in call["sockets"]
-                  if call["end"] and call["end"][0]["how"] == "ECONNRESET"}
+        closing_times = self.closing_times()
         for held in self.sockets.values():
             dials[held["address"], held["port"]] -= 1
             if dials[held["address"], held["port"]] == -1 and held["address"].startswith(PHONES):
@@ -180,8 +192,7 @@ class Record(base.Record):
             node = held["socket"].split("/")[0]
             if held.get("how") != "ECONNABORTED" or self.faults(held["gone"] - 1, held["gone"], node):
                 continue
-            # A server that is busy with a late answer notices the end up to a second after the phone does.
-            closed = max(held["gone"] - 1.5, min(held["gone"], resets.get(held["socket"], base.NEVER)))
+            closed = closing_times[held["socket"]]
             if not any(drain["deadline"] <= closed <= drain["undone"] + 0.5 for drain in self.drains[node]):
                 self.breaks("D2/D4 socket closed outside a deadline", closed, str(held))
 
@@ -215,7 +226,9 @@ def main(role, *arguments):
     if role == "serve":
         node = os.environ["HOVER_NODE"]
         log = base.Log(arguments[0], f"wire-{node}")
-        fork_taps(log, [("gate_out", "eth0", socket.PACKET_OUTGOING, REPLY_AT, True)], outlives=True, node=node)
+        # A reply that a balancer is to relay has a label, as a phone's packet does.
+        fork_taps(log, [("gate_out", "eth0", socket.PACKET_OUTGOING, at, True) for at in (REPLY_AT, base.INNER_AT)],
+                  outlives=True, node=node)
         if os.environ.get("WIRE_CHECK_FIREWALL") == "yes":
             subprocess.run(["nft", FIREWALL], check=True)
             log("firewall", node=node)
