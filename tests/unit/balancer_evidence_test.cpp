@@ -1,6 +1,7 @@
 // A 5-tuple is used again and again, and what its last connection left must not mislead the next one's packets.
 #include "daemon/queue_age.hpp"
 #include "unit/balancer_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -195,6 +196,15 @@ TEST_F(NextConnection, ItsEntryTakesAKeepaliveButNoLateSegmentOfTheLastOne) {
     --first.seq;
     EXPECT_EQ(send(first).next_hop, gate_at(gate));
   }
+}
+
+TEST_F(NextConnection, AnEntryThatIsMadeInMidStreamTakesNoLateSegmentEither) {
+  Segment later = open_at(tables_choice(segment(0)));
+  const Segment late = late_segment(later, later.ack + 1'000);
+  later.seq += 100;
+  ASSERT_EQ(receivers_of(later).size(), 1);
+  send(late);
+  KNOWN_ISSUE("Chance", EXPECT_FALSE(ever_arrives(late)));
 }
 
 TEST_F(NextConnection, ItsLookupTakesNoLateSegmentOfTheLastOneAlong) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/balancer_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -134,6 +135,30 @@ TEST_F(HealthTest, ADataPortThatIsOnlySlowerThanTheControlPortIsNotTakenForBlock
   gates[5].data_port_delay = 450ms;
   run_for(10s);
   EXPECT_THAT(news(), ElementsAre());
+}
+
+TEST_F(HealthTest, AGateWhoseAnswersAreOnlyLateIsNeverTakenForSilent) {
+  network = [](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(0) ? 800ms : 0ms; };
+  size_t silent_ticks = 0;
+  for (const Instant end = now + 3s; now < end; run_for(tick_interval)) silent_ticks += load().silent_backends;
+  KNOWN_ISSUE("Floods", EXPECT_EQ(silent_ticks, 0));
+}
+
+TEST_F(HealthTest, InFormat1ADeadBackendsSynsGoWhereTheLastReleaseSendsThem) {
+  const Tables& tables = nodes[0].view.tables();
+  const auto gate_for = [&](uint32_t bits) {
+    const LiveTable live = LiveTable::unpack(tables.live_table.get());
+    return index_of(tables.maglev[live.buffer][scale(bits, live.size)].get());
+  };
+  gates[0].up = false;
+  run_for(3s);
+  size_t apart = 0;
+  for (uint32_t phone = 0; phone < 5'000; ++phone) {
+    const FlowHash hash = hash_of(segment(phone));
+    const size_t second_choice = gate_for(remix(hash.bits + 1) >> 32);
+    if (gate_for(hash.high()) == 0 && second_choice != 0 && tables_choice(segment(phone)) != second_choice) ++apart;
+  }
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(apart, 0));
 }
 
 TEST_F(HealthTest, AGateWithABlockedDataPortThatThenCrashesIsSilent) {

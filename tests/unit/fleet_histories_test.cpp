@@ -1,6 +1,7 @@
 // Balancers and gates in a fleet whose store has had two histories, and the import of the first one.
 #include "control/upgrade/import.hpp"
 #include "fleet/records/tombstones.hpp"
+#include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
 #include "unit/small_fleet.hpp"
 
@@ -75,6 +76,50 @@ TEST_F(Recovered, ABalancerLearnsAKeptIdWhileItsGatesProcessIsDown) {
   start_balancer(1, false);
   run_for(5s);
   for (const Call& call : calls) EXPECT_EQ(send(1, call.from_phone()), call.backend);
+}
+
+TEST_F(Recovered, ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown) {
+  announce(lost);
+  std::vector<Call> calls = connect_many(30);
+  store.ask({member_key(default_name, backend_address(0)).row({.id = {backend_id(7), store.date()}}),
+             member_key(default_name, backend_address(1)).row({.id = {backend_id(0), store.date()}})});
+  announce(store);
+  reboot(1);  // So it takes the id that the other keeps.
+  run_for(3s);
+  std::erase_if(calls, [](const Call& call) { return call.backend == 1; });
+  std::ranges::copy(connect_many(30), std::back_inserter(calls));
+  ASSERT_EQ(status(0).id, status(1).id);
+
+  backends[0].is_deaf = backends[1].is_deaf = true;
+  run_for(3s);
+  const auto hangs = [&](const Call& call) { return send(1, call.from_phone()) != call.backend; };
+  KNOWN_ISSUE("Lost stores", EXPECT_EQ(std::ranges::count_if(calls, hangs), 0));
+}
+
+struct ForgottenRemoval : Recovered {
+  ForgottenRemoval() {
+    store.force_out(removed);
+    store.commit(without_old_tombstones(store.records, store.date(), 0));
+  }
+
+  Ipv4 removed = backend_address(0);
+};
+
+TEST_F(ForgottenRemoval, IsNotUndoneByAHistoryThatPartedBeforeIt) {
+  lost.unix_ms = store.unix_ms + 1000;
+  lost.drain(backend_address(1));
+  ASSERT_FALSE(is_beyond_horizon(store.records, lost.records));
+  ASSERT_FALSE(membership_of(store.records, default_name, removed));
+  store.absorb(lost.records);
+  KNOWN_ISSUE("Lost stores", EXPECT_FALSE(membership_of(store.records, default_name, removed)));
+}
+
+TEST_F(ForgottenRemoval, MakesNoNodeComplainOfACopyThatTheStoreWasRecoveredFrom) {
+  Shelf shelf(true);
+  shelf.add(lost.copy());
+  shelf.add(store.copy());
+  ASSERT_EQ(shelf.version(), store.copy()->version);
+  KNOWN_ISSUE("Lost stores", EXPECT_TRUE(shelf.take_news().empty()));
 }
 
 Roster roster_after(const std::vector<Change>& changes) {

@@ -1,4 +1,5 @@
 // A reset needs proof of ownership, and proof draws a reset: real balancers and gates, with and without timestamps.
+#include "unit/known_issue.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {
@@ -142,6 +143,16 @@ TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
   start_balancer(1);
   run_for(2s);
   EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
+}
+
+TEST_P(Resets, AKeepaliveDrawsAResetEvenThen) {
+  reboot(call.backend, false);
+  start_balancer(0);
+  start_balancer(1);
+  run_for(2s);
+  call.timestamps = false;
+  --call.phone_seq;
+  KNOWN_ISSUE("Phones that are never told", EXPECT_TRUE(is_reset_by(call.from_phone())));
 }
 
 TEST_P(Resets, AHandshakeThatARebootCutShortIsResetThoughItsGateIsInNoTable) {

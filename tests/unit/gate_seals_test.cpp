@@ -1,5 +1,6 @@
 // A cookie is good for the rest of its boot, whatever the gate loses but not all at once, and in no later boot.
 #include "gate/seals.hpp"
+#include "unit/known_issue.hpp"
 
 #include <deque>
 
@@ -134,6 +135,16 @@ TEST_F(BusyGate, TheNextProcessRenewsAReprieveFromTheCacheOrTheFile) {
   seals.emplace(bench.view(), bench.tables().life, file, bench.clock_ms());
   overrun();
   EXPECT_EQ(phone.say("hello"), opened);
+}
+
+TEST_F(BusyGate, AHandshakeOutlastsAFloodAndThenTheLossOfTheProcessAndItsFile) {
+  Phone phone(bench, 1, false);
+  phone.dial();
+  overrun();
+  bench.lose_handshakes();
+  seals.emplace(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
+  overrun();
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(phone.say("hello"), opened));
 }
 
 }  // namespace

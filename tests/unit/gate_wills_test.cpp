@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "support/will_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -75,6 +76,12 @@ TEST_F(Heirs, ACloneThatTakesTheAddressEndsNothing) {
   EXPECT_EQ(told_within(30s), 0);
   removed.insert(first.address);
   EXPECT_EQ(told_within(5s), 100);
+}
+
+TEST_F(Heirs, NorDoesOneThatCopiesTheMachinesIdsToo) {
+  fill(100);
+  boot(first);  // The original runs on unheard, so to the fleet this is the same as a reboot.
+  KNOWN_ISSUE("Backend hosts", EXPECT_EQ(told_within(30s), 0));
 }
 
 TEST_F(Heirs, ResetsStopWhenTheWordLapses) {
