@@ -562,6 +562,10 @@ Explanation Balancer::explain(const Explain& request) const {
     if (entry && entry.hash_high() == hash.high()) name(explanation.tracked, entry.backend());
   }
   claims_.for_each_claimant(hash.high(), [&](BackendId gate, bool /*exact*/) { name(explanation.claimants, gate); });
+  // A gate whose claims have yet to come may turn out to be one.
+  claims_.for_each_outlined(hash.high(),
+                            [&](BackendId gate, uint8_t /*weight*/) { name(explanation.claimants, gate); });
+  poller_.for_each_without_claims([&](BackendId gate) { name(explanation.claimants, gate); });
   return explanation;
 }
 

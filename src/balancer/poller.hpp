@@ -82,6 +82,12 @@ class Poller {
   [[nodiscard]] Instant claims_complete_at() const { return claims_.complete_at(); }
   // The same, but for those that are silent.
   [[nodiscard]] Instant claims_heard_at() const { return claims_.heard_at(); }
+  // Visits the members that have given neither their claims nor an outline of them.
+  void for_each_without_claims(const auto& visit) const {
+    for (const auto& [address, id] : members_) {
+      if (!claims_.has_enough(id)) visit(id);
+    }
+  }
   [[nodiscard]] bool any_silent() const { return any_silent_; }
   [[nodiscard]] size_t members() const { return members_.size(); }
   // How many answer by no way that phones' packets could take.

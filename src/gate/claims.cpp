@@ -6,7 +6,6 @@
 namespace hover {
 namespace {
 
-constexpr Duration time_to_tell_phone = 1h;
 // Beyond as many as were ever open at once, so that a deadline pushes out none.
 constexpr size_t most_gone_in_one_boot = 65'536;
 
@@ -43,23 +42,38 @@ void write_record(Bytes& bytes, uint64_t hash, uint16_t seconds) {
   writer.write(seconds);
 }
 
-}  // namespace
-
-Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant now)
-    : tables_(tables), log_(log_id), most_gone_(most_gone_in_one_boot), stored_at_(now) {
-  Reader reader(earlier);
+void for_each_record(ByteView file, const auto& visit) {
+  Reader reader(file);
   uint32_t format = 0;
   reader.read(format);
-  bool is_same_boot = false;
   while (format == stored_format || format == format_without_times) {
     auto [seconds, hash] = std::pair<uint16_t, uint64_t>(time_to_tell_phone / 1s, 0);
     reader.read(hash);
     if (format == stored_format) reader.read(seconds);
     if (!reader.ok()) break;
-    if (seconds == names_boot) is_same_boot = hash == tables.life;
-    if (seconds == names_boot || (seconds == after_reboot && is_same_boot)) continue;
-    unloaded_[std::min<uint16_t>(seconds, time_to_tell_phone / 1s)].push_back(hash);
+    visit(hash, seconds);
   }
+}
+
+}  // namespace
+
+Bytes join_stored_claims(ByteView earlier, ByteView later) {
+  Bytes both = encode(stored_format);
+  for (const ByteView file : {earlier, later}) {
+    both.reserve(both.size() + file.size());
+    for_each_record(file, [&](uint64_t hash, uint16_t seconds) { write_record(both, hash, seconds); });
+  }
+  return both;
+}
+
+Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant now)
+    : tables_(tables), log_(log_id), most_gone_(most_gone_in_one_boot), stored_at_(now) {
+  bool is_same_boot = false;
+  for_each_record(earlier, [&](uint64_t hash, uint16_t seconds) {
+    if (seconds == names_boot) is_same_boot = hash == tables.life;
+    if (seconds == names_boot || (seconds == after_reboot && is_same_boot)) return;
+    unloaded_[std::min<uint16_t>(seconds, time_to_tell_phone / 1s)].push_back(hash);
+  });
   work(now);
   tables_.answered.has_news.set(1);
 }

@@ -12,6 +12,11 @@
 
 namespace hover {
 
+inline constexpr Duration time_to_tell_phone = 1h;
+
+// Makes one file of two that Claims::store() gave. Either may be cut short or damaged.
+[[nodiscard]] Bytes join_stored_claims(ByteView earlier, ByteView later);
+
 // Decides what a gate claims, so that balancers know whom to ask. It holds only hashes, and no packet is judged by it.
 //
 // A connection is claimed from its notice, and a census of the kernel's sockets corrects the list. One that may have

@@ -31,6 +31,10 @@ Info info_of(int fd, const std::function<void(Info&)>& ask = [](Info&) {}) {
   return info;
 }
 
+struct Interrupted : SystemError {
+  Interrupted() : SystemError("load a BPF program", EINTR) {}
+};
+
 int visit_record(void* visit, void* record, size_t size) {
   (*static_cast<RingReader::Visitor*>(visit))({static_cast<const uint8_t*>(record), size});
   return 0;
@@ -79,6 +83,21 @@ std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view na
   return std::nullopt;
 }
 
+void leave_with_program(int program_fd, const char* name, ByteView bytes) {
+  constexpr std::string_view what = "leave a map with a BPF program";
+  const uint32_t key = 0;
+  const Fd map(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof key, bytes.size(), 1, nullptr), what));
+  checked(bpf_map_update_elem(map.get(), &key, bytes.data(), BPF_ANY), what);
+  checked(bpf_prog_bind_map(program_fd, map.get(), nullptr), what);
+}
+
+Bytes bytes_left_in(const LoadedMap& map) {
+  const uint32_t key = 0;
+  Bytes bytes(map.value_size);
+  if (bpf_map_lookup_elem(map.fd.get(), &key, bytes.data()) != 0) bytes.clear();
+  return bytes;
+}
+
 BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_object__close) {
   if (!object_) fail("open a BPF program");
 }
@@ -116,9 +135,23 @@ void BpfObject::load() {
   // The verifier too says "permission denied", of a program that it finds unsafe.
   const bool may_load = has_capability(CAP_NET_ADMIN) &&
                         (has_capability(CAP_SYS_ADMIN) || (has_capability(CAP_BPF) && has_capability(CAP_PERFMON)));
-  checked(bpf_object__load(object_.get()),
-          may_load ? "load a BPF program: the kernel refuses it, for the reason logged above"
-                   : "load a BPF program, which takes CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
+  const int result = bpf_object__load(object_.get());
+  if (result == -EAGAIN) throw Interrupted();
+  checked(result, may_load ? "load a BPF program: the kernel refuses it, for the reason logged above"
+                           : "load a BPF program, which takes CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
+}
+
+BpfObject load_object(std::string_view elf, const std::function<void(BpfObject&)>& prepare) {
+  for (int tries_left = 10'000;; --tries_left) {
+    BpfObject object(elf);
+    prepare(object);
+    try {
+      object.load();
+      return object;
+    } catch (const Interrupted&) {
+      if (tries_left == 0) throw;
+    }
+  }
 }
 
 Fd BpfObject::trace_with(const char* program) const {

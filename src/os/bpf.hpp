@@ -33,6 +33,11 @@ struct LoadedMap {
 // The map of this name that a loaded program uses, if there is one. It takes CAP_SYS_ADMIN.
 [[nodiscard]] std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view name);
 
+// Gives a loaded program a map that holds only these bytes, so that they last for as long as it does.
+void leave_with_program(int program_fd, const char* name, ByteView bytes);
+// Empty if the kernel has no memory to copy them.
+[[nodiscard]] Bytes bytes_left_in(const LoadedMap& map);
+
 // One BPF ELF object: open it, size its maps, load it, and use its descriptors. Failures throw Error.
 class BpfObject {
  public:
@@ -60,6 +65,10 @@ class BpfObject {
  private:
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
 };
+
+// Opens an object, has `prepare` set it up, and loads it. The verifier gives up whenever the process is stopped or
+// frozen, as a CPU limiter does many times a second, and then this begins again.
+[[nodiscard]] BpfObject load_object(std::string_view elf, const std::function<void(BpfObject&)>& prepare);
 
 // Runs a traffic-control program once on `frame`, which it may change, as if on `device`, or else on the loopback.
 // Returns false if there is no such device.

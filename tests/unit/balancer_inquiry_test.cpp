@@ -210,6 +210,17 @@ TEST_F(InquiryTest, ABareResetReachesTheTablesChoice) {
   EXPECT_EQ(asks_of(tables_choice(packet)), 1);
 }
 
+TEST_F(InquiryTest, AnExplanationNamesAGateWhoseClaimsHaveYetToCome) {
+  gates[first].up = false;
+  start_balancer(0);
+  run_for(3s);
+  Channel& asker = gates[second].channel;
+  asker.send(balancer_at(0), Query{.explain = Explain{1, flow_of(packet)}});
+  nodes[0].machine->handle_message(gate_at(second), asker.take_outgoing().at(0).bytes, now);
+  const auto answer = asker.receive(balancer_at(0), nodes[0].machine->take_datagrams().at(0).bytes);
+  EXPECT_EQ(std::get<Answers>(answer.value().message).explanation.value().claimants, std::vector{gate_at(first)});
+}
+
 // `first` has rebooted, and still claims the connection. `second` claims its bucket.
 struct Orphans : InquiryTest {
   explicit Orphans(size_t balancers = 1) : InquiryTest(balancers) {

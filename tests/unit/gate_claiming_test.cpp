@@ -230,5 +230,19 @@ TEST_F(Claiming, AbortsDoNotPileUpWithoutBound) {
   EXPECT_NEAR(published().size(), 65'536, 10);
 }
 
+TEST_F(Claiming, TwoFilesJoinThoughOneIsCutShortOrMissing) {
+  const Phone earlier = connected();
+  take_notices();
+  Bytes first = claims->store(bench.now).value();
+  first.push_back(7);
+  restart({});
+  const Phone later = connected();
+  take_notices();
+  restart(join_stored_claims(first, claims->store(bench.now).value()));
+  EXPECT_TRUE(is_claimed(earlier) && is_claimed(later));
+  restart(join_stored_claims(first, {}));
+  EXPECT_TRUE(is_claimed(earlier) && !is_claimed(later));
+}
+
 }  // namespace
 }  // namespace hover::testing

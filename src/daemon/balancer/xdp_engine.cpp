@@ -18,13 +18,12 @@ BpfObject load_program(const TableLayout& layout, bool virtual_link) {
                 max_tables_size >> 20, layout.size() >> 20);
   }
   const XdpConstants constants{layout.tracking_buckets, 1U << layout.filter_bits, virtual_link ? 1U : 0U};
-  BpfObject object(embedded::balancer_bpf());
-  object.set_value_size("tables_map", layout.size());
-  object.set_value_size("pulse_map", sizeof(Pulse));
-  object.set_value_size("counts_map", sizeof(XdpCounts));
-  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
-  object.load();
-  return object;
+  return load_object(embedded::balancer_bpf(), [&](BpfObject& object) {
+    object.set_value_size("tables_map", layout.size());
+    object.set_value_size("pulse_map", sizeof(Pulse));
+    object.set_value_size("counts_map", sizeof(XdpCounts));
+    object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
+  });
 }
 
 }  // namespace

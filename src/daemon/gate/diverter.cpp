@@ -11,10 +11,9 @@ namespace {
 constexpr const char* program = "hover_divert";
 
 BpfObject load_program(const Diversion& diversion) {
-  BpfObject object(embedded::divert_bpf());
-  object.set_constants({reinterpret_cast<const uint8_t*>(&diversion), sizeof diversion});
-  object.load();
-  return object;
+  return load_object(embedded::divert_bpf(), [&](BpfObject& object) {
+    object.set_constants({reinterpret_cast<const uint8_t*>(&diversion), sizeof diversion});
+  });
 }
 
 }  // namespace

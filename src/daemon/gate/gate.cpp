@@ -11,6 +11,7 @@
 #include "daemon/gate/default_ways.hpp"
 #include "daemon/gate/drain_hook.hpp"
 #include "daemon/gate/folder.hpp"
+#include "daemon/gate/former_claims.hpp"
 #include "daemon/gate/inbox.hpp"
 #include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/living_flows.hpp"
@@ -63,7 +64,9 @@ class GateDaemon {
         host_(programs_, wiring_),
         gate_(options.fleet, keys,
               {options.address, remix(boot_id() + namespace_id()), random_seed(), random_seed(), machine_id()},
-              {folder_.take_stored("standing"), folder_.take_stored("opened"), folder_.take_stored("seals")},
+              {folder_.take_stored("standing"),
+               former_claims_.restore(programs_, folder_.take_stored("opened"), !succeeds_a_gate_, now()),
+               folder_.take_stored("seals")},
               keyed_alike(programs_.view(), keys.flow), host_, now()) {
     set_option(data_.fd(), IPPROTO_IP, IP_PKTINFO, 1);
     if (!succeeds_a_gate_) refuse_unfit_host();
@@ -73,6 +76,7 @@ class GateDaemon {
     // An answer lists its socket as living, and an earlier release's filters would not strike it off when it ends.
     hear_closings();
     answer_while_loading();
+    survive([&] { former_claims_.leave_with(programs_); });
     if (drain_target) drain_hook_.emplace(*drain_target, options_.address);
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();
@@ -257,6 +261,7 @@ class GateDaemon {
   bool succeeds_a_gate_;
   GatePrograms programs_;
   GateFolder folder_;
+  FormerClaims former_claims_;
   GateInbox control_;
   GateInbox data_;
   SendBatch out_{control_.socket()};

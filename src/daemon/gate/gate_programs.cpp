@@ -17,6 +17,7 @@ constexpr const char* room_map = "hover_waiting_1";
 constexpr const char* services_map = "hover_serves_1";
 constexpr const char* ways_map = "hover_ways_1";
 constexpr const char* notices_map = "hover_notices_1";
+constexpr const char* keepsake_map = "hover_former_1";
 constexpr const char* splices_map = "hover_splices_1";
 constexpr std::array socket_maps = {"hover_shifts_1", splices_map,   "hover_ends_1",
                                     "hover_sizes_1",  "answers_map", GatePrograms::living_map};
@@ -28,14 +29,12 @@ std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char
   return std::nullopt;
 }
 
-void load(BpfObject& object, const GateLayout& layout) {
+void set_layout(BpfObject& object, const GateLayout& layout) {
   const GateConstants constants{layout.rows};
   object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
-  object.load();
 }
 
-BpfObject load_first(GateLayout& layout, std::span<const uint32_t> earlier) {
-  BpfObject object(embedded::gate_bpf());
+void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32_t> earlier) {
   if (const auto tables = find_map(earlier, tables_map)) {
     object.reuse(tables_map, *tables);
     layout = GateLayout::of_size(tables->value_size);
@@ -61,16 +60,15 @@ BpfObject load_first(GateLayout& layout, std::span<const uint32_t> earlier) {
   object.set_value_size("desk_map", desk_size);
   object.set_value_size("counts_map", sizeof(GateCounts));
   if (!earlier.empty()) object.keep_only(look_program);
-  load(object, layout);
-  return object;
+  set_layout(object, layout);
 }
 
 std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLayout& layout) {
   return std::async(std::launch::async, [&first, layout] {
-    BpfObject object(embedded::gate_bpf());
-    object.share_maps_of(first);
-    load(object, layout);
-    return object;
+    return load_object(embedded::gate_bpf(), [&](BpfObject& object) {
+      object.share_maps_of(first);
+      set_layout(object, layout);
+    });
   });
 }
 
@@ -78,7 +76,7 @@ std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLa
 
 GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earlier)
     : layout_(GateLayout::for_connections(connections)),
-      first_(load_first(layout_, earlier)),
+      first_(load_object(embedded::gate_bpf(), [&](BpfObject& object) { prepare_first(object, layout_, earlier); })),
       rest_(earlier.empty() ? std::shared_future<BpfObject>() : load_the_rest(first_, layout_)),
       tables_(first_.map_fd(tables_map), layout_.size()),
       room_(first_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
@@ -87,7 +85,13 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
       local_(first_.map_fd("local_map"), sizeof(GateLocal)),
       look_(first_.program_fd(look_program)),
       ring_(first_.map_fd(notices_map),
-            [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {}
+            [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {
+  if (const auto map = find_map(earlier, keepsake_map)) keepsake_ = bytes_left_in(*map);
+}
+
+void GatePrograms::leave_keepsake(ByteView bytes) const {
+  leave_with_program(object().program_fd(in), keepsake_map, bytes);
+}
 
 bool GatePrograms::is_loading() const {
   return rest_.valid() && rest_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
@@ -115,13 +119,13 @@ SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) cons
 }
 
 Fd GatePrograms::hear_closings() const {
-  BpfObject closings(embedded::closings_bpf());
-  for (const char* map : {tables_map, services_map, living_map, splices_map, "hover_shifts_1", "resets_map"})
-    closings.reuse(map, first_.map_fd(map));
-  const uint64_t own_namespace = namespace_id();
-  closings.set_constants({reinterpret_cast<const uint8_t*>(&own_namespace), sizeof own_namespace});
-  closings.load();
-  return closings.trace_with("hover_gate_shut");
+  const auto prepare = [&](BpfObject& closings) {
+    for (const char* map : {tables_map, services_map, living_map, splices_map, "hover_shifts_1", "resets_map"})
+      closings.reuse(map, first_.map_fd(map));
+    const uint64_t own_namespace = namespace_id();
+    closings.set_constants({reinterpret_cast<const uint8_t*>(&own_namespace), sizeof own_namespace});
+  };
+  return load_object(embedded::closings_bpf(), prepare).trace_with("hover_gate_shut");
 }
 
 std::vector<Notice> GatePrograms::take_notices() {

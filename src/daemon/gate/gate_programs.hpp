@@ -46,6 +46,10 @@ class GatePrograms {
   [[nodiscard]] std::vector<Notice> take_notices();
   [[nodiscard]] GateCounts counts() const;
 
+  // The programs hold these bytes for the next process, and never read them. Leave them once at most.
+  void leave_keepsake(ByteView bytes) const;
+  [[nodiscard]] Bytes take_keepsake() { return std::exchange(keepsake_, {}); }
+
  private:
   GateLayout layout_;
   BpfObject first_;
@@ -60,6 +64,7 @@ class GatePrograms {
   std::vector<unsigned> devices_;
   std::vector<Notice> notices_;
   RingReader ring_;
+  Bytes keepsake_;
 };
 
 }  // namespace hover

@@ -1,14 +1,10 @@
 """C5. A phone without timestamps connects, its last ACK is lost, and its backend reboots without its record of the
-handshake's bucket. No heir, claim or tracking entry knows of the phone, so a balancer asks the gate that its cookie
-names only if one of the last two tables gave that gate its slot. Once the slot has moved, the phone speaks and is not
-reset. In the control the table stays as it was."""
+handshake's bucket. No heir, claim or tracking entry knows of the phone, and only its cookie names the gate. It must be
+reset even though its slot has since moved to another gate. In the control the table stays as it was."""
 
 import time
 
-from known import known_issue
 from record_kit import ALL_BUT_SYNS, TRIGGER, small_fleet, wait_for_all  # noqa: F401
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER
