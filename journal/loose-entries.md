@@ -54,3 +54,19 @@ Other evidence is unchanged, or better:
 
 While a gate is silent, each leap of over 256 KiB costs a lookup of about five questions, and a flow gets 32 of those a second, and [a part of 5,000 more](bugs/leaps_stall_downloads.md). A connection whose 31-bit claim another silent gate shares by chance cannot leap at all:
 with a third of 100 million connections on silent gates, that is 1.5% of them.
+
+## Late packets
+
+Seed 21020 of [the record check](record-checks.md#after-the-last-fix) had a stray the other way round: a packet of a closed connection came to the backend of its port's next one. Its record was lost, and one more run of that seed had none.
+Reading found three ways, which the unit tests `NextConnection.*` cover. We cannot say which of them that seed met.
+
+| The late packet | Calculated odds | Now |
+| --- | --- | --- |
+| fits the new connection's entry | 1 in 11,000 | Only if that entry was made in mid-stream, or has moved |
+| is within a leap of it, that gate is silent, and no gate has its grave | 1 in 128 | The same |
+| shares the new connection's lookup, and is sent on with it | 1 in 4,096 | It gets its own lookup unless one of its numbers is within 64 KiB |
+
+An entry fits 256 KiB to either side, but nothing of a connection comes before its first segment. So an entry that is made from that segment now has all of its slack ahead. That needs no new bit, and adds nothing to a tracked packet's path.
+The price is that a stale entry reaches eight of Linux's later connections on that port, where it reached four. A flag for "no slack behind" would avoid that, but an entry has no bit to spare.
+
+We first doubted that two connections' numbers could be so near across a 20 ms round trip, since Linux's clock adds 15 million a second. The earlier strays were on such networks too, so they can.

@@ -22,7 +22,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if it was timing out and the gate's process was down |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
-| [unaccepted_outlives_its_slot](unaccepted_outlives_its_slot.md) | A phone that was never accepted is not reset after a reboot, once its slot has moved |
 | [unseen_end_passes_for_move](unseen_end_passes_for_move.md) | A connection whose end the gate did not see passes for a moved one, now only while the gate's process is down |
 
 ## Retired
@@ -154,6 +153,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [ingress_qdisc_hides_filter](ingress_qdisc_hides_filter.md) | A plain `ingress` qdisc left replies unguarded |
 | [interrupted_founding_wedges](interrupted_founding_wedges.md) | An interrupted first start never finished |
 | [interrupted_keys_step](interrupted_keys_step.md) | An interrupted step of a rotation kept the old control key |
+| [interrupted_verifier_ends_gate](interrupted_verifier_ends_gate.md) | A gate exited if it was stopped while its programs were verified |
 | [ipv6_address_withdraws_all](ipv6_address_withdraws_all.md) | Adding an IPv6 address withdrew every balancer |
 | [ipv6_bfd_needs_ipv6_service](ipv6_bfd_needs_ipv6_service.md) | Threads answered IPv6 BFD only for an IPv6 service |
 | [ipv6_off_for_new_devices](ipv6_off_for_new_devices.md) | `hover0` was made without IPv6 |
@@ -187,6 +187,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
 | [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
 | [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
+| [lost_folder_stops_reboot_resets](lost_folder_stops_reboot_resets.md) | A gate that lost its folder after a reboot never reset its old phones |
 | [lost_repeat_ends_a_hold](lost_repeat_ends_a_hold.md) | A second late copy ended a drain's hold |
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
@@ -356,6 +357,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [two_servers_read_one_message](two_servers_read_one_message.md) | A crashed backend's successor read its messages |
 | [two_uplinks_get_no_xdp](two_uplinks_get_no_xdp.md) | A balancer with two uplinks got no XDP |
 | [unaccepted_never_reset](unaccepted_never_reset.md) | A phone that had not been accepted was never told of a deadline or a reboot |
+| [unaccepted_outlives_its_slot](unaccepted_outlives_its_slot.md) | A phone that was never accepted is not reset after a reboot, once its slot has moved |
 | [undrain_after_old_disks](undrain_after_old_disks.md) | After a boot from old disks, an earlier drain can still undo an undrain |
 | [undrain_does_not_stop_resets](undrain_does_not_stop_resets.md) | Phones were reset after an acknowledged `undrain` |
 | [undrain_wait_forgets_a_port](undrain_wait_forgets_a_port.md) | `undrain --wait` forgot a port when the controllers restarted |

@@ -8,6 +8,7 @@
   | Tried on paper | Why not |
   | --- | --- |
   | Reset when every gate has said no | A live connection looks the same if it is on a server that has yet to join the fleet, as in a migration, or on one that left it. So does every fake ACK, whose RST would go to the forged address |
+  | The same, but only for a flow that has kept coming for 15 s | That phone counts as broken already, and fakes that come once draw nothing. But a flood can repeat itself, and a backend that a lost store has dropped from the set would lose connections that promise 1 covers |
   | Try the stamp under each of the 65,536 ports | A stamp has 24 bits. With 1,800 backends, seven ports pass for any timestamp |
   | The same, and ask for a claim too | It costs 65,536 hashes for each unknown packet, misses a new address and phones without stamps, and lets a flood use up the balancer |
   | Look the socket up by its two numbers | That needs a second copy of every socket's numbers, kept current, and a question to every gate |

@@ -7,8 +7,9 @@ from conftest import ROOT
 
 def test_each_kind_of_open_bug_has_its_heading_in_the_manual():
     section = (ROOT / "docs/known-issues.md").read_text().split("## With a test")[1].split("\n## ")[0]
-    sources = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
-    assert set(re.findall(r"^### (.*)", section, re.M)) == set(re.findall(r'known_issue\("(.*?)"', sources))
+    paths = [path for names in ("test_*.py", "*_test.cpp") for path in (ROOT / "tests").rglob(names)]
+    sources = "".join(path.read_text() for path in paths)
+    assert set(re.findall(r"^### (.*)", section, re.M)) == set(re.findall(r'known_issue\("(.*?)"', sources, re.I))
 
 
 def test_each_fixed_find_has_its_story_in_the_journal():
