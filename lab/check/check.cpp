@@ -50,6 +50,14 @@ Run::Run(const Scenario& run_scenario, const RunEvidence& run_evidence, Panel& r
 
 Micros Run::round_trip(FlowId flow) const { return round_trip_us(scenario.traffic.rtt_ms, scenario.seed, flow); }
 
+int Run::service_of(const JoinedConnection& connection) const {
+  return scenario.fleet.services.of_flow(connection.call->flow);
+}
+
+int Run::service_at(uint32_t backend) const {
+  return scenario.fleet.services.of_backend(host_at(backend).value_or(Node{}).index);
+}
+
 std::string Run::when(Micros time) const {
   return fmt::format("{:.3f} s", static_cast<double>(time - history.began) / one_second);
 }
@@ -73,6 +81,7 @@ Report judge(const Scenario& scenario, const RunEvidence& evidence, Panel& panel
   }
   run.occupancy.sum_up(run.history, panel);
   Report report{.name = scenario.name,
+                .services = std::vector<ServiceReport>(scenario.fleet.services.count()),
                 .lab_itself = {evidence.plan.machines, run.history.began, evidence.hindrances, evidence.loads}};
   for (const auto rule :
        {judge_endings, judge_connects, judge_strays, judge_new_on_draining, judge_open_past_deadline,

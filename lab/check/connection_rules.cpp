@@ -134,9 +134,17 @@ Strain::LongWait place_wait(const JoinedConnection& connection, Micros until, co
 }
 
 // A reset is traced even if a long wait had broken the connection first. Each cause gets examples of its own.
+void add_up_by_service(Panel& panel, Report& report, int64_t ServiceReport::* count) {
+  std::vector<int64_t*> counts;
+  counts.reserve(report.services.size());
+  for (ServiceReport& service : report.services) counts.push_back(&(service.*count));
+  panel.add_up(counts);
+}
+
 void count_broken(const JoinedConnection& connection, const Mishap& mishap, const Run& run, Report& report) {
   const Call& call = *connection.call;
   ++report.broken;
+  ++report.services.at(run.service_of(connection)).broken;
   int64_t alike = ++report.broken_by_cause[std::string(mishap.cause)];
   std::string story;
   if (call.ending == Ending::reset &&
@@ -187,6 +195,7 @@ void judge_endings(const Run& run, Report& report) {
     }
   }
   run.panel.add_up({&report.broken, &report.lost_with_backend, &report.closed_at_deadline});
+  add_up_by_service(run.panel, report, &ServiceReport::broken);
   pool_causes(run.panel, report.broken_by_cause);
   pool_causes(run.panel, report.resets_by_cause);
   for (const Strain::LongWait& wait : run.panel.collect(long_waits)) report.lab_itself.add(wait);
@@ -215,15 +224,19 @@ void judge_connects(const Run& run, Report& report) {
     const Call& call = *connection.call;
     if (connection.connected() && call.connect_took <= phone_patience) {
       ++succeeded;
+      ++report.services.at(run.service_of(connection)).connected;
       continue;
     }
     const bool excused =
         !run.evidence.losses.of(call.flow, call.at, std::min(call.ended_at(), call.at + phone_patience)).empty() ||
         std::ranges::any_of(connection.syns, [&](const Syn& syn) { return excusing.contains(syn.at); });
+    if (!excused) ++report.services.at(run.service_of(connection)).not_connected;
     if (!excused && ++failed <= max_examples) report.examples.push_back("did not connect: " + run.describe(connection));
   }
   report.calls = std::ssize(run.connections);
   run.panel.add_up({&report.calls, &succeeded, &failed});
+  add_up_by_service(run.panel, report, &ServiceReport::connected);
+  add_up_by_service(run.panel, report, &ServiceReport::not_connected);
   if (failed > 0) report.connect_success = static_cast<double>(succeeded) / static_cast<double>(succeeded + failed);
 }
 
@@ -235,6 +248,11 @@ void judge_strays(const Run& run, Report& report) {
     if (++report.strays > max_examples) continue;
     report.examples.push_back(fmt::format("stray to {} at {}: {}", ipv4_text(packet.backend), run.when(packet.at),
                                           run.describe(*connection)));
+  }
+  for (const JoinedConnection& connection : run.connections) {
+    if (connection.backend == 0 || run.service_at(connection.backend) == run.service_of(connection)) continue;
+    if (++report.strays <= max_examples)
+      report.examples.push_back("in another service's pool: " + run.describe(connection));
   }
   run.panel.add_up({&report.strays});
 }

@@ -84,12 +84,15 @@ Address phone_address(FlowId flow) {
   return is_ipv6(flow) ? with_tail(prefix, address_tail_of(flow)) : address4(address_tail_of(flow));
 }
 
-Address service_address(bool ipv6) {
+Address service_address(bool ipv6, int service) {
+  static const Address prefix = parse_address(service_prefix6).value();
   static const Address address6 = parse_address(vip6).value();
+  if (service != 0) return ipv6 ? with_tail(prefix, service_block + service) : address4(service_block + service);
   return ipv6 ? address6 : address4(vip4);
 }
 
 bool is_in_vip_block(const Address& address) {
+  if ((load32(address.data() + address.size() - 4) & service_block_mask) == service_block) return true;
   const Address first = service_address(!address.is_ipv4());
   return std::equal(address.data(), address.data() + address.size() - 1, first.data());
 }

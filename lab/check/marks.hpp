@@ -41,7 +41,7 @@ void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries);
 // The address that ends in `tail` among those that no phone has. Floods and probes come from there.
 [[nodiscard]] Address fake_address(bool ipv6, uint32_t tail);
 [[nodiscard]] Address phone_address(FlowId flow);
-[[nodiscard]] Address service_address(bool ipv6);
+[[nodiscard]] Address service_address(bool ipv6, int service = 0);
 [[nodiscard]] bool is_in_vip_block(const Address& address);
 
 // The last 32 bits of a real phone's address.

@@ -122,6 +122,9 @@ void measure_waits(const Run& run, Report& report) {
   WaitHistogram all;
   for (const WaitBin& bin : run.evidence.wait_bins) all.add(bin.added, bin.messages);
   report.added_wait_ms = all.summary();
+  std::map<int64_t, WaitHistogram> by_service;
+  for (const WaitBin& bin : run.evidence.wait_bins) by_service[bin.service].add(bin.added, bin.messages);
+  for (const auto& [service, waits] : by_service) report.services.at(service).added_wait_ms = waits.summary();
   for (const WaitTally& tally : run.evidence.wait_tallies) {
     report.waits_by_second.resize(std::max<size_t>(report.waits_by_second.size(), tally.second + 1));
     WaitTally& total = report.waits_by_second[tally.second];

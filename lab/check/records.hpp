@@ -256,6 +256,7 @@ struct WaitBin {
   static constexpr std::string_view record_name = "waitbin";
   Micros added;  // The longest wait in the bin.
   uint64_t messages;
+  int64_t service = 0;
 };
 
 // One bin of the histogram that a machine makes of its Wait records: of those that a balancer's failure touched.

@@ -87,6 +87,13 @@ std::string to_json(const Report& report) {
   json::object object{{"name", report.name}, {"ok", report.ok()}};
   for (const auto& row : rows_of(report)) object[row.key()] = row.value();
   object["waits_by_second"] = object_of(report.waits_by_second);
+  json::array services;
+  for (const ServiceReport& service : report.services) {
+    services.push_back({{"broken", service.broken},
+                        {"connect_success", service.connect_success()},
+                        {"added_wait_ms", object_of(service.added_wait_ms)}});
+  }
+  object["services"] = std::move(services);
   object["growth"] = to_json(report.growth);
   object["lab_itself"] = report.lab_itself.to_json();
   object["broken_promises"] = json::value_from(report.broken_promises);

@@ -29,6 +29,18 @@ struct RateSummary {
   int64_t peak = 0;
 };
 
+// One service's part of a report.
+struct ServiceReport {
+  int64_t broken = 0;
+  int64_t connected = 0;
+  int64_t not_connected = 0;
+  WaitSummary added_wait_ms;
+
+  [[nodiscard]] double connect_success() const {
+    return not_connected == 0 ? 1 : static_cast<double>(connected) / static_cast<double>(connected + not_connected);
+  }
+};
+
 // The verdict on one run. docs/lab.md defines the fields.
 struct Report {
   std::string name;
@@ -57,6 +69,7 @@ struct Report {
   int64_t closed_by_rebalance = 0;
   int64_t left_uneven = 0;
   RateSummary reconnects_per_s;
+  std::vector<ServiceReport> services;
 
   int64_t calls = 0;               // Connections that phones attempted.
   double least_packets_per_s = 0;  // Over any 5 s. The mean hides phones that gave way during a fault.

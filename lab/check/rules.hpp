@@ -18,6 +18,8 @@ struct Run {
   Run(const Scenario& run_scenario, const RunEvidence& run_evidence, Panel& run_panel);
 
   [[nodiscard]] Micros round_trip(FlowId flow) const;
+  [[nodiscard]] int service_of(const JoinedConnection& connection) const;
+  [[nodiscard]] int service_at(uint32_t backend) const;
   // Such as "12.345 s", counted from the scenario's time 0.
   [[nodiscard]] std::string when(Micros time) const;
   // Its phone, its backend and its life, for an example.

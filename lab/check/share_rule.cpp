@@ -1,5 +1,5 @@
 // The rule about shares. A backend is judged while it is active, settled and not out. Each new connection that landed
-// on such a backend is due to all those judged at that moment, in proportion to their weights.
+// on such a backend is due to all of its pool that are judged at that moment, in proportion to their weights.
 // Under another balance, the rule is only that a backend which has long been too full gets no more than that.
 
 #include <absl/container/flat_hash_map.h>
@@ -108,8 +108,9 @@ void pool_landings(Panel& panel, Accounts& accounts) {
 Accounts settle_accounts(const Run& run) {
   absl::flat_hash_map<uint32_t, std::vector<Stint>> stints;
   absl::flat_hash_map<uint32_t, std::vector<Stint>> accounted;  // The parts of them for which a backend answers.
-  DuePerWeight due;
+  std::map<int, DuePerWeight> by_service;
   for (const auto& [address, backend] : run.history.backends) {
+    DuePerWeight& due = by_service[run.service_at(address)];
     const Spans free = ~held_back(address, run);
     for (const Stint& stint : stints[address] = judged_stints(backend, free)) due.add_stint(stint);
     accounted[address] = judged_stints(backend, goes_by_weight(run) ? free : free & long_too_full(address, run));
@@ -122,15 +123,16 @@ Accounts settle_accounts(const Run& run) {
     if (connection.syn_ack == nullptr || !std::ranges::all_of(connection.syns, went_by_reachable)) continue;
     const Micros time = connection.syn_ack->at;
     for (const Stint& stint : stints[connection.backend]) {
-      if (includes(stint, time)) due.add_connection(time);
+      if (includes(stint, time)) by_service[run.service_at(connection.backend)].add_connection(time);
     }
     for (const Stint& stint : accounted[connection.backend]) {
       if (includes(stint, time)) ++accounts[stint.weight][connection.backend].landed;
     }
   }
 
-  due.sum_up(run.panel);
+  for (auto& [service, due] : by_service) due.sum_up(run.panel);
   for (const auto& [address, of_backend] : accounted) {
+    const DuePerWeight& due = by_service[run.service_at(address)];
     for (const Stint& stint : of_backend) accounts[stint.weight][address].due += stint.weight * due.during(stint.span);
   }
   pool_landings(run.panel, accounts);

@@ -34,6 +34,10 @@ inline constexpr std::string_view vip4_block = "203.0.113.0/24";
 inline constexpr std::string_view vip6_block = "2001:db8:5::/120";
 inline constexpr std::string_view spare_vip4 = "203.0.113.11";
 inline constexpr std::string_view spare_vip6 = "2001:db8:5::11";
+// A scenario's further services have this block, and in IPv6 the addresses that end in it.
+inline constexpr std::uint32_t service_block = ipv4(172, 31, 0, 0);
+inline constexpr std::uint32_t service_block_mask = 0xffff'fc00;
+inline constexpr std::string_view service_prefix6 = "2001:db8:5::";
 inline constexpr std::uint16_t vip_port = 5222;
 inline constexpr std::uint32_t fabric_address = ipv4(10, 0, 0, 1);
 inline constexpr int lab_mtu = 1500;

@@ -225,6 +225,8 @@ PhoneNetwork Network::make_phones(int router, bool timestamps) const {
       fmt::arg("first6", phone_ipv6_text(block + 1)), fmt::arg("block4", ipv4_text(block)),
       fmt::arg("block6", phone_ipv6_text(block)), fmt::arg("bits4", phone_prefix_bits),
       fmt::arg("bits6", 96 + phone_prefix_bits), fmt::arg("vip4", vip4_block), fmt::arg("vip6", vip6_block)));
+  space.ip(fmt::format("route add {0}/{1} dev wan0\nroute add {2}{0}/{3} dev wan0\n", ipv4_text(service_block),
+                       std::popcount(service_block_mask), service_prefix6, 96 + std::popcount(service_block_mask)));
   {
     const NetNamespace::Visit visit(space);
     run_tool({"tc", "qdisc", "replace", "dev", "wan0", "root", "noqueue"});  // The device has a queue of its own.

@@ -62,6 +62,8 @@ void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, Man
     if (change == ChangeKind::add || change == ChangeKind::weight) backend["weight"] = weight;
     if (change == ChangeKind::add && fleet_.zones > 0) backend["zone"] = std::to_string(host.node.index % fleet_.zones);
     if (change == ChangeKind::add && fleet_.max_connections > 0) backend["max_connections"] = fleet_.max_connections;
+    if (const int service = fleet_.services.of_backend(host.node.index); change == ChangeKind::add && service != 0)
+      backend["pool"] = ServicePlan::name_of(service);
     backends.push_back(std::move(backend));
   }
   json::object request{{"op", name_of(change)}, {"backends", std::move(backends)}};

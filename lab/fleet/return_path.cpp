@@ -38,6 +38,8 @@ table ip return_path {{
     @th,64,8 & 0xf0 == 0x60 {steer} @th,352,32 & {mask:#x} map @router_of accept
     @th,64,8 & 0xf0 == 0x40 @th,192,32 & {block:#x} == {service4:#x} accept
     @th,64,8 & 0xf0 == 0x60 @th,352,32 & {block:#x} == {service6:#x} accept
+    @th,64,8 & 0xf0 == 0x40 @th,192,32 & {services_mask:#x} == {services:#x} accept
+    @th,64,8 & 0xf0 == 0x60 @th,352,32 & {services_mask:#x} == {services:#x} accept
     drop
   }}
   chain mark_sender {{
@@ -54,6 +56,7 @@ table ip return_path {{
                      fmt::arg("blocks", fmt::join(blocks, ", ")), fmt::arg("mask", ~(2 * phone_block_size - 1)),
                      fmt::arg("first", addresses.front()), fmt::arg("last", addresses.back()), fmt::arg("steer", steer),
                      fmt::arg("port", data_port), fmt::arg("reply", static_cast<int>(Leg::reply) << 4),
+                     fmt::arg("services", service_block), fmt::arg("services_mask", service_block_mask),
                      fmt::arg("block", vip_block_mask), fmt::arg("service4", vip4 & vip_block_mask),
                      fmt::arg("service6", vip6_tail() & vip_block_mask));
 }
@@ -64,6 +67,7 @@ bool readdress_reply(std::span<std::uint8_t> packet, const Plan& plan) {
   const std::uint32_t tail = load32(&packet[tail_at]);
   // Any router turns a gate's probe back.
   if (((tail ^ vip4) & vip_block_mask) == 0 || ((tail ^ vip6_tail()) & vip_block_mask) == 0) return true;
+  if ((tail & service_block_mask) == service_block) return true;
   const std::uint32_t router = router_of_phone(tail);
   if (router >= static_cast<std::uint32_t>(plan.routers)) return false;
   store32(&packet[16], address_of({NodeKind::router, static_cast<int>(router)}));

@@ -144,10 +144,11 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
       lab_.tell("rehash");
       break;
     case Action::flood:
-      lab_.tell(fmt::format("flood {} {} {:f}", name_of(event.kind), event.flows, *event.for_s));
+      lab_.tell(fmt::format("flood {} {} {:f} {}", name_of(event.kind), event.flows, *event.for_s,
+                            event.service.value_or(0)));
       break;
     case Action::surge:
-      lab_.tell(fmt::format("surge {} {:f}", event.connections, *event.for_s));
+      lab_.tell(fmt::format("surge {} {:f} {}", event.connections, *event.for_s, event.service.value_or(-1)));
       break;
     case Action::rebalance:
       if (lab_.plan.machine == 0) in_background([this, rate = event.rate] { lab_.api->rebalance(rate, over_); });

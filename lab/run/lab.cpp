@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "fleet/text.hpp"
+#include "lab/check/marks.hpp"
 #include "lab/fleet/disks.hpp"
 #include "lab/fleet/tasks.hpp"
 #include "lab/run/transfer.hpp"
@@ -26,6 +28,16 @@ int count_of(NodeKind kind, const FleetPlan& fleet, const Plan& plan) {
       return plan.machines;
     default:
       return fleet.backends + fleet.spare_backends;
+  }
+}
+
+void add_services(const ServicePlan& services, const Folder& folder, const NetNamespace& space) {
+  const NetNamespace::Visit visit(space);
+  for (int service = 1; service < services.count(); ++service) {
+    const std::string name = ServicePlan::name_of(service);
+    run_tool({program_path("hover"), "service", "add", name, "--config", folder.fleet_config(), "--pool", name,
+              "--ipv4", to_string(service_address(false, service)), "--ipv6", to_string(service_address(true, service)),
+              "--ports", std::to_string(vip_port)});
   }
 }
 
@@ -111,6 +123,7 @@ void Lab::start_backends(const LabOptions& options) {
   await_or_explain([&] { return api->is_idle() ? std::nullopt : std::optional(Node{NodeKind::control, 0}); },
                    "did not acknowledge the first backends");
   added.get();
+  if (plan.machine == 0) add_services(scenario.fleet.services, folder, operator_space());
   members_added_ = steady_now();
   if (plan.machine == 0 && !options.stamps.empty())
     api->insist({{"op", "stamps"}, {"enabled", options.stamps == "on"}});

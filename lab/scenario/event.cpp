@@ -44,8 +44,8 @@ const std::vector<Form>& forms() {
       {"deploy", {"target", "percent_per_min", "step_s"}, {"replace", "spread_s"}, NodeKind::backend},
       {"patch", {"target", "every_s"}, {}, NodeKind::balancer},
       {"rehash", {}, {}},
-      {"flood", {"kind", "flows", "for_s"}, {}},
-      {"surge", {"connections", "for_s"}, {}},
+      {"flood", {"kind", "flows", "for_s"}, {"service"}},
+      {"surge", {"connections", "for_s"}, {"service"}},
       {"rebalance", {"rate"}, {}},
   };
   return all;
@@ -151,6 +151,7 @@ TomlTable open_event(const TomlValue& value) {
 Event read_event(const TomlTable& table, const Lineup& lineup, Random random) {
   Event event{.action = read_action(table)};
   read_amounts(table, event);
+  if (auto value = table.find("service")) event.service = static_cast<int>(value->integer(0, lineup.services - 1));
   if (const auto target = table.find("target")) {
     event.targets = read_nodes({*target}, event.action, event.action == Action::lose, lineup, random);
     const auto only_for = forms()[static_cast<size_t>(event.action)].only_for;

@@ -44,7 +44,7 @@ std::vector<std::string> read_options(const TomlValue& value) {
 FleetPlan read_fleet(const TomlValue& value, double scale) {
   const TomlTable table =
       value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp",
-                   "hello_ms", "zones", "firewall", "max_connections", "settings"});
+                   "hello_ms", "zones", "firewall", "max_connections", "settings", "services"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;
@@ -66,6 +66,10 @@ FleetPlan read_fleet(const TomlValue& value, double scale) {
   if (const auto hello = table.find("hello_ms"))
     fleet.hello_ms = static_cast<int>(hello->integer(least_hello_ms, most_hello_ms));
   if (const auto zones = table.find("zones")) fleet.zones = static_cast<int>(zones->integer(1, fleet.backends));
+  if (const auto services = table.find("services")) {
+    const int64_t count = services->integer(1, std::min(fleet.backends, ServicePlan::most));
+    fleet.services = ServicePlan(static_cast<int>(count), fleet.backends);
+  }
   if (const auto firewall = table.find("firewall")) fleet.firewall = firewall->boolean();
   if (const auto cap = table.find("max_connections")) fleet.max_connections = scaled(cap->integer(0, max_count), scale);
   if (const auto settings = table.find("settings")) fleet.settings = read_options(*settings);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "lab/scenario/node.hpp"
+#include "lab/scenario/service_plan.hpp"
 
 namespace hover::lab {
 
@@ -76,7 +77,8 @@ struct Event {
   FloodKind kind = FloodKind::syn;
   int64_t flows = 0;
   int64_t connections = 0;
-  uint32_t rate = 0;  // Connections a second.
+  std::optional<int> service;  // Without one, a flood is for service 0 and a surge for all.
+  uint32_t rate = 0;           // Connections a second.
 };
 
 // The `[fleet]` table.
@@ -93,6 +95,7 @@ struct FleetPlan {
   bool firewall = false;
   int64_t max_connections = 0;        // Of each backend. 0 is no cap.
   std::vector<std::string> settings;  // The arguments of `hover settings`.
+  ServicePlan services = ServicePlan();
 
   // The value that `settings` gives this option.
   [[nodiscard]] std::optional<std::string> setting(std::string_view option) const;
@@ -151,6 +154,7 @@ struct Lineup {
   int balancers = 0;  // Spares included.
   int backends = 0;   // Likewise.
   int zones = 0;
+  int services = 0;
   std::set<Node> down;     // Not running.
   std::set<Node> outside;  // Backends outside the set.
 };

@@ -106,7 +106,8 @@ std::vector<Node> resolve_target(std::string_view target, Action action, const L
 Lineup::Lineup(const FleetPlan& fleet)
     : balancers(fleet.balancers + fleet.spare_balancers),
       backends(fleet.backends + fleet.spare_backends),
-      zones(fleet.zones) {
+      zones(fleet.zones),
+      services(fleet.services.count()) {
   for (int index = fleet.balancers; index < balancers; ++index) down.insert({NodeKind::balancer, index});
   for (int index = fleet.backends; index < backends; ++index) outside.insert({NodeKind::backend, index});
 }

@@ -43,7 +43,7 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
       cues_(cues),
       outlook_(scenario),
       random_(scramble(scenario.seed) + role.index, plan.worker),
-      dialer_(role.index, plan.worker),
+      dialer_(role.index, plan.worker, scenario.fleet.services, plan.only_service),
       epoll_(role.plan.ends_gathering(scenario.traffic)),
       phones_(plan.phones),
       calls_(role.folder.records()),
@@ -52,8 +52,9 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
   const TrafficPlan& traffic = scenario.traffic;
   if (plan.light) {
     checked(setns(router_space_fd, CLONE_NEWNET), "enter the router's namespace");
-    light_ = std::make_unique<LightStack>(
-        role, plan.worker, [this](size_t owner, const LightTcp::News& news) { hear(phones_[owner], news); });
+    light_ =
+        std::make_unique<LightStack>(role, plan.worker, scenario.fleet.services,
+                                     [this](size_t owner, const LightTcp::News& news) { hear(phones_[owner], news); });
   }
   double popularity = 0;
   for (Phone& phone : phones_) {
@@ -177,7 +178,9 @@ void Crowd::check_some() {
   if (live_ > 0) return;
 
   RecordWriter<WaitBin> bins(role_.folder.records());
-  for (const WaitBin& bin : histogram_.bins()) bins.write(bin);
+  for (const auto& [service, histogram] : histograms_) {
+    for (const WaitBin& bin : histogram.bins()) bins.write({bin.added, bin.messages, service});
+  }
   RecordWriter<WaitTally> tallies(role_.folder.records());
   for (const WaitTally& counts : tallies_) tallies.write(counts);
   check_done_ = true;
@@ -295,7 +298,7 @@ void Crowd::answered(Phone& phone, Micros due) {
   const Micros present = now();
   const Micros added = present - due - round_trip_us(scenario_.traffic.rtt_ms, scenario_.seed, phone.line.flow);
   if (present - due > phone_patience) note_if_stalled(phone, due);
-  histogram_.add(added);
+  histograms_[scenario_.fleet.services.of_flow(phone.line.flow)].add(added);
   note_comeback(phone);
   if (phone.state == State::checking) {
     ++cues_.check_answers;

@@ -45,6 +45,7 @@ struct CrowdPlan {
   size_t phones = 0;
   double dials_per_s = 0;  // For each phone's first connection.
   std::optional<Micros> surge_until;
+  std::optional<int> only_service;
   bool light = false;
 };
 
@@ -144,8 +145,8 @@ class Crowd {
   bool check_done_ = false;
   Metronome dials_, messages_, hang_ups_, checks_, sweeps_;
 
-  WaitHistogram histogram_;
-  std::vector<WaitTally> tallies_;  // By second.
+  std::map<int, WaitHistogram> histograms_;  // By service.
+  std::vector<WaitTally> tallies_;           // By second.
   RecordWriter<Call> calls_;
   RecordWriter<Stall> stalls_;
   RecordWriter<Wait> waits_;

@@ -4,6 +4,9 @@
 #include <netinet/tcp.h>
 #include <sched.h>
 
+#include <bit>
+
+#include "lab/check/marks.hpp"
 #include "lab/fleet/role.hpp"
 #include "lab/scenario/random.hpp"
 #include "lab/traffic/sockets.hpp"
@@ -43,10 +46,8 @@ bool bind_to(const Fd& socket, FlowId flow) {
   return false;
 }
 
-void connect_to_service(const Fd& socket, bool ipv6) {
-  static const in6_addr service6 = parse_ipv6(vip6);
-  in6_addr address = service6;
-  if (!ipv6) address.s6_addr32[3] = htonl(vip4);
+void connect_to_service(const Fd& socket, bool ipv6, int service) {
+  const auto address = std::bit_cast<in6_addr>(service_address(ipv6, service));
   if (with_address(connect, socket, ipv6, address, vip_port) < 0 && errno != EINPROGRESS) fail("dial the service");
 }
 
@@ -62,12 +63,17 @@ void vanish(Fd socket) {
   setsockopt(socket.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on);
 }
 
-Dialer::Dialer(int router, int worker) : router_(router), worker_(worker) { enter_phone_namespace(true); }
+Dialer::Dialer(int router, int worker, const ServicePlan& services, std::optional<int> only_service)
+    : router_(router), worker_(worker), services_(services), only_service_(only_service) {
+  enter_phone_namespace(true);
+}
 
 FlowId Dialer::free_flow(Handset handset, FlowId reuse, const std::function<bool(FlowId)>& is_taken) {
   FlowId flow = reuse == 0 ? next_flow(handset) : reuse;
-  for (int attempt = 0; is_taken(flow); ++attempt) {
-    if (attempt == bind_attempts) throw Error("the phones have run out of ports; lower the rate of new connections");
+  const auto is_wanted = [&] { return !only_service_ || services_.of_flow(flow) == *only_service_; };
+  for (int attempt = 0; !is_wanted() || is_taken(flow); ++attempt) {
+    if (attempt == bind_attempts * services_.count())
+      throw Error("the phones have run out of ports; lower the rate of new connections");
     flow = next_flow(handset);
   }
   return flow;
@@ -76,7 +82,7 @@ FlowId Dialer::free_flow(Handset handset, FlowId reuse, const std::function<bool
 Line Dialer::dial(Handset handset, FlowId reuse) {
   Line line{open_socket(handset)};
   line.flow = free_flow(handset, reuse, [&](FlowId flow) { return !bind_to(line.socket, flow); });
-  connect_to_service(line.socket, handset.ipv6);
+  connect_to_service(line.socket, handset.ipv6, services_.of_flow(line.flow));
   return line;
 }
 

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "lab/check/records.hpp"
+#include "lab/scenario/service_plan.hpp"
 #include "os/fd.hpp"
 
 namespace hover::lab {
@@ -27,10 +29,10 @@ void enter_phone_namespace(bool timestamps);
 // Closes a socket without a FIN or a RST.
 void vanish(Fd socket);
 
-// Opens one worker's connections to the service, from a few addresses that no other worker uses.
+// Opens one worker's connections to the services, from a few addresses that no other worker uses.
 class Dialer {
  public:
-  Dialer(int router, int worker);
+  Dialer(int router, int worker, const ServicePlan& services, std::optional<int> only_service);
 
   // Uses the address and port of `reuse`, unless that is 0 or still taken.
   [[nodiscard]] Line dial(Handset handset, FlowId reuse);
@@ -43,6 +45,8 @@ class Dialer {
 
   int router_;
   int worker_;
+  const ServicePlan& services_;
+  std::optional<int> only_service_;
   uint32_t serial_ = 0;
   bool in_timestamps_namespace_ = true;
 };

@@ -16,8 +16,9 @@ bool has_right_checksum(ByteView bytes, const Packet& packet) {
 
 }  // namespace
 
-LightStack::LightStack(const RoleSetup& role, int worker, Listener listener)
+LightStack::LightStack(const RoleSetup& role, int worker, const ServicePlan& services, Listener listener)
     : role_(role),
+      services_(services),
       listener_(std::move(listener)),
       link_(address_of({NodeKind::router, role.index}), worker),
       random_(role.index, worker) {}
@@ -72,7 +73,8 @@ void LightStack::take(ByteView bytes) {
   if (parse(bytes.data(), bytes.data() + bytes.size(), packet) != Drop::none) return;
   const auto flow = id_of(packet.outbound_flow());
   if (!flow || packet.kind != PacketKind::segment || !has_right_checksum(bytes, packet)) return;
-  if (packet.source != service_address(is_ipv6(*flow)) || packet.source_port != vip_port) return;
+  if (packet.source != service_address(is_ipv6(*flow), services_.of_flow(*flow)) || packet.source_port != vip_port)
+    return;
   if (const auto found = connections_.find(*flow); found != connections_.end()) {
     const std::string_view payload(reinterpret_cast<const char*>(bytes.data()) + packet.payload_at,
                                    packet.payload_size());
@@ -100,7 +102,7 @@ void LightStack::emit(FlowId flow) {
   for (Segment& segment : output_) {
     segment.source = phone_address(flow);
     segment.source_port = port_of(flow);
-    segment.destination = service_address(is_ipv6(flow));
+    segment.destination = service_address(is_ipv6(flow), services_.of_flow(flow));
     segment.destination_port = vip_port;
     link_.add(LightLink::router_end, build_segment(segment));
   }

@@ -19,7 +19,7 @@ class LightStack {
   // Gets the `owner` of a connection that has news. It may call any method but poll().
   using Listener = std::function<void(size_t owner, const LightTcp::News&)>;
 
-  LightStack(const RoleSetup& role, int worker, Listener listener);
+  LightStack(const RoleSetup& role, int worker, const ServicePlan& services, Listener listener);
 
   [[nodiscard]] bool is_taken(FlowId flow) const { return connections_.contains(flow); }
   void dial(FlowId flow, Handset handset, size_t owner);
@@ -45,6 +45,7 @@ class LightStack {
   void emit(FlowId flow);
 
   const RoleSetup& role_;
+  const ServicePlan& services_;
   Listener listener_;
   LightLink link_;
   Random random_;

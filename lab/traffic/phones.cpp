@@ -89,10 +89,11 @@ class Conductor {
     std::string word;
     int64_t number = 0;
     double seconds = 0;
-    line >> word >> number >> seconds;
+    int service = -1;
+    line >> word >> number >> seconds >> service;
     if (word == "open") open();
     if (word == "begin") begin(micros(LabTime(number)));
-    if (word == "surge") surge(number, seconds);
+    if (word == "surge") surge(number, seconds, service >= 0 ? std::optional(service) : std::nullopt);
     if (word == "finish") finish();
   }
 
@@ -116,12 +117,12 @@ class Conductor {
   }
 
   // The pace leaves a little of the time for forking, and a surge in no time gets the least that can be measured.
-  void surge(int64_t connections, double seconds) {
+  void surge(int64_t connections, double seconds, std::optional<int> service) {
     seconds = std::max(seconds, 0.5);
     const int64_t phones = part_of(connections, role_.index, role_.plan.routers);
     const double dials_per_s = static_cast<double>(phones) / (seconds - 0.1);
     fork_crowds(phones, dials_per_s / dials_per_crowd_second,
-                {.dials_per_s = dials_per_s, .surge_until = now() + micros(seconds)});
+                {.dials_per_s = dials_per_s, .surge_until = now() + micros(seconds), .only_service = service});
   }
 
   void finish() {

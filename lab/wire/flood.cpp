@@ -20,16 +20,17 @@ std::vector<FakeOrder> Flood::take_due(Micros now, std::span<const uint32_t> mem
                       .seed = random_.next(),
                       .balancer = members.empty() ? 0 : members[random_.below(members.size())],
                       .count = static_cast<uint32_t>(std::min<int64_t>(due - taken_, FakeOrder::most)),
-                      .kind = kind_});
+                      .kind = kind_,
+                      .service = service_});
   }
   return orders;
 }
 
-Bytes build_flood_packet(FloodKind kind, Random& random) {
+Bytes build_flood_packet(FloodKind kind, Random& random, int service) {
   const auto word = [&] { return static_cast<uint32_t>(random.next()); };
   const bool ipv6 = random.chance(0.5);
   Segment segment{.source = fake_address(ipv6, word()),
-                  .destination = service_address(ipv6),
+                  .destination = service_address(ipv6, service),
                   .source_port = static_cast<uint16_t>(1024 + random.below(65536 - 1024)),
                   .destination_port = vip_port,
                   .seq = word(),

@@ -22,13 +22,14 @@ struct FakeOrder {
   uint32_t balancer = 0;  // 0 if ECMP is empty.
   uint32_t count = 0;
   FloodKind kind = FloodKind::syn;
+  int service = 0;
 };
 
 // One router's part of a flood, spread evenly over its span and over the members of ECMP.
 class Flood {
  public:
-  Flood(FloodKind kind, int64_t flows, Micros start, Micros span, Random random)
-      : kind_(kind), flows_(flows), start_(start), span_(span), random_(random) {}
+  Flood(FloodKind kind, int64_t flows, Micros start, Micros span, Random random, int service = 0)
+      : kind_(kind), flows_(flows), start_(start), span_(span), random_(random), service_(service) {}
 
   // What has fallen due since the last call. It does not run late to make up a shortfall.
   [[nodiscard]] std::vector<FakeOrder> take_due(Micros now, std::span<const uint32_t> members);
@@ -40,6 +41,7 @@ class Flood {
   Micros start_;
   Micros span_;
   Random random_;
+  int service_;
   int64_t taken_ = 0;
 };
 
@@ -47,6 +49,6 @@ class Flood {
 inline constexpr Micros longest_fake_delay = 500 * one_millisecond;
 
 // A packet of a new fake flow. Half are IPv6, and half carry a random timestamp.
-[[nodiscard]] Bytes build_flood_packet(FloodKind kind, Random& random);
+[[nodiscard]] Bytes build_flood_packet(FloodKind kind, Random& random, int service = 0);
 
 }  // namespace hover::lab

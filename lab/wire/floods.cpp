@@ -91,7 +91,7 @@ int64_t fill_orders(const RoleSetup& role, const UdpSocket& orders, int router) 
       if (micros(role.clock.now()) - order.at > longest_fake_delay) order.count = 0;
       made += order.count;
       for (Random random(order.seed, 0); order.count > 0; --order.count) {
-        sender.add(order.balancer, build_flood_packet(order.kind, random));
+        sender.add(order.balancer, build_flood_packet(order.kind, random, order.service));
       }
     } while (made < fakes_per_turn && recv(orders.fd(), &order, sizeof order, MSG_DONTWAIT) > 0);
     sent += made;

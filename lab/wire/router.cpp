@@ -9,14 +9,19 @@
 namespace hover::lab {
 namespace {
 
-// Reads "KIND FLOWS SECONDS", and takes this router's share.
+// Reads "KIND FLOWS SECONDS SERVICE", and takes this router's share.
 Flood read_flood(std::istream& words, const RoleSetup& role, Random random) {
   std::string kind;
   int64_t flows = 0;
   double seconds = 0;
-  words >> kind >> flows >> seconds;
+  int service = 0;
+  words >> kind >> flows >> seconds >> service;
   return {kind == "syn" ? FloodKind::syn : (kind == "ack" ? FloodKind::ack : FloodKind::rst),
-          (flows + role.index) / role.plan.routers, micros(role.clock.now()), micros(seconds), random};
+          (flows + role.index) / role.plan.routers,
+          micros(role.clock.now()),
+          micros(seconds),
+          random,
+          service};
 }
 
 }  // namespace
