@@ -1,6 +1,7 @@
 #include "balancer/allowances.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace hover {
 namespace {
@@ -39,27 +40,45 @@ void top_up(Credit& credit, uint32_t per_second, Duration elapsed) {
   credit.set(std::min<uint64_t>(credit.left() + earned, per_second / 5));
 }
 
+std::span<Credits> set_of(Tables& tables, bool spared) { return std::span(tables.credits).subspan(spared ? 2 : 0, 2); }
+
 }  // namespace
 
 Allowances::Allowances(Tables& tables) : tables_(tables) {
   tick(1s);
   for (Credits& credits : tables_.credits) top_up(credits.best_effort, small_flood_per_second, 1s);
-  excess_ = 0;
+  excess_ = {};
 }
 
 // Each packet that nothing speaks for has taken one from `calm`, which is otherwise full.
-uint32_t Allowances::best_effort_rate(Duration elapsed) {
+uint32_t Allowances::best_effort_rate(bool of_spared, Duration elapsed) {
   uint32_t unknown = 0;
-  for (const Credits& credits : tables_.credits) unknown = std::max(unknown, calm_per_second / 5 - credits.calm.left());
-  excess_ = std::clamp<double>(excess_ + unknown - small_flood_per_second * (elapsed / 1.0s), 0, most_excess);
-  return excess_ < most_excess && elapsed <= longest_tick_in_small_flood ? small_flood_per_second
-                                                                         : best_effort_per_second;
+  for (const Credits& credits : set_of(tables_, of_spared))
+    unknown = std::max(unknown, calm_per_second / 5 - credits.calm.left());
+  double& excess = excess_.at(of_spared ? 1 : 0);
+  excess = std::clamp<double>(excess + unknown - small_flood_per_second * (elapsed / 1.0s), 0, most_excess);
+  return excess < most_excess && elapsed <= longest_tick_in_small_flood ? small_flood_per_second
+                                                                        : best_effort_per_second;
+}
+
+// A service is spared if another has more than a small flood, and over four times as much as it has.
+void Allowances::choose_spared(Duration elapsed) {
+  std::vector<double> loads = syns_.read(tables_.syn_sieve.shown());
+  std::ranges::transform(loads, strays_.read(tables_.loads.strays), loads.begin(), std::plus());
+  const double most = std::ranges::max(loads);
+  const double spared_under = most > small_flood_per_second * (elapsed / 1.0s) ? most / 4 : 0;
+  for (uint32_t service = 0; service < service_numbers; ++service)
+    tables_.loads.spared[service].set(loads[service] < spared_under);
 }
 
 void Allowances::tick(Duration elapsed, Engine first) {
-  const uint32_t best_effort = best_effort_rate(elapsed);
+  for (const bool of_spared : {false, true}) {
+    const std::span<Credits> set = set_of(tables_, of_spared);
+    const uint32_t best_effort = best_effort_rate(of_spared, elapsed);
+    for (Credits& credits : set) top_up(credits.best_effort, best_effort, std::min(elapsed, longest_paid_tick));
+    top_up(set[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? early_per_second : 0, elapsed);
+  }
   for (Credits& credits : tables_.credits) {
-    top_up(credits.best_effort, best_effort, std::min(elapsed, longest_paid_tick));
     top_up(credits.handshakes, handshakes_per_second, elapsed);
     top_up(credits.doubts, doubts_per_second, elapsed);
     top_up(credits.claimed_syns, claimed_syns_per_second, std::min(elapsed, longest_paid_tick));
@@ -70,14 +89,12 @@ void Allowances::tick(Duration elapsed, Engine first) {
     top_up(credits.second_tries, second_tries_per_second, elapsed);
     top_up(credits.early, early_per_second, elapsed);
   }
-  top_up(tables_.credits[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? early_per_second : 0,
-         elapsed);
   since_turn_ += elapsed;
   if (since_turn_ < turn_time) return;
   for (Credits& credits : tables_.credits) {
     for (Credit& share : credits.fragments_by_source) top_up(share, fragments_per_source_per_second, since_turn_);
   }
-  since_turn_ = {};
+  choose_spared(std::exchange(since_turn_, {}));
   tables_.turned_away.turn();
 }
 

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <array>
+
+#include "balancer/service_meter.hpp"
 #include "fleet/time.hpp"
 #include "packet/balancer/tables.hpp"
 
 namespace hover {
 
-// Tops up the allowances that bound what a flood can make a balancer do.
+// Tops up the allowances that bound what a flood can make a balancer do. While some services are flooded, the others
+// have a set of their own.
 class Allowances {
  public:
   explicit Allowances(Tables& tables);
@@ -13,10 +17,13 @@ class Allowances {
   void tick(Duration elapsed, Engine first = Engine::sockets);  // The engine that sees packets first.
 
  private:
-  [[nodiscard]] uint32_t best_effort_rate(Duration elapsed);
+  [[nodiscard]] uint32_t best_effort_rate(bool of_spared, Duration elapsed);
+  void choose_spared(Duration elapsed);
 
   Tables& tables_;
-  double excess_ = 0;  // Packets that nothing speaks for, beyond a small flood's.
+  ServiceMeter syns_;
+  ServiceMeter strays_;
+  std::array<double, 2> excess_{};  // Packets that nothing speaks for, beyond a small flood's, in each set.
   Duration since_turn_{};
 };
 

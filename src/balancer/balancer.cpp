@@ -61,7 +61,8 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       claims_(view),
       peers_(identity.address, config.balancers),
       uplink_(identity.address, config.controllers, channel_, peers_),
-      health_(view.tables()),
+      directory_(view.tables()),
+      health_(view.tables(), directory_),
       shares_(view.tables()),
       paths_(view.tables(), peers_, health_, outbox_),
       poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, paths_,
@@ -179,10 +180,13 @@ void Balancer::follow_set(Instant now) {
   new_set_ = weights_.applied_to(exchange_.set());
   poller_.follow(new_set_, now);
   const Service before = view_.tables().service;
-  install_settings(view_.tables(), in_force(new_set_.get(), config_));
-  const Service& service = view_.tables().service;
-  const bool is_same =
-      service.ipv4 == before.ipv4 && service.ipv6 == before.ipv6 && std::ranges::equal(service.ports, before.ports);
+  const InForce settings = in_force(new_set_.get(), config_);
+  install_settings(view_.tables(), settings);
+  const auto addresses = [](const ServiceEntry& entry) { return std::tie(entry.ipv4, entry.ipv6); };
+  const bool keeps_addresses = std::ranges::equal(*services_, *settings.services, {}, addresses, addresses);
+  services_ = settings.services;
+  directory_.follow(*new_set_, *services_);
+  const bool is_same = keeps_addresses && std::ranges::equal(settings.service.ports, before.ports);
   if (ready() && !is_same) service_changed_at_ = now;
   health_.follow(new_set_);
   view_.tables().stamps.set(new_set_->set.settings.stamps ? 1 : 0);
@@ -196,7 +200,7 @@ void Balancer::offer_kept_copies(Instant now) {
 
 void Balancer::handle_table(const BuiltTable& table) {
   if (std::tie(table.version, table.load_serial) <= std::tie(table_version_, table_load_serial_)) return;
-  if (table.version >= stopgap_version_) install_table(view_.tables(), table);
+  if (table.version >= stopgap_version_) install_table(view_.tables(), table, directory_.pool_numbering());
   table_version_ = table.version;
   table_load_serial_ = table.load_serial;
   table_digest_ = table.digest;
@@ -206,7 +210,7 @@ void Balancer::handle_table(const BuiltTable& table) {
 // set's shares.
 void Balancer::stop_gap() {
   if (exchange_.version() <= std::max(table_version_, stopgap_version_)) return;
-  install_table(view_.tables(), build_stopgap(*exchange_.set()));
+  install_table(view_.tables(), build_stopgap(*exchange_.set()), directory_.pool_numbering());
   stopgap_version_ = exchange_.version();
 }
 
@@ -252,7 +256,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
     if (exact) consider(gate);
   });
-  for_each_recent_choice(view_, arrival.hash, view_.tables().door_of(arrival.packet.inbound_flow()), consider);
+  for_each_recent_choice(view_, arrival.hash, arrival.to.door, consider);
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
   const Verdict verdict = offer.next_hop ? offer : note_placed(view_, arrival, placed);
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);
@@ -554,7 +558,7 @@ Explanation Balancer::explain(const Explain& request) const {
       if (std::ranges::count(list, address) == 0) list.push_back(address);
     }
   };
-  if (const Verdict placed = place_syn(tables, hash, tables.door_of(request.flow)); placed.next_hop) {
+  if (const Verdict placed = place_syn(tables, hash, tables.destination_of(request.flow, hash).door); placed.next_hop) {
     name(explanation.syn_goes_to, placed.label.backend);
   }
   for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {

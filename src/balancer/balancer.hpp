@@ -92,6 +92,7 @@ class Balancer {
   void set_sessions(RouterWatch::Sessions sessions) { router_watch_.set_sessions(sessions); }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
+  [[nodiscard]] const SharedServices& services() const { return services_; }
   [[nodiscard]] const PathWatch& paths() const { return paths_; }
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 
@@ -142,6 +143,7 @@ class Balancer {
   SelfCheck self_check_;
   Withdrawal withdrawal_{peers_};
   Uplink uplink_;
+  Directory directory_;
   HealthBoard health_;
   ShareKeeper shares_;
   PathWatch paths_;
@@ -150,6 +152,7 @@ class Balancer {
   Reassembler reassembler_;
   std::optional<CatchUp> catch_up_;
   SharedSet new_set_;
+  SharedServices services_ = in_force(nullptr, config_).services;
   WeightsInForce weights_;
   Version table_version_;
   uint32_t table_load_serial_ = 0;

@@ -44,9 +44,9 @@ Fragment::Fragment(const FlowKey& flow_key, const Packet& packet, ByteView bytes
     protocol = data[0];
     data = data.subspan(8);
   }
-  key =
-      hash_flow(flow_key, {source, static_cast<uint16_t>(identification >> 16), static_cast<uint16_t>(identification)})
-          .bits;
+  key = hash_flow(flow_key, {source, static_cast<uint16_t>(identification >> 16), static_cast<uint16_t>(identification),
+                             packet.called})
+            .bits;
 }
 
 std::optional<Bytes> Reassembler::add(const Fragment& fragment, Instant now) {

@@ -11,7 +11,7 @@ namespace {
 // A door's SYNs go to all the backends of the best rank that any has. So if none is well, health is ignored: the fault
 // is more likely the observer's. Even then a backend with no listener is no use, and one that has not crashed is a
 // better bet than one that may have.
-enum class Rank : uint8_t { well, lossy, answers, may_listen, deaf };
+enum class Rank : uint8_t { well, lossy, answers, may_listen, deaf, absent };
 
 Rank rank_at(Door door, const Condition& condition) {
   const auto ailment = std::ranges::find(condition.ailments, door, &Ailment::door);
@@ -20,6 +20,23 @@ Rank rank_at(Door door, const Condition& condition) {
   const bool answers = condition.contact == Condition::Contact::answers && !condition.doubted;
   if (!answers) return Rank::may_listen;
   return !ails && condition.accepting ? Rank::well : Rank::answers;
+}
+
+using DoorRanks = std::array<Rank, DoorIndex::count>;
+
+// Pools are ranked as backends are, so the part of one that is empty or ill goes to the others of the split.
+void install_split(Split& split, std::vector<Directory::Share> shares, std::span<const DoorRanks> ranks) {
+  const auto rank_of = [&](const Directory::Share& share) {
+    return std::max(ranks[share.pool].at(share.door.value), Rank::lossy);
+  };
+  if (shares.empty()) return split.set(0, {.pool = empty_pool}, Split::whole);
+  const Rank best = rank_of(std::ranges::min(shares, {}, rank_of));
+  std::erase_if(shares, [&](const Directory::Share& share) { return rank_of(share) != best; });
+  shares.resize(Split::ways, {.door = shares.back().door});
+  uint32_t total = 0;
+  for (Directory::Share& share : shares) share.parts = total += share.parts;
+  for (uint32_t way = Split::ways; way-- > 0;)
+    split.set(way, shares[way].door, uint64_t{shares[way].parts} * Split::whole / shares.back().parts);
 }
 
 }  // namespace
@@ -89,10 +106,15 @@ void HealthBoard::leave_out_unconfirmed(std::vector<Backend>& backends) const {
   if (2 * total_weight(confirmed) >= total_weight(backends)) backends = std::move(confirmed);
 }
 
-std::vector<Backend> HealthBoard::best_at(Door door) const {
+struct HealthBoard::Best {
+  std::vector<Backend> backends;
+  Rank rank = Rank::absent;
+};
+
+HealthBoard::Best HealthBoard::best_at(Door door, std::span<const Backend> pool) const {
   std::vector<Backend> best;
   Rank best_rank = is_informed_ ? Rank::deaf : Rank::well;
-  for (const Backend& backend : set_->set.backends) {
+  for (const Backend& backend : pool) {
     if (backend.state != BackendState::active) continue;
     const Rank rank =
         std::max(rank_at(door, of(backend.id)), shunned_[index_of(backend.id)] ? Rank::lossy : Rank::well);
@@ -101,7 +123,7 @@ std::vector<Backend> HealthBoard::best_at(Door door) const {
     if (rank == best_rank) best.push_back(backend);
   }
   if (is_out_of_touch_) leave_out_unconfirmed(best);
-  return best;
+  return {best, best.empty() ? Rank::absent : best_rank};
 }
 
 // A gate at its cap fills and empties many times a second. It keeps its slots, so that every copy of a SYN meets it,
@@ -112,20 +134,35 @@ std::vector<Backend> HealthBoard::those_with_room(const std::vector<Backend>& ba
   return roomy.empty() ? backends : roomy;
 }
 
+// A door may have a new index. So doors are opened before the splits name them, and closed only afterwards.
 void HealthBoard::publish() {
   stale_ = false;
   std::vector<uint32_t> doors_open(max_backends);
-  for (const Door door : doors_of(tables_.opening)) {
-    const std::vector<Backend> best = best_at(door);
-    const DoorIndex index = tables_.door_at(door.port, door.ipv6);
-    for (const Backend& backend : best) doors_open[index_of(backend.id)] |= index.bit();
-    install_standby(tables_, index, those_with_room(best));
+  std::vector<DoorRanks> ranks;
+  Stretch standby{Tables::standby_slots};
+  for (const Directory::Pool& pool : directory_.pools()) {
+    const uint32_t slots = pool.number == 0 ? 0 : pool.members.size() * Tables::standby_slots_each;
+    standby = {standby.first + standby.size, slots};
+    tables_.pool_standby[pool.number].set(standby.pack());
+    ranks.emplace_back();
+    for (const PoolDoor& at : pool.doors) {
+      const Best best = best_at(at.door, pool.members);
+      const DoorIndex index{at.index, pool.number};
+      for (const Backend& backend : best.backends) doors_open[index_of(backend.id)] |= index.bit();
+      install_standby(tables_, index, those_with_room(best.backends));
+      ranks.back().at(at.index) = best.rank;
+    }
   }
-  for (size_t id = 0; id < max_backends; ++id) {
+  std::vector<uint32_t> changed;
+  for (uint32_t id = 0; id < max_backends; ++id) {
     if (tables_.open_doors[id].get() == doors_open[id]) continue;
     if (is_informed_) tables_.moves.note_doors(backend_id(id));
-    tables_.open_doors[id].set(doors_open[id]);
+    tables_.open_doors[id].set_bits(doors_open[id]);
+    changed.push_back(id);
   }
+  for (const Directory::Entrance& entrance : directory_.entrances())
+    install_split(tables_.splits[entrance.number], entrance.shares, ranks);
+  for (const uint32_t id : changed) tables_.open_doors[id].set(doors_open[id]);
 }
 
 }  // namespace hover

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "balancer/budget.hpp"
+#include "balancer/directory.hpp"
 #include "fleet/messages.hpp"
 #include "packet/balancer/tables.hpp"
 
@@ -28,10 +29,10 @@ struct Condition {
   friend bool operator==(const Condition&, const Condition&) = default;
 };
 
-// Steers SYNs, for each port and family by itself, and tells of each change in a backend's health.
+// Steers SYNs, for each pool, port and family by itself, and tells of each change in a backend's health.
 class HealthBoard {
  public:
-  explicit HealthBoard(Tables& tables) : tables_(tables) {}
+  HealthBoard(Tables& tables, const Directory& directory) : tables_(tables), directory_(directory) {}
 
   [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
   void set(const Backend& backend, Condition condition);
@@ -39,7 +40,7 @@ class HealthBoard {
   void set_shunned(BackendId id, bool is_shunned);
   void forget(BackendId id) { conditions_[index_of(id)] = {}; }
 
-  // Call after the set or the service's ports have changed.
+  // Call once the directory has followed the set.
   void follow(SharedSet set);
   void tick(Duration elapsed);
 
@@ -56,12 +57,15 @@ class HealthBoard {
   [[nodiscard]] std::vector<std::string> take_news() { return std::exchange(news_, {}); }
 
  private:
+  struct Best;
+
   void leave_out_unconfirmed(std::vector<Backend>& backends) const;
-  [[nodiscard]] std::vector<Backend> best_at(Door door) const;
+  [[nodiscard]] Best best_at(Door door, std::span<const Backend> pool) const;
   [[nodiscard]] std::vector<Backend> those_with_room(const std::vector<Backend>& backends) const;
   void publish();
 
   Tables& tables_;
+  const Directory& directory_;
   SharedSet set_;
   std::vector<Condition> conditions_{max_backends};
   std::vector<bool> shunned_ = std::vector<bool>(max_backends);

@@ -35,7 +35,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   const RecentSyns::Memory syn = view.tables().recent_syns.find(hash_, packet.seq - 1);
   for (const BackendId gate : named_) {
     const bool was_sent_syn = syn.is_known && syn.gate == gate;
-    if ((was_sent_syn || has_or_had_slot(view.tables(), hash_, gate)) && consider(view, gate) != nullptr)
+    if ((was_sent_syn || has_or_had_slot(view.tables(), arrival, gate)) && consider(view, gate) != nullptr)
       ends_handshake_ = true;
   }
   reopen(serial);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <set>
 #include <utility>
 
 namespace hover {
@@ -54,8 +56,12 @@ void Laggards::tick(Duration round, Instant now) {
   closed_at_ = now;
   count_slots();
   note_open_doors();
-  close_period();
-  name_laggards();
+  std::map<uint32_t, std::vector<Account*>> pools;
+  for (size_t id = 0; id < accounts_.size(); ++id) pools[tables_.pool_of[id].get()].push_back(&accounts_[id]);
+  for (const auto& [number, pool] : pools) {
+    close_period(pool);
+    name_laggards(pool);
+  }
 }
 
 // By the table in use, and so by whatever weights it was built from.
@@ -65,8 +71,12 @@ void Laggards::count_slots() {
   periods_since_count_ = 0;
   std::vector<uint32_t> slots(max_backends);
   const LiveTable live = LiveTable::unpack(counted_table_);
-  for (uint32_t slot = 0; slot < live.size; ++slot)
-    ++slots[index_of(tables_.maglev[live.buffer][slot].get()) % max_backends];
+  std::set<uint32_t> pools;
+  for (size_t id = 0; id < accounts_.size(); ++id) pools.insert(tables_.pool_of[id].get());
+  for (const uint32_t pool : pools) {
+    const auto [first, size] = tables_.slots_of(pool, live);
+    for (uint32_t slot = first; slot < first + size; ++slot) ++slots[index_of(tables_.in_slot(live.buffer, slot))];
+  }
   for (size_t id = 0; id < accounts_.size(); ++id) accounts_[id].slots = slots[id];
 }
 
@@ -81,48 +91,49 @@ void Laggards::note_open_doors() {
   }
 }
 
-void Laggards::close_period() {
+void Laggards::close_period(std::span<Account* const> pool) {
   std::array<double, DoorIndex::count> all_served{};
   std::array<double, DoorIndex::count> all_slots{};
-  for (const Account& account : accounts_) {
-    for (size_t door = 0; door < account.doors.size(); ++door) {
-      if (!account.doors[door].was_open()) continue;
-      all_served.at(door) += account.doors[door].served;
-      all_slots.at(door) += account.slots;
+  for (const Account* account : pool) {
+    for (size_t door = 0; door < account->doors.size(); ++door) {
+      if (!account->doors[door].was_open()) continue;
+      all_served.at(door) += account->doors[door].served;
+      all_slots.at(door) += account->slots;
     }
   }
-  for (Account& account : accounts_) {
+  for (Account* account : pool) {
     double all_due = 0;
-    for (size_t door = 0; door < account.doors.size(); ++door) {
-      const bool has_share = account.doors[door].was_open() && account.slots != 0;
-      const double due = has_share ? all_served.at(door) * account.slots / all_slots.at(door) : 0;
-      account.doors[door].close_period(due);
+    for (size_t door = 0; door < account->doors.size(); ++door) {
+      const bool has_share = account->doors[door].was_open() && account->slots != 0;
+      const double due = has_share ? all_served.at(door) * account->slots / all_slots.at(door) : 0;
+      account->doors[door].close_period(due);
       all_due += due;
     }
-    account.whole.close_period(all_due);
+    account->whole.close_period(all_due);
   }
 }
 
 // Nobody is named unless half of the pool keeps up. Otherwise it is those few that are unusual, or the pool is
 // overloaded, and each backend that left would push another over.
-void Laggards::name_laggards() {
-  size_t pool = 0;
+void Laggards::name_laggards(std::span<Account* const> pool) {
+  size_t in_table = 0;
   size_t keeping_up = 0;
-  for (Account& account : accounts_) {
-    account.doors_behind = 0;
-    for (uint32_t door = 0; door < account.doors.size(); ++door) {
-      if (account.whole.is_short() || account.doors[door].is_short()) account.doors_behind |= DoorIndex{door}.bit();
+  for (Account* account : pool) {
+    account->doors_behind = 0;
+    for (uint32_t door = 0; door < account->doors.size(); ++door) {
+      if (account->whole.is_short() || account->doors[door].is_short()) account->doors_behind |= DoorIndex{door}.bit();
     }
-    if (account.slots == 0) continue;
-    ++pool;
+    if (account->slots == 0) continue;
+    ++in_table;
     const auto has_left = [](const Tally& door) {
       return door.open_periods == 0 && door.shortfall >= shortfall_on_trial;
     };
-    if (account.doors_behind == 0 && account.whole.open_periods != 0 && std::ranges::none_of(account.doors, has_left))
+    if (account->doors_behind == 0 && account->whole.open_periods != 0 &&
+        std::ranges::none_of(account->doors, has_left))
       ++keeping_up;
   }
-  if (2 * keeping_up >= pool) return;
-  for (Account& account : accounts_) account.doors_behind = 0;
+  if (2 * keeping_up >= in_table) return;
+  for (Account* account : pool) account->doors_behind = 0;
 }
 
 }  // namespace hover

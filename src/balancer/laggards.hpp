@@ -51,8 +51,8 @@ class Laggards {
 
   void count_slots();
   void note_open_doors();
-  void close_period();
-  void name_laggards();
+  static void close_period(std::span<Account* const> pool);
+  static void name_laggards(std::span<Account* const> pool);
 
   const Tables& tables_;
   std::vector<Account> accounts_;

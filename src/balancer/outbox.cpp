@@ -11,6 +11,7 @@ void Outbox::send(const Verdict& verdict, ByteView packet) {
   if (datagrams.empty()) std::ranges::copy(packet, &datagrams.emplace_back(label_size + packet.size())[label_size]);
   Packet parsed;
   const bool has_path = tables != nullptr && parse(packet.data(), packet.data() + packet.size(), parsed) == Drop::none;
+  if (has_path) parsed.called = tables->called_at(parsed.destination);
   for (Bytes& bytes : datagrams) {
     uint8_t path = 0;
     if (has_path) {

@@ -46,28 +46,39 @@ void ShareKeeper::tick(std::span<const Backend> backends, Duration round, Instan
   if (now - closed_at_ < std::max(round, shortest_period)) return;
   close_period(backends, std::exchange(closed_at_, now));
 
-  std::vector<Account*> pool;
   for (Account& account : accounts_) {
-    if (account.is_steady() && !account.is_failing()) pool.push_back(&account);
+    account.surplus = 0;
+    if (account.is_steady()) pools_[account.pool].steady.push_back(&account);
   }
-  const double most_due = book(pool);
-  uneven_periods_ = is_uneven(pool) ? uneven_periods_ + 1 : 0;
-  if (uneven_periods_ >= periods_until_uneven) corrects_until_ = now + correcting_time;
-  if (now >= corrects_until_) pool.clear();
-  publish(pool, most_due);
+  for (auto& [number, pool] : pools_) judge(pool, now);
+  for (size_t id = 0; id < accounts_.size(); ++id)
+    tables_.surplus[id].set(static_cast<uint8_t>(256 * accounts_[id].surplus));
+}
+
+void ShareKeeper::judge(Pool& pool, Instant now) {
+  const std::vector<Account*> steady = std::exchange(pool.steady, {});
+  std::vector<Account*> sound = steady;
+  std::erase_if(sound, [](const Account* account) { return account->is_failing(); });
+  const double most_due = book(sound, steady);
+  pool.uneven_periods = is_uneven(sound) ? pool.uneven_periods + 1 : 0;
+  if (pool.uneven_periods >= periods_until_uneven) pool.corrects_until = now + correcting_time;
+  if (now < pool.corrects_until) correct(sound, most_due);
 }
 
 void ShareKeeper::close_period(std::span<const Backend> backends, Instant end) {
   const Instant start = std::exchange(booked_until_, end);
   accounts_.resize(backends.size());
-  uint32_t every_door = 0;
-  for (size_t id = 0; id < backends.size(); ++id) every_door |= tables_.open_doors[id].get();
+  std::map<uint32_t, uint32_t> doors_by_pool;
+  for (size_t id = 0; id < backends.size(); ++id)
+    doors_by_pool[tables_.pool_of[id].get()] |= tables_.open_doors[id].get();
 
   for (size_t id = 0; id < backends.size(); ++id) {
     Account& account = accounts_[id];
+    const uint32_t pool = tables_.pool_of[id].get();
+    const uint32_t every_door = doors_by_pool[pool];
     const bool is_open = every_door != 0 && tables_.open_doors[id].get() == every_door;
-    if (!is_open || account.weight != backends[id].weight || account.heard_at <= start) {
-      account = {.opened = account.opened, .heard_at = account.heard_at, .weight = backends[id].weight};
+    if (!is_open || account.weight != backends[id].weight || account.pool != pool || account.heard_at <= start) {
+      account = {.opened = account.opened, .heard_at = account.heard_at, .weight = backends[id].weight, .pool = pool};
       continue;
     }
     if (!account.is_steady()) account.landed = account.due = account.variance = 0;
@@ -81,7 +92,7 @@ void ShareKeeper::close_period(std::span<const Backend> backends, Instant end) {
   }
 }
 
-double ShareKeeper::book(std::span<Account* const> pool) {
+double ShareKeeper::book(std::span<Account* const> pool, std::span<Account* const> steady) {
   Account total;
   for (const Account* account : pool) {
     total.weight += account->weight;
@@ -90,8 +101,8 @@ double ShareKeeper::book(std::span<Account* const> pool) {
     total.due += account->due;
   }
   if (total.weight == 0) {
-    for (Account& account : accounts_)
-      account.landed = account.due = account.variance = 0;  // There is nobody left to be behind.
+    for (Account* account : steady)
+      account->landed = account->due = account->variance = 0;  // There is nobody left to be behind.
     return 0;
   }
   // Backends come and go with their leads. Scaling what the rest were due makes their leads add up to zero again.
@@ -99,12 +110,11 @@ double ShareKeeper::book(std::span<Account* const> pool) {
   const double room = connections_kept * static_cast<double>(pool.size());
   const double kept = total.landed > room ? std::max(room / total.landed, 1 - 1 / least_periods_kept) : 1;
   double most_due = 0;
-  for (Account& account : accounts_) {
-    if (!account.is_steady()) continue;
-    const double due = total.latest * account.weight / total.weight;
-    account.landed = account.landed * kept + account.latest;
-    account.due = account.due * scale * kept + due;
-    account.variance = account.variance * kept * kept + due;
+  for (Account* account : steady) {
+    const double due = total.latest * account->weight / total.weight;
+    account->landed = account->landed * kept + account->latest;
+    account->due = account->due * scale * kept + due;
+    account->variance = account->variance * kept * kept + due;
     most_due = std::max(most_due, due);
   }
   return most_due;
@@ -126,16 +136,14 @@ bool ShareKeeper::is_uneven(std::span<Account* const> pool) {
   return sum > freedom + deviations * std::sqrt(2 * freedom);
 }
 
-void ShareKeeper::publish(std::span<Account* const> pool, double most_due) {
+void ShareKeeper::correct(std::span<Account* const> pool, double most_due) {
   const double full_lead = std::max(least_full_lead, periods_to_lose_lead * most_due);
   double at_share = 0;
   for (const Account* account : pool) at_share = std::max(at_share, -account->lead() / full_lead);
   at_share = std::min(at_share, most_surplus_at_share);
 
-  std::vector<double> surplus(accounts_.size());
-  for (const Account* account : pool)
-    surplus[account - accounts_.data()] = std::clamp(at_share + account->lead() / full_lead, 0.0, most_surplus);
-  for (size_t id = 0; id < surplus.size(); ++id) tables_.surplus[id].set(static_cast<uint8_t>(256 * surplus[id]));
+  for (Account* account : pool)
+    account->surplus = std::clamp(at_share + account->lead() / full_lead, 0.0, most_surplus);
 }
 
 }  // namespace hover

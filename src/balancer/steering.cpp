@@ -18,6 +18,63 @@ void deal_by_weight(std::span<const Backend> backends, uint64_t slots, auto give
   }
 }
 
+// A backend's slots are strewn over the table, since gates find a flow's row by the same bits of its hash. `size` is a
+// power of two.
+std::vector<BackendId> strew(std::vector<Backend> backends, uint32_t size) {
+  constexpr uint32_t stride = 40'503;
+  std::erase_if(backends, [](const Backend& backend) { return backend.state != BackendState::active; });
+  std::vector<BackendId> slots(backends.empty() ? 0 : size);
+  deal_by_weight(backends, size, [&](uint32_t slot, BackendId id) { slots[slot * stride & (size - 1)] = id; });
+  return slots;
+}
+
+struct Plans {
+  std::vector<Backend> of_default;
+  std::map<std::string_view, PoolTable::Plan> named;
+  uint32_t enough_each = 1U << 16;
+};
+
+// If the named pools' tables do not fit, those with the most slots for each backend get fewer.
+Plans plans_for(const SignedSet& set) {
+  Plans plans;
+  for (const Backend& backend : set.set.backends) {
+    if (!backend.is_member()) continue;
+    if (const std::string& pool = set.terms_of(backend.id).pool; pool == default_name) {
+      plans.of_default.push_back(backend);
+    } else {
+      PoolTable::Plan& plan = plans.named[pool];
+      plan.members.push_back(backend);
+      if (!set.load_weights.empty()) plan.load_weights.push_back(set.load_weights[index_of(backend.id)]);
+    }
+  }
+  for (;; plans.enough_each /= 2) {
+    uint64_t total = Tables::max_slots;
+    for (auto& [name, plan] : plans.named) total += plan.size = maglev_size(plan.members, 0, plans.enough_each);
+    if (total <= Tables::all_slots) return plans;
+  }
+}
+
+template <typename Element>
+Digest digest_of(const std::vector<Element>& elements) {
+  return digest({reinterpret_cast<const uint8_t*>(elements.data()), elements.size() * sizeof(Element)});
+}
+
+// Writes one pool's table into the idle buffer from `first` on, and notes the slots that change hands.
+void install_slots(Tables& tables, uint32_t pool, std::span<const BackendId> slots, uint32_t first) {
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  const Stretch former = tables.slots_of(pool, live);
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    tables.maglev[1 - live.buffer][first + slot].set(slots[slot]);
+    if (former.size == 0 && pool == 0)
+      tables.maglev[live.buffer][slot].set(slots[slot]);  // The table before is read too.
+    if (former.size == 0) continue;
+    const size_t old_slot = former.size == slots.size() ? slot : (2 * slot + 1) * former.size / (2 * slots.size());
+    const BackendId had = tables.maglev[live.buffer][former.first + old_slot].get();
+    if (had != slots[slot]) tables.moves.note_slot(Moves::slot_for(pool, slot), had);
+  }
+  tables.pool_slots[1 - live.buffer][pool].set(Stretch{first, static_cast<uint32_t>(slots.size())}.pack());
+}
+
 }  // namespace
 
 // Tracking is half full at the configured size, and the filter has at least 10 bits for each connection.
@@ -31,23 +88,31 @@ TableView TableLayout::view(std::span<uint8_t> memory) const {
           reinterpret_cast<Shared<uint64_t>*>(&memory[filter_at()])};
 }
 
-BuiltTable build_table(const SignedSet& set) {
-  BuiltTable table{set.version, build_maglev(set.set.backends, usual_least_slots, set.load_weights)};
+BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
+  const Plans plans = plans_for(set);
+  BuiltTable table{set.version, build_maglev(plans.of_default, usual_least_slots, set.load_weights)};
   table.load_serial = set.load_serial;
   table.is_by_load = !set.load_weights.empty();
-  table.digest = digest({reinterpret_cast<const uint8_t*>(table.slots.data()), table.slots.size() * sizeof(BackendId)});
+  std::vector<Digest> digests{digest_of(table.slots)};
+  for (const auto& [name, plan] : plans.named) {
+    std::shared_ptr<const PoolTable>& pool = table.pools[std::string(name)];
+    if (const auto old = before.pools.find(std::string(name)); old != before.pools.end() && old->second->plan == plan) {
+      pool = old->second;
+    } else {
+      const std::vector<BackendId> slots = build_maglev(plan.members, 0, set.load_weights, plans.enough_each);
+      pool = std::make_shared<PoolTable>(plan, slots, digest_of(slots));
+    }
+    digests.push_back(pool->digest);
+  }
+  table.digest = digests.size() == 1 ? digests.front() : digest_of(digests);
   return table;
 }
 
 BuiltTable build_stopgap(const SignedSet& set) {
-  // A backend's slots are strewn over the table, since gates find a flow's row by the same bits of its hash.
-  constexpr uint32_t size = 1U << 16;
-  constexpr uint32_t stride = 40'503;
-  std::vector<Backend> active;
-  std::ranges::copy_if(set.set.backends, std::back_inserter(active),
-                       [](const Backend& backend) { return backend.state == BackendState::active; });
-  BuiltTable table{set.version, std::vector<BackendId>(active.empty() ? 0 : size)};
-  deal_by_weight(active, size, [&](uint32_t slot, BackendId id) { table.slots[slot * stride % size] = id; });
+  const Plans plans = plans_for(set);
+  BuiltTable table{set.version, strew(plans.of_default, 1U << 16)};
+  for (const auto& [name, plan] : plans.named)
+    table.pools.emplace(name, std::make_shared<PoolTable>(plan, strew(plan.members, std::bit_floor(plan.size))));
   return table;
 }
 
@@ -68,16 +133,14 @@ void install_settings(Tables& tables, const InForce& settings) {
   tables.mtu = settings.mtu;
 }
 
-void install_table(Tables& tables, const BuiltTable& table) {
-  const LiveTable former = LiveTable::unpack(tables.live_table.get());
-  const uint32_t idle = 1 - former.buffer;
-  for (size_t slot = 0; slot < table.slots.size(); ++slot) {
-    tables.maglev[idle][slot].set(table.slots[slot]);
-    if (former.size == 0) tables.maglev[former.buffer][slot].set(table.slots[slot]);  // The table before is read too.
-    if (former.size == 0) continue;
-    const size_t old_slot = (2 * slot + 1) * former.size / (2 * table.slots.size());
-    const BackendId had = tables.maglev[former.buffer][old_slot].get();
-    if (had != table.slots[slot]) tables.moves.note_slot(slot, had);
+void install_table(Tables& tables, const BuiltTable& table, const Numbering<std::string>& pools) {
+  const uint32_t idle = 1 - LiveTable::unpack(tables.live_table.get()).buffer;
+  for (Shared<uint64_t>& slots : tables.pool_slots[idle]) slots.set(0);
+  install_slots(tables, 0, table.slots, 0);
+  uint32_t first = Tables::max_slots;
+  for (const auto& [name, pool] : table.pools) {
+    if (const auto number = pools.find(name)) install_slots(tables, *number, pool->slots, first);
+    first += pool->slots.size();
   }
   std::atomic_thread_fence(std::memory_order_release);
   const LiveTable live{static_cast<uint32_t>(table.version.counter), static_cast<uint32_t>(table.slots.size()), idle};
@@ -86,8 +149,9 @@ void install_table(Tables& tables, const BuiltTable& table) {
 }
 
 void install_standby(Tables& tables, DoorIndex door, std::span<const Backend> accepting) {
-  deal_by_weight(accepting, Tables::standby_slots,
-                 [&](uint32_t slot, BackendId id) { tables.standby[door.value][slot].set(id); });
+  const Stretch slots = tables.standby_of(door.pool);
+  deal_by_weight(accepting, slots.size,
+                 [&](uint32_t slot, BackendId id) { tables.standby[door.value][slots.first + slot].set(id); });
 }
 
 }  // namespace hover

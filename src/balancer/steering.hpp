@@ -1,6 +1,9 @@
 // The control thread's side of the tables that packets are decided by.
 #pragma once
 
+#include <map>
+
+#include "balancer/numbering.hpp"
 #include "fleet/in_force.hpp"
 #include "packet/balancer/tables.hpp"
 
@@ -21,17 +24,35 @@ struct TableLayout {
   uint32_t filter_bits;
 };
 
-// A Maglev table and the set that it is for.
+// The Maglev table of a pool other than the default one.
+struct PoolTable {
+  // All that it is built from.
+  struct Plan {
+    std::vector<Backend> members;
+    std::vector<uint16_t> load_weights;  // Of those members.
+    uint32_t size = 0;
+
+    friend bool operator==(const Plan&, const Plan&) = default;
+  };
+
+  Plan plan;
+  std::vector<BackendId> slots;
+  Digest digest{};
+};
+
+// Every pool's Maglev table, and the set that they are for.
 struct BuiltTable {
   Version version;
-  std::vector<BackendId> slots;
+  std::vector<BackendId> slots;  // The default pool's.
   Digest digest{};
   uint32_t load_serial = 0;
   bool is_by_load = false;
+  std::map<std::string, std::shared_ptr<const PoolTable>> pools;
 };
 
-// Takes up to a tenth of a second, so the daemon calls it on a thread of its own.
-[[nodiscard]] BuiltTable build_table(const SignedSet& set);
+// Takes up to a tenth of a second, so the daemon calls it on a thread of its own. Named pools that have not
+// changed keep their tables from `before`.
+[[nodiscard]] BuiltTable build_table(const SignedSet& set, const BuiltTable& before = {});
 
 // Shares new connections by the same weights at a twentieth of the cost, but sends a given flow elsewhere. It has no
 // digest.
@@ -43,7 +64,7 @@ void configure_tables(Tables& tables, const FleetConfig& config, const FlowKey& 
 void install_settings(Tables& tables, const InForce& settings);
 
 // Fills the idle buffer, then swaps.
-void install_table(Tables& tables, const BuiltTable& table);
+void install_table(Tables& tables, const BuiltTable& table, const Numbering<std::string>& pools = {0, 0});
 
 // Shares a door's standby slots among `accepting` by weight.
 void install_standby(Tables& tables, DoorIndex door, std::span<const Backend> accepting);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "balancer/service_meter.hpp"
 #include "fleet/time.hpp"
 #include "packet/balancer/syn_sieve.hpp"
 #include "packet/drop.hpp"
@@ -15,6 +16,7 @@ struct PollTally {
 // Decides what part of a SYN flood the sieve sheds. XDP can see no queue, and the one that overflows may be a gate's
 // or the network's. But polls and their answers pass through them all. So while polls are lost in a flood, ever fewer
 // first SYNs pass, and when none is lost, slowly more. A fleet that can carry its flood sheds nothing.
+// What passes is shared fairly, so only the services with the most SYNs lose any.
 class SynThrottle {
  public:
   explicit SynThrottle(SynSieve& sieve) : sieve_(sieve) {}
@@ -24,11 +26,11 @@ class SynThrottle {
  private:
   struct Totals {
     PollTally polls;
-    uint64_t syns = 0;
     uint64_t packets = 0;  // Forwarded or shed.
   };
 
   SynSieve& sieve_;
+  ServiceMeter syns_;
   Totals before_;
   Duration counted_for_{};
   double passing_ = 1;

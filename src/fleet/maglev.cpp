@@ -9,7 +9,7 @@
 namespace hover {
 namespace {
 
-constexpr std::array<uint32_t, 6> table_sizes = {1'021, 4'093, 16'381, 65'521, 262'139, 1'048'573};
+constexpr std::array<uint32_t, 8> table_sizes = {61, 251, 1'021, 4'093, 16'381, 65'521, 262'139, 1'048'573};
 
 // A backend's share is exact to one slot, so these keep the error under 2% and 5%.
 constexpr uint64_t ample_slots = 50;
@@ -21,16 +21,21 @@ std::vector<Backend> select(std::span<const Backend> backends, auto wanted) {
   return selected;
 }
 
-uint32_t size_for(std::span<const Backend> backends, uint32_t least_size) {
-  const uint64_t lightest = std::ranges::min(backends, {}, &Backend::weight).weight;
-  const uint64_t total = total_weight(backends);
+bool is_active(const Backend& backend) { return backend.state == BackendState::active; }
+
+}  // namespace
+
+uint32_t maglev_size(std::span<const Backend> backends, uint32_t least_size, uint32_t enough_each) {
+  const auto active = select(backends, is_active);
+  if (active.empty()) return 0;
+  const uint64_t lightest = std::ranges::min(active, {}, &Backend::weight).weight;
+  const uint64_t total = total_weight(active);
   for (const uint32_t size : table_sizes) {
-    if (size >= least_size && size * lightest >= ample_slots * total) return size;
+    if (size >= least_size && (size * lightest >= ample_slots * total || size / active.size() >= enough_each))
+      return size;
   }
   return table_sizes.back();
 }
-
-}  // namespace
 
 std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t size) {
   struct Progress {
@@ -61,12 +66,12 @@ std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t s
 }
 
 std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size,
-                                    std::span<const uint16_t> factors) {
-  auto active = select(backends, [](const Backend& backend) { return backend.state == BackendState::active; });
+                                    std::span<const uint16_t> factors, uint32_t enough_each) {
+  auto active = select(backends, is_active);
   if (active.empty()) return {};
   std::ranges::sort(active, {}, [](const Backend& backend) { return backend.address.value; });
 
-  const uint32_t size = size_for(active, least_size);
+  const uint32_t size = maglev_size(active, least_size, enough_each);
   std::vector<MaglevTurn> turns;
   for (const Backend& backend : active) {
     const FlowHash hash{SipHash(FlowKey{}).finish(backend.address.value, 4)};

@@ -28,13 +28,18 @@ struct MaglevTurn {
 // Fills a table of a prime `size` in the order given.
 [[nodiscard]] std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t size);
 
-// The table of the active backends, or an empty one if there are none. Its size is the first of 65,521, 262,139 and
-// 1,048,573 that gives the lightest backend 50 slots, or else the last. Where there are many services, a lower
-// `least_size` allows 1,021, 4,093 and 16,381 too.
+// The first of 65,521, 262,139 and 1,048,573 that gives the lightest active backend 50 slots, or else the last. A lower
+// `least_size` allows 61, 251, 1,021, 4,093 and 16,381 too. A size with `enough_each` for every backend ends the
+// search.
+[[nodiscard]] uint32_t maglev_size(std::span<const Backend> backends, uint32_t least_size,
+                                   uint32_t enough_each = UINT32_MAX);
+
+// The table of the active backends, of maglev_size(), or an empty one if there are none.
 // `factors`, by id, multiply the weights. They have no say in the size, since a new size would move every slot.
 [[nodiscard]] std::vector<BackendId> build_maglev(std::span<const Backend> backends,
                                                   uint32_t least_size = usual_least_slots,
-                                                  std::span<const uint16_t> factors = {});
+                                                  std::span<const uint16_t> factors = {},
+                                                  uint32_t enough_each = UINT32_MAX);
 
 // Throws Error if, with every member active, the lightest would get too few slots for its share to be honoured.
 void check_weights(std::span<const Backend> backends);

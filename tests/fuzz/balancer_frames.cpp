@@ -4,10 +4,23 @@
 #include "bpf/balancer/usual_packet.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "fuzz/rig.hpp"
+#include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"
 
 namespace hover::fuzz {
 namespace {
+
+// Other services are one bit away from the default one, in the port or the address.
+std::unique_ptr<Tables> make_tables() {
+  auto tables = std::make_unique<Tables>();
+  tables->service = config.service;
+  for (const Address& address : {config.service.ipv4, config.service.ipv6}) {
+    const Address next{address.head, address.tail ^ uint64_t{1} << 56};
+    require(tables->doors.put(DoorTable::key_of(next, config.service.ports[0]), DoorTable::closed));
+    require(tables->doors.put(DoorTable::key_of(address, config.service.ports[0] ^ 1), DoorTable::closed));
+  }
+  return tables;
+}
 
 void check_packet(FuzzedDataProvider& input) {
   const bool ipv4 = input.ConsumeBool();
@@ -17,11 +30,13 @@ void check_packet(FuzzedDataProvider& input) {
   std::ignore = classify_forwarded(bytes);
   std::ignore = inherit_ecn(ecn_in(input.ConsumeIntegral<uint8_t>()), bytes.data(), end);
 
+  static const auto tables = make_tables();
   UsualPacket usual;
-  if (!usual.read(config.service, bytes.data(), end)) return;
-  Packet full;
+  if (!usual.read(*tables, bytes.data(), end)) return;
+  Arrival arrival;
+  Packet& full = arrival.packet;
   Packet brief;
-  require(parse_inbound(config.service, bytes.data(), end, full) == Drop::none);
+  require(parse(bytes.data(), end, full, Seek::except_in_syns) == Drop::none && arrival.recognise(*tables));
   require(parse_usual(bytes.data(), end, brief));
   const auto essence = [](const Packet& packet) {
     return std::tuple(packet.kind, packet.source, packet.destination, packet.source_port, packet.destination_port,
@@ -29,7 +44,7 @@ void check_packet(FuzzedDataProvider& input) {
                       packet.opens() ? 0 : packet.timestamp_at);
   };
   require(essence(brief) == essence(full));
-  require(usual.flow.hash(keys.flow).bits == hash_flow(keys.flow, full.inbound_flow()).bits);
+  require(usual.flow.hash(keys.flow, usual.called).bits == hash_flow(keys.flow, full.inbound_flow()).bits);
   require(usual.length == full.length && usual.opens() == full.opens());
   require(usual.numbers().seq == full.seq && usual.numbers().ack == full.ack);
   require(full.opens() || usual.timestamp_echo == full.timestamp_echo);

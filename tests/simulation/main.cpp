@@ -150,7 +150,7 @@ int run_command_line(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   // Each start of a balancer takes megabytes, which cost more to get from the kernel again than to keep.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
   mallopt(M_TOP_PAD, 64 << 20);
   std::signal(SIGABRT, hover::sim::report_abort);

@@ -102,7 +102,8 @@ class BalancerRig {
   [[nodiscard]] Claim claim_of(const Segment& segment) const { return Claim::exact(hash_of(segment).high()); }
   [[nodiscard]] size_t tables_choice(const Segment& segment) const {
     const Tables& tables = nodes[0].view.tables();
-    return index_of(place_syn(tables, hash_of(segment), tables.door_of(flow_of(segment))).label.backend);
+    return index_of(place_syn(tables, hash_of(segment), tables.destination_of(flow_of(segment), hash_of(segment)).door)
+                        .label.backend);
   }
   // The `nth` gate after the table's choice.
   [[nodiscard]] size_t other_gate(const Segment& segment, size_t nth = 1) const {

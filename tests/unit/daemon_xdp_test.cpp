@@ -55,7 +55,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     Arrival arrival;
     const Verdict verdict = source ? decide_datagram(balancers[0].view, source, payload.data(), end, arrival)
                                    : decide_packet(balancers[0].view, payload.data(), end, arrival);
-    const bool for_the_host = !source && (payload.size() < 28 || !test_service.has_address(arrival.packet.destination));
+    const bool for_the_host = !source && (payload.size() < 28 || !tables.serves(arrival.packet.destination));
     const bool needs_a_route = source && is_labelled(payload[0]) && verdict.next_hop;
     Label label;
     const bool is_gates_reply = source && read_label(payload.data(), end, label) == Drop::none &&
@@ -129,6 +129,29 @@ TEST_F(Xdp, BothEnginesSendTheSameBytesAndDropForTheSameReasons) {
   const XdpCounts counts = engine.counts();
   EXPECT_EQ(counts.forwarded, actions[XDP_TX]);
   EXPECT_TRUE(std::ranges::equal(counts.drops.by_reason, drops.by_reason));
+}
+
+TEST_F(Xdp, BothEnginesPlaceOtherServicesSynsAlike) {
+  const auto next_to = [](const Address& address, uint64_t step) {
+    return Address{address.head, address.tail ^ step << 56};
+  };
+  for (Tables* both : {&tables, &balancers[0].view.tables()}) {
+    both->pool_of[0].set(1);
+    for (auto& slots : both->pool_slots) slots[1].set(Stretch{Tables::max_slots, 1}.pack());
+    both->splits[100].set(0, {.pool = 1}, Split::whole / 2);
+    both->splits[100].set(1, {.pool = 0}, Split::whole);
+    for (const Address& address : {test_service.ipv4, test_service.ipv6}) {
+      ASSERT_TRUE(both->doors.put(DoorTable::key_of(next_to(address, 1), 0), DoorTable::closed));
+      for (const int step : {0, 1}) ASSERT_TRUE(both->doors.put(DoorTable::key_of(next_to(address, step), 80), 100));
+    }
+  }
+  for (int i = 0; i < 4'000; ++i) {
+    Segment segment = calls[random() % calls.size()].from_phone(random() % 4 == 0 ? tcp::ack : tcp::syn);
+    segment.destination = next_to(segment.destination, random() % 3);
+    segment.destination_port = 80 + random() % 2;
+    ASSERT_NO_FATAL_FAILURE(compare(random() % 2 == 0 ? router : Ipv4{}, build_segment(segment))) << "packet " << i;
+  }
+  for (const uint32_t action : {XDP_TX, XDP_DROP, XDP_PASS}) EXPECT_GT(actions[action], 500);
 }
 
 TEST_F(Xdp, FakeAcksAndResetsDieThereBeyondTheBestEffortBudget) {

@@ -135,10 +135,12 @@ TEST(Relays, WithoutTheProcessOneThatBringsNoPacketsIsPassedOver) {
 TEST(Relays, ABalancerPassesOnOnlyTheServicesReplies) {
   const Address vip = Address::of({0xc000020a});
   const Address phone = Address::of({0xc6336401});
+  const auto tables = std::make_unique<Tables>();
+  tables->service = {.ipv4 = vip, .ports = {443}};
   const auto passes = [&](const Address& from, uint16_t port, const Address& to, uint8_t flags) {
     const Bytes bytes = build_segment({.source = from, .destination = to, .source_port = port, .flags = flags});
     Packet packet;
-    return parse_reply({.ipv4 = vip, .ports = {443}}, bytes.data(), bytes.data() + bytes.size(), packet) == Drop::none;
+    return parse_reply(*tables, bytes.data(), bytes.data() + bytes.size(), packet) == Drop::none;
   };
   EXPECT_TRUE(passes(vip, 443, phone, tcp::ack));
   EXPECT_TRUE(passes(vip, 50'000, vip, tcp::syn | tcp::ack));

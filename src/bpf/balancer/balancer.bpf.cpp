@@ -24,7 +24,9 @@ struct XdpView {
   Tables* fixed;
 
   [[nodiscard]] HOVER_INLINE Tables& tables() const { return *fixed; }
-  [[nodiscard]] HOVER_INLINE Credits& credits() const { return fixed->credits[static_cast<int>(Engine::xdp)]; }
+  [[nodiscard]] HOVER_INLINE Credits& credits(uint32_t service = 0) const {
+    return fixed->credits_of(Engine::xdp, service);
+  }
   [[nodiscard]] HOVER_INLINE TrackingBucket& bucket(uint32_t index) const {
     return tracking()[bounded(index, constants.tracking_buckets)];
   }
@@ -155,14 +157,15 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
 HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
   const Tables& tables = job.tables;
   if (verdict.reason != Drop::none) [[unlikely]] {
-    const bool for_the_host = job.packet_at == ethernet_size && !tables.service.has_address(arrival.packet.destination);
+    const bool for_the_host = job.packet_at == ethernet_size && !tables.serves(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
   }
   if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
   const bool ipv4 = packet.destination.is_ipv4();
   if (needs_the_stack(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
-  if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq)) return job.drop(Drop::first_syn);
+  if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
+    return job.drop(Drop::first_syn);
   return send_back(job, verdict, arrival.hash, packet.length, ipv4);
 }
 
@@ -188,18 +191,24 @@ struct CaseWords {
   uint64_t words[sizeof(hover::Case) / sizeof(uint64_t)];
 };
 
-// The verifier checks a global function once. Inlined, it would be checked again for each way through the parser,
-// which is more than Linux 6.12 allows.
-extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) {
+template <bool opens>
+HOVER_INLINE int decide_words(CaseWords* words) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
+  if (one.arrival.packet.opens() != opens) return 0;
   const auto [next_hop, label, errand, reason] = decide_arrival(XdpView{tables}, one.arrival, one.label);
   // By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
   one.verdict = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
   return 0;
 }
+
+// The verifier checks a global function once. Inlined, it would be checked again for each way through the parser,
+// which is more than Linux 6.12 allows. SYNs have a function of their own, since one for both would need too much
+// stack.
+extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) { return decide_words<false>(words); }
+extern "C" [[gnu::noinline]] int hover_decide_syn(CaseWords* words) { return decide_words<true>(words); }
 
 extern "C" [[gnu::noinline]] int hover_hand_over(CaseWords* words) {
   using namespace hover;
@@ -213,12 +222,25 @@ extern "C" [[gnu::noinline]] int hover_hand_over(CaseWords* words) {
 // Parses any packet in full, and returns a Drop. It is global too, or it would be checked for each way of reaching it.
 extern "C" [[gnu::noinline]] int hover_parse(xdp_md* context, CaseWords* words, uint32_t packet_at) {
   using namespace hover;
-  const auto* tables = only_value<Tables>(&tables_map);
-  if (words == nullptr || tables == nullptr) return static_cast<int>(Drop::truncated);
+  if (words == nullptr) return static_cast<int>(Drop::truncated);
   const Frame frame(context);
   const uint8_t* packet = frame.begin + bounded(packet_at, ethernet_size + tunnel_overhead + 1);
   return static_cast<int>(
-      parse_inbound(tables->service, packet, frame.end, reinterpret_cast<Case*>(words->words)->arrival.packet));
+      parse(packet, frame.end, reinterpret_cast<Case*>(words->words)->arrival.packet, Seek::except_in_syns));
+}
+
+extern "C" [[gnu::noinline]] int hover_recognise(CaseWords* words) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  return words != nullptr && tables != nullptr && reinterpret_cast<Case*>(words->words)->arrival.recognise(*tables) ? 1
+                                                                                                                    : 0;
+}
+
+extern "C" [[gnu::noinline]] int hover_direct(CaseWords* words) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words != nullptr && tables != nullptr) reinterpret_cast<Case*>(words->words)->arrival.direct(*tables);
+  return 0;
 }
 
 namespace hover {
@@ -227,8 +249,10 @@ namespace {
 constexpr int unusual = -1;
 
 HOVER_INLINE void decide(Case& one) {
-  hover_decide(reinterpret_cast<CaseWords*>(&one));
-  if (one.verdict.errand != Errand::none) hover_hand_over(reinterpret_cast<CaseWords*>(&one));
+  auto* words = reinterpret_cast<CaseWords*>(&one);
+  hover_direct(words);
+  one.arrival.packet.opens() ? hover_decide_syn(words) : hover_decide(words);
+  if (one.verdict.errand != Errand::none) hover_hand_over(words);
 }
 
 // A short way to what balance_frame() would do with a router's usual packet.
@@ -241,10 +265,10 @@ HOVER_INLINE int balance_usual_frame(Job job) {
     if (!from_router || may_change_inner(job.outer_ecn())) return unusual;
   }
   UsualPacket packet;
-  if (!packet.read(tables.service, job.packet(), job.frame.end)) return unusual;
+  if (!packet.read(tables, job.packet(), job.frame.end)) return unusual;
   if (is_too_large(job, packet.length)) return unusual;
   if (may_be_unfinished(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
-  const FlowHash hash = packet.flow.hash(tables.key);
+  const FlowHash hash = packet.flow.hash(tables.key, packet.called);
   const XdpView view{&job.tables};
   if (!packet.opens()) [[likely]] {
     const Verdict verdict = follow_plain_evidence(view, hash, packet.timestamp_echo, packet.numbers());
@@ -259,6 +283,7 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   job.frame = Frame(job.context);
   Case one{{.hash = hash}};
   if (!parse_usual(job.packet(), job.frame.end, one.arrival.packet)) return unusual;
+  one.arrival.packet.called = packet.called;
   decide(one);
   return act(job, one.arrival, one.label, one.verdict);
 }
@@ -273,6 +298,8 @@ HOVER_INLINE int balance_frame(Job job) {
   if (job.holds_message() || one.label.leg == Leg::reply) return XDP_PASS;
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
   one.verdict.reason = static_cast<Drop>(hover_parse(job.context, reinterpret_cast<CaseWords*>(&one), job.packet_at));
+  if (one.verdict.reason == Drop::none && hover_recognise(reinterpret_cast<CaseWords*>(&one)) == 0)
+    one.verdict.reason = Drop::not_service;
   if (one.verdict.reason == Drop::none) {
     one.arrival.complete(job.tables.key, one.label);
     decide(one);

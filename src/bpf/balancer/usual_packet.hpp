@@ -1,25 +1,26 @@
-// The layouts that nearly every packet has. This accepts only what parse_inbound() does, and keeps so little of it that
+// The layouts that nearly every packet has. This accepts only what decide_packet() does, and keeps so little of it that
 // BPF's ten registers suffice. It never says why not: any other packet is parsed in full.
 #pragma once
 
-#include "packet/hash.hpp"
-#include "packet/numbers.hpp"
+#include "packet/balancer/tables.hpp"
 
 namespace hover {
 
-// A whole SYN, ACK or RST for the service, with no IP options or extension headers. Unless it is a SYN, it has a
+// A whole SYN, ACK or RST for a service, with no IP options or extension headers. Unless it is a SYN, it has a
 // timestamp in the usual place or no room for one.
 struct UsualPacket {
   const uint8_t* tcp = nullptr;
   uint64_t length = 0;
   FlowWords flow;
+  uint32_t called = 0;  // As in Flow.
   uint32_t timestamp_echo = 0;
 
-  [[nodiscard]] HOVER_INLINE bool read(const Service& service, const uint8_t* ip, const uint8_t* end) {
+  [[nodiscard]] HOVER_INLINE bool read(const Tables& tables, const uint8_t* ip, const uint8_t* end) {
+    const Service& service = tables.service;
     if (ip + 40 > end || !(ip[0] == 0x45 ? read_ipv4(service, ip) : read_ipv6(service, ip, end))) return false;
     if (length > static_cast<uint64_t>(end - ip)) return false;
-    if (service_port() != service.ports[0] || service_port() == 0) [[unlikely]] {
-      if (!service.has_port(service_port())) return false;
+    if (called != 0 || service_port() != service.ports[0] || service_port() == 0) [[unlikely]] {
+      if (!is_served(tables)) return false;
     }
     if (tcp[12] < 0x50 || (tcp[12] >> 4) * 4U + tcp_at() > length) return false;
     if (opens()) [[unlikely]]
@@ -40,10 +41,21 @@ struct UsualPacket {
   [[nodiscard]] HOVER_INLINE bool opens() const { return (tcp[13] & tcp::syn) != 0; }
 
  private:
+  [[nodiscard]] HOVER_INLINE bool is_served(const Tables& tables) const {
+    if (service_port() == 0) return false;
+    uint32_t name = called;
+    if (name == 0) {
+      if (tables.service.has_port(service_port())) return true;
+      name = called_name(flow.is_ipv4() ? tables.service.ipv4 : tables.service.ipv6);
+    }
+    return tables.doors.find(DoorTable::key_of(name, !flow.is_ipv4(), service_port())) != DoorTable::absent;
+  }
+
   HOVER_INLINE bool read_ipv4(const Service& service, const uint8_t* ip) {
     constexpr uint32_t fragment_and_protocol = 0x3fff'00ff;
     if ((load32(ip + 6) & fragment_and_protocol) != protocol::tcp) return false;
-    if (Address::from_ipv4(ip + 16).tail != service.ipv4.tail) return false;
+    if (const Address to = Address::from_ipv4(ip + 16); to.tail != service.ipv4.tail) [[unlikely]]
+      called = called_name(to);
     tcp = ip + 20;
     length = load16(ip + 2);
     flow = FlowWords::of_ipv4(load<uint32_t>(ip + 12), load16(tcp), service_port());
@@ -52,7 +64,10 @@ struct UsualPacket {
 
   HOVER_INLINE bool read_ipv6(const Service& service, const uint8_t* ip, const uint8_t* end) {
     if (ip + 60 > end || ip[0] >> 4 != 6 || ip[6] != protocol::tcp) return false;
-    if (Address::from_ipv6(ip + 24) != service.ipv6 || service.ipv6.head == 0) return false;
+    const Address to = Address::from_ipv6(ip + 24);
+    if (to.head == 0) return false;
+    if (to != service.ipv6) [[unlikely]]
+      called = called_name(to);
     tcp = ip + 40;
     length = 40U + load16(ip + 4);
     flow = FlowWords::of_ipv6(Address::from_ipv6(ip + 8), load16(tcp), service_port());

@@ -62,8 +62,10 @@ class TableBuilder {
  private:
   std::mutex mutex_;
   std::optional<BuiltTable> built_;
+  BuiltTable last_;  // Only the worker uses it.
   LatestWorker<SharedSet> worker_{[this](const SharedSet& set) {
-    BuiltTable table = build_table(*set);
+    BuiltTable table = build_table(*set, last_);
+    last_.pools = table.pools;
     const std::scoped_lock lock(mutex_);
     built_ = std::move(table);
   }};
@@ -194,6 +196,7 @@ class BalancerDaemon {
     balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
     if (std::optional<Holdings> held = balancer_.take_to_store()) keeper_.offer(std::move(*held));
+    forwarding_.set_services(balancer_.services());
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());

@@ -21,6 +21,10 @@ class Forwarding {
   // Call it once the tables are configured.
   void start();
 
+  void set_services(const SharedServices& services) {
+    if (plain_) plain_->set_services(services);
+  }
+
   // Call it on every tick. It takes over from an earlier process's program once the balancer `is_fit`.
   void tend(bool is_fit, bool ready);
 

@@ -6,6 +6,8 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "daemon/host_names.hpp"
 #include "fleet/build_packet.hpp"
 #include "fleet/text.hpp"
@@ -107,8 +109,52 @@ HostFault ServiceDevice::tend(const Service& service, std::span<const Link> entr
       if (fault.text.empty()) fault.text = error.what();
     }
   }
+  if (std::string other = tend_others(entrances, device.running); fault.text.empty()) {
+    fault.text = std::move(other);
+    any_sound = true;
+  }
   if (!fault.text.empty()) fault.extent = any_sound ? HostFault::Extent::some_doors : HostFault::Extent::every_door;
   return fault;
+}
+
+void ServiceDevice::set_services(const SharedServices& services) {
+  const std::scoped_lock lock(services_mutex_);
+  services_ = services;
+}
+
+size_t ServiceDevice::follow_services() {
+  if (const std::scoped_lock lock(services_mutex_); std::exchange(followed_, services_) == services_) return 0;
+  std::set<std::pair<uint64_t, uint64_t>> fresh;
+  for (const ServiceEntry& service : *followed_) {
+    for (const Address& address : {service.ipv4, service.ipv6}) {
+      if (address && address != followed_->front().ipv4 && address != followed_->front().ipv6)
+        fresh.emplace(address.head, address.tail);
+    }
+  }
+  std::erase_if(others_,
+                [&](const Other& other) { return fresh.erase({other.address.head, other.address.tail}) == 0; });
+  for (const auto& [head, tail] : fresh) others_.push_front({{head, tail}});
+  return fresh.size();
+}
+
+// There may be thousands, so the old ones take turns.
+std::string ServiceDevice::tend_others(std::span<const Link> entrances, bool is_running) {
+  constexpr size_t old_ones_per_round = 64;
+  const size_t due = follow_services() + (is_running ? old_ones_per_round : max_services * 2);
+  for (size_t left = std::min(due, others_.size()); left != 0; --left) {
+    Other& other = others_.emplace_back(Other{others_.front().address});
+    others_.pop_front();
+    try {
+      if (is_diverted(other.address, entrances)) continue;
+      mend(other.address);
+      require_forwarding_to(other.address, entrances);
+    } catch (const Error& error) {
+      if (is_shortage(error)) throw;
+      other.fault = error.what();
+    }
+  }
+  const auto faulty = std::ranges::find_if(others_, [](const Other& other) { return !other.fault.empty(); });
+  return faulty != others_.end() ? faulty->fault : "";
 }
 
 void ServiceDevice::mend(const Address& address) {

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <mutex>
 
 #include "balancer/host_fault.hpp"
 #include "daemon/host_names.hpp"
 #include "fleet/fleet_config.hpp"
+#include "fleet/services.hpp"
 #include "os/links.hpp"
 #include "os/tun.hpp"
 
@@ -17,7 +20,7 @@ enum class Forwarded : uint8_t { segment, probe, redirect, other };
 // `packet` is not empty.
 [[nodiscard]] Forwarded classify_forwarded(ByteView packet);
 
-// The TUN device that the service's addresses are routed into. It outlives the process: without its routes the host
+// The TUN device that the services' addresses are routed into. It outlives the process: without its routes the host
 // would send late packets back to the router, or answer them with ICMP errors.
 class ServiceDevice {
  public:
@@ -31,6 +34,9 @@ class ServiceDevice {
   // Sets up again whatever has been removed, follows a change of address, and tries whether packets that come in by
   // `entrances` would get here. Throws Error if the device cannot be made.
   [[nodiscard]] HostFault tend(const Service& service, std::span<const Link> entrances);
+
+  // tend() also routes these services' addresses here. Any thread may call it.
+  void set_services(const SharedServices& services);
 
   // The packet threads show it each packet that they read. Returns whether that is a probe, or was drawn by one.
   [[nodiscard]] bool takes(ByteView packet);
@@ -50,7 +56,21 @@ class ServiceDevice {
   static void mend(const Address& address);
   void probe(const Service& service, const Address& address, bool overflowed);
 
+  // Queues the addresses that are new first, and returns how many they are.
+  [[nodiscard]] size_t follow_services();
+  // Returns what is wrong with any address of the other services'.
+  [[nodiscard]] std::string tend_others(std::span<const Link> entrances, bool is_running);
+
+  struct Other {
+    Address address;
+    std::string fault;
+  };
+
   std::vector<TunQueue> queues_;
+  std::mutex services_mutex_;
+  SharedServices services_;
+  SharedServices followed_;
+  std::deque<Other> others_;  // The next to be looked over is first.
   Family ipv4_;
   Family ipv6_;
   uint64_t overflows_ = 0;

@@ -105,7 +105,8 @@ size_t SocketEngine::Worker::take_plain_packets() {
 void SocketEngine::Worker::act(const Verdict& verdict, const Arrival& arrival, std::span<uint8_t> datagram,
                                const Backlog& backlog) {
   const bool is_syn = arrival.packet.opens() && (verdict.reason == Drop::none || verdict.reason == Drop::no_backend);
-  if (is_syn && view_.tables().syn_sieve.sheds(arrival.hash, arrival.packet.seq, backlog.stands())) {
+  const bool is_behind = is_syn && backlog.stands() && !view_.tables().loads.is_spared(arrival.to.service);
+  if (is_syn && view_.tables().syn_sieve.sheds(arrival.hash, arrival.packet.seq, is_behind, arrival.to.service)) {
     return counts_.drops.count(Drop::first_syn);
   }
   if (verdict.reason != Drop::none) return counts_.drops.count(verdict.reason);

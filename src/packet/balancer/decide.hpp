@@ -40,16 +40,23 @@ struct Verdict {
 struct Arrival {
   Packet packet;
   FlowHash hash;
+  Destination to;
   uint32_t packet_at = 0;      // Where the phone's packet starts in the datagram.
   uint16_t next_claimant = 0;  // A SYN has been offered to the claimants below this id.
   bool bounced = false;
 
-  // Call it once `packet` is parsed.
+  // Once `packet` is parsed, call these three in turn. The first returns whether it is for any service.
+  [[nodiscard]] HOVER_INLINE bool recognise(const Tables& tables) {
+    packet.called = tables.called_at(packet.destination);
+    return packet.kind == PacketKind::fragment ? tables.serves(packet.destination)
+                                               : tables.serves(packet.destination, packet.destination_port);
+  }
   HOVER_INLINE void complete(const FlowKey& key, const Label& label) {
     hash = hash_flow(key, packet.inbound_flow());
     bounced = label.leg == Leg::bounce;
     next_claimant = label.leg == Leg::bounce || label.leg == Leg::detour ? index_of(label.backend) + 1 : 0;
   }
+  HOVER_INLINE void direct(const Tables& tables) { to = tables.destination_of(packet.inbound_flow(), hash); }
 };
 
 HOVER_INLINE Verdict forward(LiveTable live, BackendId backend, Route route, Evidence evidence) {
@@ -82,19 +89,18 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex do
   if (!door) return Verdict::drop(Drop::not_service);
   const uint32_t round = bounce.leg == Leg::bounce ? bounce.round() + 1 : 0;
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
-  if (live.size == 0 || (round >= syn_rounds && !bounce.may_be_passed_on())) return Verdict::drop(Drop::no_backend);
-  const uint32_t first_slot = first_slot_of_round(tables, hash, round, live.size);
+  const Stretch slots = tables.slots_of(door.pool, live);
+  if (slots.size == 0 || (round >= syn_rounds && !bounce.may_be_passed_on())) return Verdict::drop(Drop::no_backend);
+  const uint32_t first_slot = first_slot_of_round(tables, hash, round, slots.size);
   for (uint32_t step = 0; step < attempts_per_round; ++step) {
     const uint32_t attempt = round * attempts_per_round + step;
     const uint32_t bits = bits_for_attempt(hash, attempt);
-    const uint32_t slot = step == 0 ? first_slot : scale(bits, live.size);
+    const uint32_t slot = step == 0 ? first_slot : scale(bits, slots.size);
     const bool last = step + 1 == attempts_per_round;
-    const BackendId backend =
-        last || round >= first_plain_round
-            ? tables.standby[bounded(door.value, DoorIndex::count)][bits % Tables::standby_slots].get()
-            : tables.maglev[live.buffer][slot % Tables::max_slots].get();
+    const BackendId backend = last || round >= first_plain_round ? tables.on_standby(door, bits)
+                                                                 : tables.in_slot(live.buffer, slots.first + slot);
     if (round != 0 && backend == bounce.backend && !last) continue;
-    if ((tables.open_doors[index_of(backend)].get() & door.bit()) != 0) {
+    if (tables.is_open(door, backend)) {
       const Route route = tables.route(backend);
       if (!route.next_hop) break;  // It has just left the set.
       Verdict verdict = forward(live, backend, route, Evidence::table);
@@ -106,7 +112,7 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex do
 }
 
 HOVER_INLINE Verdict place_syn(const Tables& tables, const Arrival& arrival, const Label& bounce = {}) {
-  return place_syn(tables, arrival.hash, tables.door_of(arrival.packet.inbound_flow()), bounce);
+  return place_syn(tables, arrival.hash, arrival.to.door, bounce);
 }
 
 // The way that holds this flow's entry, if any does.
@@ -165,9 +171,13 @@ HOVER_INLINE bool may_be_claimed(const View& view, Claim claim) {
 
 // Whether the gate has this hash's slot in the table or in the one before, though it may have fallen ill or begun to
 // drain since it was sent a SYN.
-HOVER_INLINE bool has_or_had_slot(const Tables& tables, FlowHash hash, BackendId gate) {
-  const uint32_t slot = scale(hash.high(), LiveTable::unpack(tables.live_table.get()).size) % Tables::max_slots;
-  return tables.maglev[0][slot].get() == gate || tables.maglev[1][slot].get() == gate;
+HOVER_INLINE bool has_or_had_slot(const Tables& tables, const Arrival& arrival, BackendId gate) {
+  const auto has_it_in = [&](uint32_t buffer) __attribute__((always_inline)) {
+    const LiveTable table{.size = LiveTable::unpack(tables.live_table.get()).size, .buffer = buffer};
+    const Stretch slots = tables.slots_of(arrival.to.door.pool, table);
+    return tables.in_slot(buffer, slots.first + scale(arrival.hash.high(), slots.size)) == gate;
+  };
+  return has_it_in(0) || has_it_in(1);
 }
 
 // Whether the cookie that a segment answers names a recent choice of the table's, or a gate that has answered SYNs in
@@ -182,7 +192,7 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
     if (!route.next_hop) return;
     member = true;
     is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
-                 has_or_had_slot(view.tables(), arrival.hash, gate);
+                 has_or_had_slot(view.tables(), arrival, gate);
   });
   if (!member || is_likely) return is_likely;
   const BackendId placed = place_syn(view.tables(), arrival).label.backend;
@@ -197,19 +207,20 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
 
 // In a flood, most of the packets that look worth a lookup are fakes that do so by chance.
 template <typename View>
-HOVER_INLINE bool outlasts_flood(const View& view, FlowHash hash) {
-  Credits& credits = view.credits();
+HOVER_INLINE bool outlasts_flood(const View& view, Credits& credits, FlowHash hash) {
   return credits.calm.left() != 0 || (view.tables().turned_away.comes_again(hash) && credits.second_tries.spend());
 }
 
 // A mid-stream packet with no evidence is never sent on a guess. This is also where a flood of them dies.
 template <typename View>
 HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
-  Credits& credits = view.credits();
+  Credits& credits = view.credits(arrival.to.service);
+  view.tables().loads.strays.count(arrival.to.service, arrival.hash.low() + arrival.packet.seq);
   if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) {
-    if (outlasts_flood(view, arrival.hash)) return {.errand = Errand::reserved_lookup};
+    if (outlasts_flood(view, credits, arrival.hash)) return {.errand = Errand::reserved_lookup};
   } else if (may_end_handshake(view, arrival)) {
-    if (outlasts_flood(view, arrival.hash) && credits.handshakes.spend()) return {.errand = Errand::handshake_lookup};
+    if (outlasts_flood(view, credits, arrival.hash) && credits.handshakes.spend())
+      return {.errand = Errand::handshake_lookup};
   } else {
     (void)credits.calm.spend();
     // For its first moments a balancer has only outlines, which every packet fits.
@@ -372,11 +383,12 @@ HOVER_INLINE Verdict offer_syn(const Tables& tables, BackendId gate) {
 // overloaded balancer does without.
 template <typename View>
 HOVER_INLINE Verdict mark_surplus(const View& view, const Arrival& arrival, Verdict placed) {
-  if (view.tables().syn_sieve.is_shedding()) return placed;
-  if (view.tables().is_by_load.get() != 0 && view.credits().roaming_syns.spend()) placed.label.let_pass_on();
+  if (view.tables().syn_sieve.is_shedding(arrival.to.service)) return placed;
+  if (view.tables().is_by_load.get() != 0 && view.credits(arrival.to.service).roaming_syns.spend())
+    placed.label.let_pass_on();
   const auto draw = static_cast<uint8_t>(RecentSyns::name_of(arrival.hash, arrival.packet.seq).low());
   if (draw < view.tables().surplus[bounded(index_of(placed.label.backend), max_backends)].get() &&
-      !placed.label.is_later_round() && view.credits().surplus_syns.spend()) [[unlikely]] {
+      !placed.label.is_later_round() && view.credits(arrival.to.service).surplus_syns.spend()) [[unlikely]] {
     placed.label.evidence = Evidence::surplus;
   }
   return placed;
@@ -393,22 +405,25 @@ HOVER_INLINE Verdict note_placed(const View& view, const Arrival& arrival, const
 // health was different. Once the change has spread, only those that claim its bucket count, as one that answered it
 // does.
 template <typename View, typename Visit>
-HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIndex door, Visit visit) {
+HOVER_INLINE void for_each_recent_choice(const View& view, const FlowHash& hash, const DoorIndex& door, Visit visit) {
   constexpr uint32_t attempts = 3;
   const Tables& tables = view.tables();
   if (!tables.moves.any()) return;
-  const LiveTable live = LiveTable::unpack(tables.live_table.get());
   const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
+    if (!tables.is_in(door.pool, gate)) return;
     if (tables.moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate))) visit(gate);
   };
 #pragma GCC unroll 1
   for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
-    const uint32_t slot = scale(bits_for_attempt(hash, attempt), live.size) % Tables::max_slots;
-    const BackendId gate = tables.maglev[live.buffer][slot].get();
-    const Moves::Former former = tables.moves.of_slot(slot, 0);
-    const Moves::Former earlier = tables.moves.of_slot(slot, 1);
+    // Whatever lasts from one attempt to the next takes up BPF's small stack.
+    const LiveTable live = LiveTable::unpack(tables.live_table.get());
+    const Stretch slots = tables.slots_of(door.pool, live);
+    const uint32_t slot = scale(bits_for_attempt(hash, attempt), slots.size);
+    const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
+    const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
+    const Moves::Former earlier = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 1);
     const bool has_changed = tables.moves.has_changed_doors(gate);
-    const bool is_open = (tables.open_doors[index_of(gate)].get() & door.bit()) != 0;
+    const bool is_open = tables.is_open(door, gate);
     if (former.is_recent) consider(former.gate);
     if (earlier.is_recent) consider(earlier.gate);
     if (is_open || has_changed) consider(gate);
@@ -419,10 +434,9 @@ HOVER_INLINE void for_each_recent_choice(const View& view, FlowHash hash, DoorIn
 template <typename View>
 HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
   bool found = false;
-  for_each_recent_choice(view, arrival.hash, view.tables().door_of(arrival.packet.inbound_flow()),
-                         [&](BackendId gate) __attribute__((always_inline)) {
-                           found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
-                         });
+  for_each_recent_choice(view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
+    found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+  });
   return found;
 }
 
@@ -450,7 +464,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   const bool insists = last.was_offered && !last.is_recent;
   if (label.leg != Leg::bounce && !insists &&
       (is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
-      view.credits().claimed_syns.spend()) {
+      view.credits(arrival.to.service).claimed_syns.spend()) {
     return {.errand = Errand::claimed_syn};
   }
   return note_placed(view, arrival, placed);
@@ -507,9 +521,11 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
                                                  Arrival& arrival, const Label& label = {}) {
-  const Drop fault = parse_inbound(view.tables().service, begin, end, arrival.packet);
+  const Drop fault = parse(begin, end, arrival.packet, Seek::except_in_syns);
   if (fault != Drop::none) return Verdict::drop(fault);
+  if (!arrival.recognise(view.tables())) return Verdict::drop(Drop::not_service);
   arrival.complete(view.tables().key, label);
+  arrival.direct(view.tables());
   Verdict verdict = decide_arrival(view, arrival, label);
   hand_to_deputy(view.tables(), arrival.hash, label, verdict);
   return verdict;
@@ -542,7 +558,7 @@ template <typename View>
     return {.errand = Errand::message};
   }
   if (label.leg == Leg::reply) {
-    const Drop reason = parse_reply(view.tables().service, begin + arrival.packet_at, end, arrival.packet);
+    const Drop reason = parse_reply(view.tables(), begin + arrival.packet_at, end, arrival.packet);
     if (reason != Drop::none) return Verdict::drop(reason);
     arrival.hash = hash_flow(view.tables().key, arrival.packet.outbound_flow());
     return {.errand = Errand::relay_reply};

@@ -18,6 +18,11 @@ class Moves {
     bool is_recent = false;
   };
 
+  // Pools share the marks, so a slot's may be of another pool's gate.
+  HOVER_INLINE static uint32_t slot_for(uint32_t pool, uint32_t slot) {
+    return ((pool * 0x9e3779b1U >> 12) + slot) % max_slots;
+  }
+
   [[nodiscard]] HOVER_INLINE bool any() const { return is_recent(latest_.get()); }
   // Whether some balancer may not know of the latest change yet, or this one of the SYNs answered before it.
   [[nodiscard]] HOVER_INLINE bool is_spreading() const { return is_spreading_.get(); }

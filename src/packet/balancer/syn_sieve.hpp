@@ -1,8 +1,7 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 #pragma once
 
-#include "packet/hash.hpp"
-#include "packet/shared.hpp"
+#include "packet/balancer/service_loads.hpp"
 
 namespace hover {
 
@@ -14,10 +13,10 @@ class SynSieve {
   static constexpr uint32_t whole = 1U << 16;
 
   // Whether to drop this SYN. A caller whose own queue is backing up is `behind`, and passes no first SYN.
-  [[nodiscard]] HOVER_INLINE bool sheds(FlowHash hash, uint32_t seq, bool behind = false) {
+  [[nodiscard]] HOVER_INLINE bool sheds(FlowHash hash, uint32_t seq, bool behind = false, uint32_t service = 0) {
     const FlowHash syn{remix(hash.bits + seq)};
-    if (syn.high() / cell_count % sampled_one_in == 0) sampled_.set(sampled_.get() + 1);
-    if (!behind && syn.low() % whole >= shed_part_.get()) return false;
+    shown_.count(service, syn.high() / cell_count);
+    if (!behind && syn.low() % whole >= shed_part(service)) return false;
     Shared<uint8_t>& cell = seen_[bounded(syn.high() % cell_count, cell_count)];
     const uint8_t tag = scale(syn.low(), UINT8_MAX) + 1;
     if (cell.get() == tag) return false;
@@ -25,19 +24,21 @@ class SynSieve {
     return true;
   }
 
-  // About how many SYNs it has been shown. Cores would contend for an exact count.
-  [[nodiscard]] uint64_t shown() const { return sampled_.get() * sampled_one_in; }
+  [[nodiscard]] const ServiceCounts& shown() const { return shown_; }
 
-  [[nodiscard]] HOVER_INLINE bool is_shedding() const { return shed_part_.get() != 0; }
-  void set_shed_part(uint32_t of_whole) { shed_part_.set(of_whole); }
+  [[nodiscard]] HOVER_INLINE bool is_shedding(uint32_t service = 0) const { return shed_part(service) != 0; }
+  void set_shed_part(uint32_t of_whole, uint32_t service = 0) { shed_parts_[service].set(of_whole); }
 
  private:
   // With a million shed in a second, four phones in five are remembered until their second try.
   static constexpr uint32_t cell_count = 1U << 22;
-  static constexpr uint32_t sampled_one_in = 64;
 
-  Shared<uint64_t> sampled_;
-  Shared<uint32_t> shed_part_;
+  [[nodiscard]] HOVER_INLINE uint32_t shed_part(uint32_t service) const {
+    return shed_parts_[bounded(service, service_numbers)].get();
+  }
+
+  ServiceCounts shown_;
+  Shared<uint32_t> shed_parts_[service_numbers];
   Shared<uint8_t> seen_[cell_count];
 };
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "packet/balancer/deputies.hpp"
+#include "packet/balancer/doors.hpp"
 #include "packet/balancer/moves.hpp"
 #include "packet/balancer/path_table.hpp"
 #include "packet/balancer/recent_syns.hpp"
@@ -37,20 +38,27 @@ struct alignas(8) Route {
   }
 };
 
-// The number of one of the ports that take SYNs, in one family.
-struct DoorIndex {
-  static constexpr uint32_t count = 2 * Service::max_ports;
+// One pool's part of an array that all pools share.
+struct Stretch {
+  uint32_t first = 0;
+  uint32_t size = 0;
 
-  uint32_t value = 0;  // `count` or more if there is no such port.
+  [[nodiscard]] HOVER_INLINE uint64_t pack() const { return uint64_t{first} << 32 | size; }
+  HOVER_INLINE static Stretch unpack(uint64_t word) {
+    return {static_cast<uint32_t>(word >> 32), static_cast<uint32_t>(word)};
+  }
+};
 
-  HOVER_INLINE explicit operator bool() const { return value < count; }
-  [[nodiscard]] HOVER_INLINE uint32_t bit() const { return 1U << value % count; }
+// Whose a flow is, and where its SYN would go now.
+struct Destination {
+  DoorIndex door;
+  uint32_t service = 0;
 };
 
 // Which of the two Maglev buffers is in use. Changing this one word swaps tables.
 struct LiveTable {
   uint32_t counter = 0;  // Of the set that it was built from.
-  uint32_t size = 0;
+  uint32_t size = 0;     // Of the default pool's table.
   uint32_t buffer = 0;
 
   [[nodiscard]] HOVER_INLINE uint64_t pack() const { return uint64_t{counter} << 32 | size << 1 | buffer; }
@@ -213,8 +221,12 @@ struct FilterEntry {
 
 // The tables of fixed size. Zeroed memory is a valid, empty set of them.
 struct Tables {
+  // The default pool's slots come first, and the other pools' follow.
   static constexpr uint32_t max_slots = Moves::max_slots;
+  static constexpr uint32_t all_slots = 3 * max_slots;
   static constexpr uint32_t standby_slots = 16'384;
+  static constexpr uint32_t standby_slots_each = 2;  // For a member of another pool.
+  static constexpr uint32_t all_standby_slots = standby_slots + standby_slots_each * max_backends;
 
   // Written before the first packet.
   FlowKey key;
@@ -223,7 +235,7 @@ struct Tables {
   uint32_t filter_bits;  // The filter has 2^filter_bits words, and a claim's leading bits pick its word.
 
   // From the set. A packet that is decided just as they change may be dropped.
-  Service service;
+  Service service;  // The default one.
   Service opening;  // The ports of `service` that take SYNs.
   uint32_t mtu;
 
@@ -233,14 +245,21 @@ struct Tables {
   Shared<uint32_t> unfiltered_buckets;  // A starting balancer's filter lacks claims in this many, which are the last.
   Shared<uint64_t> live_table;
   Shared<uint32_t> is_by_load;  // The live table was built with the controllers' weights by load.
-  Credits credits[2];           // By Engine.
+  Credits credits[4];           // By Engine, and again for the services that are spared.
   TrustedHosts trusted;
   Shared<uint64_t> routes[max_backends];
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
   Shared<uint8_t> surplus[max_backends];      // How many of every 256 SYNs a backend is to pass on. See ShareKeeper.
   // The open backends by weight, for when most of the table is not among them.
-  Shared<BackendId> standby[DoorIndex::count][standby_slots];
-  Shared<BackendId> maglev[2][max_slots];
+  Shared<BackendId> standby[DoorIndex::count][all_standby_slots];
+  Shared<BackendId> maglev[2][all_slots];
+  Shared<uint16_t> pool_of[max_backends];
+  Shared<uint64_t> pool_slots[2][pool_numbers];  // With the next, each a Stretch.
+  Shared<uint64_t> pool_standby[pool_numbers];
+  DoorTable doors;
+  Split splits[DoorTable::numbers];
+  Shared<uint16_t> service_at[DoorTable::numbers];
+  ServiceLoads loads;
   Shared<uint64_t> lives[max_backends];  // With the next, the Sealing that each gate last told of.
   Shared<uint16_t> periods[max_backends];
   TurnedAway turned_away;
@@ -268,6 +287,42 @@ struct Tables {
     return Route::unpack(routes[bounded(index_of(id), max_backends)].get());
   }
 
+  [[nodiscard]] HOVER_INLINE Stretch slots_of(uint32_t pool, LiveTable live) const {
+    return pool == 0 ? Stretch{0, live.size}
+                     : Stretch::unpack(pool_slots[live.buffer][bounded(pool, pool_numbers)].get());
+  }
+  [[nodiscard]] HOVER_INLINE BackendId in_slot(uint32_t buffer, uint32_t slot) const {
+    return maglev[buffer][bounded(slot, all_slots)].get();
+  }
+  [[nodiscard]] HOVER_INLINE Stretch standby_of(uint32_t pool) const {
+    return pool == 0 ? Stretch{0, standby_slots} : Stretch::unpack(pool_standby[bounded(pool, pool_numbers)].get());
+  }
+  [[nodiscard]] HOVER_INLINE BackendId on_standby(DoorIndex door, uint32_t bits) const {
+    const Stretch slots = standby_of(door.pool);
+    const uint32_t slot = slots.first + (slots.size != 0 ? bits % slots.size : 0);
+    return standby[bounded(door.value, DoorIndex::count)][bounded(slot, all_standby_slots)].get();
+  }
+  [[nodiscard]] HOVER_INLINE bool is_in(uint32_t pool, BackendId id) const {
+    return pool_of[index_of(id)].get() == pool;
+  }
+  // A table that is out of date may name a backend that has moved to another pool.
+  [[nodiscard]] HOVER_INLINE bool is_open(DoorIndex door, BackendId id) const {
+    return (open_doors[index_of(id)].get() & door.bit()) != 0 && is_in(door.pool, id);
+  }
+
+  // Whether any service has the address, or the address and the port.
+  [[nodiscard]] HOVER_INLINE bool serves(const Address& address) const {
+    return service.has_address(address) || doors.find(DoorTable::key_of(address, 0)) != DoorTable::absent;
+  }
+  [[nodiscard]] HOVER_INLINE bool serves(const Address& address, uint16_t port) const {
+    return (service.has_address(address) && service.has_port(port)) ||
+           (port != 0 && doors.find(DoorTable::key_of(address, port)) != DoorTable::absent);
+  }
+  [[nodiscard]] HOVER_INLINE uint32_t called_at(const Address& address) const {
+    return service.has_address(address) ? 0 : called_name(address);
+  }
+
+  // The number of a door of the default service's.
   // Past the first port it does not branch, or the BPF verifier would follow the rest of a SYN's way once for each.
   [[nodiscard]] HOVER_INLINE DoorIndex door_at(uint16_t port, bool ipv6) const {
     if (opening.ports[0] == port && port != 0) return {ipv6 ? 1U : 0U};
@@ -277,8 +332,21 @@ struct Tables {
     }
     return {2 * (Service::max_ports - places_from_end) + (ipv6 ? 1 : 0)};
   }
-  [[nodiscard]] HOVER_INLINE DoorIndex door_of(const Flow& flow) const {
-    return door_at(flow.service_port, !flow.phone.is_ipv4());
+
+  [[nodiscard]] HOVER_INLINE Destination destination_of(const Flow& flow, FlowHash hash) const {
+    const bool ipv6 = !flow.phone.is_ipv4();
+    uint32_t number = flow.called == 0 ? door_at(flow.service_port, ipv6).value : DoorIndex::count;
+    if (number >= DoorIndex::count) {
+      const uint32_t name = flow.called != 0 ? flow.called : called_name(ipv6 ? service.ipv6 : service.ipv4);
+      number = doors.find(DoorTable::key_of(name, ipv6, flow.service_port));
+      if (number == DoorTable::absent || number == DoorTable::closed) return {{DoorIndex::count}};
+    }
+    const uint64_t place = bounded(number, DoorTable::numbers);
+    return {splits[place].is_set() ? splits[place].draw(hash) : DoorIndex{number}, service_at[place].get()};
+  }
+
+  [[nodiscard]] HOVER_INLINE Credits& credits_of(Engine engine, uint32_t service_number) {
+    return credits[bounded(static_cast<uint32_t>(engine) + (loads.is_spared(service_number) ? 2 : 0), 4)];
   }
 };
 
@@ -289,7 +357,7 @@ struct TableView {
   Shared<uint64_t>* filter = nullptr;
 
   [[nodiscard]] Tables& tables() const { return *fixed; }
-  [[nodiscard]] Credits& credits() const { return fixed->credits[static_cast<int>(Engine::sockets)]; }
+  [[nodiscard]] Credits& credits(uint32_t service = 0) const { return fixed->credits_of(Engine::sockets, service); }
   [[nodiscard]] TrackingBucket& bucket(uint32_t index) const { return tracking[index]; }
   [[nodiscard]] Shared<uint64_t>& filter_word(uint32_t index) const { return filter[index]; }
 };

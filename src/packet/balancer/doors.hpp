@@ -1,0 +1,114 @@
+// Which addresses and ports a balancer serves beyond the default service's, and which pools get the SYNs of each door.
+// A door is a listener in one family. Zeroed memory has only the default service, on the default pool.
+#pragma once
+
+#include "packet/hash.hpp"
+#include "packet/shared.hpp"
+
+namespace hover {
+
+// A balancer numbers the services and pools for itself. The default ones are 0.
+inline constexpr uint32_t service_numbers = 2'048;
+inline constexpr uint32_t pool_numbers = max_backends + 2;
+inline constexpr uint32_t empty_pool = pool_numbers - 1;  // No backend is in it.
+
+// One of the doors of a pool's gates.
+struct DoorIndex {
+  static constexpr uint32_t count = 2 * Service::max_ports;
+
+  uint32_t value = 0;  // `count` or more if the port takes no SYNs.
+  uint32_t pool = 0;
+
+  HOVER_INLINE explicit operator bool() const { return value < count; }
+  [[nodiscard]] HOVER_INLINE uint32_t bit() const { return 1U << value % count; }
+};
+
+// How a door shares its SYNs between pools. One that is read while it changes gives an old pool or a new one.
+class Split {
+ public:
+  static constexpr uint32_t ways = 8;
+  static constexpr uint32_t whole = 8'000;
+
+  [[nodiscard]] HOVER_INLINE bool is_set() const { return ways_[0].get() != 0; }
+
+  // Every copy of a SYN draws the same.
+  [[nodiscard]] HOVER_INLINE DoorIndex draw(FlowHash hash) const {
+    uint64_t word = ways_[0].get();
+    if (word >> end_shift != whole) [[unlikely]] {
+      const uint32_t drawn = scale(remix(hash.bits), whole);
+#pragma GCC unroll 1
+      for (uint32_t way = 1; way < ways; ++way) {
+        if (word >> end_shift > drawn) break;
+        word = ways_[way].get();
+      }
+    }
+    const auto door = static_cast<uint32_t>(word);
+    return {door % DoorIndex::count, door / DoorIndex::count};
+  }
+
+  // The way takes those draws under `end` that no earlier one does. The last must end at `whole`.
+  void set(uint32_t way, DoorIndex door, uint32_t end) {
+    ways_[way].set(uint64_t{end} << end_shift | (door.pool * DoorIndex::count + door.value));
+  }
+
+ private:
+  static constexpr uint32_t end_shift = 32;
+
+  Shared<uint64_t> ways_[ways];
+};
+
+// A hash table from an address and port to a door's number. Port 0 stands for the address itself.
+class DoorTable {
+ public:
+  // The first DoorIndex::count numbers are the default service's, whose doors are not in the table.
+  static constexpr uint32_t numbers = 1U << 15;
+  static constexpr uint32_t closed = numbers - 1;  // Its connections are carried, but it takes no SYNs.
+  static constexpr uint32_t absent = 0;
+
+  HOVER_INLINE static uint64_t key_of(uint32_t name, bool ipv6, uint16_t port) {
+    return uint64_t{name} << 17 | uint64_t{ipv6} << 16 | port;
+  }
+  HOVER_INLINE static uint64_t key_of(const Address& address, uint16_t port) {
+    return key_of(called_name(address), !address.is_ipv4(), port);
+  }
+
+  [[nodiscard]] HOVER_INLINE uint32_t find(uint64_t key) const {
+    const Shared<uint64_t>* cells = &cells_[bounded(home_of(key), homes)];
+#pragma GCC unroll 1
+    for (uint32_t step = 0; step < most_steps; ++step) {
+      if (const uint64_t cell = cells[step].get(); cell / numbers == key) return cell % numbers;
+      if (step >= farthest_.get()) break;
+    }
+    return absent;
+  }
+
+  // An entry never moves, so no reader misses it. Returns false if there is no room.
+  [[nodiscard]] bool put(uint64_t key, uint32_t number) {
+    const uint32_t step = step_to(key, key) < most_steps ? step_to(key, key) : step_to(key, 0);
+    if (step == most_steps) return false;
+    cells_[home_of(key) + step].set(key * numbers + number);
+    if (step > farthest_.get()) farthest_.set(step);
+    return true;
+  }
+  void erase(uint64_t key) {
+    if (const uint32_t step = step_to(key, key); step < most_steps) cells_[home_of(key) + step].set(0);
+  }
+
+ private:
+  static constexpr uint32_t homes = 1U << 17;
+  static constexpr uint32_t most_steps = 32;
+
+  HOVER_INLINE static uint32_t home_of(uint64_t key) { return (key ^ key >> 25) * 0x9e3779b97f4a7c15 >> 47; }
+
+  // How far from the key's home the first cell is that holds `held`.
+  [[nodiscard]] uint32_t step_to(uint64_t key, uint64_t held) const {
+    uint32_t step = 0;
+    while (step < most_steps && cells_[home_of(key) + step].get() / numbers != held) ++step;
+    return step;
+  }
+
+  Shared<uint32_t> farthest_;  // That any entry has been from its home.
+  Shared<uint64_t> cells_[homes + most_steps];
+};
+
+}  // namespace hover

@@ -1,0 +1,239 @@
+// Where a balancer sends the packets of many services.
+#include <gtest/gtest.h>
+
+#include "balancer/allowances.hpp"
+#include "balancer/health.hpp"
+#include "balancer/laggards.hpp"
+#include "balancer/shares.hpp"
+#include "balancer/steering.hpp"
+#include "balancer/syn_throttle.hpp"
+#include "bpf/balancer/usual_packet.hpp"
+#include "fleet/build_packet.hpp"
+#include "fleet/text.hpp"
+#include "os/files.hpp"
+#include "packet/balancer/decide.hpp"
+
+namespace hover {
+namespace {
+
+Address vip(uint32_t number) { return Address::of({0xcb00'0000 + number}); }
+Address vip6(uint64_t number) { return {0xb80d'0120, number << 48}; }
+
+class ManyServices : public ::testing::Test {
+ protected:
+  using Counts = std::map<std::string, int>;
+  static constexpr Condition well() { return {.heard = true, .accepting = true}; }
+
+  ManyServices() {
+    configure_tables(tables, config, {1, 2}, {100});
+    health.note_informed();
+    add_backends("default", 3);
+    add_backends("stable", 3);
+    add_backends("canary", 1);
+    services.push_back({"default", vip(0), {}, {{443}}});
+    services.push_back({"media", vip(1), vip6(1), {{443, true, {{"stable", 100}}}}});
+    publish();
+  }
+
+  void add_backends(const std::string& pool, int count, uint16_t weight = 1) {
+    for (; count > 0; --count) {
+      const auto id = static_cast<uint32_t>(set.set.backends.size());
+      health.set(set.set.backends.emplace_back(backend_id(id), Ipv4{1000 + id}, weight), well());
+      set.terms.emplace_back().pool = pool;
+      tables.routes[id].set(Route{{1000 + id}}.pack());
+    }
+  }
+  void follow() {
+    directory.follow(set, services);
+    health.follow(std::make_shared<SignedSet>(set));
+  }
+  void publish() {
+    follow();
+    built = build_table(set, built);
+    install_table(tables, built, directory.pool_numbering());
+  }
+
+  static Bytes packet(const Address& to, uint16_t port, uint32_t phone, uint8_t flags) {
+    const Address from = to.is_ipv4() ? Address::of({phone + 1}) : Address{1, phone};
+    return build_segment(
+        {.source = from, .destination = to, .source_port = 9, .destination_port = port, .flags = flags});
+  }
+  Verdict decide(const Address& to, uint16_t port, uint32_t phone, uint8_t flags = tcp::syn, Label label = {}) {
+    const Bytes bytes = packet(to, port, phone, flags);
+    arrival = {};
+    return decide_packet(view, bytes.data(), bytes.data() + bytes.size(), arrival, label);
+  }
+  [[nodiscard]] std::string pool_of(const Verdict& verdict) const {
+    return verdict.next_hop ? set.terms_of(verdict.label.backend).pool : "none";
+  }
+  Counts pools_at(const Address& to, uint16_t port = 443, uint32_t phones = 100) {
+    Counts counts;
+    for (uint32_t phone = 0; phone < phones; ++phone) ++counts[pool_of(decide(to, port, ++last_phone))];
+    return counts;
+  }
+
+  FleetConfig config{.service = {.ipv4 = vip(0), .ports = {443}}, .tracked_connections = 100, .fleet_connections = 100};
+  Mapping memory{TableLayout(config).size()};
+  TableView view = TableLayout(config).view(memory.bytes());
+  Tables& tables = view.tables();
+  Directory directory{tables};
+  HealthBoard health{tables, directory};
+  SignedSet set;
+  Services services;
+  BuiltTable built;
+  Arrival arrival;
+  uint32_t last_phone = 1'000;
+};
+
+TEST_F(ManyServices, MayShareAnAddressOrAPort) {
+  services.push_back({"push", vip(0), {}, {{80, true, {{"canary", 100}}}}});
+  publish();
+  EXPECT_EQ(pools_at(vip(0)), (Counts{{"default", 100}}));
+  EXPECT_EQ(pools_at(vip(0), 80), (Counts{{"canary", 100}}));
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
+  EXPECT_EQ(pools_at(vip6(1)), (Counts{{"stable", 100}}));
+}
+
+TEST_F(ManyServices, BothEnginesServeTheSameDoors) {
+  services.push_back({"push", vip(0), {}, {{80}}});
+  publish();
+  int served = 0;
+  for (const Address& address : {vip(0), vip(1), vip(2), vip6(1), vip6(2)}) {
+    for (const uint16_t port : {0, 80, 443}) {
+      const Bytes bytes = packet(address, port, 1, tcp::ack);
+      const bool is_served = UsualPacket().read(tables, bytes.data(), bytes.data() + bytes.size());
+      EXPECT_EQ(is_served, decide(address, port, 1, tcp::ack).reason != Drop::not_service);
+      served += is_served ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(served, 4);
+}
+
+TEST_F(ManyServices, ASplitGivesEachPoolItsPercentage) {
+  for (ServiceEntry& service : services) service.listeners[0].split = {{"stable", 95}, {"default", 0}, {"canary", 5}};
+  publish();
+  for (const Address& address : {vip(0), vip(1), vip6(1)}) {
+    Counts counts = pools_at(address, 443, 10'000);
+    EXPECT_NEAR(counts["canary"], 500, 90);
+    EXPECT_EQ(counts["canary"] + counts["stable"], 10'000);
+  }
+}
+
+TEST_F(ManyServices, ASilentOrEmptyPoolLosesItsPartToTheOthersOfItsSplit) {
+  services[1].listeners[0].split = {{"canary", 30}, {"nobody", 30}, {"stable", 40}};
+  health.set(set.set.backends.back(), {.contact = Condition::Contact::silent});
+  publish();
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
+  services[1].listeners[0].split = {{"nobody", 100}, {"stable", 0}};
+  publish();
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"none", 100}}));
+}
+
+TEST_F(ManyServices, BouncedSynsStayInTheirPool) {
+  for (uint32_t phone = 0; phone < 100; ++phone) {
+    Label label;
+    for (uint32_t round = 0; round < syn_rounds; ++round) {
+      const Verdict verdict = decide(vip(1), 443, phone, tcp::syn, label);
+      ASSERT_EQ(pool_of(verdict), "stable");
+      label = verdict.label;
+      label.leg = Leg::bounce;
+    }
+  }
+}
+
+TEST_F(ManyServices, ABackendThatHasLeftAPoolGetsNoneOfItsSynsFromAnOldTable) {
+  set.terms[0].pool = set.terms[3].pool = "canary";
+  follow();
+  EXPECT_EQ(pools_at(vip(0)), (Counts{{"default", 100}}));
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
+}
+
+TEST_F(ManyServices, AStopgapKeepsThePoolsApart) {
+  install_table(tables, build_stopgap(set), directory.pool_numbering());
+  EXPECT_EQ(pools_at(vip(0)), (Counts{{"default", 100}}));
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
+}
+
+TEST_F(ManyServices, ADrainingServiceIsCarriedButOpensNothing) {
+  const Allowances allowances(tables);
+  services[1].listeners[0].is_open = false;
+  publish();
+  EXPECT_EQ(decide(vip(1), 443, 1).reason, Drop::not_service);
+  EXPECT_NE(decide(vip(1), 443, 1, tcp::ack).errand, Errand::none);
+  services.pop_back();
+  publish();
+  EXPECT_EQ(decide(vip(1), 443, 1, tcp::ack).reason, Drop::not_service);
+  EXPECT_FALSE(tables.serves(vip(1)));
+}
+
+TEST_F(ManyServices, AThousandWithLopsidedWeightsFitAndOnlyAChangedPoolIsRebuilt) {
+  for (uint32_t number = 2; number < 1'000; ++number) {
+    const std::string name = std::to_string(number);
+    add_backends(name, 15, 20);
+    add_backends(name, 1);
+    ServiceEntry& service = services.emplace_back(name, vip(number), vip6(number));
+    for (uint16_t port = 1; port <= Service::max_ports; ++port)
+      service.listeners.push_back({port, true, {{name, 100}}});
+  }
+  publish();
+  const BuiltTable before = built;
+  set.set.backends[3].state = BackendState::draining;
+  publish();
+  for (const auto& [name, table] : built.pools) EXPECT_EQ(table == before.pools.at(name), name != "stable");
+  for (const ServiceEntry& service : std::span(services).subspan(2)) {
+    for (const ServiceListener& listener : service.listeners) {
+      ASSERT_EQ(pool_of(decide(service.ipv4, listener.port, 1)), service.name);
+      ASSERT_EQ(pool_of(decide(service.ipv6, listener.port, 1)), service.name);
+    }
+  }
+}
+
+TEST_F(ManyServices, AnAckFloodOnOneLeavesTheOthersTheirLookups) {
+  Allowances allowances(tables);
+  for (int tick = 0; tick < 30; ++tick) {
+    allowances.tick(10ms);
+    for (int fake = 0; fake < 1'000; ++fake) decide(vip(1), 443, ++last_phone, tcp::ack);
+  }
+  EXPECT_EQ(decide(vip(1), 443, 1, tcp::ack).reason, Drop::over_budget);
+  for (uint32_t phone = 0; phone < 500; ++phone) ASSERT_NE(decide(vip(0), 443, phone, tcp::ack).errand, Errand::none);
+}
+
+TEST_F(ManyServices, ASynFloodOnOneCostsTheOthersNoSyn) {
+  SynThrottle throttle(tables.syn_sieve);
+  const auto shed = [&](const Address& to, int syns) {
+    int count = 0;
+    for (; syns > 0; --syns) {
+      decide(to, 443, ++last_phone);
+      count += tables.syn_sieve.sheds(arrival.hash, 0, false, arrival.to.service) ? 1 : 0;
+    }
+    return count;
+  };
+  for (uint64_t step = 1; step <= 6; ++step) {
+    shed(vip(1), 10'000);
+    EXPECT_EQ(shed(vip(0), 300), 0);
+    throttle.tick(200ms, {.sent = 10 * step, .missed = 5 * step}, {});
+  }
+  EXPECT_GT(shed(vip(1), 1'000), 700);
+}
+
+TEST_F(ManyServices, AQuietPoolIsNotJudgedAgainstABusyOne) {
+  Laggards laggards(tables);
+  ShareKeeper shares(tables);
+  for (uint32_t second = 1; second < 30; ++second) {
+    const Instant now = Instant() + second * 1s;
+    for (const Backend& backend : set.set.backends) {
+      const uint32_t total = second * (set.terms_of(backend.id).pool == "stable" ? 2 : 1'000);
+      laggards.note_served(backend.id, std::array{backend.id == backend_id(0) ? 0 : total});
+      shares.note_opened(backend.id, total, now);
+    }
+    laggards.tick(100ms, now);
+    shares.tick(set.set.backends, 100ms, now);
+  }
+  for (const Backend& backend : set.set.backends) {
+    EXPECT_EQ(laggards.doors_behind(backend.id), backend.id == backend_id(0) ? 1U : 0U);
+    EXPECT_EQ(tables.surplus[index_of(backend.id)].get(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace hover
