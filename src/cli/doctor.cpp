@@ -16,7 +16,8 @@
 #include "daemon/balancer/xdp_engine.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/tokens.hpp"
-#include "fleet/checkup.hpp"
+#include "fleet/door_names.hpp"
+#include "fleet/pool_doors.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "gate/standing.hpp"
@@ -104,7 +105,7 @@ class Doctor {
 
   void examine_gate() {
     findings_.add("kernel", [&] { return check_gate_host(config_, patient_.address); });
-    findings_.add("filters", [&] { return check_gate_wiring(config_.service); });
+    findings_.add("filters", [&] { return check_gate_wiring(addresses_); });
     findings_.add("while the gate is down", check_no_way_round_gate);
     check("server", &Doctor::server);
     findings_.add("connection tracking", check_conntrack_room);
@@ -166,6 +167,8 @@ class Doctor {
       Channel unused(patient_.address, keys_->control, 0);
       const Member member(patient_.address, config_, *keys_, unused, read_stored(folder / "standing"), 0, 0, {});
       std::tie(config_.service, config_.mtu) = std::pair(member.opening(), member.mtu());
+      services_ = member.services();
+      pool_ = member.pool();
     } else if (keys_) {
       Channel unused(patient_.address, keys_->control, 0);
       SetExchange exchange(unused, keys_->set);
@@ -173,10 +176,22 @@ class Doctor {
       const InForce held = in_force(exchange.set().get(), config_);
       std::tie(config_.service, config_.mtu) = std::pair(held.opening, held.mtu);
     }
-    std::vector<Address> addresses{config_.service.ipv4, config_.service.ipv6};
-    std::erase(addresses, Address{});
-    if (addresses.empty()) return "it has yet to learn them from the fleet";
-    return fmt::format("the service is at {}", fmt::join(addresses, " and "));
+    if (services_->size() > 1 || pool_ != default_name) return follow_pool();
+    addresses_ = {config_.service.ipv4, config_.service.ipv6};
+    std::erase(addresses_, Address{});
+    if (addresses_.empty()) return "it has yet to learn them from the fleet";
+    return fmt::format("the service is at {}", fmt::join(addresses_, " and "));
+  }
+
+  // Leaves one address of each family in `config_`, which is all that the checks of the host need.
+  std::string follow_pool() {
+    config_.service = {};
+    for (const PoolDoor& one : doors_of(*services_, pool_)) {
+      (one.door.ipv6 ? config_.service.ipv6 : config_.service.ipv4) = one.address;
+      if (std::ranges::count(addresses_, one.address) == 0) addresses_.push_back(one.address);
+    }
+    if (addresses_.empty()) return fmt::format("no service sends connections to its pool, {}", pool_);
+    return fmt::format("its pool, {}, serves {}", pool_, fmt::join(addresses_, ", "));
   }
 
   std::string controller_keys() const {
@@ -313,15 +328,18 @@ class Doctor {
   std::string server() const {
     const std::string metrics = own_metrics();
     std::vector<Ailment> ailments;
-    for (const Door door : doors_of(config_.service)) {
+    std::vector<Door> doors;
+    std::ranges::transform(doors_of(*services_, pool_), std::back_inserter(doors), &PoolDoor::door);
+    for (const Door door : doors) {
+      const std::string name = service_name_at(*services_, door);
+      const std::string service = name.empty() ? "" : fmt::format(R"(,service="{}")", name);
       for (Ill ill{}; ill <= last_of(ill); ill = Ill(static_cast<uint8_t>(ill) + 1)) {
-        const std::string labels = fmt::format(R"({{port="{}",family="{}",reason="{}"}})", door.port,
-                                               door.ipv6 ? "ipv6" : "ipv4", to_string(ill));
+        const std::string labels = fmt::format(R"({{port="{}",family="{}",reason="{}"{}}})", door.port,
+                                               door.ipv6 ? "ipv6" : "ipv4", to_string(ill), service);
         if (boost::contains(metrics, "hover_gate_unserved" + labels)) ailments.push_back({door, ill});
       }
     }
     if (ailments.empty()) return "a phone would be served on every port";
-    const std::vector<Door> doors = doors_of(config_.service);
     const auto is_shut = [&](Door door) {
       return std::ranges::any_of(ailments,
                                  [&](Ailment one) { return one.door == door && one.ill == Ill::no_listener; });
@@ -329,8 +347,7 @@ class Doctor {
     const auto is_left_to_others = [&](const Ailment& ailment) {
       return std::ranges::all_of(doors, [&](Door door) { return door.port != ailment.door.port || is_shut(door); });
     };
-    std::vector<std::string> reasons(ailments.size());
-    std::ranges::transform(ailments, reasons.begin(), [](const Ailment& ailment) { return to_string(ailment); });
+    const std::vector<std::string> reasons = describe_each(ailments, *services_);
     if (std::ranges::all_of(doors, is_shut) || !std::ranges::all_of(ailments, is_left_to_others)) {
       throw Error("{}", fmt::join(reasons, ". Also, "));
     }
@@ -389,6 +406,9 @@ class Doctor {
   std::string device_;
   std::vector<Ipv4> peers_;
   std::vector<std::pair<Ipv4, std::string>> scrapes_;
+  SharedServices services_ = in_force(nullptr, config_).services;
+  std::string pool_{default_name};
+  std::vector<Address> addresses_;  // Those that a gate should have.
   Findings findings_;
 };
 

@@ -75,7 +75,7 @@ std::string check_gate_host(const FleetConfig& fleet, Ipv4 address) {
   return "it has what a gate needs";
 }
 
-std::string check_gate_wiring(const Service& service) {
+std::string check_gate_wiring(const std::vector<Address>& addresses) {
   const std::optional<DeviceFacts> own = describe_device(gate_device);
   if (!own) report_missing(fmt::format("there is no device {}", gate_device));
   require_both_filters(gate_device, own->index);
@@ -85,9 +85,7 @@ std::string check_gate_wiring(const Service& service) {
     names.push_back(device.name);
   }
   if (names.empty()) report_missing("no device has the filter that takes the balancers' packets");
-  for (const Address& address : {service.ipv4, service.ipv6}) {
-    if (address) require_capture(address);
-  }
+  for (const Address& address : addresses) require_capture(address);
   return fmt::format("on {} and {}, with the service's addresses and rules", fmt::join(names, ", "), gate_device);
 }
 
