@@ -4,6 +4,7 @@
 
 #include "control/edit.hpp"
 #include "fleet/drain.hpp"
+#include "fleet/pool_doors.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
 #include "fleet/upgrade/former_set.hpp"
@@ -61,11 +62,11 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   if (lacks_its_entry && gate.status_at - gate.entry_seen >= behind_until_outdated) ill = Ill::outdated;
   if (ill) {
     found.health = GateHealth::ailing;
-    for (const Door door : doors_) {
+    for (const Door door : doors_for(gate)) {
       if (!ails(found.ailments, door)) found.ailments.push_back({door, *ill});
     }
   }
-  if (!gate.status->listening) found.health = GateHealth::not_listening;
+  if (!gate.status->listening && !is_spare(gate)) found.health = GateHealth::not_listening;
   return found;
 }
 
@@ -83,9 +84,21 @@ void GateWatch::tell_news(Gate& gate) {
                         found.ailments.empty() ? "" : ": ", describe(found.ailments)));
 }
 
+void GateWatch::follow_services(const SharedServices& services) {
+  if (std::exchange(services_, services) == services) return;
+  doors_by_pool_.clear();
+  for (const DoorShare& part : door_shares_of(*services)) doors_by_pool_[part.share->pool].push_back(part.at.door);
+}
+
+std::span<const Door> GateWatch::doors_for(const Gate& gate) const {
+  const auto found = doors_by_pool_.find(set_->terms_of(gate.backend.id).pool);
+  return found != doors_by_pool_.end() ? found->second : std::span<const Door>();
+}
+
 void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now) {
   fleet_deadline_ = settings.drain_deadline;
   doors_ = doors_of(settings.opening);
+  follow_services(settings.services);
   // A version that this controller never saw may have held any drain.
   const bool skipped = !set_ || set->set.counter != set_->set.counter + 1;
   if (!set_) surveyed_at_ = now + first_survey_time;
@@ -204,14 +217,16 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   gate->status_at = now;
   gate->answered = answer.serial;
   gate->missed = 0;
-  // A gate that lacks the latest settings finds nothing wrong with a new door.
-  const bool informed = answer.status.applied >= set_->set.settings.changed_at;
+  // A gate that lacks the latest settings, or its new pool, finds nothing wrong with a new door.
+  const bool knows_pool = doors_by_pool_.size() <= 1 || answer.status.applied >= gate->backend.changed_at;
+  const bool informed = knows_pool && answer.status.applied >= set_->set.settings.changed_at;
   if (answer.checkup) gate->sealing = answer.checkup->sealing;
-  if (answer.checkup) gate->doors.hear(*answer.checkup, informed ? std::span(doors_) : std::span<Door>(), now);
+  if (answer.checkup) gate->doors.hear(*answer.checkup, informed ? doors_for(*gate) : std::span<const Door>(), now);
   if (gate->backend.drain == 0) gate->doors.forget_moved_doors(gate->drain_seen, now);
   if (gate->backend.is_member()) tell_news(*gate);
   const bool is_well = gate->backend.state == BackendState::active && gate->logged.health == GateHealth::up &&
-                       answer.status.accepting && answer.status.applied >= gate->backend.changed_at;
+                       (answer.status.accepting || is_spare(*gate)) &&
+                       answer.status.applied >= gate->backend.changed_at;
   gate->well_since = is_well ? gate->well_since.value_or(now) : std::optional<Instant>();
   judge(*gate, now);
 }

@@ -121,6 +121,10 @@ class GateWatch {
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
   void tell_news(Gate& gate);
+  void follow_services(const SharedServices& services);
+  [[nodiscard]] std::span<const Door> doors_for(const Gate& gate) const;
+  // No service names its pool yet, so it has nothing to listen for.
+  [[nodiscard]] bool is_spare(const Gate& gate) const { return !doors_.empty() && doors_for(gate).empty(); }
   [[nodiscard]] bool is_serving(const Gate& gate) const;
   [[nodiscard]] HealthSurvey::Entry examine(const Gate& gate) const;
 
@@ -128,7 +132,9 @@ class GateWatch {
   News& news_;
   const Rebalancer* rebalancer_;
   Duration fleet_deadline_{};
-  std::vector<Door> doors_;
+  std::vector<Door> doors_;  // The default service's.
+  SharedServices services_;
+  absl::flat_hash_map<std::string, std::vector<Door>> doors_by_pool_;
   absl::flat_hash_set<Ipv4> blocked_;
   bool reach_is_told_ = false;
   std::vector<uint32_t> bounds_;

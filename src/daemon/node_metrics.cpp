@@ -2,6 +2,7 @@
 
 #include "balancer/balancer.hpp"
 #include "daemon/role_metrics.hpp"
+#include "fleet/door_names.hpp"
 #include "fleet/text.hpp"
 #include "gate/gate.hpp"
 
@@ -44,9 +45,11 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
   metrics.gauge("listening", "Whether its server listens.", status.listening);
   metrics.gauge("accepting", "Whether it takes new connections.", status.accepting);
   for (const auto& [door, ill] : stats.ailments) {
-    metrics.gauge(
-        "unserved", "A port and family on which a phone would not be served, and why.", 1,
-        {{"port", std::to_string(door.port)}, {"family", door.ipv6 ? "ipv6" : "ipv4"}, {"reason", to_string(ill)}});
+    Metrics::Labels labels{
+        {"port", std::to_string(door.port)}, {"family", door.ipv6 ? "ipv6" : "ipv4"}, {"reason", to_string(ill)}};
+    if (std::string name = service_name_at(*stats.services, door); !name.empty())
+      labels.push_back({"service", std::move(name)});
+    metrics.gauge("unserved", "A port and family on which a phone would not be served, and why.", 1, labels);
   }
   metrics.gauge("connections", "Connections that it holds.", status.connections);
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);

@@ -52,10 +52,4 @@ std::string to_string(const Ailment& ailment) {
   return fmt::format("IPv{} port {}: {}", ailment.door.ipv6 ? 6 : 4, ailment.door.port, explain(ailment.ill));
 }
 
-std::string to_string(const std::vector<Ailment>& ailments) {
-  std::string text;
-  for (const Ailment& ailment : ailments) text += (text.empty() ? "" : ". ") + to_string(ailment);
-  return text;
-}
-
 }  // namespace hover

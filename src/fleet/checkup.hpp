@@ -69,7 +69,6 @@ struct Ailment {
 
 // Such as "IPv6 port 1883: no server listens".
 [[nodiscard]] std::string to_string(const Ailment& ailment);
-[[nodiscard]] std::string to_string(const std::vector<Ailment>& ailments);
 
 template <>
 struct tagged::Tags<Sealing> {

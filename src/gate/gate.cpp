@@ -327,6 +327,7 @@ GateStats Gate::stats(Instant now) const {
   GateStats stats = stats_;
   stats.status = status(now);
   stats.ailments = health_.ailments();
+  stats.services = member_.services();
   stats.standing = member_.standing();
   stats.drain_deadline = member_.drain_deadline();
   stats.closed_at_deadline = drain_.closed() + service_closing_.closed();

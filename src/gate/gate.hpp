@@ -26,6 +26,7 @@ struct GateStats {
   GateStatus status;
   Enrolment standing;
   std::vector<Ailment> ailments;
+  SharedServices services = std::make_shared<Services>();
   Duration drain_deadline{};
   uint64_t polls = 0;
   uint64_t lookups = 0;
@@ -105,6 +106,7 @@ class Gate {
   [[nodiscard]] GateStats stats(Instant now) const;
   [[nodiscard]] uint64_t told_as_heir() const { return heir_.told(); }
   [[nodiscard]] std::vector<Ailment> ailments() const { return health_.ailments(); }
+  [[nodiscard]] const Services& services() const { return *member_.services(); }
 
  private:
   void follow_standing(Instant now);

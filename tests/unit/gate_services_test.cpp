@@ -1,5 +1,6 @@
 // One gate serves the services of its pool and no others, and only a removal's deadline ends a connection.
 #include "daemon/gate/linux_host.hpp"
+#include "fleet/door_names.hpp"
 #include "gate/ownership.hpp"
 #include "gate/service_closing.hpp"
 #include "gate/tenancy.hpp"
@@ -151,6 +152,14 @@ TEST_F(GateServices, AGateKnowsEveryAddressOfTheFleetAndHoldsOnlyItsOwn) {
     for (const Caller& one : {caller(service), caller(service)})
       ASSERT_EQ(address_for(bench.view(), one.phone.flow), one.address);
   }
+}
+
+TEST_F(GateServices, AnAilmentNamesAnyServiceButTheDefault) {
+  const Services services{chat(), media("default")};
+  follow(services);
+  EXPECT_THAT(
+      describe_each({{tenancy->doors().front().door}, {tenancy->doors().back().door}}, services),
+      UnorderedElementsAre("IPv4 port 5222: no server listens", "service media, IPv6 port 5222: no server listens"));
 }
 
 struct GateServicesOnLinux : ::testing::Test {

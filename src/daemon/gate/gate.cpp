@@ -20,6 +20,7 @@
 #include "daemon/gate/preflight.hpp"
 #include "daemon/gate/ready_check.hpp"
 #include "daemon/node_loop.hpp"
+#include "fleet/door_names.hpp"
 #include "fleet/text.hpp"
 #include "os/capabilities.hpp"
 #include "os/firewall_watch.hpp"
@@ -185,7 +186,7 @@ class GateDaemon {
     if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(time));
     tick_at_ = gate_.tick(time);
     const std::vector<Ailment> ailments = gate_.ailments();
-    health_alarm_.set(to_string(ailments));
+    health_alarm_.set(fmt::to_string(fmt::join(describe_each(ailments, gate_.services()), ". ")));
     relay_alarm_.set(programs_.reply_ways().has_relays() ? relayed_replies : "");
     if (std::ranges::count(ailments, Ill::blocked, &Ailment::ill) != 0) wiring_.note_blocked(time);
     if (time >= check_host_at_) {
