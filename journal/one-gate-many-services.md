@@ -2,7 +2,7 @@
 
 A gate knew one address of each family and sixteen ports. A fleet now has up to 1,024 services, and a backend's pool serves some of them. Listeners and backends change pool while phones are connected, and no such change may break a connection.
 
-These options were compared by reading and by tests of behaviour. Only the last section has measurements.
+These options were compared by reading and by tests of behaviour. Only the last two sections have measurements.
 
 ## Where the gate keeps its services
 
@@ -29,6 +29,17 @@ An heir resets a dead backend's phones from their service's address, whatever po
 - An address that no listener needs stays while a census finds a socket there, and five minutes longer, which is how long a moved socket may be away.
 - Giving every host every address would be simpler, but a host that has an address takes its own calls to it. A media server could then never call the chat service.
 - Only the stage `closing`, which the controllers sign at a removal's deadline, resets connections. A service that vanishes from the set, as after a lost store, keeps its sockets.
+
+## Moving a service
+
+A model tester moved two services between three pools of one backend each, with a change every second, behind stateful firewalls. One phone at a time dialled, about 20 a second. The machine was overloaded by other work.
+
+| | Runs | Calls | Failed or broken | Waited 1 s for a second SYN |
+| --- | --- | --- | --- | --- |
+| The split names only the new pool | 2 | 688 and 600 | 0 | 6 and 10 |
+| Every split names every pool, at 0% if need be | 1 | 800 | 0 | 0 |
+
+Balancers hear of a split before gates do, so they send SYNs to a pool whose doors are still shut. The first run seemed to show that one service's move delayed the other's phones. That was a mistake of the script, which noted the latest change after the wait. In the second run, all ten were phones of the service that moved.
 
 ## What it costs
 

@@ -106,3 +106,11 @@ def test_heirs_in_other_pools_reset_a_dead_backends_phones(fleet):
     fleet.lab.do("kill", STABLE)
     fleet.lab.hover("backend", "remove", "--force", "10.128.0.2")
     assert_all_are_reset(calls)
+
+
+def test_balancers_relay_a_second_services_replies(fleet):
+    fleet.add_media()
+    calls = fleet.media_calls(1)
+    fleet.lab.do("partition", STABLE, "from=router", "for_s=120")
+    assert all(call.works() for call in calls)
+    assert all(fleet.wire.gate_metric(1, f'reply_relays{{family="{family}"}}') for family in ("ipv4", "ipv6"))

@@ -100,6 +100,7 @@ KernelBench::KernelBench()
   const int living = programs.object().map_fd(GatePrograms::living_map);
   for (const uint64_t hash : list_keys(living)) erase_key(living, hash);
   programs.local().has_no_syn_limit.set(false);
+  std::memset(static_cast<void*>(&programs.local().segment_limits), 0, sizeof(SegmentLimits));
   if (const std::string fault = wiring_.mend(wiring_.plan()).fault; !fault.empty()) throw Error("{}", fault);
 }
 
