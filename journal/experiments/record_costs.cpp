@@ -1,10 +1,11 @@
-// What a million blocks cost as records, and what one change costs beside them (journal/records-in-a-tree.md).
+// What a million blocks would cost as a record each, and what one change costs beside them
+// (journal/records-in-a-tree.md).
 #include <fmt/format.h>
 #include <malloc.h>
 
 #include "fleet/holdings.hpp"
+#include "fleet/records/blocks.hpp"
 #include "fleet/records/commit.hpp"
-#include "fleet/records/schema.hpp"
 #include "fleet/records/tombstones.hpp"
 
 int main() {
@@ -16,7 +17,8 @@ int main() {
     Records records;
     const auto block = [&](uint32_t number) {
       const Address address = Address::of({static_cast<uint32_t>(remix(number))});
-      return block_key(address, 32).row({{BlockRecord::for_ever, records.latest().next(1'800'000'000'000, 7)}});
+      const RecordKey<BundleRecord> one{std::string("b\0b4", 4).append(address.data(), address.data() + 4) + " ."};
+      return one.row({{BundleRecord::for_ever, records.latest().next(1'800'000'000'000, 7)}});
     };
     std::vector<Row> rows;
     rows.reserve(count);

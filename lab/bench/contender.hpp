@@ -59,6 +59,8 @@ class ShippedProgram {
   explicit ShippedProgram(Workload& workload);
 
   [[nodiscard]] int program_fd() const { return engine_.program_fd(); }
+  [[nodiscard]] const XdpEngine& engine() const { return engine_; }
+  [[nodiscard]] Tables& tables() const { return *reinterpret_cast<Tables*>(memory_.bytes().data()); }
 
  private:
   XdpEngine engine_;

@@ -77,9 +77,10 @@ double forward_by_sockets(Forwarder forwarder, Workload& workload, const TableVi
 
   Sink sink;
   ReferralQueue referrals;
+  const Screening screening(view.tables(), nullptr);
   std::optional<SocketEngine> engine;
   if (forwarder == Forwarder::windhover)
-    engine.emplace(Workload::balancer, std::vector<Ipv4>{}, threads, nullptr, view, referrals);
+    engine.emplace(Workload::balancer, std::vector<Ipv4>{}, threads, nullptr, view, referrals, screening);
   std::vector<std::jthread> others;
   for (unsigned i = 0; i < threads; ++i) {
     if (forwarder == Forwarder::bare) others.emplace_back(forward_barely);

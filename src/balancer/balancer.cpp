@@ -137,6 +137,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
   if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
+  if (status.unix_ms != 0) fleet_clock_ = status.unix_ms * 1ms - now.time_since_epoch();
   if (status.roll) peers_.hear(*status.roll, now);
   if (status.probes_data_port) self_check_.expect_at(data_port);
   if (status.weights) weights_.take(*status.weights, exchange_.keys(), now);
@@ -144,6 +145,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
 
 void Balancer::answer_query(const Received& message, const Query& query) {
   for (const Lookup& question : query.recalls) lookups_.answer_recall(message, question);
+  if (query.tap) taps_.handle(message, *query.tap);
   if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
   if (query.find_phone && exchange_.set()) {
     const PhoneFound found = search_claims(*query.find_phone, view_.tables().key, claims_, exchange_.set()->set);

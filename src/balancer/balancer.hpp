@@ -10,6 +10,7 @@
 #include "balancer/weights_in_force.hpp"
 #include "balancer/withdrawal.hpp"
 #include "fleet/set_exchange.hpp"
+#include "fleet/tap_server.hpp"
 
 namespace hover {
 
@@ -93,6 +94,10 @@ class Balancer {
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
   [[nodiscard]] const SharedServices& services() const { return services_; }
+  [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
+  // The controllers' time since 1970, less this host's Instant. Nothing until one has told it.
+  [[nodiscard]] std::optional<Duration> fleet_clock() const { return fleet_clock_; }
+  [[nodiscard]] TapServer& taps() { return taps_; }
   [[nodiscard]] const PathWatch& paths() const { return paths_; }
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 
@@ -133,6 +138,8 @@ class Balancer {
   TableView view_;
   Channel channel_;
   SetExchange exchange_;
+  TapServer taps_{channel_};
+  std::optional<Duration> fleet_clock_;
   Outbox outbox_;
   Allowances allowances_;
   SynThrottle syn_throttle_;

@@ -17,6 +17,9 @@ void add_settings_command(CLI::App& app);  // backend, apply, stamps
 void add_fleet_commands(CLI::App& app);    // status, log, explain, backup, restore
 void add_service_commands(CLI::App& app);
 void add_rebalance_command(CLI::App& app);
+void add_block_commands(CLI::App& app);  // block, exempt
+void add_top_command(CLI::App& app);
+void add_capture_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 
 void add_config_option(CLI::App& command, std::string& path);

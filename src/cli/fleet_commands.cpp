@@ -56,6 +56,9 @@ void add_fleet_commands(CLI::App& app) {
                   [](ApiClient& api) { return api.get("/v1/status"); });
   add_rebalance_command(app);
   add_explain(app);
+  add_top_command(app);
+  add_capture_command(app);
+  add_block_commands(app);
   add_log(app);
   add_backup_and_restore(app);
   add_upgrade_command(app);

@@ -52,6 +52,9 @@ void add_settings_command(CLI::App& app) {
   number("--evict-silent-after-s", "evict_silent_after_s",
          "Reset the phones of a backend that is silent for this long; 0 is off")
       ->transform(whole_number(0, Policy::max_seconds));
+  number("--syns-per-source", "syns_per_source",
+         "Each balancer lets in so many SYNs a second from one address; 0 is off")
+      ->transform(whole_number(0, Policy::max_syns_per_source));
   address("--ipv4", "ipv4", "The IPv4 address that phones call");
   address("--ipv6", "ipv6", "The IPv6 address that phones call");
   flag("--force", "force", "Even if it breaks connections, as replacing an address does");

@@ -10,6 +10,7 @@
 #include "fleet/backend_set.hpp"
 #include "fleet/drain.hpp"
 #include "fleet/error.hpp"
+#include "fleet/prefix.hpp"
 #include "fleet/records/schema.hpp"
 #include "fleet/time.hpp"
 
@@ -35,8 +36,12 @@ enum class Op : uint8_t {
   split,
   remove_service,
   close_service,  // A controller's own: a service's removal is due for its next stage.
+  block,
+  unblock,
+  exempt,
+  unexempt,
 };
-constexpr Op last_of(Op /*tag*/) { return Op::close_service; }
+constexpr Op last_of(Op /*tag*/) { return Op::unexempt; }
 
 // Every controller reports these, and a repeat does no harm.
 [[nodiscard]] constexpr bool is_finding(Op op) {
@@ -47,7 +52,8 @@ constexpr Op last_of(Op /*tag*/) { return Op::close_service; }
 [[nodiscard]] inline const char* to_string(Op op) {
   constexpr std::array names = {"add",     "drain",   "undrain",     "weight",  "remove",         "apply",
                                 "stamps",  "restore", "finish",      "crashed", "rekey",          "settings",
-                                "upgrade", "keep_id", "add_service", "split",   "remove_service", "close_service"};
+                                "upgrade", "keep_id", "add_service", "split",   "remove_service", "close_service",
+                                "block",   "unblock", "exempt",      "unexempt"};
   return names.at(static_cast<size_t>(op));
 }
 
@@ -123,6 +129,11 @@ struct Change {
   std::optional<std::string> pool;
   std::optional<std::vector<ServiceEdit>> services;  // A list without these leaves the services alone.
   std::string only_service;                          // If its sender's token is limited to one.
+
+  // For `block` and the three after it.
+  std::vector<Prefix> prefixes;  // In order, and each once.
+  std::optional<uint32_t> for_s;
+  uint64_t unix_s = 0;  // The controller adds the time.
 };
 
 // A backend's state and weight, before or after a change.

@@ -61,6 +61,7 @@ Controller::Controller(const Options& options, Instant now, std::optional<Store>
       controllers_(options.fleet.controllers),
       explainer_(channel_),
       phone_search_(channel_),
+      traffic_(channel_, remix(options.seed)),
       notary_(channel_) {
   if (!store) {
     keeper_ = std::make_unique<Committer>(options.bootstrap, settings_in(config_), options.seed);
@@ -118,9 +119,11 @@ void Controller::pass_on(Arrival arrival, Instant now) {
     survey.is_final = now - arrival.at >= survey_patience;
     change.survey = std::make_shared<HealthSurvey>(std::move(survey));
   }
+  change.unix_s = unix_ms(now) / 1000;
   change.file_deadline_s = config_.drain_deadline / 1s;
   if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
-  if (change.op == Op::add || change.op == Op::apply || change.op == Op::settings || change.op == Op::add_service) {
+  if (change.op == Op::add || change.op == Op::apply || change.op == Op::block || change.op == Op::settings ||
+      change.op == Op::add_service) {
     change.resting_from = gates_.resting_from(arrival.at);
     change.nodes = addresses_of(balancers_.up(arrival.at));
     for (const auto* listed : {&config_.controllers, &config_.balancers, &config_.routers}) {
@@ -150,6 +153,7 @@ std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceReq
 }
 
 void Controller::answer_inquiries(Instant now) {
+  traffic_.tick(now);
   if (const auto found = phone_search_.tick(now)) {
     if (found->flows) {
       explain(found->ticket, *found->flows, now);
@@ -210,13 +214,14 @@ void Controller::handle_answers(Ipv4 from, const Answers& answers) {
   }
   if (answers.explanation) explainer_.handle(from, *answers.explanation);
   if (answers.phone_found) phone_search_.handle(*answers.phone_found);
+  if (answers.tap) traffic_.handle(from, *answers.tap);
 }
 
 void Controller::handle_greeting(const Received& message, const Greeting& theirs, Instant now) {
   if (theirs.role == Role::controller) {
     controllers_.handle(message.from, theirs, now);
   } else {
-    channel_.reply(message, Status{.greeting = greeting(now)});
+    channel_.reply(message, Status{.greeting = greeting(now), .unix_ms = has_quorum(now) ? unix_ms(now) : 0});
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
     if (theirs.role == Role::gate) exchange_.heard_stranger(message, theirs.version);
   }

@@ -12,6 +12,7 @@
 #include "control/rebalancer.hpp"
 #include "control/record_keeper.hpp"
 #include "control/service_removals.hpp"
+#include "control/traffic_watch.hpp"
 #include "control/upgrade/committer.hpp"
 #include "control/weigher.hpp"
 #include "fleet/in_force.hpp"
@@ -71,6 +72,7 @@ class Controller {
   void explain_phone(Ticket ticket, const std::vector<Flow>& flows, Instant now);
   // Starts a rebalance or keeps it going, unless there is a reason to refuse.
   std::variant<RebalanceProgress, Effect> rebalance(const RebalanceRequest& request, Instant now);
+  [[nodiscard]] TrafficWatch& traffic() { return traffic_; }
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
@@ -96,6 +98,8 @@ class Controller {
   [[nodiscard]] const InForce& settings() const { return settings_; }
   [[nodiscard]] const Keeper& store() const { return *keeper_; }
   [[nodiscard]] unsigned format() const { return replica_ != nullptr ? 2 : 1; }
+  // By the controllers' clocks. Zero in format 1.
+  [[nodiscard]] uint64_t unix_ms(Instant now) const { return replica_ != nullptr ? replica_->unix_ms(now) : 0; }
   [[nodiscard]] bool has_quorum(Instant now) const { return keeper_->current(now); }
   [[nodiscard]] std::vector<Ipv4> silent_balancers(Instant now) const { return balancers_.down(now); }
   [[nodiscard]] const DropCounts& drops() const { return channel_.drops(); }
@@ -163,6 +167,7 @@ class Controller {
   NodeWatch controllers_;
   Explainer explainer_;
   PhoneSearch phone_search_;
+  TrafficWatch traffic_;
   Notary notary_;
   Eviction eviction_;
   ServiceRemovals removals_;

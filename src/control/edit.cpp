@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/ranges.h>
 
+#include "control/block_edit.hpp"
 #include "control/guards.hpp"
 #include "control/last_server.hpp"
 #include "control/service_edit.hpp"
@@ -183,6 +184,7 @@ class Edit {
     if (edit.balance) service.balance = {*edit.balance, date_};
     if (edit.slow_start_s) service.slow_start_s = {*edit.slow_start_s, date_};
     if (edit.evict_silent_after_s) service.evict_silent_after_s = {*edit.evict_silent_after_s, date_};
+    if (edit.syns_per_source) service.syns_per_source = {*edit.syns_per_source, date_};
     put(service_key(change_.service), service);
     if (edit.mtu) put(fleet_key(), {.mtu = {wanted.mtu, date_}});
     put(port_rows(change_.service, old, wanted, edit, date_));
@@ -249,6 +251,7 @@ SharedSet Viewer::view(const Records& records, const std::string& service) {
 Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer) {
   try {
     const SharedSet before = viewer.view(records, change.service);
+    if (edits_prefixes(change.op)) return edit_prefixes(records, *before, change, date);
     const Records result = records.with(Edit(*before, change, date, counter).rows());
     const SharedSet after = viewer.view(result, change.service);
     if (!change.only_service.empty()) check_within_service(change, *before, *after);

@@ -19,6 +19,7 @@ struct SettingsEdit {
   std::optional<Balance> balance;
   std::optional<uint32_t> slow_start_s;
   std::optional<uint32_t> evict_silent_after_s;
+  std::optional<uint32_t> syns_per_source;
 };
 
 // Throws Error if the result would serve nobody or, without `force`, would break connections.

@@ -11,6 +11,11 @@
 
 namespace hover {
 
+// The wall clock's time since 1970, less now().
+inline Duration wall_clock_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
+}
+
 // Gives `machine` one batch of messages. Returns whether more may be waiting.
 bool receive_messages(const UdpSocket& socket, ReceiveBatch& in, auto& machine) {
   const size_t count = in.receive(socket);

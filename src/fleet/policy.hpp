@@ -19,10 +19,12 @@ inline constexpr std::array balance_names = {"weight", "connections", "load"};
 
 struct Policy {
   static constexpr uint32_t max_seconds = 24 * 3600;
+  static constexpr uint32_t max_syns_per_source = 10'000;
 
   Balance balance = Balance::weight;
   uint32_t slow_start_s = 0;  // Zero turns off this and the next.
   uint32_t evict_silent_after_s = 0;
+  uint32_t syns_per_source = 0;  // In a second, at each balancer. Zero means no limit.
 
   friend bool operator==(const Policy&, const Policy&) = default;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fleet/backend_set.hpp"
+#include "fleet/tap_messages.hpp"
 #include "packet/numbers.hpp"
 
 namespace hover {
@@ -168,6 +169,8 @@ struct Query {
   std::optional<Explain> explain;
   std::optional<FindPhone> find_phone;
 
+  std::optional<TapOrder> tap;  // For either.
+
   static void fields(auto& self, auto& field) {
     field(1, self.lookups);
     field(2, self.orphans);
@@ -176,6 +179,7 @@ struct Query {
     field(5, self.explain);
     field(6, self.find_phone);
     field(10, self.unowned);
+    field(70, self.tap);
   }
 };
 
@@ -188,6 +192,7 @@ struct Answers {
   std::vector<Recalled> recalled;
   std::optional<Explanation> explanation;
   std::optional<PhoneFound> phone_found;
+  std::optional<TapReport> tap;
 
   static void fields(auto& self, auto& field) {
     field(1, self.lookups);
@@ -195,6 +200,7 @@ struct Answers {
     field(3, self.recalled);
     field(4, self.explanation);
     field(5, self.phone_found);
+    field(70, self.tap);
   }
 };
 

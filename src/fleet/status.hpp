@@ -143,6 +143,7 @@ struct Status {
   std::optional<SickPaths> sick_paths;    // Sent again and again while there are any.
   std::optional<WeightsPart> weights;
   bool is_starved = false;  // The sender's process is short of CPU. It says so with each greeting.
+  uint64_t unix_ms = 0;     // By the controllers' clocks, which blocks expire by.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -162,6 +163,7 @@ struct Status {
     field(25, self.sick_paths);
     field(26, self.is_starved);
     field(40, self.weights);
+    field(70, self.unix_ms);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "fleet/tap_server.hpp"
 #include "gate/claims.hpp"
 #include "gate/doorman.hpp"
 #include "gate/drain.hpp"
@@ -104,6 +105,7 @@ class Gate {
   [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(Instant now) { return member_.confirm_drain(now); }
   void set_keys(const NodeKeys& keys);
   [[nodiscard]] GateStats stats(Instant now) const;
+  [[nodiscard]] TapServer& taps() { return taps_; }
   [[nodiscard]] uint64_t told_as_heir() const { return heir_.told(); }
   [[nodiscard]] std::vector<Ailment> ailments() const { return health_.ailments(); }
   [[nodiscard]] const Services& services() const { return *member_.services(); }
@@ -137,6 +139,7 @@ class Gate {
   GateTables& tables_;
   Host& host_;
   Channel channel_;
+  TapServer taps_{channel_};
   Referee referee_{channel_};
   Member member_;
   Seals seals_;

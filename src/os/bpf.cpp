@@ -98,6 +98,22 @@ Bytes bytes_left_in(const LoadedMap& map) {
   return bytes;
 }
 
+Fd make_mapped_value(size_t size) {
+  const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra), .map_flags = BPF_F_MMAPABLE};
+  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, "hover_value", sizeof(uint32_t), size, 1, &options),
+                    "make a BPF map"));
+}
+
+void fill_slot(int slot_fd, const Fd& map) {
+  const uint32_t key = 0;
+  const int fd = map.get();
+  if (map) {
+    checked(bpf_map_update_elem(slot_fd, &key, &fd, BPF_ANY), "replace a BPF map");
+  } else if (bpf_map_delete_elem(slot_fd, &key) != 0 && errno != ENOENT) {
+    fail("remove a BPF map");
+  }
+}
+
 BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_object__close) {
   if (!object_) fail("open a BPF program");
 }
@@ -108,6 +124,10 @@ void BpfObject::set_value_size(const char* map, size_t size) {
 
 void BpfObject::set_capacity(const char* map, size_t entries) {
   checked(bpf_map__set_max_entries(bpf_object__find_map_by_name(object_.get(), map), entries), "size a BPF map");
+}
+
+void BpfObject::set_model(const char* map, const Fd& model) {
+  checked(bpf_map__set_inner_map_fd(bpf_object__find_map_by_name(object_.get(), map), model.get()), "shape a BPF map");
 }
 
 void BpfObject::reuse(const char* map, int loaded_fd) {

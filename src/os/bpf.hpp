@@ -38,6 +38,11 @@ void leave_with_program(int program_fd, const char* name, ByteView bytes);
 // Empty if the kernel has no memory to copy them.
 [[nodiscard]] Bytes bytes_left_in(const LoadedMap& map);
 
+// A new array of one zeroed value, which can be mapped.
+[[nodiscard]] Fd make_mapped_value(size_t size);
+// Puts a map into the only slot of an array of maps, or empties that. It waits until no program uses the old one.
+void fill_slot(int slot_fd, const Fd& map);
+
 // One BPF ELF object: open it, size its maps, load it, and use its descriptors. Failures throw Error.
 class BpfObject {
  public:
@@ -45,6 +50,8 @@ class BpfObject {
 
   void set_value_size(const char* map, size_t size);
   void set_capacity(const char* map, size_t entries);
+  // For an array of maps, each of which will be like this one. Keep that open until load().
+  void set_model(const char* map, const Fd& model);
   void set_ring_size(const char* map, size_t bytes) { set_capacity(map, bytes); }
   void reuse(const char* map, int loaded_fd);
   void reuse(const char* map, const LoadedMap& loaded) { reuse(map, loaded.fd.get()); }

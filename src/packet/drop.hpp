@@ -27,14 +27,16 @@ enum class Drop : uint8_t {
   no_id,             // Needs a stamp, and the gate has yet to learn its backend's id.
   bad_message,       // A control message that does not parse or whose MAC is wrong.
   replayed_message,  // A control message that was seen before.
+  blocked,           // Its source is blocked.
+  syn_limit,         // A SYN from a source that has sent too many.
   send_failed,       // The kernel refused to send it.
 };
 
 inline constexpr const char* drop_names[] = {
-    "none",        "truncated",        "bad_ip_header", "bad_tcp_header", "bad_tunnel", "not_tcp",
-    "not_service", "untrusted_source", "no_backend",    "over_budget",    "first_syn",  "queue_full",
-    "no_owner",    "bad_fragment",     "out_of_order",  "bad_checksum",   "not_opened", "no_id",
-    "bad_message", "replayed_message", "send_failed",
+    "none",        "truncated",        "bad_ip_header", "bad_tcp_header", "bad_tunnel",  "not_tcp",
+    "not_service", "untrusted_source", "no_backend",    "over_budget",    "first_syn",   "queue_full",
+    "no_owner",    "bad_fragment",     "out_of_order",  "bad_checksum",   "not_opened",  "no_id",
+    "bad_message", "replayed_message", "blocked",       "syn_limit",      "send_failed",
 };
 inline constexpr uint32_t drop_kinds = sizeof(drop_names) / sizeof(drop_names[0]);
 static_assert(drop_kinds == static_cast<uint32_t>(Drop::send_failed) + 1);

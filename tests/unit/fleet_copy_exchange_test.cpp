@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/upgrade/import.hpp"
+#include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/set_exchange.hpp"
 #include "unit/requests.hpp"
@@ -123,9 +124,9 @@ TEST_F(CopyExchange, AChangeToAFullServiceCostsAFewPagesToSendAndToStore) {
 TEST_F(CopyExchange, AGateFetchesEveryServiceButNoBlocks) {
   store.add(gate_address, 21);
   store.add({100}, 21, "s70");
-  std::vector<Row> blocks;
-  for (uint64_t net = 1; net <= 2'000; ++net) blocks.push_back(block_key({net}, 64).row({.until = {1, store.date()}}));
-  store.commit(store.records.with(blocks));
+  std::vector<Prefix> blocks;
+  for (uint64_t net = 1; net <= 10'000; ++net) blocks.push_back({true, 64, net});
+  store.ask(make_bundles(PrefixList::blocked, blocks, 1, store.date()));
   publish();
   run(1s);
   const SharedCopy held = load_holdings(store_holdings(gate.exchange.holdings()), keys.set).copies.at(0);

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "fleet/records/blocks.hpp"
 #include "fleet/records/load_weights.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "unit/requests.hpp"
@@ -275,8 +276,8 @@ TEST(Views, NodesAgreeOnAMemberThatAJoinHadNoRoomFor) {
 TEST(RecordKeys, ServicesAreListedWithoutReadingTheirMembers) {
   Requests store;
   for (const char* service : {"chat", "a", "chats"}) store.add(first, service[0] == 'a' ? 1 : 50, service);
-  store.ask({block_key(Address::of({0}), 0).row({{BlockRecord::for_ever, store.date()}}),
-             node_key(first).row({.zone = {"west", store.date()}}), boot_key(first, 0).row({{true, store.date()}})});
+  store.ask({mark_key(1).row({{true, store.date()}}), node_key(first).row({.zone = {"west", store.date()}}),
+             boot_key(first, 0).row({{true, store.date()}})});
   EXPECT_EQ(services_in(store.records), (std::vector<std::string>{"a", "chat", "chats"}));
   EXPECT_EQ(node_key(first).in(store.records).zone.value, "west");
   EXPECT_TRUE(boot_key(first, 0).in(store.records).has_ended.value);

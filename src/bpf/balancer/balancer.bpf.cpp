@@ -2,6 +2,8 @@
 // Whatever it does not finish itself it passes up, and the socket engine decides it again.
 #include "bpf/balancer/hello_frames.hpp"
 #include "bpf/balancer/layout.hpp"
+#include "bpf/balancer/observe.hpp"
+#include "bpf/balancer/screen.hpp"
 #include "bpf/balancer/usual_packet.hpp"
 #include "bpf/balancer/way_out.hpp"
 #include "bpf/balancer/whole_checksum.hpp"
@@ -91,7 +93,13 @@ struct Job {
       if (const Frame first(context); whole_size > first.end - first.begin) return XDP_PASS;
     }
     counts.drops.count(reason);
+    observe(packet_at, Fate::dropped);
     return XDP_DROP;
+  }
+
+  HOVER_INLINE void observe(uint32_t at, Fate fate, BackendId backend = {}) const {
+    if (tables.sampler.picks(counts.frames) || tables.tap.is_open.get() != 0) [[unlikely]]
+      hover_observe(context, at, counts.frames, static_cast<uint32_t>(fate), index_of(backend));
   }
 
   [[nodiscard]] HOVER_INLINE uint16_t ethertype() const { return load16(frame.begin + 12); }
@@ -151,6 +159,7 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   write_label(outer + outer_size, verdict.label, ipv4);
   store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
   ++job.counts.forwarded;
+  job.observe(ethernet_size + tunnel_overhead, verdict.fate(), verdict.label.backend);
   return leave_by(job.context, way.outlet());
 }
 
@@ -268,6 +277,12 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   if (!packet.read(tables, job.packet(), job.frame.end)) return unusual;
   if (is_too_large(job, packet.length)) return unusual;
   if (may_be_unfinished(job, packet.tcp_at(), packet.length, packet.flow.is_ipv4())) return unusual;
+  if (tables.screens.get() != 0) [[unlikely]] {
+    const uint8_t* ip = job.packet();
+    const Address source = packet.flow.is_ipv4() ? Address::from_ipv4(ip + 12) : Address::from_ipv6(ip + 8);
+    const auto reason = static_cast<Drop>(hover_screen(source.head, source.tail, packet.opens()));
+    if (reason != Drop::none) return job.drop(reason);
+  }
   const FlowHash hash = packet.flow.hash(tables.key, packet.called);
   const XdpView view{&job.tables};
   if (!packet.opens()) [[likely]] {
@@ -300,6 +315,10 @@ HOVER_INLINE int balance_frame(Job job) {
   one.verdict.reason = static_cast<Drop>(hover_parse(job.context, reinterpret_cast<CaseWords*>(&one), job.packet_at));
   if (one.verdict.reason == Drop::none && hover_recognise(reinterpret_cast<CaseWords*>(&one)) == 0)
     one.verdict.reason = Drop::not_service;
+  if (const Packet& packet = one.arrival.packet;
+      job.tables.screens.get() != 0 && one.verdict.reason == Drop::none && is_screened(packet, one.label)) {
+    one.verdict.reason = static_cast<Drop>(hover_screen(packet.source.head, packet.source.tail, packet.opens()));
+  }
   if (one.verdict.reason == Drop::none) {
     one.arrival.complete(job.tables.key, one.label);
     decide(one);

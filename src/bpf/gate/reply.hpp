@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/step.hpp"
+#include "bpf/gate/tap.hpp"
 #include "packet/gate/reply_ways.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
@@ -63,6 +64,7 @@ HOVER_STEP(send_by_relay) {
 }
 
 HOVER_INLINE int relay_if_need_be(__sk_buff* buffer, Work& work) {
+  tap_reply(buffer);
   return has_relays() || is_reply_probe(work.in.packet) ? send_by_relay(buffer, work) : not_ours;
 }
 

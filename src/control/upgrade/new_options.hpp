@@ -9,6 +9,8 @@ namespace hover {
   if (change.settings.balance.value_or(Balance::weight) != Balance::weight) return "balance";
   if (change.settings.slow_start_s > 0U) return "slow_start_s";
   if (change.settings.evict_silent_after_s > 0U) return "evict_silent_after_s";
+  if (change.settings.syns_per_source > 0U) return "syns_per_source";
+  if (!change.prefixes.empty()) return "prefixes";
   if (change.spread_s > 0U) return "spread_s";
   if (change.services) return "service";
   if (change.pool && change.pool != default_name) return "pool";

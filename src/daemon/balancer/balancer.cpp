@@ -6,6 +6,7 @@
 #include "daemon/balancer/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/send_crew.hpp"
+#include "daemon/balancer/traffic_metrics.hpp"
 #include "daemon/balancer/work_gang.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
@@ -104,6 +105,7 @@ class BalancerDaemon {
             options.address, lanes_.front().fd(), options.threads, [this] { forwarding_.show_progress(); },
             [this] { mind_urgent_work(); }) {
     balancer_.set_spread([this](size_t parts, WorkGang::Work work) { gang_.run(parts, work); });
+    balancer_.taps().connect(forwarding_.view().tables().tap, [this] { return tagged::encode(meter_.summary()); });
     forwarding_.start();
   }
 
@@ -195,12 +197,17 @@ class BalancerDaemon {
     balancer_.set_sessions(forwarding_.sessions());
     balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
+    forwarding_.screening().follow(balancer_.set(),
+                                   time.time_since_epoch() + balancer_.fleet_clock().value_or(wall_clock_offset()));
+    meter_.tick(balancer_.set(), options_.fleet, time);
+    balancer_.taps().tick(time, wall_clock_offset());
     if (std::optional<Holdings> held = balancer_.take_to_store()) keeper_.offer(std::move(*held));
     forwarding_.set_services(balancer_.services());
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
       describe(metrics, balancer_.paths());
+      describe(metrics, meter_);
       forwarding_.describe(metrics);
       if (const std::string fault = balancer_.fault(); !fault.empty())
         metrics.gauge("fault", "Why it has left ECMP, or would if its peers did better.", 1, {{"reason", fault}});
@@ -228,6 +235,7 @@ class BalancerDaemon {
   ReferralQueue referrals_;
   Forwarding forwarding_;
   Balancer balancer_;
+  TrafficMeter meter_{forwarding_.view().tables().sampler};
   std::vector<UdpSocket> lanes_;
   ReceiveBatch in_;
   MetricsServer metrics_;

@@ -54,7 +54,9 @@ void Forwarding::start() {
     plain_.emplace(options_.threads);
     beacon_.emplace();
   }
-  threads_.emplace(options_.address, options_.fleet.routers, options_.threads, pointer_to(plain_), view(), referrals_);
+  screening_.emplace(view().tables(), pointer_to(xdp_));
+  threads_.emplace(options_.address, options_.fleet.routers, options_.threads, pointer_to(plain_), view(), referrals_,
+                   *screening_);
   control_thread_.watch_this_thread();
   hellos_.emplace(pulse(), tables, pointer_to(beacon_), [this] { renew_pulse(); });
   upkeep_.emplace(Upkeep::Parts{options_, pulse(), attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_),
@@ -97,6 +99,7 @@ void Forwarding::describe(Metrics& metrics) const {
     metrics.gauge("uplink_xdp", "Whether XDP runs on this uplink.", in_xdp, {{"device", device}});
   metrics.counter("stalls_total", "Times that it stood still for a second, and so stopped answering the routers.",
                   stalls_);
+  screening_->describe(metrics);
   std::set<std::string> routers;
   for (const Session& session : pulse().sessions) {
     if (session.asked_within(3s / 1ns, monotonic_ns())) routers.insert(to_string(session.router()));

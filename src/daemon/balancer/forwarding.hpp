@@ -16,6 +16,7 @@ class Forwarding {
   Forwarding(const NodeOptions& options, ReferralQueue& referrals);
 
   [[nodiscard]] TableView view() const { return layout_.view(tables_.bytes()); }
+  [[nodiscard]] Screening& screening() { return *screening_; }
 
   // Starts the threads, and attaches the XDP program unless an earlier process's is still at work.
   // Call it once the tables are configured.
@@ -58,6 +59,7 @@ class Forwarding {
   VitalSign control_thread_;
   std::atomic<uint64_t> stalls_ = 0;
   std::optional<ServiceDevice> plain_;
+  std::optional<Screening> screening_;
   std::optional<SocketEngine> threads_;
   std::optional<Beacon> beacon_;
   std::optional<HelloThread> hellos_;

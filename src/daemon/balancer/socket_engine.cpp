@@ -13,9 +13,9 @@ constexpr Duration longest_wait = 2s;
 }  // namespace
 
 SocketEngine::SocketEngine(Ipv4 address, const std::vector<Ipv4>& routers, unsigned threads, ServiceDevice* plain,
-                           const TableView& view, ReferralQueue& referrals) {
+                           const TableView& view, ReferralQueue& referrals, const Screening& screening) {
   while (workers_.size() < threads) {
-    workers_.emplace_back(address, routers, plain, workers_.size(), view, referrals);
+    workers_.emplace_back(address, routers, plain, workers_.size(), view, referrals, screening);
   }
 }
 
@@ -32,9 +32,10 @@ uint64_t SocketEngine::last_at_work_ns() {
 }
 
 SocketEngine::Worker::Worker(Ipv4 address, const std::vector<Ipv4>& routers, ServiceDevice* device, size_t index,
-                             const TableView& view, ReferralQueue& queue)
+                             const TableView& view, ReferralQueue& queue, const Screening& screening)
     : view_(view),
       queue_(queue),
+      screening_(screening),
       device_(device),
       plain_(device != nullptr ? &device->queue(index) : nullptr),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
@@ -72,11 +73,12 @@ size_t SocketEngine::Worker::take_datagrams() {
     counts_.drops.count(Drop::queue_full, count);
     return count;
   }
+  const Screening::Loan loan = screening_.lend();
   for (size_t i = 0; i < count; ++i) {
     const auto datagram = in_.bytes(i);
     const uint8_t* end = datagram.data() + datagram.size();
     Arrival arrival;
-    Verdict verdict = decide_datagram(view_, in_.source(i), datagram.data(), end, arrival);
+    Verdict verdict = decide_datagram(view_, in_.source(i), datagram.data(), end, arrival, loan.screen);
     const bool is_packet = verdict.reason == Drop::none && verdict.errand != Errand::message;
     if (is_packet && !inherit_ecn(ecn_in(in_.tos(i)), &datagram[arrival.packet_at], end)) {
       verdict = Verdict::drop(Drop::bad_tunnel);
@@ -92,23 +94,36 @@ size_t SocketEngine::Worker::take_plain_packets() {
   size_t count = 0;
   while (count < batch_size && !(packets.at(count) = plain_->read(plain_packets_[count])).empty()) ++count;
   const bool stale = plain_age_.are_stale(count, began, now());
+  const Screening::Loan loan = screening_.lend();
   for (const auto packet : std::span(packets).first(count)) {
     if (device_->takes(packet)) continue;
     Arrival arrival;
     const uint8_t* end = packet.data() + packet.size();
-    const Verdict verdict = stale ? Verdict::drop(Drop::queue_full) : decide_packet(view_, packet.data(), end, arrival);
+    const Verdict verdict =
+        stale ? Verdict::drop(Drop::queue_full) : decide_packet(view_, packet.data(), end, arrival, {}, loan.screen);
     act(verdict, arrival, packet, plain_backlog_);
   }
   return count;
 }
 
-void SocketEngine::Worker::act(const Verdict& verdict, const Arrival& arrival, std::span<uint8_t> datagram,
+void SocketEngine::Worker::observe(const Verdict& verdict, ByteView packet) {
+  Tables& tables = view_.tables();
+  hover::observe(
+      tables.sampler, tables.tap, ++observed_, verdict.fate(), verdict.label.backend, packet.data(),
+      packet.data() + packet.size(), packet.size(),
+      [&](uint8_t* to, size_t size) { std::memcpy(to, packet.data(), size); },
+      [] { return static_cast<uint64_t>(now().time_since_epoch() / 1ns); });
+}
+
+void SocketEngine::Worker::act(Verdict verdict, const Arrival& arrival, std::span<uint8_t> datagram,
                                const Backlog& backlog) {
   const bool is_syn = arrival.packet.opens() && (verdict.reason == Drop::none || verdict.reason == Drop::no_backend);
   const bool is_behind = is_syn && backlog.stands() && !view_.tables().loads.is_spared(arrival.to.service);
   if (is_syn && view_.tables().syn_sieve.sheds(arrival.hash, arrival.packet.seq, is_behind, arrival.to.service)) {
-    return counts_.drops.count(Drop::first_syn);
+    verdict = Verdict::drop(Drop::first_syn);
   }
+  // A packet with a label has been observed already, by the balancer that had it from a router.
+  if (arrival.packet_at == 0 && verdict.errand != Errand::message) observe(verdict, datagram);
   if (verdict.reason != Drop::none) return counts_.drops.count(verdict.reason);
   const auto packet = datagram.subspan(arrival.packet_at, arrival.packet.length);
   if (verdict.errand == Errand::relay_reply) return replies_.add(arrival, packet);

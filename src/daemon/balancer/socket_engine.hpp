@@ -7,6 +7,7 @@
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/referral_queue.hpp"
 #include "daemon/balancer/reply_sender.hpp"
+#include "daemon/balancer/screening.hpp"
 #include "daemon/balancer/vital_sign.hpp"
 #include "daemon/queue_age.hpp"
 #include "os/spread_sender.hpp"
@@ -19,7 +20,7 @@ class SocketEngine {
  public:
   // `plain` has a queue for each thread, or is null.
   SocketEngine(Ipv4 address, const std::vector<Ipv4>& routers, unsigned threads, ServiceDevice* plain,
-               const TableView& view, ReferralQueue& referrals);
+               const TableView& view, ReferralQueue& referrals, const Screening& screening);
 
   [[nodiscard]] PacketCounts counts();
 
@@ -30,7 +31,7 @@ class SocketEngine {
   class Worker {
    public:
     Worker(Ipv4 address, const std::vector<Ipv4>& routers, ServiceDevice* device, size_t index, const TableView& view,
-           ReferralQueue& queue);
+           ReferralQueue& queue, const Screening& screening);
 
     [[nodiscard]] PacketCounts counts();
     [[nodiscard]] uint64_t last_at_work_ns() { return sign_.last_at_work_ns(); }
@@ -39,12 +40,15 @@ class SocketEngine {
     void run(const std::stop_token& stop);
     size_t take_datagrams();
     size_t take_plain_packets();
-    void act(const Verdict& verdict, const Arrival& arrival, std::span<uint8_t> datagram, const Backlog& backlog);
+    void observe(const Verdict& verdict, ByteView packet);
+    void act(Verdict verdict, const Arrival& arrival, std::span<uint8_t> datagram, const Backlog& backlog);
     void send(const Verdict& verdict, FlowHash hash, std::span<uint8_t> packet);
     void end_batch();
 
     TableView view_;
     ReferralQueue& queue_;
+    const Screening& screening_;
+    uint32_t observed_ = 0;
     ServiceDevice* device_;
     const TunQueue* plain_;
     PacketBuffers plain_packets_;

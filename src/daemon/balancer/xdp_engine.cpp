@@ -4,6 +4,7 @@
 #include "daemon/balancer/monotonic.hpp"
 #include "embedded/balancer_bpf.hpp"
 #include "fleet/error.hpp"
+#include "packet/balancer/screen.hpp"
 
 namespace hover {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // Outlasts a restart, and the slowest router's notice that the hellos have stopped.
 constexpr Duration lease = 5s;
 constexpr size_t max_tables_size = 512 << 20;  // The verifier's limit on a variable offset.
+constexpr size_t ranges_size = SourceRanges::max_words * sizeof(uint64_t);
 
 BpfObject load_program(const TableLayout& layout, bool virtual_link) {
   if (layout.size() >= max_tables_size) {
@@ -18,10 +20,13 @@ BpfObject load_program(const TableLayout& layout, bool virtual_link) {
                 max_tables_size >> 20, layout.size() >> 20);
   }
   const XdpConstants constants{layout.tracking_buckets, 1U << layout.filter_bits, virtual_link ? 1U : 0U};
+  const Fd model = make_mapped_value(ranges_size);
   return load_object(embedded::balancer_bpf(), [&](BpfObject& object) {
     object.set_value_size("tables_map", layout.size());
     object.set_value_size("pulse_map", sizeof(Pulse));
     object.set_value_size("counts_map", sizeof(XdpCounts));
+    object.set_value_size("syn_counts_map", sizeof(SynCounts));
+    object.set_model("ranges_map", model);
     object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
   });
 }
@@ -38,6 +43,12 @@ Mapping XdpEngine::map_pulse() const { return {object_.map_fd("pulse_map"), size
 int XdpEngine::program_fd() const { return object_.program_fd(program_name); }
 
 XdpCounts XdpEngine::counts() const { return sum_per_cpu<XdpCounts>(object_.map_fd("counts_map")); }
+
+void XdpEngine::set_ranges(std::span<const uint64_t> words) const {
+  const Fd map = words.empty() ? Fd() : make_mapped_value(ranges_size);
+  if (map) std::memcpy(Mapping(map.get(), words.size_bytes()).bytes().data(), words.data(), words.size_bytes());
+  fill_slot(object_.map_fd("ranges_map"), map);
+}
 
 void renew_lease(Tables& tables) { tables.lease_ns.set(monotonic_ns() + lease / 1ns); }
 

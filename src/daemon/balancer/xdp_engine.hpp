@@ -18,6 +18,8 @@ class XdpEngine {
   [[nodiscard]] Mapping map_pulse() const;
   [[nodiscard]] int program_fd() const;
   [[nodiscard]] XdpCounts counts() const;
+  // Replaces the words of its SourceRanges. It takes some milliseconds, and throws Error.
+  void set_ranges(std::span<const uint64_t> words) const;
 
  private:
   BpfObject object_;

@@ -68,6 +68,10 @@ const Api::Route* Api::find_route(std::string_view path) {
       {"GET", "/v1/explain", {"client", "port", "service"}, &Api::explain},
       {"GET", "/v1/backup", {}, &Api::backup},
       {"POST", "/v1/rebalance", {}, &Api::rebalance},
+      {"GET", "/v1/blocks", {"prefix", "limit"}, &Api::prefixes},
+      {"GET", "/v1/exemptions", {"prefix", "limit"}, &Api::prefixes},
+      {"GET", "/v1/top", {"limit"}, &Api::top},
+      {"POST", "/v1/capture", {}, &Api::capture},
       {"GET", "/v1/services", {}, &Api::services},
   };
   const auto route = std::ranges::find(routes, path, &Route::path);

@@ -55,6 +55,9 @@ class Api {
   void log(HttpRequest& request, const Respond& respond);
   void explain(HttpRequest& request, const Respond& respond);
   void backup(HttpRequest& request, const Respond& respond);
+  void prefixes(HttpRequest& request, const Respond& respond);
+  void top(HttpRequest& request, const Respond& respond);
+  void capture(HttpRequest& request, const Respond& respond);
 
   void commit(Change change, const HttpRequest& request, const Respond& respond);
   void read(const Respond& respond, Copy copy);

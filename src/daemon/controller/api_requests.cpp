@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "control/archive.hpp"
+#include "control/block_edit.hpp"
 #include "control/upgrade/import_store.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/api_fields.hpp"
@@ -56,7 +57,8 @@ SettingsEdit settings_edit_in(const json::object& object) {
                     .remove_ports = ports_in(object, "remove_ports"),
                     .balance = balance_in(object),
                     .slow_start_s = number_in(object, "slow_start_s", 0, Policy::max_seconds),
-                    .evict_silent_after_s = number_in(object, "evict_silent_after_s", 0, Policy::max_seconds)};
+                    .evict_silent_after_s = number_in(object, "evict_silent_after_s", 0, Policy::max_seconds),
+                    .syns_per_source = number_in(object, "syns_per_source", 0, Policy::max_syns_per_source)};
   if (const auto mtu = number_in(object, "mtu", least_mtu, UINT16_MAX)) edit.mtu = std::min(*mtu, largest_mtu);
   const auto both = std::ranges::find_first_of(edit.add_ports, edit.remove_ports);
   if (both != edit.add_ports.end()) throw Error("remove_ports: {} is to be added too; keep one", *both);
@@ -73,8 +75,9 @@ std::optional<BackendState> state_in(const json::object& object) {
 
 Op op_in(const json::object& object) {
   Names names;
-  for (const Op op : {Op::add, Op::drain, Op::undrain, Op::weight, Op::remove, Op::apply, Op::stamps, Op::settings,
-                      Op::add_service, Op::split, Op::remove_service}) {
+  for (const Op op :
+       {Op::add, Op::drain, Op::undrain, Op::weight, Op::remove, Op::apply, Op::stamps, Op::settings, Op::block,
+        Op::unblock, Op::exempt, Op::unexempt, Op::add_service, Op::split, Op::remove_service}) {
     if (object.contains("op") && object.at("op") == to_string(op)) return op;
     names.emplace_back(to_string(op));
   }
@@ -87,11 +90,13 @@ Names fields_of(Op op) {
   Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
   if (op == Op::settings) {
     names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
-    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s"});
+    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s", "syns_per_source"});
   }
   if (op == Op::add_service) names = {"op", "service", "ipv4", "ipv6", "ports", "pool", "split"};
   if (op == Op::split) names = {"op", "service", "ports", "split"};
   if (op == Op::remove_service) names = {"op", "service", "deadline_s"};
+  if (edits_prefixes(op)) names = {"op", "prefixes"};
+  if (op == Op::block || op == Op::exempt) names.emplace_back("for_s");
   names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::add || op == Op::apply) names.emplace_back("pool");
@@ -179,6 +184,39 @@ uint64_t date_in(const json::object& object) {
   return value->as_int64();
 }
 
+Flow parse_client(const std::string& client) {
+  const bool bare = parse_address(client) || client.ends_with(']');
+  const size_t colon = bare ? client.size() : client.rfind(':');
+  std::string_view host = std::string_view(client).substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  const std::optional<Address> phone = parse_address(host);
+  if (colon == std::string::npos || !phone || (!bare && !bracketed && host.find(':') != std::string_view::npos)) {
+    throw Error("client: must be an address, or like 203.0.113.9:51724 or [2001:db8::9]:51724");
+  }
+  const auto phone_port =
+      static_cast<uint16_t>(bare ? 0 : parse_number("client's port", client.substr(colon + 1), UINT16_MAX));
+  return {*phone, phone_port};
+}
+
+std::vector<Prefix> prefixes_in(const json::object& object) {
+  const json::array* list = object.contains("prefixes") ? object.at("prefixes").if_array() : nullptr;
+  if (list == nullptr || list->empty() || list->size() > max_prefixes_per_change)
+    throw Error("prefixes: must be a list of 1 to {}", max_prefixes_per_change);
+  std::vector<Prefix> prefixes;
+  for (const json::value& entry : *list) {
+    try {
+      if (!entry.is_string()) throw Error("must be a string");
+      prefixes.push_back(parse_prefix(entry.as_string()));
+    } catch (const Error& error) {
+      throw Error("prefixes[{}]: {}", prefixes.size(), error.what());
+    }
+  }
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::ranges::unique(prefixes).begin(), prefixes.end());
+  return prefixes;
+}
+
 std::string service_name(const Service& service) { return to_string(service.ipv4 ? service.ipv4 : service.ipv6); }
 
 // A backup may be from before the service gained an address. A controller that knows of no service takes any.
@@ -217,6 +255,10 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   change.pool = pool_in(object);
   if (change.op == Op::settings) {
     change.settings = settings_edit_in(object);
+  } else if (edits_prefixes(change.op)) {
+    change.prefixes = prefixes_in(object);
+    change.for_s = number_in(object, "for_s", 1, max_block_s);
+    if (change.op == Op::block && !change.for_s) throw Error("for_s: must be given, since every block expires");
   } else if (change.op != Op::stamps) {
     change.targets = targets_in(object, change.op, fleet);
   } else if (const std::optional<bool> enabled = flag_in(object, "enabled")) {
@@ -243,6 +285,16 @@ RebalanceRequest parse_rebalance(std::string_view body) {
   const auto rate = number_in(object, "rate", 1, RebalanceRequest::max_rate);
   if (!rate) throw Error("rate: must be given, in connections a second");
   return {std::move(id), *rate};
+}
+
+CaptureRequest parse_capture(std::string_view body) {
+  const json::object object = parse_object(body);
+  allow_only(object, {"request_id", "client", "received", "stop"});
+  CaptureRequest request{request_id_in(object), parse_client(text_in(object, "client")),
+                         number_in(object, "received", 0, UINT32_MAX), flag_in(object, "stop").value_or(false)};
+  if (request.id.empty()) throw Error("request_id: must be given");
+  if (!request.flow.phone) throw Error("client: must be one phone's address");
+  return request;
 }
 
 std::string format_backup(ByteView whole, const Service& service, const std::string& fleet, bool stale) {
@@ -301,26 +353,16 @@ std::vector<Ipv4> parse_addresses(const std::string& list) {
 
 std::vector<Flow> parse_flows(const std::string& client, const std::string& port, const Services& services,
                               std::string_view name) {
-  const bool bare = parse_address(client) || client.ends_with(']');
-  const size_t colon = bare ? client.size() : client.rfind(':');
-  std::string_view host = std::string_view(client).substr(0, colon);
-  const bool bracketed = host.starts_with('[') && host.ends_with(']');
-  if (bracketed) host = host.substr(1, host.size() - 2);
-  const std::optional<Address> phone = parse_address(host);
-  if (colon == std::string::npos || !phone || (!bare && !bracketed && host.find(':') != std::string_view::npos)) {
-    throw Error("client: must be an address, or like 203.0.113.9:51724 or [2001:db8::9]:51724");
-  }
-  const auto phone_port =
-      static_cast<uint16_t>(bare ? 0 : parse_number("client's port", client.substr(colon + 1), UINT16_MAX));
+  const Flow from = parse_client(client);
   const uint32_t wanted = port.empty() ? 0 : parse_number("port", port, UINT16_MAX);
 
   const auto service = std::ranges::find(services, name, &ServiceEntry::name);
   if (service == services.end()) throw Error("service: there is none of that name; see `hover service list`");
-  const auto family = phone->is_ipv4() ? &ServiceEntry::ipv4 : &ServiceEntry::ipv6;
+  const auto family = from.phone.is_ipv4() ? &ServiceEntry::ipv4 : &ServiceEntry::ipv6;
   const uint32_t called = *service.*family == services.front().*family ? 0 : called_name(*service.*family);
   std::vector<Flow> flows;
   for (const ServiceListener& listener : service->listeners) {
-    if (wanted == 0 || listener.port == wanted) flows.push_back({*phone, phone_port, listener.port, called});
+    if (wanted == 0 || listener.port == wanted) flows.push_back({from.phone, from.phone_port, listener.port, called});
   }
   if (flows.empty()) throw Error("port: {} is not one of the service's ports", wanted);
   return flows;

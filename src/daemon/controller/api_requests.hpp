@@ -5,6 +5,7 @@
 
 #include "control/change.hpp"
 #include "control/rebalancer.hpp"
+#include "control/traffic_watch.hpp"
 #include "fleet/fleet_config.hpp"
 
 namespace hover {
@@ -19,6 +20,7 @@ inline constexpr size_t max_backup_mib = 64;
 
 [[nodiscard]] Change parse_upgrade(std::string_view body);
 [[nodiscard]] RebalanceRequest parse_rebalance(std::string_view body);
+[[nodiscard]] CaptureRequest parse_capture(std::string_view body);
 
 // "A,B,C", sorted.
 [[nodiscard]] std::vector<Ipv4> parse_addresses(const std::string& list);

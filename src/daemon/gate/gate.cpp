@@ -70,6 +70,7 @@ class GateDaemon {
                folder_.take_stored("seals")},
               keyed_alike(programs_.view(), keys.flow), host_, now()) {
     set_option(data_.fd(), IPPROTO_IP, IP_PKTINFO, 1);
+    gate_.taps().connect(programs_.tap());
     if (!succeeds_a_gate_) refuse_unfit_host();
   }
 
@@ -184,7 +185,7 @@ class GateDaemon {
     gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(time));
-    tick_at_ = gate_.tick(time);
+    tick_at_ = std::min(gate_.tick(time), gate_.taps().tick(time, wall_clock_offset()));
     const std::vector<Ailment> ailments = gate_.ailments();
     health_alarm_.set(fmt::to_string(fmt::join(describe_each(ailments, gate_.services()), ". ")));
     relay_alarm_.set(programs_.reply_ways().has_relays() ? relayed_replies : "");

@@ -57,6 +57,7 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
     if (const auto map = find_map(earlier, name)) object.reuse(name, *map);
   }
   object.set_value_size("local_map", sizeof(GateLocal));
+  object.set_value_size("tap_map", sizeof(Tap));
   object.set_value_size("desk_map", desk_size);
   object.set_value_size("counts_map", sizeof(GateCounts));
   if (!earlier.empty()) object.keep_only(look_program);
@@ -83,6 +84,7 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
       services_(first_.map_fd(services_map), sizeof(ServiceTable)),
       ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),
       local_(first_.map_fd("local_map"), sizeof(GateLocal)),
+      tap_(first_.map_fd("tap_map"), sizeof(Tap)),
       look_(first_.program_fd(look_program)),
       ring_(first_.map_fd(notices_map),
             [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {

@@ -8,6 +8,7 @@
 #include "os/bpf.hpp"
 #include "os/files.hpp"
 #include "packet/gate/reply_ways.hpp"
+#include "packet/tap.hpp"
 
 namespace hover {
 
@@ -34,6 +35,7 @@ class GatePrograms {
   }
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
+  [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
   [[nodiscard]] bool is_loading() const;
   // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
   [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }
@@ -59,6 +61,7 @@ class GatePrograms {
   Mapping services_;
   Mapping ways_;
   Mapping local_;
+  Mapping tap_;
   int look_;
   mutable std::shared_mutex devices_mutex_;
   std::vector<unsigned> devices_;

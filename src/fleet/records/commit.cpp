@@ -1,5 +1,6 @@
 #include "fleet/records/commit.hpp"
 
+#include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/records/view.hpp"
 
@@ -133,6 +134,7 @@ class Findings {
 Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding) {
   Records records = join(ours, without_forgotten(ours, theirs));
   const Date date = records.latest().next(unix_ms, founding);
+  records = without_lifted(records, ours, theirs, date);
   for (const std::string& service : changed_services(ours, records)) {
     records = Findings(ours, theirs, records, service, date).make();
   }

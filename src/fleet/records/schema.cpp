@@ -65,12 +65,6 @@ RecordKey<MemberRecord> member_key(std::string_view service, Ipv4 address) {
   return {keys_of(service_document(service), RecordKind::member) + spelled(address.value, 4)};
 }
 
-RecordKey<BlockRecord> block_key(const Address& first, uint8_t prefix_length) {
-  const std::string address(first.data(), first.data() + first.size());
-  return {keys_of({'b', '\0'}, RecordKind::block) + (first.is_ipv4() ? '4' : '6') + address +
-          spelled(prefix_length, 1)};
-}
-
 RecordKind kind_in(std::string_view key) {
   const size_t at = document_of(key).size();
   return static_cast<RecordKind>(at < key.size() ? key[at] : '\0');

@@ -180,18 +180,6 @@ struct MemberRecord {
   }
 };
 
-// ---- Blocks ----
-
-// A prefix whose packets the balancers drop.
-struct BlockRecord {
-  static constexpr size_t most = 1'000'000;
-  static constexpr uint64_t for_ever = UINT64_MAX;
-
-  Dated<uint64_t> until;  // A clock reading, at which a controller lifts it by setting zero.
-
-  static void fields(auto& self, auto& field) { field(1, self.until); }
-};
-
 // ---- Keys ----
 
 template <typename T>
@@ -219,7 +207,7 @@ enum class RecordKind : char {
   listener = 'l',
   pool = 'g',
   member = 'm',
-  block = 'b',
+  block = 'b',  // See fleet/records/blocks.hpp.
 };
 
 [[nodiscard]] std::string fleet_document();
@@ -237,7 +225,6 @@ enum class RecordKind : char {
 [[nodiscard]] RecordKey<ListenerRecord> listener_key(std::string_view service, Protocol protocol, uint16_t port);
 [[nodiscard]] RecordKey<PoolRecord> pool_key(std::string_view service, std::string_view pool);
 [[nodiscard]] RecordKey<MemberRecord> member_key(std::string_view service, Ipv4 address);
-[[nodiscard]] RecordKey<BlockRecord> block_key(const Address& first, uint8_t prefix_length);
 
 // The parts of a key.
 [[nodiscard]] RecordKind kind_in(std::string_view key);

@@ -1,5 +1,6 @@
 #include "fleet/records/tombstones.hpp"
 
+#include "fleet/records/blocks.hpp"
 #include "fleet/records/membership.hpp"
 
 namespace hover {
@@ -25,8 +26,6 @@ bool is_tombstone(const Records& records, const Row& row) {
       return !record_in<NodeRecord>(row).is_enrolled.value_or(true);
     case RecordKind::boot:
       return record_in<BootRecord>(row).has_ended.value;
-    case RecordKind::block:
-      return record_in<BlockRecord>(row).until.value == 0;
     default:
       return false;
   }
@@ -71,7 +70,8 @@ Records without_old_tombstones(const Records& records, const Date& now, size_t k
 bool covers(const Records& ours, const Records& theirs) {
   const uint64_t horizon = horizon_of(ours);
   const auto is_known = [&](const Row* our, const Row& their) {
-    return our != nullptr ? join(*our, their).cells == our->cells : is_forgotten(horizon, theirs, their);
+    if (our != nullptr) return join(*our, their).cells == our->cells;
+    return is_forgotten(horizon, theirs, their) || has_erased_bundle(ours, their);
   };
   bool is_covered = true;
   for_each_difference(ours, theirs, [&](const Row* our, const Row* their) {

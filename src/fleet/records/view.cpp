@@ -70,7 +70,8 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   view.set.counter = version.counter;
   view.service = settings_of(records, service);
   const ServiceRecord record = service_key(service).in(records);
-  view.policy = {record.balance.value, record.slow_start_s.value, record.evict_silent_after_s.value};
+  view.policy = {record.balance.value, record.slow_start_s.value, record.evict_silent_after_s.value,
+                 record.syns_per_source.value};
   FleetSettings& settings = view.set.settings = {record.stamps.value_or(true)};
   const std::string listeners = keys_of(service_document(service), RecordKind::listener);
   for (const std::string& prefix : {fleet_key().text, service_key(service).text, listeners}) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "packet/balancer/relay.hpp"
+#include "packet/balancer/screen.hpp"
 #include "packet/balancer/tables.hpp"
 #include "packet/cookie.hpp"
 #include "packet/offer.hpp"
@@ -34,6 +35,11 @@ struct Verdict {
   Drop reason = Drop::none;
 
   HOVER_INLINE static Verdict drop(Drop why) { return {.reason = why}; }
+
+  [[nodiscard]] HOVER_INLINE Fate fate() const {
+    if (next_hop && label.leg != Leg::fragment) return Fate::forwarded;
+    return reason != Drop::none ? Fate::dropped : Fate::held;
+  }
 };
 
 // A packet on its way through the decision.
@@ -517,13 +523,22 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   return decide_mid_stream(view, arrival, label);
 }
 
+// A packet is screened once, as it comes from a router. A block that is older than a service may cover its probes.
+HOVER_INLINE bool is_screened(const Packet& packet, const Label& label) {
+  return label.leg == Leg::to_gate && !is_reply_probe(packet);
+}
+
 // Decides the bare IP packet in [begin, end), and fills in `arrival`.
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
-                                                 Arrival& arrival, const Label& label = {}) {
+                                                 Arrival& arrival, const Label& label = {}, const Screen& screen = {}) {
   const Drop fault = parse(begin, end, arrival.packet, Seek::except_in_syns);
   if (fault != Drop::none) return Verdict::drop(fault);
   if (!arrival.recognise(view.tables())) return Verdict::drop(Drop::not_service);
+  if (const Packet& packet = arrival.packet; is_screened(packet, label)) {
+    const Drop reason = screen.judge(view.tables().key, packet.source, packet.opens());
+    if (reason != Drop::none) return Verdict::drop(reason);
+  }
   arrival.complete(view.tables().key, label);
   arrival.direct(view.tables());
   Verdict verdict = decide_arrival(view, arrival, label);
@@ -548,7 +563,7 @@ template <typename View>
 
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_datagram(const View& view, Ipv4 source, const uint8_t* begin,
-                                                   const uint8_t* end, Arrival& arrival) {
+                                                   const uint8_t* end, Arrival& arrival, const Screen& screen = {}) {
   Label label;
   const Drop fault = open_datagram(view.tables(), source, begin, end, label, arrival.packet_at);
   if (fault != Drop::none) return Verdict::drop(fault);
@@ -563,7 +578,7 @@ template <typename View>
     arrival.hash = hash_flow(view.tables().key, arrival.packet.outbound_flow());
     return {.errand = Errand::relay_reply};
   }
-  return decide_packet(view, begin + arrival.packet_at, end, arrival, label);
+  return decide_packet(view, begin + arrival.packet_at, end, arrival, label, screen);
 }
 
 }  // namespace hover

@@ -8,6 +8,7 @@
 #include "packet/balancer/moves.hpp"
 #include "packet/balancer/path_table.hpp"
 #include "packet/balancer/recent_syns.hpp"
+#include "packet/balancer/sampler.hpp"
 #include "packet/balancer/syn_sieve.hpp"
 #include "packet/claim.hpp"
 #include "packet/cookie.hpp"
@@ -243,6 +244,8 @@ struct Tables {
   Shared<uint32_t> stamps;    // Whether gates are writing them.
   Shared<uint32_t> is_deaf;   // Nothing reaches the control port, so the data port takes messages from any node.
   Shared<uint32_t> unfiltered_buckets;  // A starting balancer's filter lacks claims in this many, which are the last.
+  Shared<uint32_t> screens;             // Some source is blocked, or SYNs are limited. See Screen.
+  Shared<uint32_t> syns_per_source;
   Shared<uint64_t> live_table;
   Shared<uint32_t> is_by_load;  // The live table was built with the controllers' weights by load.
   Credits credits[4];           // By Engine, and again for the services that are spared.
@@ -269,6 +272,8 @@ struct Tables {
   Moves moves;
   PathTable paths;
   Deputies deputies;
+  Sampler sampler;
+  Tap tap;
 
   [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
     const uint64_t index = bounded(index_of(id), max_backends);
