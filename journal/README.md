@@ -178,7 +178,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [one-withdrawal-rule](one-withdrawal-rule.md) | `starved-balancer-leaves.patch` |
 | [overload](overload.md) | `gate-churn.toml`, `late_handshake.py` |
 | [quick-hellos](quick-hellos.md) | `behind_bird.py`, `behind_bird_roles.py`, `flood_link.cpp` |
-| [records-in-a-tree](records-in-a-tree.md) | `record_costs.cpp`, `wide_set.cpp`, `control_speed.py` |
+| [records-in-a-tree](records-in-a-tree.md) | `record_costs.cpp`, `control_speed.py` |
 | [safe-rejoin](safe-rejoin.md) | `control_soak.py` |
 | [second-syn](second-syn.md) | `adaptive-syn.patch`, `spliced_transfers.py` |
 | [set-delivery](set-delivery.md) | `set_delivery.cpp` |

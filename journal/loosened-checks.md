@@ -78,3 +78,5 @@ A model that wrote none of them read these afterwards.
 
 The suite has eleven skips. Eight are for what a kernel or a user lacks, and one is a scenario that cannot be scaled down.
 Two finds skip if the machine is too busy to send their copies of a SYN in time, so a busy machine tests less.
+
+The same reader confirmed that the record check's new dates for packets and for a rebalance's closes excuse nothing new. The second is the rule that deadlines already had.

@@ -5,7 +5,7 @@
   PYTHONPATH=tests/system unshare -Urn python3 journal/experiments/control_speed.py WAY BACKENDS BALANCERS SECONDS
 
 WHAT is requests, failover, pauses or rate.
-set_delivery.cpp lists the ways, and `wide` is `real` beside 999 other services of 20 backends.
+set_delivery.cpp lists the ways, and `wide` is `real` with the backends dealt to 1,000 services.
 No gates run, so every drain waits out the time for a silent gate.
 """
 
@@ -29,17 +29,21 @@ def cpu_seconds(pids: list[int]) -> float:
     return sum(int(stat[13]) + int(stat[14]) for stat in fields) / os.sysconf("SC_CLK_TCK")
 
 
-def offer_many_services(plane: ControlPlane) -> None:
-    plane.disk("balancer0").mkdir()
-    subprocess.run([HOVER.with_name("experiment-wide_set"), plane.folder / "fleet.toml",
-                    plane.disk("balancer0") / "backend-set"], check=True)
-    began = time.monotonic()
+def deal_to_services(plane: ControlPlane) -> None:
+    """Also starts the balancers, and times the commands."""
+    members = [entry["address"] for entry in plane.read("/v1/backends")["backends"]]
+    path = plane.folder / "list.toml"
+    path.write_text(
+        "".join(f'[[service]]\nname = "s{n}"\nipv6 = "2001:db8:9::{n + 1}"\nports = [443]\npool = "p{n}"\n'
+                for n in range(1000))
+        + "".join(f'[[backend]]\naddress = "{address}"\npool = "p{n % 1000}"\n' for n, address in enumerate(members)))
+    for command in (f"apply {path} --force", f"apply {path} --dry-run", "status", "service list", "backend list",
+                    "service split s7 p7=95 p8=5", "service add new --ipv6 2001:db8:8::1 --ports 80 --pool p1",
+                    "service remove new", f"backend weight {members[0]} 2", f"backend drain {members[1]}", "log"):
+        began = time.monotonic()
+        plane.hover(*command.split())
+        print(f"{time.monotonic() - began:.2f} s: hover {command}")
     plane.start_balancers()
-    while plane.read("/v1/status")["version"]["epoch"] == 1:
-        assert time.monotonic() - began < 60
-        time.sleep(0.1)
-    print(f"the offer was committed in {time.monotonic() - began:.1f} s, "
-          f"and a backup has {len(plane.read('/v1/backup')['data'])} bytes")
 
 
 def delivery(plane: ControlPlane, way: str, seconds: str) -> None:
@@ -48,7 +52,7 @@ def delivery(plane: ControlPlane, way: str, seconds: str) -> None:
                for child in (task / "children").read_text().split()]
     if way == "wide":
         way = "real"
-        offer_many_services(plane)
+        deal_to_services(plane)
     elif way == "real":
         plane.start_balancers()
     before = cpu_seconds(controllers), cpu_seconds(members)
