@@ -86,7 +86,6 @@ class Site:
                         "net.ipv4.conf.all.rp_filter=0")
         for host in hosts:
             self.plug_in(host)
-        self.imitate_network_cards()
         # Over veth a router would hash by a number that the sender's kernel changes at each retransmission.
         self.sh(PHONES, "sysctl -w net.core.txrehash=0")
         self.shell = self.popen(OPERATOR, "bash -e")
@@ -102,18 +101,16 @@ class Site:
               ip address add {ipv6_of(gateway)}/64 dev n{subnet} nodad
             fi
             ip link add {host} up master n{subnet} type veth peer eth0 netns $(cat /mnt/{host}/process)""")
+        # Over veth, XDP gets packets whose checksums were never filled in, and can send only to a peer with GRO.
+        if host in [PHONES, *BALANCERS, *BACKENDS]:
+            self.sh(host, "ethtool -K eth0 tx off")
+            self.sh(ROUTER, f"ethtool -K {host} tx off gro on")
         self.sh(host, f"""
             ip link set eth0 up
             ip address add {host}/24 dev eth0
             ip address add {ipv6_of(host)}/64 dev eth0 nodad
             ip route add default via {gateway}
             ip route add default via {ipv6_of(gateway)}""")
-
-    def imitate_network_cards(self):
-        """Over veth, XDP gets packets whose checksums were never filled in, and can send only to a peer with GRO."""
-        for host in [PHONES, *BALANCERS, *BACKENDS]:
-            self.sh(host, "ethtool -K eth0 tx off")
-            self.sh(ROUTER, f"ethtool -K {host} tx off gro on")
 
     def run(self, *command, check=True):
         done = subprocess.run([*self.enter, *command], env=self.environment, stdin=subprocess.DEVNULL, text=True,

@@ -106,7 +106,6 @@ def test_a_balancer_mends_what_it_set_up(site):
     site.sh(SECOND, "ip link del eth0")
     expect_routes(site, 2)
     site.plug_in(SECOND)
-    site.imitate_network_cards()
     site.sh(ROUTER, "ip neighbour flush all")
     eventually(lambda: "prog/xdp" in site.sh(SECOND, "ip link show eth0"))
     expect_routes(site, 3)
