@@ -12,6 +12,7 @@ The targets are 0.3 s, and 10 s on eight cores. The first is just met. **The sec
 - **The verifier runs on another thread.** We had guessed that the claims were the whole delay. On a busy machine, `strace` showed an empty gate taking 1.0 s to start, 0.64 s of it in the verifier.
   The last gate's programs are still carrying the packets, so a successor loads only the program that looks at sockets, and answers polls and lookups until the rest are ready. It invites no new phones meanwhile.
   The ELF is opened twice: in `gate-restarts.toml` on three cores, the gates took 1.33 cores instead of 1.10, and the p99.9 wait fell from 9.8 s to 2.5 s (one run each).
+- **The first census does not wait for the verifier.** At first it did, so a balancer that lacked the gate's claims did not ask it, although it would have answered. The independent check saw such packets dropped for seconds on two crowded cores.
 - **Not built:** adopting the attached programs would save that CPU, but not in an upgrade. Verifying them side by side gains little, since one takes three quarters of the time.
 
 ## A deadline

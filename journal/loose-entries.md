@@ -69,4 +69,5 @@ Reading found three ways, which the unit tests `NextConnection.*` cover. We cann
 An entry fits 256 KiB to either side, but nothing of a connection comes before its first segment. So an entry that is made from that segment now has all of its slack ahead. That needs no new bit, and adds nothing to a tracked packet's path.
 The price is that a stale entry reaches eight of Linux's later connections on that port, where it reached four. A flag for "no slack behind" would avoid that, but an entry has no bit to spare.
 
-We first doubted that two connections' numbers could be so near across a 20 ms round trip, since Linux's clock adds 15 million a second. The earlier strays were on such networks too, so they can.
+So the seed is not explained for certain. Its flags were lost too. By default it has a round trip of 20 ms, and in our run none of 1,442 reused ports started within 640 KiB of its last connection. That leaves only the third way, and makes it unlikely.
+The checker may also have erred: it gives a call that no server read the socket that was accepted from its port in its time. But that guess agreed with the wire for all 1,361 such calls in 21 records. The tap now keeps a stray's headers, which name its balancer and its evidence.

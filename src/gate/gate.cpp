@@ -226,6 +226,8 @@ void Gate::keep_room(Instant now) {
 void Gate::stand_by(Instant now) {
   caught_up_at_ = now + catch_up_time;
   last_tick_ = now;
+  claims_.work(now);
+  end_census(now);
 }
 
 Instant Gate::tick(Instant now) {

@@ -98,6 +98,21 @@ TEST(GateStart, AGateThatStandsByInvitesNobodyHoweverLongThatTakes) {
   EXPECT_TRUE(fleet.status(0).accepting);
 }
 
+TEST(GateStart, AGateThatStandsByStillTakesInItsCensus) {
+  constexpr uint32_t sockets = 20'000;  // That takes several steps.
+  SmallFleet fleet(1, 1);
+  ModelHost& host = fleet.backends[0].host;
+  for (uint32_t phone = 0; phone < sockets; ++phone) host.sockets[Call(phone).flow].state = SocketState::open;
+  fleet.start_gate(0);
+  Gate& gate = *fleet.backends[0].machine;
+  ASSERT_TRUE(gate.begin_census(fleet.now));
+  gate.finish_census(host.census(), fleet.now);
+  ASSERT_TRUE(fleet.status(0).is_counting);
+  for (int step = 0; step < 10; ++step) gate.stand_by(fleet.now);
+  EXPECT_FALSE(fleet.status(0).is_counting);
+  EXPECT_EQ(fleet.status(0).connections, sockets);
+}
+
 TEST(GateStart, AGateThatIsWiredForOneFamilyAilsOnlyInTheOther) {
   SmallFleet fleet(1, 1);
   fleet.backends[0].machine->set_wired({.ipv4 = true});

@@ -113,13 +113,16 @@ class GateDaemon {
     return {options.fleet.backend_connections, attached_gate_programs()};
   }
 
+  // It takes the first census too. A balancer that lacks this gate's claims would not ask it until then.
   void answer_while_loading() {
+    if (programs_.is_loading() && gate_.begin_census(now())) survive([&] { begin_census(); });
     while (programs_.is_loading()) {
       gate_.stand_by(now());
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
       out_.send(gate_.take_datagrams());
-      std::ignore = wait_readable({control_.fd(), data_.fd()}, loading_check_interval);
+      if ((wait_readable({census_done_.fd(), control_.fd(), data_.fd()}, loading_check_interval) & 1) != 0)
+        survive([&] { finish_census(); });
     }
     std::ignore = programs_.object();  // A program that the kernel refuses ends the process here.
     gate_.stand_by(now());
