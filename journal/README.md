@@ -70,6 +70,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-wiring](gate-wiring.md) | Where its programs sit |
 | [gate-races](gate-races.md) | Reading a socket with no lock |
 | [resetting-phones](resetting-phones.md) | Reset a phone only on proof |
+| [services-and-pools](services-and-pools.md) | Services share the fleet's backends, each of which is in one pool |
 | [one-gate-many-services](one-gate-many-services.md) | A gate serves its pool's services, and keeps an address while it has sockets there |
 | [wills](wills.md) | Two heirs keep a copy of a gate's connections, and reset its phones when it dies |
 | [health](health.md) | Health checks that a well server never sees |
