@@ -6,7 +6,7 @@
 #include "cli/keyring.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/controller/tokens.hpp"
-#include "fleet/service_text.hpp"
+#include "fleet/policy.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -131,7 +131,9 @@ void add_tokens(CLI::App& app) {
   add.add_option("NAME", *name, "Who holds it, for the log")->required();
   add.add_option("--role", *role, "What it may do")->check(CLI::IsMember({"read", "write"}))->capture_default_str();
   add.add_option("--service", *service, "It may change only this service's split and backends")
-      ->each([](const std::string& text) { checked_name(text); });
+      ->check([](const std::string& text) {
+        return text.empty() || !is_zone_name(text) ? "must be a service's name" : "";
+      });
 
   CLI::App& revoke = add_file_command(token, "revoke", "Withdraw a token", [name](const std::string& config) {
     revoke_token(KeyFolder(config), *name);

@@ -237,14 +237,15 @@ std::string change_view(const json::object& outcome) {
   if (stamps.at("before") != stamps.at("after")) {
     rows.push_back({"stamps", on_or_off(stamps.at("before")), "->", on_or_off(stamps.at("after"))});
   }
-  if (const std::string settings = settings_change(outcome); !settings.empty()) rows.push_back({settings});
-  std::string text = boost::replace_all_copy(text_table(rows), "; service ", "\nservice ");
+  std::string text = text_table(rows);
+  const std::string settings = settings_change(outcome);
+  if (!settings.empty()) text += boost::replace_all_copy(settings, "; service ", "\nservice ") + "\n";
   if (const size_t unlisted = outcome.at("count").to_number<size_t>() - outcome.at("changed").as_array().size()) {
     text += fmt::format("and {} more\n", unlisted);
   }
   if (outcome.at("dry_run").as_bool())
     return text + fmt::format("Dry run: {} would change.\n", std::ranges::count(text, '\n'));
-  text += fmt::format("{} version {}.\n", rows.empty() ? "Already so, at" : "Committed as",
+  text += fmt::format("{} version {}.\n", text.empty() ? "Already so, at" : "Committed as",
                       version_text(outcome.at("version")));
   if (const auto silent = json::value_to<std::vector<std::string>>(outcome.at("unconfirmed")); !silent.empty()) {
     text += fmt::format("Not yet confirmed by the gate of {}.\n", some_of(silent));

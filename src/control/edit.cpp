@@ -262,7 +262,7 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
     // Every gate holds every service, and this makes them all fetch the next version.
     const bool concerns_all = change.services && before->services != after->services;
     records = concerns_all ? result.with({fleet_key().row({.touched = {true, date}})}) : result;
-    return compare_views(*before, *after);
+    return compare_views(*before, *after, change.dry_run);
   } catch (const Refusal& refusal) {
     return refusal.effect();
   } catch (const Error& error) {
@@ -277,12 +277,12 @@ bool has_spent_drain(const SignedSet& view, Ipv4 member) {
          record.ended.date == record.drain.date;
 }
 
-Effect compare_views(const SignedSet& before, const SignedSet& after) {
+Effect compare_views(const SignedSet& before, const SignedSet& after, bool in_full) {
   Effect effect = compare_members(before.set, after.set);
   const ServiceSettings none;
   std::vector parts = {describe_difference(before.service.value_or(none), after.service.value_or(none)),
                        describe_difference(before.policy, after.policy),
-                       describe_difference(before.services, after.services), changed_terms(before, after)};
+                       describe_difference(before.services, after.services, in_full), changed_terms(before, after)};
   std::erase(parts, "");
   effect.reason = fmt::to_string(fmt::join(parts, "; "));
   return effect;

@@ -23,8 +23,8 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
 // that did not come through the gate, so the drain must not end it. That holds until the drain is asked for again.
 [[nodiscard]] bool has_spent_drain(const SignedSet& view, Ipv4 member);
 
-// How two views of one service differ.
-[[nodiscard]] Effect compare_views(const SignedSet& before, const SignedSet& after);
+// How two views differ. Unless it is `in_full`, it names only the first few services.
+[[nodiscard]] Effect compare_views(const SignedSet& before, const SignedSet& after, bool in_full = false);
 
 // The records that give the default service its first settings. Any request overrules them.
 [[nodiscard]] std::vector<Row> first_rows(const ServiceSettings& settings, uint64_t unix_ms);

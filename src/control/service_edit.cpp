@@ -187,7 +187,7 @@ std::vector<Row> port_rows(std::string_view service, const ServiceSettings& old,
   return rows;
 }
 
-std::string describe_difference(const SharedServices& before, const SharedServices& after) {
+std::string describe_difference(const SharedServices& before, const SharedServices& after, bool in_full) {
   if (!before || !after || before == after) return "";
   const ServiceEntry absent{.stage = ServiceStage::gone};
   std::map<std::string_view, std::pair<const ServiceEntry*, const ServiceEntry*>> pairs;
@@ -200,7 +200,7 @@ std::string describe_difference(const SharedServices& before, const SharedServic
     const std::vector<std::string> parts = differences(*pair.first, *pair.second);
     if (!parts.empty()) lines.push_back(fmt::format("service {}: {}", name, fmt::join(parts, ", ")));
   }
-  if (const size_t count = lines.size(); count > max_described) {
+  if (const size_t count = lines.size(); count > max_described && !in_full) {
     lines.resize(max_described);
     lines.push_back(fmt::format("and {} more services", count - max_described));
   }

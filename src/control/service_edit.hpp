@@ -15,6 +15,6 @@ namespace hover {
                                          const ServiceSettings& wanted, const SettingsEdit& edit, const Date& date);
 
 // Such as "service chat: pools stable -> stable=95 canary=5". It leaves out what the default service's settings show.
-[[nodiscard]] std::string describe_difference(const SharedServices& before, const SharedServices& after);
+[[nodiscard]] std::string describe_difference(const SharedServices& before, const SharedServices& after, bool in_full);
 
 }  // namespace hover
