@@ -72,3 +72,8 @@ Does the whole fleet still count any reset, and does the wall stand? Only anothe
 
 No gate on the first machine had relayed by 40 s after the crash. Its balancer was then dropping 9,156 packets a second as `queue_full`, and starting only 303 lookups a second.
 Its main thread was 61% busy, most of all in `ClaimShard::settle`. So lookups lack room, as we guessed, but the best-effort budget is not what binds.
+
+## After the balancer's fix
+
+One real balancer among puppets showed the wall, and no longer does. Its heirs are puppets, so it cannot say whether 1,800 real gates tell every phone in time.
+That needs many machines. The next run keeps the 1,800 backends, and has 40 million connections and 36 balancers, each on a machine of its own.
