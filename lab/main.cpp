@@ -181,7 +181,7 @@ void add_bench_scale(CLI::App& app, Arguments& given) {
   bench->add_option("--connections", fleet.connections, "Default 9000000")->transform(between(100'000, 250'000'000));
   bench->add_option("--threads", fleet.threads, "Of the balancer. Default 1")->transform(between(1, 16));
   bench->add_option("--round-trip-ms", fleet.round_trip_ms, "To the puppets. Default 0")->transform(between(0, 200));
-  bench->add_option("--roles", given.scale.roles, "Default balancer,newcomer,gate,controller")
+  bench->add_option("--roles", given.scale.roles, "Default balancer,newcomer,zone,gate,controller")
       ->delimiter(',')
       ->check(CLI::IsMember(given.scale.roles));
   bench->add_option("--report", given.scale.report, "Write the figures here, as JSON");

@@ -12,6 +12,7 @@ namespace hover::lab {
 int run_scale_bench(const ScaleOptions& options) {
   const std::map<std::string, decltype(&measure_gate)> measures = {{"balancer", measure_balancer},
                                                                    {"newcomer", measure_newcomer},
+                                                                   {"zone", measure_lost_zone},
                                                                    {"gate", measure_gate},
                                                                    {"controller", measure_controller}};
   const Folder folder{std::filesystem::temp_directory_path() / fmt::format("hover-scale-{:x}", random_seed())};

@@ -8,7 +8,7 @@ namespace hover::lab {
 
 struct ScaleOptions {
   ScaleFleet fleet{48, 1'800, 9'000'000};  // Kestrel's.
-  std::vector<std::string> roles = {"balancer", "newcomer", "gate", "controller"};
+  std::vector<std::string> roles = {"balancer", "newcomer", "zone", "gate", "controller"};
   std::filesystem::path report;
 };
 

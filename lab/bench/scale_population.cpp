@@ -84,7 +84,7 @@ Flow Population::flow(uint64_t number) { return ScaleFleet::flow(0, number); }
 
 bool Population::is_owner(uint32_t gate, const Flow& flow) const {
   const uint64_t number = number_of(flow);
-  return number < staying_ && flow == Population::flow(number) && owner_of(number, hash_flow(key_, flow)) == gate;
+  return number < staying_ && flow == Population::flow(number) && owner_of(number) == gate;
 }
 
 uint64_t Population::claims() const {

@@ -18,6 +18,7 @@ class Population {
   [[nodiscard]] uint64_t staying() const { return staying_; }
   [[nodiscard]] static Flow flow(uint64_t number);
   [[nodiscard]] static uint64_t number_of(const Flow& flow) { return flow.phone.tail >> 32; }
+  [[nodiscard]] uint32_t owner_of(uint64_t number) const { return owner_of(number, hash_flow(key_, flow(number))); }
   [[nodiscard]] bool is_owner(uint32_t gate, const Flow& flow) const;
 
   [[nodiscard]] uint64_t claims() const;

@@ -99,6 +99,7 @@ class Puppet {
   }
 
   void tick(Instant time) {
+    if (part_ == Role::controller && stage_.strings->removed && !std::exchange(has_removed_, true)) remove_crashed();
     if (time < next_turn_) return;
     if (part_ == Role::controller) {
       next_turn_ = time + std::chrono::duration_cast<Duration>(1s / stage_.fleet.changes_per_s());
@@ -116,6 +117,7 @@ class Puppet {
  private:
   void answer(const Received& received) {
     if (part_ == Role::gate && index_ < stage_.strings->crashed) return;
+    if (part_ == Role::gate && stage_.strings->removed) play_heir(received);
     if (received.via) ++stage_.strings->relayed;
     std::visit(Match{[&](const Poll& poll) { channel_.reply(received, answer_to(received, poll)); },
                      [&](const Query& query) {
@@ -138,7 +140,21 @@ class Puppet {
                received.message);
   }
 
+  void play_heir(const Received& received) {
+    const uint32_t testator = index_ % stage_.strings->crashed;
+    if (now() >= next_turn_) {
+      next_turn_ = now() + Obituary::longest_interval / 4;
+      channel_.send(real(), Wills{.obituary = Obituary{backend_id(testator)}});
+    }
+    const auto* query = std::get_if<Query>(&received.message);
+    if (query == nullptr) return;
+    for (const Orphan& orphan : query->unowned) {
+      if (stage_.population->is_owner(testator, orphan.flow)) stage_.strings->inherit(orphan.flow);
+    }
+  }
+
   void hear(const Received& received, const Greeting& greeting) {
+    if (part_ == Role::router) stage_.strings->applied = greeting.version.counter;
     if (part_ == Role::router) stage_.strings->ready = greeting.ready;
     if (part_ == Role::balancer) pushed_ = std::max(pushed_, greeting.version);
     if (part_ == Role::controller)
@@ -220,12 +236,25 @@ class Puppet {
   // Drains a backend or brings it back, by turns.
   void commit_change() {
     const Records records = exchange_.set()->copy->records;
-    const Version before = exchange_.version();
-    const uint64_t counter = before.counter + 1;
-    const RecordKey<MemberRecord> backend = member(counter / 2 % stage_.fleet.backends);
+    const uint64_t counter = exchange_.version().counter + 1;
+    const RecordKey<MemberRecord> backend = member((stage_.strings->crashed + counter / 2) % stage_.fleet.backends);
     const DrainOrder order = counter % 2 == 0 ? DrainOrder{counter, 600} : DrainOrder{};
-    exchange_.adopt(commit(records, {backend.row({.drain = {order, date_after(records)}})}, counter, stage_.signing));
+    publish({backend.row({.drain = {order, date_after(records)}})});
+  }
+
+  void remove_crashed() {
+    const Date date = date_after(exchange_.set()->copy->records);
+    std::vector<Row> rows(stage_.strings->crashed);
+    for (uint32_t i = 0; i < rows.size(); ++i) rows[i] = member(i).row({.presence = {Presence::forced_out, date}});
+    publish(std::move(rows));
+    flush();
+  }
+
+  void publish(std::vector<Row> rows) {
+    const Version before = exchange_.version();
+    exchange_.adopt(commit(exchange_.set()->copy->records, std::move(rows), before.counter + 1, stage_.signing));
     exchange_.push(real(), before);
+    stage_.strings->committed = before.counter + 1;
   }
 
   [[nodiscard]] Ipv4 real() const { return ScaleFleet::address(stage_.real); }
@@ -247,6 +276,7 @@ class Puppet {
   uint32_t briefed_ = index_;  // Its place among its peers, as it tells them in turn what it reaches.
   bool has_told_enough_ = false;
   bool has_told_all_ = false;
+  bool has_removed_ = false;
   ClaimCursor cursor_;
   Version pushed_;  // A puppet balancer takes a version on sight. Checking it 256 times would take cores.
 };

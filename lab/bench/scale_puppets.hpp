@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <list>
 #include <thread>
 
@@ -39,6 +40,9 @@ struct PuppetStrings {
   std::atomic<uint64_t> peers_drops;  // What each puppet balancer says that it has dropped.
   std::atomic<bool> deploying;
   std::atomic<uint32_t> crashed;  // This many gates, from the first, answer nothing.
+  std::atomic<bool> removed;      // They have left the set, and the other gates are their heirs.
+  // Is called for each packet that is shown to the right heir. Set it before `removed`.
+  std::function<void(const Flow&)> inherit;
 
   std::atomic<bool> ready;  // The real balancer has greeted the router as ready, or the real gate is accepting.
   std::atomic<uint64_t> polls;
@@ -50,6 +54,8 @@ struct PuppetStrings {
   std::atomic<uint32_t> told_enough;  // Gates that have sent the last page of an outline or a snapshot.
   std::atomic<uint32_t> told_all;     // Of a snapshot.
   std::atomic<uint64_t> sets_delivered;
+  std::atomic<uint64_t> committed;  // The counter of the puppet controller's set.
+  std::atomic<uint64_t> applied;    // And of the real balancer's.
 };
 
 // Every node of the fleet but one. Each has its own socket and channel and speaks the real protocol, but a gate's
