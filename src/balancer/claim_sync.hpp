@@ -24,7 +24,8 @@ class ClaimSync {
   void take(BackendId id, const PollAnswer& answer, std::optional<Instant> asked_at);
   void take_early(BackendId id, const ClaimPage& page) { apply(id, page); }
   void tick(Instant now, absl::FunctionRef<bool(BackendId)> is_excused);
-  // Call before each tick, with how many lookups have found an owner since the last. Phones go before pages.
+  // Call before each tick, with how many lookups have found an owner or an heir since the last.
+  // Phones go before pages.
   void make_way_for(uint32_t rescues);
 
   // Forgets that the claims were up to date.

@@ -16,6 +16,7 @@ constexpr uint8_t weak_owner_rounds = 3;
 constexpr uint8_t rounds_until_long_shot = 4;
 constexpr std::array<uint8_t, Inquiry::max_asks> rounds_until_ask = {0, 1, 12};  // From a candidate's first.
 constexpr size_t max_rounds_per_tick = 2'048;
+constexpr size_t max_orphans_rounds_per_tick = 1'024;
 constexpr Duration longest_gathering = 50ms;
 
 // By then the phone has sent the packet again, and its connection may have ended. Only a pause holds one so long.
@@ -38,6 +39,10 @@ constexpr double recalls_per_second = 2'000;
 constexpr size_t most_unknown_to_recall = 256;
 // As long as a rebooted gate claims the connections that it has a record of.
 constexpr Duration reboot_remembered_for = 1h;
+
+// A packet that an heir has been shown needs a lookup only if the will lacks it, and one that a silent host claims only
+// if that host is about to answer. They get one while fewer orphans than this are waiting.
+constexpr size_t most_long_odds_orphans = 1'024;
 
 // Fair shares. An upload brings a whole window of packets in one round trip, and an abort a burst of RSTs.
 // A flow is sure of room for the first few packets of its first few lookups in each second.
@@ -72,6 +77,11 @@ bool may_be_of_another_connection(const Lookup& question, const Packet& packet) 
 bool is_tracked_to_silent_gate(const TableView& view, const Arrival& arrival) {
   const Tracked entry = find_tracked(view, arrival.hash, Numbers::of(arrival.packet));
   return entry && !arrival.bounced && view.tables().route(entry.backend()).silent;
+}
+
+// Whether the packet seems to be from the middle of a connection that some gate has had.
+bool was_open(const Inquiry& inquiry) {
+  return inquiry.expects_reply() && !inquiry.ends_handshake() && inquiry.any(&Candidate::has_evidence);
 }
 
 }  // namespace
@@ -137,7 +147,10 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   fresh.likely_real = errand == Errand::reserved_lookup;
   const bool came_again_early = fresh.likely_real && inquiry.any(&Candidate::outlined);
   fresh.reserved = claimed || came_again_early || inquiry.ends_handshake() || arrival.bounced;
-  if (is_of_removed_backend(inquiry) && refer_to_heirs(inquiry)) fresh.reserved = false;
+  if (is_of_lost_backend(inquiry)) {
+    if (!admit_orphan(fresh)) return Drop::no_owner;
+    fresh.is_orphan = true;
+  }
   const auto candidates = inquiry.candidates();
   if (!candidates.empty()) fresh.likeliest = std::ranges::max(candidates, {}, &Candidate::has_evidence).gate;
   if (const Drop refusal = admit(fresh, errand); refusal != Drop::none) return refusal;
@@ -149,19 +162,24 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   if (const auto former = pending_.find(key); former != pending_.end()) {
     for (const Held& packet : release(former)) keep(fresh, packet.bytes, packet.came_at);
   }
-  unstarted_timers_.push_back({.key = key, .number = fresh.number});
+  unstarted_timers_.push_back({.key = key, .number = fresh.number, .is_orphan = fresh.is_orphan});
   const auto placed = pending_.emplace(key, std::move(fresh)).first;
   if (!finish_if_settled(placed, now)) ask(placed->second);
   return Drop::none;
 }
 
-// Whether all that speaks for the packet is of backends that have left the set. A lost zone sends millions of these, so
-// they get only the lookups that live phones leave.
-bool Lookups::is_of_removed_backend(const Inquiry& inquiry) const {
-  return inquiry.expects_reply() && !inquiry.ends_handshake() && !inquiry.any([&](const Candidate& one) {
-    return (one.has_evidence() || one.outlined) && !poller_.has_departed(one.gate);
-  });
+// Whether all that speaks for the packet is of backends that have left the set, or the claims of hosts that are down.
+// A lost zone sends millions of these.
+bool Lookups::is_of_lost_backend(const Inquiry& inquiry) const {
+  const auto may_be_live = [&](const Candidate& one) {
+    if (poller_.has_departed(one.gate)) return false;
+    const Route route = view_.tables().route(one.gate);
+    return one.stamped || one.tracked || one.outlined || (one.claims && (!route.silent || route.programs_run));
+  };
+  return was_open(inquiry) && !inquiry.any(may_be_live);
 }
+
+bool Lookups::is_denied_orphan(const Inquiry& inquiry) const { return was_open(inquiry) && inquiry.is_denied(view_); }
 
 // Returns whether any gate that there is evidence for has heirs.
 bool Lookups::refer_to_heirs(Inquiry& inquiry, bool is_proved) {
@@ -176,11 +194,21 @@ bool Lookups::refer_to_heirs(Inquiry& inquiry, bool is_proved) {
   return has_heirs;
 }
 
-// Moves a lookup to the orphans' room, to wait for its proof. Returns false if it should end instead. One that an heir
-// has been shown needs that proof only if the will lacks it, so it gets little of the room.
+// Shows the packet to any heirs, unless a member that is silent may own it. Returns whether its lookup may wait in the
+// orphans' room.
+bool Lookups::admit_orphan(Pending& pending) {
+  const bool awaits_silent =
+      pending.inquiry.any([&](const Candidate& one) { return one.claims && !one.answered && is_silent(one.gate); });
+  pending.is_referred = !awaits_silent && refer_to_heirs(pending.inquiry);
+  rescues_ += pending.is_referred ? 1 : 0;
+  if (pending.is_referred || awaits_silent) return orphans_room_.lookups < most_long_odds_orphans;
+  return pending.is_orphan ||
+         (orphans_room_.lookups < orphans_room_.most_lookups && orphans_room_.bytes < orphans_room_.most_bytes);
+}
+
+// Moves a lookup to the orphans' room, to wait for its proof. Returns false if it should end instead.
 bool Lookups::set_aside(Pending& pending) {
-  const size_t most = orphans_room_.most_lookups / (refer_to_heirs(pending.inquiry) ? 64 : 1);
-  if (orphans_room_.lookups >= most || orphans_room_.bytes >= orphans_room_.most_bytes) return false;
+  if (!admit_orphan(pending)) return false;
   Room& former = room_of(pending);
   for (const Held& packet : pending.held) {
     former.bytes -= packet.bytes.size();
@@ -214,6 +242,7 @@ void Lookups::take(BackendId gate, const Located& place) {
 }
 
 Drop Lookups::admit(const Pending& pending, Errand errand) {
+  if (pending.is_orphan) return Drop::none;
   const Room& room = room_of(pending);
   const size_t own = by_gate_[index_of(pending.likeliest)];
   // Nothing speaks for a best-effort lookup, so its gate is no party to be fair to.
@@ -302,7 +331,8 @@ void Lookups::send_questions(bool is_behind, Instant now) {
   if (is_behind && now < questions_sent_at_ + longest_gathering) return;
   questions_sent_at_ = now;
   questions_.send_all();
-  for (const Timer& timer : unstarted_timers_) timers_.push_back({now + round_time, timer.key, timer.number});
+  for (const Timer& timer : unstarted_timers_)
+    timers_.at(timer.is_orphan).push_back({now + round_time, timer.key, timer.number});
   unstarted_timers_.clear();
 }
 
@@ -365,14 +395,19 @@ void Lookups::tick(Duration elapsed, Instant now) {
     next_second_ = now + 1s;
     std::ranges::fill(by_flow_, 0);
   }
-  for (size_t played = 0; played < max_rounds_per_tick && !timers_.empty() && timers_.front().due <= now;) {
-    const Timer timer = timers_.front();
-    timers_.pop_front();
+  play_rounds(timers_[0], max_rounds_per_tick, now);
+  play_rounds(timers_[1], max_orphans_rounds_per_tick, now);
+}
+
+void Lookups::play_rounds(std::deque<Timer>& timers, size_t most, Instant now) {
+  for (size_t played = 0; played < most && !timers.empty() && timers.front().due <= now;) {
+    const Timer timer = timers.front();
+    timers.pop_front();
     const auto found = pending_.find(timer.key);
     if (found == pending_.end() || found->second.number != timer.number) continue;
     ++played;
     if (play_round(found->second)) {
-      timers_.push_back({now + round_time, timer.key, timer.number});
+      timers_.at(found->second.is_orphan).push_back({now + round_time, timer.key, timer.number});
     } else {
       expire(found, now);
     }
@@ -383,15 +418,19 @@ void Lookups::tick(Duration elapsed, Instant now) {
 bool Lookups::play_round(Pending& pending) {
   Inquiry& inquiry = pending.inquiry;
   ++pending.rounds;
-  if (!inquiry.is_wide() && !inquiry.weak_owner()) widen(pending);
+  // Widening asks a dozen gates, which is wasted on an orphan that will find no room.
+  const bool awaits_room =
+      !pending.is_orphan && orphans_room_.lookups >= most_long_odds_orphans && is_denied_orphan(inquiry);
+  if (!inquiry.is_wide() && !inquiry.weak_owner() && !awaits_room) widen(pending);
   inquiry.gather(view_, claims_);
   if (inquiry.is_cookie_against_claim() && awaits_peers(pending)) return true;
   if (pending.rounds >= weak_owner_rounds && inquiry.weak_owner()) return false;
   if (inquiry.silent_owner(view_)) return false;
   if (pending.rounds == rounds_until_long_shot) show_to_grave(inquiry);
-  const bool is_orphan = inquiry.expects_reply() && !inquiry.ends_handshake() &&
-                         inquiry.any(&Candidate::has_evidence) && inquiry.is_denied(view_);
-  if (is_orphan && !pending.is_orphan && !set_aside(pending)) return false;
+  if (!pending.is_referred && is_denied_orphan(inquiry) && !set_aside(pending)) return false;
+  // In a large fleet, about one orphan's packet in a thousand passes for a handshake's until that gate has said no.
+  if (!pending.is_referred && inquiry.expects_reply() && inquiry.all_answered() && inquiry.is_denied(view_))
+    pending.is_referred = refer_to_heirs(inquiry);
   if (pending.rounds > rounds_until_long_shot && !pending.has_asked_peers) seek_evidence(pending);
   ask(pending, true);
   return waits_on(pending);

@@ -39,7 +39,7 @@ class Lookups {
   // Whether a proof has waited for that since the last call.
   [[nodiscard]] bool take_wants_vouch() { return std::exchange(wants_vouch_, false); }
 
-  // How many lookups have found an owner since the last call.
+  // How many lookups have found an owner or an heir since the last call.
   [[nodiscard]] uint32_t take_rescues() { return std::exchange(rescues_, 0); }
 
   [[nodiscard]] uint64_t started() const { return started_; }
@@ -73,7 +73,8 @@ class Lookups {
     uint8_t awaits_peers_until = 0;  // A round.
     bool has_asked_peers = false;
     bool reserved = false;
-    bool is_orphan = false;    // Its likely owners have denied it, so it has left their room to live phones.
+    bool is_orphan = false;    // Its likely owners are lost or have denied it, so it takes no live phone's room.
+    bool is_referred = false;  // To the heirs of a boot that is over.
     bool likely_real = false;  // The packet path gave one of its packets a reserved lookup.
   };
   using PendingMap = absl::flat_hash_map<uint64_t, Pending>;
@@ -82,6 +83,7 @@ class Lookups {
     Instant due;
     uint64_t key;
     uint64_t number;
+    bool is_orphan = false;  // From its start.
   };
 
   // What pending lookups take up.
@@ -107,7 +109,9 @@ class Lookups {
   [[nodiscard]] Room& room_of(const Pending& pending) {
     return pending.is_orphan ? orphans_room_ : rooms_.at(pending.reserved);
   }
-  [[nodiscard]] bool is_of_removed_backend(const Inquiry& inquiry) const;
+  [[nodiscard]] bool is_of_lost_backend(const Inquiry& inquiry) const;
+  [[nodiscard]] bool is_denied_orphan(const Inquiry& inquiry) const;
+  [[nodiscard]] bool admit_orphan(Pending& pending);
   bool refer_to_heirs(Inquiry& inquiry, bool is_proved = false);
   [[nodiscard]] bool set_aside(Pending& pending);
   void show_to_grave(Inquiry& inquiry);
@@ -116,6 +120,7 @@ class Lookups {
   void seek_evidence(Pending& pending);
   void ask_peers(const Inquiry& inquiry);
   [[nodiscard]] bool awaits_peers(Pending& pending);
+  void play_rounds(std::deque<Timer>& timers, size_t most, Instant now);
   [[nodiscard]] bool play_round(Pending& pending);
   [[nodiscard]] bool waits_on(Pending& pending);
   bool finish_if_settled(PendingMap::iterator found, Instant now);
@@ -134,9 +139,9 @@ class Lookups {
   PendingMap pending_;
   Questions questions_{poller_};
   Instant questions_sent_at_;
-  std::deque<Timer> timers_;
-  std::vector<Timer> unstarted_timers_;  // A lookup's first round begins when its questions leave.
-  std::array<Room, 2> rooms_;            // Best effort, reserved.
+  std::array<std::deque<Timer>, 2> timers_;  // Live phones', orphans'.
+  std::vector<Timer> unstarted_timers_;      // A lookup's first round begins when its questions leave.
+  std::array<Room, 2> rooms_;                // Best effort, reserved.
   Room orphans_room_{32'768, 8 << 20};
   std::vector<uint16_t> by_gate_;  // Pending lookups, by their likeliest owner.
   std::vector<uint8_t> by_flow_;   // Lookups begun in this second, by part of the flow's hash.

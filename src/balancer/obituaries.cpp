@@ -11,12 +11,17 @@ void Obituaries::take(Ipv4 heir, const Obituary& obituary, Instant now) {
 void Obituaries::refer(BackendId gate, const Orphan& orphan) {
   const auto found = heirs_.find(gate);
   if (found == heirs_.end() || !referrals_.spend()) return;
-  for (const auto& [heir, heard_at] : found->second) unsent_[heir].push_back(orphan);
+  for (const auto& [heir, heard_at] : found->second) {
+    std::vector<Orphan>& unsent = unsent_[heir];
+    if (unsent.empty()) turns_.push_back(heir);
+    unsent.push_back(orphan);
+  }
 }
 
 void Obituaries::tick(Duration elapsed, Instant now) {
   referrals_.earn(elapsed);
-  for (auto& [heir, orphans] : std::exchange(unsent_, {})) channel_.send(heir, Query{.unowned = std::move(orphans)});
+  for (size_t turn = 0; turn < turns_per_tick && !turns_.empty(); ++turn, turns_.pop_front())
+    channel_.send(turns_.front(), Query{.unowned = std::move(unsent_.extract(turns_.front()).mapped())});
   if (now < forget_at_) return;
   forget_at_ = now + Obituary::longest_interval;
   for (auto& [gate, heirs] : heirs_)

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "balancer/budget.hpp"
 #include "fleet/channel.hpp"
 
@@ -15,17 +17,20 @@ class Obituaries {
 
   void take(Ipv4 heir, const Obituary& obituary, Instant now);
   [[nodiscard]] bool has_heirs(BackendId gate) const { return heirs_.contains(gate); }
-  // It is sent at the next tick, with all the others for the same heir.
+  // It is sent at its heir's next turn, with all the others for that heir.
   void refer(BackendId gate, const Orphan& orphan);
   void tick(Duration elapsed, Instant now);
 
  private:
   // With 64 balancers, that is each of 33 M phones every five seconds.
   static constexpr double referrals_per_second = 100'000;
+  // A datagram costs many times what a segment in it does. With this many, each of 1,200 heirs has five turns a second.
+  static constexpr size_t turns_per_tick = 64;
 
   Channel& channel_;
   absl::flat_hash_map<BackendId, absl::btree_map<Ipv4, Instant>> heirs_;  // With when each last said so.
-  absl::btree_map<Ipv4, std::vector<Orphan>> unsent_;
+  absl::flat_hash_map<Ipv4, std::vector<Orphan>> unsent_;
+  std::deque<Ipv4> turns_;  // The heirs in `unsent_`, the longest waiting first.
   Budget referrals_{referrals_per_second};
   Instant forget_at_;
 };

@@ -6,6 +6,7 @@
 #include "daemon/balancer/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/send_crew.hpp"
+#include "daemon/balancer/tick_clock.hpp"
 #include "daemon/balancer/traffic_metrics.hpp"
 #include "daemon/balancer/work_gang.hpp"
 #include "daemon/node_loop.hpp"
@@ -110,13 +111,13 @@ class BalancerDaemon {
   }
 
   void run() {
-    for (Instant tick_at = now(); !stopped_;) {
+    for (TickClock clock(now()); !stopped_;) {
       // Waking for each answer to a poll would cost as much as reading it.
       const int answers = balancer_.awaits_claims() ? lanes_[1].fd() : -1;
       // And so would waking for each of hundreds of peers' greetings.
       const int changes = has_read_changes_ && balancer_.ready() ? -1 : lanes_[0].fd();
       const unsigned readable = wait_readable(
-          {changes, answers, lanes_[2].fd(), lanes_[3].fd(), referrals_.fd(), signals_.fd()}, tick_at - now());
+          {changes, answers, lanes_[2].fd(), lanes_[3].fd(), referrals_.fd(), signals_.fd()}, clock.due_at() - now());
       const Instant began = minded_at_ = now();
       bool behind = false;
       for (size_t lane = 0; lane < lane_count; ++lane) {
@@ -125,12 +126,12 @@ class BalancerDaemon {
       has_read_changes_ = has_read_changes_ || ((readable & 1) != 0 && !behind);
       if ((readable >> lane_count & 1) != 0) behind |= take_referrals();
       if ((readable >> lane_count & 2) != 0) take_signal();
-      if (now() >= tick_at) {
+      if (const Instant tick_began = now(); clock.is_due(behind, tick_began)) {
         has_read_changes_ = false;
         hear_out_gates();
         const Instant time = now();
         tick(time);
-        tick_at = time + Balancer::tick_interval;
+        clock.note_tick(tick_began, time, now());
       }
       send(behind);
       const bool is_busy = began - std::exchange(last_began_, began) < 2 * shortest_turn;

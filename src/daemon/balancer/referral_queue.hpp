@@ -20,7 +20,7 @@ class ReferralQueue {
       const std::scoped_lock lock(mutex_);
       refused = std::exchange(expired_, 0);
       for (Referral& referral : referrals) {
-        if (!line_for(referral.errand).push(referral, time)) ++refused;
+        if (!line_for(referral).push(referral, time)) ++refused;
       }
     }
     referrals.clear();
@@ -53,7 +53,7 @@ class ReferralQueue {
   static constexpr Duration longest_wait = 1s;
   static constexpr size_t packets_per_flow = 8;
   static constexpr size_t flow_slots = 4'096;
-  static constexpr std::array<size_t, 9> turns = {0, 1, 3, 0, 1, 3, 0, 1, 2};
+  static constexpr std::array<size_t, 10> turns = {0, 1, 3, 0, 1, 3, 0, 1, 2, 4};
 
   struct Line {
     size_t room;  // In bytes.
@@ -83,14 +83,17 @@ class ReferralQueue {
 
   static size_t cost_of(const Referral& referral) { return sizeof referral + referral.bytes.size(); }
 
-  Line& line_for(Errand errand) {
+  Line& line_for(const Referral& referral) {
+    const auto& [errand, arrival, bytes] = referral;
     if (errand == Errand::message) return lines_[3];
     if (errand == Errand::handshake_lookup || errand == Errand::claimed_syn) return lines_[1];
-    return lines_.at(errand == Errand::reserved_lookup ? 0 : 2);
+    if (errand != Errand::reserved_lookup) return lines_[2];
+    // A stamp that could not be followed is nearly always that of a backend which has left the set.
+    return lines_.at(!arrival.bounced && Stamp::is_one(arrival.packet.timestamp_echo, arrival.hash) ? 4 : 0);
   }
 
   std::mutex mutex_;
-  std::array<Line, 4> lines_{Line{8 << 20}, Line{2 << 20}, Line{1 << 20}, Line{2 << 20}};
+  std::array<Line, 5> lines_{Line{8 << 20}, Line{2 << 20}, Line{1 << 20}, Line{2 << 20}, Line{4 << 20}};
   size_t turn_ = 0;
   size_t expired_ = 0;
   Doorbell doorbell_;

@@ -1,0 +1,109 @@
+// A lost zone's phones send more packets than a balancer has room to look up. Each must reach an heir, and none may
+// cost a live phone its lookup.
+#include <set>
+
+#include "daemon/balancer/referral_queue.hpp"
+#include "daemon/balancer/tick_clock.hpp"
+#include "unit/balancer_rig.hpp"
+
+namespace hover::testing {
+namespace {
+
+struct LostZone : ::testing::Test, BalancerRig {
+  static constexpr size_t lost = 40;  // Gates, from the first. Each has an heir among the others.
+  static constexpr uint32_t orphans = 36'000;
+
+  LostZone() : BalancerRig(1, 2 * lost) {
+    for (uint32_t phone = 0; phone < orphans; ++phone) gates[phone % lost].claims.hold(claim_of(segment(phone)));
+    own(lost, live);
+    run_for(1s);
+    for (size_t gate = 0; gate < lost; ++gate) gates[gate].up = false;
+    run_for(5s);
+    is_sent = [this](const Received& sent) {
+      if (const auto* query = std::get_if<Query>(&sent.message)) {
+        for (const Orphan& orphan : query->unowned) shown.insert(orphan.flow.phone.tail);
+      }
+      return true;
+    };
+  }
+
+  void remove_zone() {
+    for (size_t gate = 0; gate < lost; ++gate) set_state(gate, BackendState::removed);
+    run_for(1s);
+  }
+
+  void announce_heirs() {
+    for (size_t gate = 0; gate < lost; ++gate)
+      gates[lost + gate].channel.send(balancer_at(0), Wills{.obituary = Obituary{backend_id(gate)}});
+    run_for(1s);
+  }
+
+  // The live phone's packet comes last.
+  void send_all() {
+    for (uint32_t phone = 0; phone < orphans; ++phone) {
+      if (phone % 2'000 == 0) run_for(10ms);
+      offer(segment(phone));
+    }
+    send(live);
+    run_for(20ms);
+    EXPECT_EQ(gates[lost].packets.size(), 1);
+    EXPECT_EQ(nodes[0].machine->stats().drops[Drop::queue_full], 0);
+  }
+
+  Segment live = segment(orphans);
+  std::set<uint64_t> shown;  // The phones whose packets have gone to an heir.
+};
+
+TEST_F(LostZone, ALivePhoneHasRoomWhileTheZoneIsSilent) { send_all(); }
+
+TEST_F(LostZone, ALivePhoneHasRoomWhileTheZoneHasNoHeirs) {
+  remove_zone();
+  send_all();
+}
+
+TEST_F(LostZone, HeirsAreShownEveryPacketAndFewGatesAreAsked) {
+  remove_zone();
+  announce_heirs();
+  send_all();
+  run_for(100ms);
+  EXPECT_EQ(shown.size(), orphans);
+  EXPECT_LT(total(&ScriptedGate::asked), orphans / 10);
+}
+
+TEST_F(LostZone, ALiveConnectionOnADeadOnesTupleIsShownToNoHeir) {
+  remove_zone();
+  own(lost, segment(0));
+  announce_heirs();
+  send(segment(0));
+  run_for(3s);
+  EXPECT_EQ(gates[lost].packets.size(), 1);
+  EXPECT_TRUE(shown.empty());
+}
+
+TEST(ReferralQueue, StampsOfRemovedBackendsDoNotStandInFrontOfLivePhones) {
+  ReferralQueue queue;
+  std::vector<Referral> referrals;
+  for (uint64_t flow = 1; flow < 70'000; ++flow) {
+    Referral& stamped = referrals.emplace_back(Referral{Errand::reserved_lookup, {.hash = {remix(flow)}}, Bytes(60)});
+    stamped.arrival.packet.timestamp_echo = Stamp{backend_id(7)}.write(stamped.arrival.hash);
+  }
+  referrals.push_back({Errand::reserved_lookup, {}, Bytes(40)});
+  EXPECT_GT(queue.push(referrals), 0);
+  EXPECT_EQ(queue.pop(1).front().bytes.size(), 40);
+}
+
+TEST(TickClock, WaitingWorkGetsMostOfTheThreadWhenTicksAreLong) {
+  const Instant began;
+  TickClock clock(began);
+  clock.note_tick(began, began, began + 1ms);
+  EXPECT_TRUE(clock.is_due(true, began + Balancer::tick_interval));
+  clock.note_tick(began, began, began + 30ms);
+  EXPECT_TRUE(clock.is_due(false, began + 31ms));
+  EXPECT_FALSE(clock.is_due(true, began + 89ms));
+  EXPECT_TRUE(clock.is_due(true, began + 90ms));
+  clock.note_tick(began, began, began + 5s);
+  EXPECT_TRUE(clock.is_due(true, began + 5100ms));
+}
+
+}  // namespace
+}  // namespace hover::testing
