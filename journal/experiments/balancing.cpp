@@ -2,10 +2,14 @@
 //
 //   balancing deploys   compares weights, bounds and both
 //   balancing cases     prints the five hard cases, for plot_balancing.py
-//   balancing scatter   follows the table and the claims of 10,000 backends through a deploy
+//   balancing scatter WAY BACKENDS   follows the claims through a deploy, and what they cost a balancer
 #include <fmt/format.h>
 
+#include <ctime>
+
 #include "../../tests/support/pool_cases.hpp"
+#include "balancer/claim_index.hpp"
+#include "os/files.hpp"
 #include "packet/claim.hpp"
 
 namespace hover::testing {
@@ -83,15 +87,58 @@ double gates_per_range(PoolModel& pool, uint32_t bits) {
   return pairs / (1U << bits);
 }
 
-void follow_scatter() {
-  for (const Way& way : {ways[3], ways[0], ways[1]}) {
-    PoolModel pool(10'000, 50'000'000, {.balance = Balance::connections});
+double nanoseconds_since(std::clock_t began) {
+  return 1e9 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+}
+
+// Puts the pool's claims into a balancer's real index. Then it finds, releases and claims again one in 50 of them.
+void print_index_cost(const PoolModel& pool) {
+  const TableLayout layout{FleetConfig{}};
+  const Mapping memory(layout.size());
+  const TableView view = layout.view(memory.bytes());
+  configure_tables(view.tables(), {}, {}, {});
+  ClaimIndex index(view);
+  const auto tell = [&](std::vector<Claim> ClaimPage::* list, size_t stride) {
+    for (size_t id = 0; const PoolModel::Server& server : pool.servers) {
+      ClaimPage page;
+      for (size_t i = 0; i < server.held.size(); i += stride) (page.*list).push_back(Claim::exact(server.held[i]));
+      index.apply(backend_id(id++), page);
+    }
+    index.tick();
+  };
+  tell(&ClaimPage::held, 1);
+  const double megabytes = static_cast<double>(index.capacity()) / 1e6;
+
+  constexpr size_t stride = 50;
+  std::vector<uint32_t> sample;
+  for (const PoolModel::Server& server : pool.servers) {
+    for (size_t i = 0; i < server.held.size(); i += stride) sample.push_back(server.held[i]);
+  }
+  std::ranges::shuffle(sample, std::mt19937_64(1));
+  const auto count = static_cast<double>(sample.size());
+  std::clock_t began = std::clock();
+  double asked = 0;
+  for (const uint32_t hash : sample)
+    index.for_each_claimant(hash, [&](BackendId /*gate*/, bool /*exact*/) { ++asked; });
+  const double finding = nanoseconds_since(began) / count;
+  began = std::clock();
+  tell(&ClaimPage::released, stride);
+  tell(&ClaimPage::held, stride);
+  fmt::print("  index: {:.0f} MB, {:.0f} ns a search, which names {:.3f} gates, {:.0f} ns a change\n", megabytes,
+             finding, asked / count, nanoseconds_since(began) / count / 2);
+}
+
+void follow_scatter(std::string_view name, size_t backends) {
+  for (const Way& way : ways) {
+    if (way.name != name) continue;
+    PoolModel pool(backends, 5'000 * backends, {.balance = Balance::connections});
     auto report = [&, moves = 0U, since = pool.now](const char* when) mutable {
       const uint32_t moved = pool.tables().moves.count() - std::exchange(moves, pool.tables().moves.count());
       const double periods = 1.0 * (pool.now - std::exchange(since, pool.now)) / LoadWeights::period;
       fmt::print("{:8} {}: {:.1f} gates a bucket, {:.1f} a patch, {:.1f}% of slots move in a period\n", way.name, when,
                  gates_per_range(pool, Claim::bucket_bits), gates_per_range(pool, Claim::patch_bits),
                  100 * (moved / periods) / Tables::max_slots);
+      print_index_cost(pool);
       (void)std::fflush(stdout);
     };
     pool.has_weights = way.has_weights;
@@ -114,8 +161,8 @@ void print_cases() {
 }  // namespace hover::testing
 
 int main(int count, char** words) {
-  const std::string_view what = count == 2 ? words[1] : "deploys";
+  const std::string_view what = count >= 2 ? words[1] : "deploys";
   if (what == "deploys") hover::testing::compare_deploys();
   if (what == "cases") hover::testing::print_cases();
-  if (what == "scatter") hover::testing::follow_scatter();
+  if (what == "scatter" && count == 4) hover::testing::follow_scatter(words[2], std::stoul(words[3]));
 }

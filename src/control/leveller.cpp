@@ -32,20 +32,26 @@ void smooth(double& average, double latest, Duration elapsed, Duration memory) {
 void Leveller::observe(const Policy& policy, std::span<const BackendView> members, Instant now) {
   policy_ = policy;
   const std::vector<Vessel> before = std::exchange(vessels_, {});
-  double arrivals = 0;
+  for (auto& [name, pool] : pools_) pool = {.arrivals_per_s = pool.arrivals_per_s, .mean = pool.mean};
   for (const BackendView& member : members) {
     const size_t id = index_of(member.backend.id);
-    vessels_.resize(std::max(vessels_.size(), id + 1), {.ceiling = policy.slow_start_s != 0 ? first_factor : 1});
+    vessels_.resize(std::max(vessels_.size(), id + 1), {.factor = policy.slow_start_s != 0 ? first_factor : 1});
     const bool is_known = id < before.size() && before[id].address == member.backend.address;
     vessels_[id] =
         is_known ? before[id] : Vessel{.address = member.backend.address, .is_cold = observed_at_.has_value()};
-    arrivals += follow(vessels_[id], member, now);
+    Pool& pool = pools_[member.terms.pool];
+    pool.ids.push_back(id);
+    pool.arrivals += follow(vessels_[id], member, now);
   }
   const Duration elapsed = now - std::exchange(observed_at_, now).value_or(now);
-  if (elapsed > Duration{}) smooth(arrivals_per_s_, arrivals / (elapsed / 1.0s), elapsed, LoadWeights::period);
-  close_leaks(arrivals);
-  learn_efficiencies(members, elapsed);
-  pour();
+  std::erase_if(pools_, [](const auto& named) { return named.second.ids.empty(); });
+  for (auto& [name, pool] : pools_) {
+    if (elapsed > Duration{})
+      smooth(pool.arrivals_per_s, pool.arrivals / (elapsed / 1.0s), elapsed, LoadWeights::period);
+    close_leaks(pool);
+    learn_efficiencies(pool, elapsed);
+    pour(pool);
+  }
 }
 
 // One that does not serve is weighed as if it had just come back empty, since it may do so before the next weights.
@@ -63,6 +69,8 @@ uint32_t Leveller::follow(Vessel& vessel, const BackendView& member, Instant now
   vessel.is_open = serves && is_counted && !status.is_full;
   vessel.weight = member.backend.weight;
   vessel.connections = member.backend.state == BackendState::active && is_counted ? status.connections : 0;
+  vessel.yield =
+      policy_.balance == Balance::load && status.load != 0 ? vessel.connections / vessel.weight / status.load : 0;
   vessel.ceiling = policy_.balance == Balance::weight || !is_counted ? 1 : most_factor;
   vessel.is_warming = false;
   if (policy_.slow_start_s != 0 && (vessel.is_cold || vessel.started_at)) {
@@ -80,18 +88,19 @@ uint32_t Leveller::follow(Vessel& vessel, const BackendView& member, Instant now
 
 // A server that drops or never gets its phones stays empty, and would draw nearly all the pool's. So one that is far
 // below the mean is favoured only while it fills, and otherwise gets its plain share.
-void Leveller::close_leaks(double arrivals) {
+void Leveller::close_leaks(const Pool& pool) {
   constexpr double patience = 20;  // In connections.
   double width = 0;
-  for (const Vessel& vessel : vessels_) width += vessel.is_open ? vessel.width() : 0;
-  for (Vessel& vessel : vessels_) {
-    if (!vessel.is_open || vessel.connections > std::min(vessel.high_water, mean_ * vessel.width() / 2)) {
+  for (const size_t id : pool.ids) width += vessels_[id].is_open ? vessels_[id].width() : 0;
+  for (const size_t id : pool.ids) {
+    Vessel& vessel = vessels_[id];
+    if (!vessel.is_open || vessel.connections > std::min(vessel.high_water, pool.mean * vessel.width() / 2)) {
       vessel.high_water = vessel.connections;
       vessel.owed = 0;
       continue;
     }
     vessel.high_water = std::min(vessel.high_water, vessel.connections + patience);
-    vessel.owed += arrivals * vessel.width() / width;
+    vessel.owed += pool.arrivals * vessel.width() / width;
     if (vessel.owed < patience) continue;
     vessel.is_open = false;
     vessel.ceiling = std::min(vessel.ceiling, 1.0);
@@ -100,29 +109,25 @@ void Leveller::close_leaks(double arrivals) {
 
 // Load follows connections only after a delay, so steering by it directly would swing. It is used instead to learn,
 // slowly, how many connections each backend should hold.
-void Leveller::learn_efficiencies(std::span<const BackendView> members, Duration elapsed) {
-  const auto yield_of = [&](const BackendView& member) {
-    const Vessel& vessel = vessels_[index_of(member.backend.id)];
-    const bool reports =
-        policy_.balance == Balance::load && vessel.is_open && member.status && member.status->load != 0;
-    return reports ? vessel.connections / vessel.weight / member.status->load : 0;
-  };
+void Leveller::learn_efficiencies(const Pool& pool, Duration elapsed) {
+  const auto yield_of = [&](size_t id) { return vessels_[id].is_open ? vessels_[id].yield : 0; };
   std::vector<double> yields;
-  std::ranges::transform(members, std::back_inserter(yields), yield_of);
+  std::ranges::transform(pool.ids, std::back_inserter(yields), yield_of);
   std::erase(yields, 0.0);
   const auto median = yields.begin() + std::ssize(yields) / 2;
   std::ranges::nth_element(yields, median);
-  for (const BackendView& member : members) {
-    const double yield = yield_of(member);
+  for (const size_t id : pool.ids) {
+    const double yield = yield_of(id);
     const double latest = yield > 0 ? std::clamp(yield / *median, 1 / most_efficiency, most_efficiency) : 1;
-    smooth(vessels_[index_of(member.backend.id)].efficiency, latest, elapsed, efficiency_memory);
+    smooth(vessels_[id].efficiency, latest, elapsed, efficiency_memory);
   }
 }
 
-// What the vessel gets if the water rises to `level`, over its fair share of what is poured.
-double Leveller::factor_at(double level, const Vessel& vessel) const {
+// What the vessel gets if the water rises to `level`, over its fair share of what is poured, which is `depth`.
+// Both are in connections for each unit of width.
+double Leveller::factor_at(double level, double depth, const Vessel& vessel) const {
   if (policy_.balance == Balance::weight) return vessel.ceiling;
-  return std::clamp((level - vessel.connections / vessel.width()) / depth_, least_factor, vessel.ceiling);
+  return std::clamp((level - vessel.connections / vessel.width()) / depth, least_factor, vessel.ceiling);
 }
 
 // Those that start slowly are left out, or the rest would all be over their bounds, and pass them every SYN.
@@ -137,10 +142,12 @@ std::optional<double> Leveller::mean_of_warm(std::span<const Vessel> vessels) {
   return width > 0 ? std::optional(connections / width) : std::nullopt;
 }
 
-void Leveller::pour() {
+void Leveller::pour(Pool& pool) {
   constexpr int halvings = 24;
   std::vector<Vessel> open;
-  std::ranges::copy_if(vessels_, std::back_inserter(open), &Vessel::is_open);
+  for (const size_t id : pool.ids) {
+    if (vessels_[id].is_open) open.push_back(vessels_[id]);
+  }
   double width = 0;
   double connections = 0;
   double high = 0;
@@ -149,23 +156,32 @@ void Leveller::pour() {
     connections += vessel.connections;
     high = std::max(high, vessel.connections / vessel.width());
   }
-  if (open.empty()) return;
-  mean_ = mean_of_warm(open).value_or(connections / width);
-  depth_ = std::max({arrivals_per_s_ * (horizon / 1s), least_depth * connections, 1.0 * std::ssize(open)}) / width;
-  high += depth_;
+  if (open.empty()) {
+    for (const size_t id : pool.ids) vessels_[id].factor = std::min(vessels_[id].ceiling, 1.0);
+    return;
+  }
+  pool.mean = mean_of_warm(open).value_or(connections / width);
+  const double depth =
+      std::max({pool.arrivals_per_s * (horizon / 1s), least_depth * connections, 1.0 * std::ssize(open)}) / width;
+  high += depth;
   double low = 0;
   for (int halving = 0; halving < halvings; ++halving) {
-    level_ = (low + high) / 2;
+    const double level = (low + high) / 2;
     double taken = 0;
-    for (const Vessel& vessel : open) taken += vessel.width() * factor_at(level_, vessel);
-    (taken < width ? low : high) = level_;
+    for (const Vessel& vessel : open) taken += vessel.width() * factor_at(level, depth, vessel);
+    (taken < width ? low : high) = level;
+  }
+  for (const size_t id : pool.ids) {
+    Vessel& vessel = vessels_[id];
+    vessel.factor = factor_at(high, depth, vessel);
+    vessel.bound = bound_slack * pool.mean * vessel.width() + bound_spare_connections;
   }
 }
 
 std::vector<uint16_t> Leveller::weights() const {
   std::vector<uint16_t> weights(vessels_.size());
   std::ranges::transform(vessels_, weights.begin(), [&](const Vessel& vessel) {
-    const double weight = LoadWeights::neutral * vessel.efficiency * factor_at(level_, vessel);
+    const double weight = LoadWeights::neutral * vessel.efficiency * vessel.factor;
     return std::clamp<long>(std::lround(weight), 1, LoadWeights::most);
   });
   return weights;
@@ -175,8 +191,7 @@ std::vector<uint32_t> Leveller::bounds() const {
   if (policy_.balance == Balance::weight) return {};
   std::vector<uint32_t> bounds(vessels_.size());
   std::ranges::transform(vessels_, bounds.begin(), [&](const Vessel& vessel) {
-    const double bound = bound_slack * mean_ * vessel.width() + bound_spare_connections;
-    return static_cast<uint32_t>(std::min<double>(bound, UINT32_MAX));
+    return static_cast<uint32_t>(std::min<double>(vessel.bound, UINT32_MAX));
   });
   return bounds;
 }

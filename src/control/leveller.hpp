@@ -1,13 +1,16 @@
 #pragma once
 
+#include <map>
+
 #include "control/view.hpp"
 
 namespace hover {
 
 // Decides how to share new connections so that the backends' loads become level (journal/balancing-by-load.md).
 //
-// It pours the connections that it expects over the backends, like water, emptiest first. What each would get is its
-// weight. Weights may change only every few seconds, so each gate also gets a bound, above which it passes SYNs on.
+// It pours the connections that it expects in a pool over its backends, like water, emptiest first. What each would get
+// is its weight. Weights may change only every few seconds, so each gate also gets a bound, above which it passes SYNs
+// on.
 class Leveller {
  public:
   // Call it a few times a second, with every member.
@@ -29,29 +32,35 @@ class Leveller {
     double weight = 1;
     double efficiency = 1;  // The connections that it holds for a given load and weight, over the pool's median.
     double connections = 0;
+    double yield = 0;       // Its connections for each unit of weight and load. Zero if that is not known.
     double high_water = 0;  // The most that it has held lately.
     double owed = 0;        // Its fair share of the arrivals since then.
     double ceiling = 1;     // The most that it may get, over its fair share.
+    double factor = 1;      // What it does get.
+    double bound = 0;
 
     [[nodiscard]] double width() const { return weight * efficiency; }
   };
 
+  struct Pool {
+    std::vector<size_t> ids;
+    double arrivals = 0;  // Since the last observation.
+    double arrivals_per_s = 0;
+    double mean = 0;  // In connections for each unit of width.
+  };
+
   // Returns how many connections it has opened since the last call.
   uint32_t follow(Vessel& vessel, const BackendView& member, Instant now) const;
-  void close_leaks(double arrivals);
-  void learn_efficiencies(std::span<const BackendView> members, Duration elapsed);
+  void close_leaks(const Pool& pool);
+  void learn_efficiencies(const Pool& pool, Duration elapsed);
   [[nodiscard]] static std::optional<double> mean_of_warm(std::span<const Vessel> vessels);
-  void pour();
-  [[nodiscard]] double factor_at(double level, const Vessel& vessel) const;
+  void pour(Pool& pool);
+  [[nodiscard]] double factor_at(double level, double depth, const Vessel& vessel) const;
 
   Policy policy_;
   std::vector<Vessel> vessels_;  // By id.
+  std::map<std::string, Pool> pools_;
   std::optional<Instant> observed_at_;
-  double arrivals_per_s_ = 0;
-  // These three are in connections for each unit of width.
-  double mean_ = 0;
-  double depth_ = 1;  // Of what is poured, if it were spread evenly.
-  double level_ = 0;  // That it reaches.
 };
 
 }  // namespace hover

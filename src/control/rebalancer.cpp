@@ -35,15 +35,22 @@ RebalanceProgress Rebalancer::renew(const RebalanceRequest& request, std::span<c
   if (run_.progress.state != State::running) return run_.progress;
   if (now >= std::exchange(run_.until, now + lease)) run_.improved_at = now;
 
-  std::vector<const BackendView*> pool;
+  std::map<std::string_view, std::vector<const BackendView*>> pools;
   for (const BackendView& one : backends) {
-    if (takes_part(one)) pool.push_back(&one);
+    if (takes_part(one)) pools[one.terms.pool].push_back(&one);
     // It may turn out to be the fullest.
     if (one.health == GateHealth::unknown || (one.health == GateHealth::up && one.status && one.status->is_counting))
       run_.uneven_at = now;
   }
-  const uint64_t total = count(pool);
-  plan(pool, total, request.rate);
+  run_.progress = {.closed = run_.progress.closed};
+  run_.parts.clear();
+  uint64_t total = 0;
+  for (const auto& [name, pool] : pools) {
+    const uint64_t shared = count(pool);
+    plan(pool, shared);
+    total += shared;
+  }
+  share_out(request.rate);
   run_.progress.state = judge(total, request.rate, now);
   return run_.progress;
 }
@@ -51,7 +58,7 @@ RebalanceProgress Rebalancer::renew(const RebalanceRequest& request, std::span<c
 std::optional<Shedding> Rebalancer::part_of(Ipv4 gate, Instant now) const {
   const auto found = run_.parts.find(gate);
   if (now >= run_.until || run_.progress.state != State::running || found == run_.parts.end()) return std::nullopt;
-  return found->second;
+  return found->second.shedding;
 }
 
 // Phones that it has closed count until they are back. Otherwise the shares would sink with every close, and phones
@@ -70,13 +77,11 @@ uint64_t Rebalancer::count(std::span<const BackendView* const> pool) {
   return std::clamp(at_start, open, open + run_.progress.closed);
 }
 
-// The rate is shared out in proportion to the excess, so all the gates finish together.
-void Rebalancer::plan(std::span<const BackendView* const> pool, uint64_t total, uint32_t rate) {
+void Rebalancer::plan(std::span<const BackendView* const> pool, uint64_t total) {
   double weights = 0;
   for (const BackendView* one : pool) weights += one->backend.weight;
   RebalanceProgress& progress = run_.progress;
-  progress = {.closed = progress.closed};
-  run_.parts.clear();
+  std::map<Ipv4, Part> parts;
   bool is_even = true;
   for (const BackendView* one : pool) {
     const uint32_t open = one->status.value().connections;
@@ -86,10 +91,17 @@ void Rebalancer::plan(std::span<const BackendView* const> pool, uint64_t total, 
     const auto keep = static_cast<uint32_t>(std::ceil(kept_share * share));
     is_even = is_even && open <= even_share * share;
     progress.excess += open - keep;
-    run_.parts[one->backend.address] = {keep, uint64_t{open - keep} * rate * 1000};
+    parts[one->backend.address] = {open - keep, {.keep = keep}};
   }
-  if (is_even) return run_.parts.clear();
-  for (auto& [gate, part] : run_.parts) part.per_1000_s /= progress.excess;
+  if (!is_even) run_.parts.merge(parts);
+}
+
+// The rate is shared out in proportion to the excess, so all the gates finish together.
+void Rebalancer::share_out(uint32_t rate) {
+  uint64_t excess = 0;
+  for (const auto& [gate, part] : run_.parts) excess += part.excess;
+  if (excess == 0) return;
+  for (auto& [gate, part] : run_.parts) part.shedding.per_1000_s = part.excess * rate * 1000 / excess;
 }
 
 // It always ends: the excess cannot fall for ever, and it closes no more connections than there are.

@@ -27,7 +27,7 @@ struct RebalanceProgress {
   double fullest = 1;   // The most that a backend holds, over its share.
 };
 
-// Decides which gates close how many connections, so that each backend ends up near its weighted share.
+// Decides which gates close how many connections, so that each backend ends up near its share of its pool.
 //
 // A rebalance is stored nowhere. It runs only while its request is repeated, and each gate needs a quorum's fresh word
 // for its part. So it stops by itself if the command, this controller or the quorum is lost (journal/paced-closing.md).
@@ -45,12 +45,16 @@ class Rebalancer {
     uint32_t at_start = 0;    // Its connections.
     uint32_t rebalanced = 0;  // As in its last status.
   };
+  struct Part {
+    uint64_t excess = 0;
+    Shedding shedding;
+  };
   struct Run {
     std::string id;
     Instant until = Instant::min();
     RebalanceProgress progress;
     std::map<Ipv4, Tally> tallies;
-    std::map<Ipv4, Shedding> parts;
+    std::map<Ipv4, Part> parts;
     Instant uneven_at;
     uint64_t least_excess = UINT64_MAX;
     Instant improved_at;
@@ -58,7 +62,9 @@ class Rebalancer {
 
   // Returns how many connections the backends share.
   uint64_t count(std::span<const BackendView* const> pool);
-  void plan(std::span<const BackendView* const> pool, uint64_t total, uint32_t rate);
+  // Adds the pool to the progress, and gives its gates their parts unless it is even.
+  void plan(std::span<const BackendView* const> pool, uint64_t total);
+  void share_out(uint32_t rate);
   [[nodiscard]] RebalanceProgress::State judge(uint64_t total, uint32_t rate, Instant now);
 
   Run run_;

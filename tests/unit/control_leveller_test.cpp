@@ -43,6 +43,19 @@ TEST_F(Levelling, BackendsThatAreLevelForTheirWeightsKeepTheirPlainShares) {
   EXPECT_THAT(leveller.bounds(), ElementsAre(1012, 3032));
 }
 
+TEST_F(Levelling, EachPoolHasALevelOfItsOwn) {
+  for (const uint32_t connections : {1000, 9000, 1000, 9000}) add(connections);
+  members[1].terms.pool = members[3].terms.pool = "video";
+  observe_for(1s);
+  EXPECT_THAT(leveller.weights(), Each(neutral));
+  EXPECT_NEAR(leveller.bounds()[0], 1000, 20);
+  EXPECT_NEAR(leveller.bounds()[1], 9000, 100);
+
+  statuses[3].connections = 5000;
+  observe_for(1s);
+  EXPECT_THAT(leveller.weights(), ElementsAre(neutral, 1, neutral, 2 * neutral - 1));
+}
+
 TEST_F(Levelling, OneEmptyBackendOfAThousandGetsABoundedShare) {
   add(0);
   while (members.size() < 1000) add(5000);

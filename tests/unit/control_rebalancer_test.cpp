@@ -50,6 +50,14 @@ TEST_F(Rebalancing, ItEndsAlthoughPhonesComeBackByWeight) {
   EXPECT_LE(held(1), 2100);
 }
 
+TEST_F(Rebalancing, EachPoolIsEvenedOutByItself) {
+  for (const uint32_t connections : {2000, 0, 9300, 8700}) add(connections);
+  backends[2].terms.pool = backends[3].terms.pool = "video";
+  EXPECT_EQ(run({1}).state, State::even);
+  EXPECT_LE(held(0), 1050);
+  EXPECT_EQ(held(2), 9300);
+}
+
 TEST_F(Rebalancing, PhonesThatStayAwayDoNotLowerTheShares) {
   add(2000);
   add(0);
