@@ -60,6 +60,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       syn_throttle_(view.tables().syn_sieve),
       claims_(view),
       peers_(identity.address, config.balancers),
+      router_link_(view.tables(), identity.seed),
       uplink_(identity.address, config.controllers, channel_, peers_),
       directory_(view.tables()),
       health_(view.tables(), directory_),
@@ -119,7 +120,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
 bool Balancer::may_relay(const Envelope& envelope) {
   if (envelope.type != Poll::type)
     return lane_of(envelope.type) == Lane::poll_answers || relays_.spend_share(envelope.from);
-  router_watch_.note_relaying(last_ran_);
+  router_link_.note_relaying(last_ran_);
   return poller_.may_relay_poll(envelope.from);
 }
 
@@ -133,7 +134,6 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.greeting) hear_greeting(message, *status.greeting, now);
   if (status.is_deaf) peers_.note_deaf(from, now);
   if (status.is_starved) peers_.note_starved(from, now);
-  if (status.has_bfd) router_watch_.note_peer_with_bfd(now);
   if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
   if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
@@ -319,12 +319,7 @@ void Balancer::tick(Instant now) {
   if (const bool awaits = must_await_filter(now); awaits != std::exchange(awaits_filter_, awaits))
     greet_routers_at_ = greet_peers_at_ = now;
   self_check_.tick(elapsed, elapsed > starved_after, paths_.link_loss());
-  router_watch_.note_forwarded(engine_counts_.forwarded, now);
-  if (const RouterSign sign = router_watch_.sign(now); sign != std::exchange(router_sign_, sign)) {
-    peers_.note_own(sign);
-    retellings_ = tellings_of_a_change;
-    report_at_ = compared_at_ = Instant::min();
-  }
+  watch_router_link(now);
   if (now >= greet_routers_at_) review_standing(now);
   // So that no controller takes it for ready on an earlier process's fitness.
   if (std::exchange(was_ready_, ready()) != ready() || now >= report_at_) report(now);
@@ -366,8 +361,26 @@ void Balancer::note_company(Instant now) {
   if (std::exchange(cut_off_, false)) start_over(now);
 }
 
+void Balancer::watch_router_link(Instant now) {
+  router_link_.tick({.balancers = peers_.count() + 1,
+                     .wants_traffic = ready(),
+                     .is_overloaded = self_check_.is_starved() || peers_.are_flooded(now),
+                     .has_other_cause = self_check_.worst().loss_percent >= Losses::least_percent,
+                     .forwarded = engine_counts_.forwarded,
+                     .shed = engine_counts_.drops[Drop::first_syn] + engine_counts_.drops[Drop::queue_full]},
+                    now);
+  if (const bool is_routed = router_link_.is_routed(now); is_routed != std::exchange(is_routed_, is_routed)) {
+    retellings_ = tellings_of_a_change;
+    report_at_ = compared_at_ = Instant::min();
+  }
+}
+
+Handicap Balancer::handicap() const {
+  return std::ranges::max(self_check_.worst(), router_link_.loss(), {}, &Handicap::loss_percent);
+}
+
 Fitness Balancer::fitness() const {
-  Fitness own{.router = router_sign_,
+  Fitness own{.router = is_routed_ ? RouterSign::packets : RouterSign::none,
               .still_relays = !is_fit() && can_relay() && !self_check_.is_deaf(),
               .version = exchange_.version(),
               .unproven = poller_.unproven(last_ran_),
@@ -375,8 +388,9 @@ Fitness Balancer::fitness() const {
   if (own.unproven.size() > Losses::max_gates) {
     own.unproven.clear();
   } else if (last_ran_ >= started_at_ + time_to_try_host) {
-    own.loss_percent = self_check_.worst().loss_percent;
-    own.is_sound = own.loss_percent < Losses::least_percent;
+    const uint8_t percent = handicap().loss_percent;
+    own.loss_percent = std::max(percent, router_link_.seen_percent());
+    own.is_sound = percent < Losses::least_percent;
   }
   return own;
 }
@@ -393,7 +407,7 @@ void Balancer::review_standing(Instant now) {
   const bool hears_nobody = self_check_.is_deaf() && now > heard_at_data_port_ + report_interval;
   cut_off_ = hears_nobody && (cut_off_ || poller_.any_silent()) && peers_.count() != 0;
 
-  Withdrawal::Measurements measured{poller_.losses(), self_check_.worst(), poller_.regained(), poller_.interval()};
+  Withdrawal::Measurements measured{poller_.losses(), handicap(), poller_.regained(), poller_.interval()};
   measured.losses.members = poller_.members();
   measured.losses.more_gates = std::max(poller_.unreached(), Losses::max_gates) - Losses::max_gates;
   const uint8_t percent = measured.handicap.loss_percent;
@@ -499,7 +513,7 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
   for (size_t place = 0; place < peers.size(); ++place) {
     const Ipv4 peer = peers[(next_briefed_ + place) % peers.size()];
     const bool is_briefed = place < Reach::peers_per_greeting;
-    Status status{.greeting = greeting, .has_bfd = is_briefed && router_watch_.has_had_bfd_beside_bgp()};
+    Status status{.greeting = greeting};
     if (is_briefed || is_news) status.hints = news;
     if (is_briefed || retells) status.fitness = own;
     status.is_starved = self_check_.is_starved();

@@ -4,7 +4,7 @@
 #include "balancer/catch_up.hpp"
 #include "balancer/fragments.hpp"
 #include "balancer/lookups.hpp"
-#include "balancer/router_watch.hpp"
+#include "balancer/router_link.hpp"
 #include "balancer/steering.hpp"
 #include "balancer/uplink.hpp"
 #include "balancer/weights_in_force.hpp"
@@ -31,8 +31,8 @@ struct BalancerStats {
 // the errands that the decision refers to it. It makes no system call, and is not thread-safe.
 //
 // Give it each control datagram and each referral, and call tick() every tick_interval. After any of them, send
-// take_datagrams() and take_packets(). Write what take_to_store() gives to disk. When take_new_set() gives a set,
-// pass its build_table() to handle_table() whenever that is ready.
+// take_datagrams(), take_packets() and take_probes(). Write what take_to_store() gives to disk. When take_new_set()
+// gives a set, pass its build_table() to handle_table() whenever that is ready.
 //
 // Queue each Lane apart and serve them in turns. Empty Lane::poll_answers before each tick, which judges the gates.
 class Balancer {
@@ -76,6 +76,7 @@ class Balancer {
   // `is_behind` says that more referrals or messages are waiting.
   [[nodiscard]] std::vector<Datagram> take_datagrams(bool is_behind = false);
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
+  [[nodiscard]] std::vector<Bytes> take_probes() { return router_link_.take_probes(); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
   [[nodiscard]] std::optional<Holdings> take_to_store() { return exchange_.take_to_store(); }
 
@@ -90,7 +91,7 @@ class Balancer {
   void set_keys(const NodeKeys& keys);
   void set_spread(ClaimIndex::Spread spread) { claims_.set_spread(std::move(spread)); }
   void set_engine(std::string_view name) { engine_ = name; }
-  void set_sessions(RouterWatch::Sessions sessions) { router_watch_.set_sessions(sessions); }
+  void set_has_session(bool has_session) { router_link_.set_has_session(has_session); }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
   [[nodiscard]] const SharedServices& services() const { return services_; }
@@ -99,6 +100,7 @@ class Balancer {
   [[nodiscard]] std::optional<Duration> fleet_clock() const { return fleet_clock_; }
   [[nodiscard]] TapServer& taps() { return taps_; }
   [[nodiscard]] const PathWatch& paths() const { return paths_; }
+  [[nodiscard]] const RouterLink& router_link() const { return router_link_; }
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 
  private:
@@ -119,6 +121,8 @@ class Balancer {
     return !catch_up_ && !awaits_filter_ && !withdrawn_ && !cut_off_ &&
            self_check_.host_fault().extent != HostFault::Extent::total;
   }
+  void watch_router_link(Instant now);
+  [[nodiscard]] Handicap handicap() const;
   [[nodiscard]] Fitness fitness() const;
   void review_standing(Instant now);
   void appoint_deputies(Instant now);
@@ -146,7 +150,7 @@ class Balancer {
   ClaimIndex claims_;
   ClaimSync claim_sync_{claims_};
   Peers peers_;
-  RouterWatch router_watch_;
+  RouterLink router_link_;
   SelfCheck self_check_;
   Withdrawal withdrawal_{peers_};
   Uplink uplink_;
@@ -169,7 +173,6 @@ class Balancer {
   Instant moved_at_;
   PacketCounts engine_counts_;
   SharedBudget relays_;
-  RouterSign router_sign_ = RouterSign::none;
   uint32_t retellings_ = 0;  // Greetings that are yet to tell every peer of its fitness.
   Instant last_tick_;
   Instant last_ran_;
@@ -186,6 +189,7 @@ class Balancer {
   size_t next_probed_ = 0;
   size_t next_told_of_deafness_ = 0;
   uint8_t told_loss_percent_ = 0;
+  bool is_routed_ = false;
   bool was_ready_ = false;
   bool awaits_filter_ = false;
   bool is_in_charge_ = true;

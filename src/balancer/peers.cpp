@@ -59,7 +59,6 @@ void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
   known.fitness.hear(fitness, now);
-  router_test_.note(fitness.router);
 }
 
 void Peers::note_watcher(Ipv4 peer, Instant now) {
@@ -121,7 +120,7 @@ bool Peers::can_relay(Ipv4 peer, Instant now) const {
 
 size_t Peers::count_better(const Losses& losses, Instant now) const {
   return std::ranges::count_if(peers_, [&](const auto& entry) {
-    return gets_traffic(entry.second, now) && entry.second.fitness.does_better_than(losses, router_test_, now);
+    return is_in_service(entry.second, now) && entry.second.fitness.does_better_than(losses, now);
   });
 }
 

@@ -19,7 +19,6 @@ class Peers {
   void note_better(Ipv4 referee, uint16_t balancers, Instant now);
   void note_deaf(Ipv4 peer, Instant now);
   void note_starved(Ipv4 peer, Instant now);
-  void note_own(RouterSign sign) { router_test_.note(sign); }
 
   // Forgets those that are not listed and have long been silent, and returns them.
   [[nodiscard]] std::vector<Ipv4> take_retired(Instant now);
@@ -86,12 +85,11 @@ class Peers {
   };
 
   // What a deaf one has said of itself is stale, since only its greetings come by the data port.
-  [[nodiscard]] bool gets_traffic(const Peer& peer, Instant now) const {
-    return now < peer.alive_until && now >= peer.deaf_until && !peer.fitness.lacks_router(router_test_, now);
+  [[nodiscard]] static bool is_in_service(const Peer& peer, Instant now) {
+    return now < peer.alive_until && now >= peer.deaf_until;
   }
 
   Ipv4 self_;
-  RouterTest router_test_;
   absl::btree_map<Ipv4, Told> better_;
   absl::btree_map<Ipv4, Peer> peers_;
   Instant flooded_until_;

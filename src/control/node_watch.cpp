@@ -77,7 +77,6 @@ void NodeWatch::note_running(std::span<const Ipv4> addresses) {
 
 void NodeWatch::handle(Ipv4 from, const Fitness& fitness, Instant now) {
   if (const auto node = nodes_.find(from); node != nodes_.end()) node->second.fitness.hear(fitness, now);
-  router_test_.note(fitness.router);
 }
 
 void NodeWatch::recall(std::span<const Ipv4> addresses, Instant at) {
@@ -146,21 +145,8 @@ Roll NodeWatch::roll_for(Ipv4 asker, Instant now) const {
 
 uint16_t NodeWatch::better_than(Ipv4 asker, const Losses& losses, Instant now) const {
   return std::ranges::count_if(nodes_, [&](const auto& entry) {
-    return entry.first != asker && entry.second.ready(now) &&
-           entry.second.fitness.does_better_than(losses, router_test_, now);
+    return entry.first != asker && entry.second.ready(now) && entry.second.fitness.does_better_than(losses, now);
   });
-}
-
-// In a quiet fleet whose routers hold no session with it, a balancer that they do send to has no sign of that either.
-bool NodeWatch::expects_router_signs(Instant now) const {
-  size_t with_packets = 0;
-  for (const auto& [address, node] : nodes_) {
-    const Fitness* fitness = node.fitness.at(now);
-    if (fitness == nullptr || !node.up(now)) continue;
-    if (fitness->router == RouterSign::bfd || fitness->router == RouterSign::bgp) return true;
-    with_packets += fitness->router == RouterSign::packets ? 1 : 0;
-  }
-  return with_packets != 0 && 2 * with_packets >= nodes_.size();
 }
 
 absl::flat_hash_set<Ipv4> NodeWatch::blocked_gates(Instant now) const {
@@ -208,13 +194,11 @@ std::vector<Ipv4> NodeWatch::ready_without(const Version& version, Instant now) 
 
 std::vector<NodeView> NodeWatch::view(Instant now) const {
   std::vector<NodeView> views;
-  const bool expects_signs = expects_router_signs(now);
   for (const auto& [address, node] : nodes_) {
     NodeView& view = views.emplace_back(node.view);
     if (!view.greeting) continue;
     view.up = node.up(now);
-    view.is_passed_over =
-        expects_signs && node.ready(now) && node.fitness.lacks_router(router_test_, now) && view.forwarded_per_s == 0;
+    view.is_passed_over = node.ready(now) && node.fitness.lacks_router(now) && view.forwarded_per_s == 0;
     view.silent_for = now - node.heard_at;
     const Version& theirs = view.greeting->version;
     const auto lacked = std::ranges::partition_point(history_, [&](const auto& past) { return past.first <= theirs; });

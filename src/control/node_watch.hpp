@@ -68,11 +68,8 @@ class NodeWatch {
     [[nodiscard]] bool ready(Instant now) const { return view.greeting && view.greeting->ready && up(now); }
   };
 
-  [[nodiscard]] bool expects_router_signs(Instant now) const;
-
   absl::btree_map<Ipv4, Node> nodes_;
   absl::btree_map<Ipv4, Instant> recalled_;  // Not configured, and heard only by an earlier process.
-  RouterTest router_test_;
   std::deque<std::pair<Version, Instant>> history_;
 };
 

@@ -32,6 +32,13 @@ void describe(Metrics& metrics, const PathWatch& paths) {
   }
 }
 
+void describe(Metrics& metrics, const RouterLink& link, Instant now) {
+  metrics.gauge("routed", "Whether a router sends to it.", link.is_routed(now));
+  metrics.gauge("router_loss_ratio", "The share of probes that are lost on the way from its router.",
+                link.loss().loss_percent / 100.0);
+  metrics.counter("router_probes_total", "Probes that it has sent through its routers.", link.probes_sent());
+}
+
 void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts) {
   const GateStatus& status = stats.status;
   const Backend& entry = stats.standing.entry;

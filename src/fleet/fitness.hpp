@@ -9,22 +9,10 @@
 
 namespace hover {
 
-// What has lately shown a balancer that a router sends to it.
+// What has lately shown a balancer that a router sends to it. Only 0.5.0 tells the signs apart.
 enum class RouterSign : uint8_t { none, bfd, packets, bgp };
 constexpr RouterSign last_of(RouterSign /*tag*/) { return RouterSign::bgp; }
 constexpr RouterSign stand_in_for(RouterSign /*tag*/) { return RouterSign::none; }
-
-// A router may hold a BFD session with a host whose BIRD is down. So that is enough only in a fleet without BGP.
-class RouterTest {
- public:
-  void note(RouterSign sign) { has_seen_bgp_ = has_seen_bgp_ || sign == RouterSign::bgp; }
-  [[nodiscard]] bool passes(RouterSign sign) const {
-    return sign >= (has_seen_bgp_ ? RouterSign::packets : RouterSign::bfd);
-  }
-
- private:
-  bool has_seen_bgp_ = false;
-};
 
 // What a balancer fails to deliver. It asks controllers and gates how many balancers do better.
 struct Losses {
@@ -78,11 +66,11 @@ struct Fitness {
   std::optional<uint8_t> loss_percent;
   bool is_ready = false;
 
-  // Whether it delivers more than the other balancer. A small lead counts only if it reaches all the other's gates and
-  // more. A lead is large if it delivers most packets and the other does not, or if all that it loses is under half of
-  // what the other loses by its own fault.
+  // Whether it gets traffic, and delivers more than the other. A small lead counts only if it reaches all the other's
+  // gates and more. A lead is large if it delivers most packets and the other does not, or if all that it loses is
+  // under half of what the other loses by its own fault.
   [[nodiscard]] bool does_better_than(const Losses& other) const {
-    if ((!is_sound && !loss_percent) || version < other.members_since) return false;
+    if (router == RouterSign::none || (!is_sound && !loss_percent) || version < other.members_since) return false;
     // A sound balancer that does not measure its loss may lose as much as the other.
     const uint8_t percent = loss_percent.value_or(other.is_sampled ? other.loss_percent : 0);
     const double delivered = other.delivered_with(unproven.size(), percent);
@@ -117,11 +105,11 @@ class HeardFitness {
   // Null if it has not lately said.
   [[nodiscard]] const Fitness* at(Instant now) const { return now < good_until_ ? &fitness_ : nullptr; }
 
-  [[nodiscard]] bool lacks_router(RouterTest test, Instant now) const {
-    return at(now) != nullptr && !test.passes(fitness_.router);
+  [[nodiscard]] bool lacks_router(Instant now) const {
+    return at(now) != nullptr && fitness_.router == RouterSign::none;
   }
-  [[nodiscard]] bool does_better_than(const Losses& other, RouterTest test, Instant now) const {
-    return at(now) != nullptr && test.passes(fitness_.router) && fitness_.does_better_than(other);
+  [[nodiscard]] bool does_better_than(const Losses& other, Instant now) const {
+    return at(now) != nullptr && fitness_.does_better_than(other);
   }
 
  private:

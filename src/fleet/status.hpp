@@ -130,8 +130,7 @@ struct Status {
   std::optional<Greeting> greeting;
   // Nothing comes to the sender's control port. It says so to its peers' data ports, and they greet it on its own.
   bool is_deaf = false;
-  // A router has held a BFD session with the sender's process. So routers here judge balancers by BFD.
-  bool has_bfd = false;
+  bool has_bfd = false;  // Only 0.5.0 sends or heeds it.
   std::vector<Reach> reach;
   std::optional<Losses> losses;  // A controller or a gate answers with `better_balancers`.
   std::optional<uint16_t> better_balancers;

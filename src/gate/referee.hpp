@@ -19,12 +19,10 @@ class Referee {
   void hear(const Received& message, const Status& status, Instant now) {
     if (status.is_deaf) deaf_until_[message.from] = now + lifetime;
     if (status.fitness) balancers_[message.from] = {*status.fitness, now + lifetime};
-    if (status.fitness) router_test_.note(status.fitness->router);
     if (!status.losses) return;
     const auto better = std::ranges::count_if(balancers_, [&, &losses = *status.losses](const auto& entry) {
       const auto& [fitness, good_until] = entry.second;
-      return entry.first != message.from && now < good_until && fitness.is_ready &&
-             router_test_.passes(fitness.router) && fitness.does_better_than(losses);
+      return entry.first != message.from && now < good_until && fitness.is_ready && fitness.does_better_than(losses);
     });
     channel_.reply(message, Status{.better_balancers = static_cast<uint16_t>(better)});
   }
@@ -43,7 +41,6 @@ class Referee {
   };
 
   Channel& channel_;
-  RouterTest router_test_;
   absl::btree_map<Ipv4, Heard> balancers_;
   absl::btree_map<Ipv4, Instant> deaf_until_;
 };

@@ -30,6 +30,7 @@ enum class Drop : uint8_t {
   blocked,           // Its source is blocked.
   syn_limit,         // A SYN from a source that has sent too many.
   send_failed,       // The kernel refused to send it.
+  probe = 255,       // A balancer's probe has arrived. That is no loss, so it alone is not counted.
 };
 
 inline constexpr const char* drop_names[] = {

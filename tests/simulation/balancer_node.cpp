@@ -65,6 +65,7 @@ void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
   if (flooded) view_.credits().best_effort.set(0);
   Arrival arrival;
   Verdict verdict = decide_datagram(view_, source, datagram.data(), datagram.data() + datagram.size(), arrival);
+  if (verdict.reason == Drop::probe) return;
   if (world.plan.sabotage == Sabotage::guessing && verdict.errand == Errand::reserved_lookup && !arrival.bounced) {
     const Verdict guess = place_syn(tables(), arrival);
     verdict = {guess.next_hop, guess.label, verdict.errand};
@@ -97,7 +98,7 @@ void BalancerNode::refer(const Referral& referral) {
 void BalancerNode::tick() {
   if (flooded) view_.credits().best_effort.set(0);
   if (empty_out(static_cast<Queue>(Lane::poll_answers))) balancer_->handle_lost_answers();
-  balancer_->set_sessions({.bfd = balancer_->ready() && world.network.joins(address(), router_address)});
+  balancer_->set_has_session(balancer_->ready() && world.network.joins(address(), router_address));
   balancer_->tick(clock.now());
   for (const std::string& line : balancer_->take_news()) world.time.trace("{} logs: {}", address(), line);
   flush();
@@ -116,6 +117,8 @@ void BalancerNode::flush() {
   }
   send(Port::control, std::move(datagrams));
   send(Port::data, balancer_->take_packets());
+  for (Bytes& probe : balancer_->take_probes())
+    world.network.send(address(), router_address, Port::data, std::move(probe));
   if (const std::optional<Holdings> held = balancer_->take_to_store()) keep(*held);
   if (!set) return;
   world.time.trace("{} has set {}", address(), set->version.counter);

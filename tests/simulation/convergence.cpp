@@ -25,7 +25,8 @@ std::optional<Violation> find_lagging_node(const Fleet& fleet, const SharedSet& 
     if (state.version != set->version || state.table_counter != set->version.counter) {
       return Violation(4, "{} has set {} and not {}", node.address(), state.version.counter, set->version.counter);
     }
-    if (!state.ready) return Violation(Violation::liveness, "{} is never ready", node.address());
+    if (!state.ready)
+      return Violation(Violation::liveness, "{} is never ready. {}", node.address(), node.balancer().fault());
     if (state.load.silent_backends > down) {
       return Violation(Violation::liveness, "{} thinks a live backend silent", node.address());
     }

@@ -215,7 +215,8 @@ def test_a_file_that_only_finds_the_fleet_is_enough(tmp_path):
             "ipv4": None, "ipv6": "2001:db8::1", "ports": [443, 8883], "removed_ports": [], "drain_deadline_s": 30,
             "mtu": 1500, "balance": "weight", "slow_start_s": 0, "evict_silent_after_s": 0}
         assert fresh.read("/v1/log?limit=1")["log"][0]["op"] == "settings"
-        eventually(lambda: fresh.read("/v1/status")["balancers"][0]["ready"])
+        # That is said only of a balancer that wants traffic, and this fleet has no router.
+        eventually(lambda: fresh.read("/v1/status")["balancers"][0]["fault"] == "no router sends to it")
 
 
 # As far as its flags go, this is etcd 3.7.

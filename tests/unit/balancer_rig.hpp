@@ -67,7 +67,7 @@ class BalancerRig {
     run_for(3s);
   }
 
-  void start_balancer(size_t i, RouterWatch::Sessions sessions = {.bfd = true}) {
+  void start_balancer(size_t i) {
     const TableLayout layout(config_);
     Node& node = nodes[i];
     node.machine.reset();
@@ -75,7 +75,7 @@ class BalancerRig {
     node.machine.emplace(config_, keys_, Balancer::Identity{balancer_at(i), ++starts_, least_round_}, node.view, set_,
                          now);
     node.machine->handle_table(table_);
-    node.machine->set_sessions(sessions);
+    node.machine->set_has_session(true);
   }
 
   // Makes the next set, which the balancers fetch from the controller.
@@ -168,6 +168,11 @@ class BalancerRig {
   std::function<std::optional<Duration>(Ipv4 from, Ipv4 to)> network = [](Ipv4, Ipv4) { return Duration{}; };
   // Messages that leave from the control port share the first path.
   std::function<bool(Ipv4 from, const Datagram&)> is_on_dead_path = [](Ipv4, const Datagram&) { return false; };
+  // The balancers onto which the router hashes probes, and how long one takes to a balancer, or nothing if it is lost.
+  std::vector<size_t> routed;
+  std::function<std::optional<Duration>(size_t node, size_t bytes)> router_link = [](size_t, size_t) {
+    return Duration{};
+  };
   Duration packets_wait{};  // In a queue that messages bypass.
 
  private:
@@ -223,7 +228,22 @@ class BalancerRig {
     Writer(datagram).write(mac(keys_.control[0], datagram));
   }
 
+  void turn_back(Bytes probe) {
+    std::vector<size_t> ready = routed;
+    std::erase_if(ready, [&](size_t i) { return !nodes[i].machine->ready(); });
+    if (ready.empty()) return;
+    const size_t node = ready[remix(load16(&probe[40])) % ready.size()];
+    const std::optional<Duration> takes = router_link(node, probe.size());
+    if (!takes) return;
+    queued_.emplace(now + *takes, [this, node, bytes = std::move(probe)] {
+      Arrival arrival;
+      const uint8_t* end = std::to_address(bytes.end());
+      EXPECT_EQ(decide_datagram(nodes[node].view, router, bytes.data(), end, arrival).reason, Drop::probe);
+    });
+  }
+
   void collect(size_t i) {
+    for (Bytes& probe : nodes[i].machine->take_probes()) turn_back(std::move(probe));
     std::vector<Datagram> datagrams = nodes[i].machine->take_datagrams();
     std::erase_if(datagrams, [&](const Datagram& datagram) { return !is_sent(peek(datagram.bytes).value()); });
     for (Datagram& datagram : datagrams) apply_censor(datagram.bytes);

@@ -23,7 +23,7 @@ struct Withdrawal : ::testing::Test, BalancerRig {
     };
   }
   void leave_routed(size_t count) {
-    for (size_t node = 0; node < nodes.size(); ++node) nodes[node].machine->set_sessions({.bfd = node < count});
+    for (size_t node = 0; node < nodes.size(); ++node) nodes[node].machine->set_has_session(node < count);
   }
   void deafen(size_t count) {
     for (size_t node = 0; node < nodes.size(); ++node) nodes[node].blocked_port = node < count ? control_port : 0;
@@ -117,29 +117,14 @@ TEST_F(Withdrawal, NobodyYieldsToBalancersThatGetNoTraffic) {
   expect_all_stay();
 }
 
-TEST_F(Withdrawal, BfdAloneIsNoSignOfARouterInAFleetWithBgp) {
-  nodes[0].machine->set_sessions({.bfd = true, .bgp = true});
-  cut_off(1, 7);
+TEST_F(Withdrawal, WithoutSessionsOnlyBalancersThatProbesReachAreYieldedTo) {
+  leave_routed(0);
+  routed = {0};
+  run_for(3s);
+  afflict(1, HostFault::Extent::every_door);
   expect_all_stay();
-}
-
-struct BgpAlone : Withdrawal {
-  // The others are new processes that have had no BFD session. Returns whether the first leaves its phones to them.
-  bool is_yielded_to(RouterWatch::Sessions first, RouterWatch::Sessions others) {
-    for (size_t node = 0; node < nodes.size(); ++node) start_balancer(node, node == 0 ? first : others);
-    run_for(5s);
-    afflict(1, HostFault::Extent::every_door);
-    return ready_after(2s) == 3;
-  }
-};
-
-TEST_F(BgpAlone, IsNoSignOfARouterWhereAPeerHasBfd) {
-  EXPECT_FALSE(is_yielded_to({.bfd = true, .bgp = true}, {.bgp = true}));
-}
-
-TEST_F(BgpAlone, IsASignWhereBalancersAnswerNoBfd) {
-  EXPECT_TRUE(is_yielded_to({.bgp = true}, {.bgp = true}));
-  EXPECT_TRUE(is_yielded_to({.bfd = true, .bgp = true}, {.bgp = true, .bfd_is_anothers = true}));
+  routed = {0, 1};
+  EXPECT_EQ(ready_after(3s), 3);
 }
 
 TEST_F(Withdrawal, PacketsStandInForASession) {

@@ -93,7 +93,7 @@ struct Job {
       if (const Frame first(context); whole_size > first.end - first.begin) return XDP_PASS;
     }
     counts.drops.count(reason);
-    observe(packet_at, Fate::dropped);
+    if (reason != Drop::probe) observe(packet_at, Fate::dropped);
     return XDP_DROP;
   }
 

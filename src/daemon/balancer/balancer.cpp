@@ -195,13 +195,14 @@ class BalancerDaemon {
     balancer_.set_engine_counts(counts);
     balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
-    balancer_.set_sessions(forwarding_.sessions());
+    balancer_.set_has_session(forwarding_.has_session());
     balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
     forwarding_.screening().follow(balancer_.set(),
                                    time.time_since_epoch() + balancer_.fleet_clock().value_or(wall_clock_offset()));
     meter_.tick(balancer_.set(), options_.fleet, time);
     balancer_.taps().tick(time, wall_clock_offset());
+    prober_.send_probes(balancer_.take_probes());
     if (std::optional<Holdings> held = balancer_.take_to_store()) keeper_.offer(std::move(*held));
     forwarding_.set_services(balancer_.services());
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
@@ -209,6 +210,7 @@ class BalancerDaemon {
       describe(metrics, balancer_.stats());
       describe(metrics, balancer_.paths());
       describe(metrics, meter_);
+      describe(metrics, balancer_.router_link(), time);
       forwarding_.describe(metrics);
       if (const std::string fault = balancer_.fault(); !fault.empty())
         metrics.gauge("fault", "Why it has left ECMP, or would if its peers did better.", 1, {{"reason", fault}});
@@ -241,6 +243,7 @@ class BalancerDaemon {
   ReceiveBatch in_;
   MetricsServer metrics_;
   SendCrew crew_;
+  ReplySender prober_{options_.address, options_.fleet.routers};
   WorkGang gang_{std::min(options_.threads, ClaimShard::count / 2) - 1};
   TableBuilder builder_;
   HoldingsFile set_file_;  // Only the keeper's thread uses it.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "balancer/router_link.hpp"
 #include "daemon/balancer/host_claim.hpp"
 #include "daemon/balancer/monotonic.hpp"
 #include "fleet/text.hpp"
@@ -114,12 +115,11 @@ std::string_view Forwarding::engine_name() const {
   return report_.in_xdp() == report_.uplinks.size() ? "xdp" : "xdp+threads";
 }
 
-RouterWatch::Sessions Forwarding::sessions() const {
+// Where routers send plain IP, each kind of session can be up while the lack of the other keeps their packets away.
+bool Forwarding::has_session() const {
   const uint64_t now_ns = monotonic_ns();
-  const auto is_up = [&](const Session& one) { return one.asked_within(RouterWatch::sign_lifetime / 1ns, now_ns); };
-  return {.bfd = std::ranges::any_of(pulse().sessions, is_up),
-          .bgp = report_.speaks_bgp,
-          .bfd_is_anothers = pulse().host_answers.get() != 0};
+  const auto is_up = [&](const Session& one) { return one.asked_within(RouterLink::sign_lifetime / 1ns, now_ns); };
+  return std::ranges::any_of(pulse().sessions, is_up) && (report_.speaks_bgp || !plain_);
 }
 
 PacketCounts Forwarding::counts() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "balancer/router_watch.hpp"
 #include "daemon/balancer/hello_thread.hpp"
 #include "daemon/balancer/socket_engine.hpp"
 #include "daemon/balancer/upkeep.hpp"
@@ -39,7 +38,7 @@ class Forwarding {
   [[nodiscard]] const HostFault& fault() const { return report_.fault; }
 
   [[nodiscard]] std::string_view engine_name() const;
-  [[nodiscard]] RouterWatch::Sessions sessions() const;
+  [[nodiscard]] bool has_session() const;
   [[nodiscard]] PacketCounts counts();
   void describe(Metrics& metrics) const;
 

@@ -31,6 +31,16 @@ void ReplySender::add(const Arrival& reply, ByteView bytes) {
   if (!sent) ++refused_;
 }
 
+void ReplySender::send_probes(const std::vector<Bytes>& probes) {
+  for (const Bytes& bytes : probes) {
+    Arrival probe;
+    if (parse(bytes.data(), bytes.data() + bytes.size(), probe.packet) != Drop::none) continue;
+    probe.hash = {remix(probe.packet.source_port)};
+    add(probe, bytes);
+  }
+  flush();
+}
+
 uint64_t ReplySender::flush() {
   batch_.flush();
   return batch_.take_failures() + std::exchange(refused_, 0);

@@ -15,6 +15,8 @@ class ReplySender {
   ReplySender(Ipv4 address, std::vector<Ipv4> routers);
 
   void add(const Arrival& reply, ByteView bytes);
+  // Sends the balancer's own probes at once. One that the kernel refuses is lost like any other.
+  void send_probes(const std::vector<Bytes>& probes);
 
   // Returns how many the kernel has refused since the last call. Without CAP_NET_RAW that is all plain ones, so the
   // gates' probes fail here and they choose other relays.

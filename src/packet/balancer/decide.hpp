@@ -519,6 +519,10 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   if (packet.opens()) return decide_syn(view, arrival, label);
   // An ICMP error quotes the server's sequence number, which only the gate can check.
   if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
+  if (RouterProbes::is_one(packet)) {
+    view.tables().router_probes.note(packet);
+    return Verdict::drop(Drop::probe);
+  }
   if (is_reply_probe(packet)) return return_reply_probe(view.tables(), arrival);
   return decide_mid_stream(view, arrival, label);
 }

@@ -8,6 +8,7 @@
 #include "packet/balancer/moves.hpp"
 #include "packet/balancer/path_table.hpp"
 #include "packet/balancer/recent_syns.hpp"
+#include "packet/balancer/router_probes.hpp"
 #include "packet/balancer/sampler.hpp"
 #include "packet/balancer/syn_sieve.hpp"
 #include "packet/claim.hpp"
@@ -274,6 +275,7 @@ struct Tables {
   Deputies deputies;
   Sampler sampler;
   Tap tap;
+  RouterProbes router_probes;
 
   [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
     const uint64_t index = bounded(index_of(id), max_backends);

@@ -8,7 +8,6 @@ import hosts
 from balancer_kit import TRIGGER, Ipv4Phones
 from conftest import eventually
 from hosts import BALANCERS, NEW_FLEET, OPERATOR, ROUTER
-from known import known_issue
 
 site = hosts.site
 FIRST, *OTHERS = BALANCERS
@@ -36,7 +35,6 @@ def test_a_balancer_does_not_yield_to_those_that_the_router_has_dropped(site, tr
                           f"has {site.next_hops()[0]} balancers, and READY reads {ready}")
 
 
-@known_issue("Balancers that stay")
 def test_balancers_that_never_had_bfd_do_not_read_as_ready(site):
     site.follow(*NEW_FLEET)
     eventually(lambda: site.next_hops() == [3, 3])

@@ -1,10 +1,7 @@
-"""The link from the router to one balancer loses large packets. BFD passes, and nothing measures that link, so the
+"""The link from the router to one balancer loses large packets. BFD passes, so unless that link is measured, the
 balancer stays in service and its phones hang. In the control the packets are all small."""
 
 from balancer_kit import TRIGGER
-from known import known_issue
-
-pytestmark = known_issue("Balancers that stay")
 
 SCENARIO = """
 duration_s = 14
