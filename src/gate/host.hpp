@@ -59,6 +59,7 @@ class Host {
   [[nodiscard]] virtual ProbeAnswer take_probe_answer(uint32_t /*index*/) { return ProbeAnswer::answered; }
 
   [[nodiscard]] virtual ReplyWays& reply_ways() { return sound_ways_; }
+  [[nodiscard]] virtual uint64_t replies_sent() { return 0; }  // Probes are not counted.
   virtual void send_reply_probe(const Segment& probe) { reply_ways().note_return(probe.seq); }
 
  private:

@@ -22,6 +22,12 @@ constexpr size_t pairs_per_relay = 2;
 constexpr uint32_t misses_until_replaced = 3;
 constexpr uint32_t lease_ms = 500;
 
+// Until there is evidence of a fault, probes beyond the least are earned by replies. So a quiet gate sends few.
+constexpr uint64_t replies_per_probe = 8;
+constexpr size_t least_scouts = 2;
+constexpr size_t least_pairs = 2;
+constexpr uint64_t most_savings = most_scouts + 2 * pairs_per_relay * Relays::most;
+
 constexpr Duration shortest_wait = 20ms;  // For probes to come back.
 constexpr Duration longest_wait = 90ms;
 constexpr Duration rest = 500ms;  // Between rounds of pairs, unless they are needed at once.
@@ -69,14 +75,22 @@ void ReplyPath::tick(std::span<const PoolDoor> doors, const absl::btree_set<Ipv4
   if (is_relaying_ ? in_doubt || is_rested : is_promising || (has_lost_scout && is_rested)) {
     rests_until_ = now + rest + restraint_;
     choose_candidates(balancers);
-    send_pairs(is_promising ? pairs_in_trial : pairs_per_relay * candidates_.size());
+    send_pairs(is_promising ? pairs_in_trial : afford(2 * pairs_per_relay * candidates_.size(), 2 * least_pairs) / 2);
   } else if (in_doubt) {
-    send_scouts(std::min(turns, most_scouts));
+    send_scouts(afford(std::min(turns, most_scouts), least_scouts));
   } else {
     return;
   }
   relays_.longest_repeat.set(0);
   sent_at_ = now;
+}
+
+size_t ReplyPath::afford(size_t wanted, size_t least) {
+  const uint64_t earned = host_.replies_sent() / replies_per_probe;
+  const uint64_t savings = std::min(earned - spent_, most_savings);
+  const uint64_t paid = std::min<uint64_t>(wanted, savings);
+  spent_ = earned - savings + paid;
+  return std::max<size_t>(paid, std::min(wanted, least));
 }
 
 const ReplyPath::Scout* ReplyPath::lost_scout() const {

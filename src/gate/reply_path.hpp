@@ -64,6 +64,8 @@ class ReplyPath {
   void begin_relaying(Instant now);
   void publish();
   void choose_candidates(const absl::btree_set<Ipv4>& balancers);
+  // Returns how many of the `wanted` probes may be sent.
+  size_t afford(size_t wanted, size_t least);
   void send_pairs(size_t count);
   void send_scouts(size_t count);
   uint32_t send_probe(uint16_t port, Ipv4 relay);
@@ -92,6 +94,7 @@ class ReplyPath {
   uint32_t seq_;
   uint64_t turn_;
   uint64_t sent_ = 0;
+  uint64_t spent_ = 0;  // Of the probes that replies have earned.
 };
 
 }  // namespace hover

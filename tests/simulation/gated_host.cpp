@@ -145,6 +145,7 @@ void GatedHost::pass_outbound(Bytes packet, SocketView sender) {
   }
   const Departure departure = let_out(gate_, sender, packet, clock_ms());
   notify(departure.notice);
+  ++replies_;
   reply_ways().note_reply(sender, Incoming(packet), packet.size());
   if (departure.reason == Drop::none) send(std::move(packet), sender.recovery.timeouts);
 }

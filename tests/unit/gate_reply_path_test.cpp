@@ -21,6 +21,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   std::vector<Notice> take_notices() override { return {}; }
   bool destroy_socket(const Address& /*service*/, const Flow& /*flow*/) override { return false; }
   void send_to_phone(const Address& /*service*/, const Flow& /*flow*/, const BareSegment& /*segment*/) override {}
+  uint64_t replies_sent() override { return (now - Instant{1h - 1s}) * replies_per_second / 1s; }
   void send_reply_probe(const Segment& probe) override {
     sent.push_back(probe.seq);
     if (has_dead_link && Ipv4{probe.ack} == direct && remix(probe.source_port) % 16 == 0) return;
@@ -62,6 +63,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   std::multimap<Instant, uint32_t> on_their_way;
   Duration direct_delay{};
   Duration relayed_delay{};
+  int replies_per_second = 1000;
   size_t direct_mtu = 1500;
   bool has_dead_link = false;
   std::mt19937 dice{balancers.size()};
@@ -83,6 +85,17 @@ TEST_F(ReplyPaths, LossOnBothWaysMovesNothingAndCostsFewProbes) {
     EXPECT_EQ(run(10min), 0);
     EXPECT_LT((path.probes_sent() - before) / 600, 70);
   }
+}
+
+TEST_F(ReplyPaths, AQuietGateSendsFewerProbesThanRepliesAndStillFindsACut) {
+  replies_per_second = 8;
+  for (int repeat = 0; repeat < 60; ++repeat) {
+    reply_ways().relays[0].note_repeat();
+    run(2s, false);
+  }
+  EXPECT_LE(path.probes_sent(), replies_sent() / 4);
+  loss[direct] = 1;
+  EXPECT_EQ(run(250ms), 1);
 }
 
 TEST_F(ReplyPaths, OnlyRelaysThatPassTheirProbesAreUsed) {

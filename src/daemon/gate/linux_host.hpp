@@ -25,6 +25,7 @@ class LinuxHost final : public Host {
   void probe(const Address& service, const Flow& flow, uint32_t index) override;
   [[nodiscard]] ProbeAnswer take_probe_answer(uint32_t index) override;
   [[nodiscard]] ReplyWays& reply_ways() override { return programs_.reply_ways(); }
+  [[nodiscard]] uint64_t replies_sent() override { return programs_.counts().returned; }
   void send_reply_probe(const Segment& probe) override { wiring_.write(build_segment(probe)); }
 
  private:
