@@ -265,3 +265,24 @@ Seeds 21001 to 21024 ran once each on 4fe42505, with two cores apiece. Sixteen h
 | 21010, 21015, 21022 | 2, 1 and 1 phones were not reset after a reboot. They had just or never been accepted, or their gate was down or had lost its folder |
 | 21013 | One reset. The wire shows that backend 2 answered its SYN, and was removed by force 0.7 s before the reset and added again 0.4 s before it. The check blamed two other backends, so this is probably its mistake |
 | 21020 | One stray: a packet of a connection that had closed came to the backend of its port's next connection |
+
+## Tracing those failures
+
+Those records and their flags were lost. So a model tester who had written none of the code made 21 runs of 65 s, with 241,016 calls, on those eight seeds and on 22001, 22003, 22005 and 22007. It then wrote the fixes too.
+Each run had two cores of a crowded machine, and some had storms, firewalls or an upgrade. The build already had the fixes for [late packets](loose-entries.md#late-packets) and [unaccepted phones](bugs/unaccepted_outlives_its_slot.md). Fourteen held, and nothing strayed.
+
+| Run | What the check found | Cause |
+| --- | --- | --- |
+| 21011, storms, twice | 1 and 4 phones not reset | [The folder was lost](bugs/lost_folder_stops_reboot_resets.md) after the reboot. Two had timestamps; the one traced sent only keepalives without them. The floods were not the cause, but the check's label for them hid every other circumstance |
+| 21011, mixed | 1 phone not reset | It was accepted 30 ms before the crash. The heirs had its line and sent resets, which it did not take. By our reading no claim had reached a balancer, so its ACKs were shown to no heir |
+| 21005, storms | 1 phone not reset | The heirs' numbers were out of date. Probably a flooded gate was unsure of its packets, which also kept them from the heirs. Its lookups were not recorded |
+| 21005 and 21011, storms, twice each | 11 explanations named no holder | Balancers and gates had restarted, and a gate [gave no claims](dense-gates.md) until its programs were verified |
+| 21015, mixed | A gate exited, and 26 phones were not reset | [An interrupted verifier](bugs/interrupted_verifier_ends_gate.md) |
+| 21005, mixed | 1 reset | The checker's mistake. A rebalance closed it, and the server noticed only after a removal had begun |
+
+A packet that every candidate has answered for, and that has been shown to no heir, now goes to all heirs. That has a budget of 2,000 boots a second, and stops with more than 400 ended boots. An heir still resets only a packet that fits both numbers of its line.
+
+Seed 21013's reset did not recur. The check could lose a call's answerer in two ways: it missed relayed SYN-ACKs, and a tap that was held up could date a SYN before its call. With both mended, it knew the answerer of every connected call in the 21 runs.
+
+Nine new seeds then ran on two later builds: 22100 to 22103, 22117, 22122, 22200, 22205 and 22216. Seven held. In 22100 and 22102, `tests/independent` found 56 and 25 packets dropped in no fault, and waits and unfinished handshakes with them.
+Those that we read followed a gate's restart, while a balancer lacked its claims, as in seed 20025. Seed 22102 held once the census no longer waited for the verifier. Seed 22100 also had one SYN sent to a gate that had been dead for 2.1 s, by a balancer just out of a 2 s lag. That was not traced.

@@ -514,6 +514,10 @@ void Lookups::expire(PendingMap::iterator found, Instant now) {
   Pending& pending = found->second;
   auto owner = pending.inquiry.weak_owner();
   if (!owner) owner = pending.inquiry.silent_owner(view_);
+  // A will can hold a connection whose claim never came, or that a flooded gate is unsure of.
+  if (!owner && !pending.is_referred && pending.inquiry.expects_reply() && pending.inquiry.all_answered() &&
+      !poller_.any_silent())
+    obituaries_.refer_to_all(pending.inquiry.orphan());
   if (owner || pending.inquiry.all_answered() || !pending.latecomer) return finish(found, owner, now);
   const uint64_t key = found->first;
   const auto [errand, arrival, place] = *pending.latecomer;

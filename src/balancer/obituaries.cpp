@@ -18,8 +18,18 @@ void Obituaries::refer(BackendId gate, const Orphan& orphan) {
   }
 }
 
+void Obituaries::refer_to_all(const Orphan& orphan) {
+  if (!guesses_.spend(static_cast<double>(heirs_.size()))) return;
+  std::vector<BackendId> gates;
+  gates.reserve(heirs_.size());
+  for (const auto& [gate, heirs] : heirs_) gates.push_back(gate);
+  std::ranges::sort(gates);  // So that a simulation can be replayed.
+  for (const BackendId gate : gates) refer(gate, orphan);
+}
+
 void Obituaries::tick(Duration elapsed, Instant now) {
   referrals_.earn(elapsed);
+  guesses_.earn(elapsed);
   for (size_t turn = 0; turn < turns_per_tick && !turns_.empty(); ++turn, turns_.pop_front())
     channel_.send(turns_.front(), Query{.unowned = std::move(unsent_.extract(turns_.front()).mapped())});
   if (now < forget_at_) return;

@@ -19,11 +19,14 @@ class Obituaries {
   [[nodiscard]] bool has_heirs(BackendId gate) const { return heirs_.contains(gate); }
   // It is sent at its heir's next turn, with all the others for that heir.
   void refer(BackendId gate, const Orphan& orphan);
+  // For a segment that nothing ties to one boot. It is shown to none if there are too many heirs.
+  void refer_to_all(const Orphan& orphan);
   void tick(Duration elapsed, Instant now);
 
  private:
   // With 64 balancers, that is each of 33 M phones every five seconds.
   static constexpr double referrals_per_second = 100'000;
+  static constexpr double guesses_per_second = 2'000;  // Of a boot for such a segment.
   // A datagram costs many times what a segment in it does. With this many, each of 1,200 heirs has five turns a second.
   static constexpr size_t turns_per_tick = 64;
 
@@ -32,6 +35,7 @@ class Obituaries {
   absl::flat_hash_map<Ipv4, std::vector<Orphan>> unsent_;
   std::deque<Ipv4> turns_;  // The heirs in `unsent_`, the longest waiting first.
   Budget referrals_{referrals_per_second};
+  Budget guesses_{guesses_per_second};
   Instant forget_at_;
 };
 

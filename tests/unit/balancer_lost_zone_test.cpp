@@ -70,6 +70,25 @@ TEST_F(LostZone, HeirsAreShownEveryPacketAndFewGatesAreAsked) {
   EXPECT_LT(total(&ScriptedGate::asked), orphans / 10);
 }
 
+TEST_F(LostZone, PacketsThatNobodyClaimsAreShownToAllHeirsWithinABudget) {
+  remove_zone();
+  announce_heirs();
+  for (uint32_t burst = 1; burst <= 2; ++burst) {
+    for (uint32_t phone = 0; phone < 100; ++phone) send(segment(orphans + 100 * burst + phone));
+    run_for(2s);
+    EXPECT_EQ(shown.size(), 10 * burst);
+  }
+}
+
+TEST_F(LostZone, SoIsARebootedGatesPacketThatAFloodedGateIsUnsureOf) {
+  remove_zone();
+  gates[lost].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = Ownership::unsure}; };
+  announce_heirs();
+  send(live);
+  run_for(3s);
+  EXPECT_EQ(shown.size(), 1);
+}
+
 TEST_F(LostZone, ALiveConnectionOnADeadOnesTupleIsShownToNoHeir) {
   remove_zone();
   own(lost, segment(0));
