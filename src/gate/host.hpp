@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "fleet/build_packet.hpp"
@@ -13,6 +14,11 @@
 #include "packet/gate/tables.hpp"
 
 namespace hover {
+
+struct SocketName {
+  Address service;
+  Flow flow;
+};
 
 // The backend's kernel and the gate's programs in it, as far as the gate's process can ask about them and act on them.
 class Host {
@@ -33,6 +39,12 @@ class Host {
 
   // What the programs would see for the flow's next packet to `service`.
   [[nodiscard]] virtual SocketView socket(const Address& service, const Flow& flow) = 0;
+  // The same for each of many, at a fraction of the cost.
+  [[nodiscard]] virtual std::vector<SocketView> sockets(std::span<const SocketName> names) {
+    std::vector<SocketView> views;
+    for (const auto& [service, flow] : names) views.push_back(socket(service, flow));
+    return views;
+  }
 
   // Where the programs count the packets that balancers have marked. Null if they do not.
   [[nodiscard]] virtual Arrivals* arrivals() { return nullptr; }

@@ -73,9 +73,17 @@ void Testator::note_census(const Census& census) {
   has_census_ = true;
 }
 
-void Testator::read_socket(const Flow& flow, Instant now) {
-  const Address service = address_for(gate_, flow);
-  const SocketView socket = service ? host_.socket(service, flow) : SocketView{};
+void Testator::read_sockets(std::span<const Flow> flows, Instant now) {
+  std::vector<SocketName> names;
+  for (const Flow& flow : flows) {
+    const Address service = address_for(gate_, flow);
+    service ? names.push_back({service, flow}) : amend(flow, {}, now);
+  }
+  const std::vector<SocketView> sockets = host_.sockets(names);
+  for (size_t index = 0; index < names.size(); ++index) amend(names[index].flow, sockets[index], now);
+}
+
+void Testator::amend(const Flow& flow, const SocketView& socket, Instant now) {
   if (socket.is_away) return;
   const uint64_t hash = hash_flow(tables_.key, flow).bits;
   auto listed = line_by_hash_.find(hash);
@@ -108,17 +116,17 @@ void Testator::write(uint32_t line, const Bequest& bequest, Instant now) {
 }
 
 void Testator::read_new(Instant now) {
-  size_t reads = 0;
-  for (; reads < reads_per_tick && !noticed_.empty() && noticed_.front().first <= now; ++reads, noticed_.pop_front())
-    read_socket(noticed_.front().second, now);
-  for (size_t checked = 0; checked < sightings_per_tick && reads < reads_per_tick && !unchecked_.empty(); ++checked) {
+  std::vector<Flow> flows;
+  for (; flows.size() < reads_per_tick && !noticed_.empty() && noticed_.front().first <= now; noticed_.pop_front())
+    flows.push_back(noticed_.front().second);
+  for (size_t checked = 0; checked < sightings_per_tick && flows.size() < reads_per_tick && !unchecked_.empty();
+       ++checked) {
     const Flow& flow = unchecked_.front().flow;
     unchecked_ = unchecked_.subspan(1);
-    if (line_by_hash_.contains(hash_flow(tables_.key, flow).bits)) continue;
-    read_socket(flow, now);
-    ++reads;
+    if (!line_by_hash_.contains(hash_flow(tables_.key, flow).bits)) flows.push_back(flow);
   }
-  is_busy_ = reads == reads_per_tick || !unchecked_.empty();
+  read_sockets(flows, now);
+  is_busy_ = flows.size() == reads_per_tick || !unchecked_.empty();
   if (!unchecked_.empty() || !std::exchange(has_census_, false)) return;
   census_ = {};
   lists_all_ = true;
@@ -126,8 +134,9 @@ void Testator::read_new(Instant now) {
 
 void Testator::read_again(Duration elapsed, Instant now) {
   const double most = std::min<double>(rereads_per_second * (elapsed / 1.0s), reads_per_tick);
+  std::vector<Flow> flows;
   const auto reread = [&](size_t line) {
-    if (const Bequest bequest = lines_[line]) read_socket(bequest.flow, now);
+    if (const Bequest bequest = lines_[line]) flows.push_back(bequest.flow);
   };
   for (int reads = 0; reads < most && !moving_.empty() && moving_.front().first <= now; ++reads) {
     const uint32_t line = moving_.front().second;
@@ -142,6 +151,7 @@ void Testator::read_again(Duration elapsed, Instant now) {
     next_swept_ = (next_swept_ + 1) % lines_.size();
     reread(next_swept_);
   }
+  read_sockets(flows, now);
 }
 
 // Neighbours in the ring tend to fail together, so the heirs are sought a third and two thirds of the way round. With

@@ -58,7 +58,8 @@ class Testator {
     void queue(uint32_t line);
   };
 
-  void read_socket(const Flow& flow, Instant now);
+  void read_sockets(std::span<const Flow> flows, Instant now);
+  void amend(const Flow& flow, const SocketView& socket, Instant now);
   void write(uint32_t line, const Bequest& bequest, Instant now);
   void read_new(Instant now);
   void read_again(Duration elapsed, Instant now);

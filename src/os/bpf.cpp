@@ -188,15 +188,16 @@ int BpfObject::program_fd(const char* program) const {
 
 uint32_t BpfObject::program_id(const char* program) const { return hover::program_id(program_fd(program)); }
 
-bool run_program(int program_fd, std::span<uint8_t> frame, unsigned device) {
+bool run_program(int program_fd, std::span<uint8_t> frame, unsigned device, int times) {
   const __sk_buff context{.ifindex = device};
-  bpf_test_run_opts run{.sz = offsetof(bpf_test_run_opts, ctx_size_out),
+  bpf_test_run_opts run{.sz = offsetof(bpf_test_run_opts, duration),
                         .data_in = frame.data(),
                         .data_out = frame.data(),
                         .data_size_in = static_cast<uint32_t>(frame.size()),
                         .data_size_out = static_cast<uint32_t>(frame.size()),
                         .ctx_in = &context,
-                        .ctx_size_in = sizeof context};
+                        .ctx_size_in = sizeof context,
+                        .repeat = times};
   // A signal that stops the process interrupts the call.
   int result = 0;
   while ((result = bpf_prog_test_run_opts(program_fd, &run)) == -EINTR) {

@@ -77,9 +77,9 @@ class BpfObject {
 // frozen, as a CPU limiter does many times a second, and then this begins again.
 [[nodiscard]] BpfObject load_object(std::string_view elf, const std::function<void(BpfObject&)>& prepare);
 
-// Runs a traffic-control program once on `frame`, which it may change, as if on `device`, or else on the loopback.
-// Returns false if there is no such device.
-bool run_program(int program_fd, std::span<uint8_t> frame, unsigned device = 0);
+// Runs a traffic-control program so many `times` on `frame`, which it may change, as if on `device`, or else on the
+// loopback. Returns false if there is no such device.
+bool run_program(int program_fd, std::span<uint8_t> frame, unsigned device = 0, int times = 1);
 
 // The reading end of a BPF ring buffer.
 class RingReader {

@@ -50,12 +50,14 @@ extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {
   return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
 }
 
-// Never attached. The process runs it on a SocketQuestion. It also corrects the flow's place among the living.
+// Never attached. The process runs it once for each SocketQuestion in a frame. It also corrects the flow's place among
+// the living.
 extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
   using namespace hover;
+  const uint32_t at = buffer->cb[0]++ * sizeof(SocketQuestion);  // The kernel keeps that word between the runs.
   SocketQuestion question;
   const GateTables* tables = find_gate().tables;
-  if (tables == nullptr || !read_bytes(buffer, 0, &question, sizeof question)) return TC_ACT_SHOT;
+  if (tables == nullptr || !read_bytes(buffer, at, &question, sizeof question)) return TC_ACT_SHOT;
   const FlowHash hash = hash_flow(tables->key, question.flow);
   if (bpf_sock* socket = find_socket(buffer, question.service, question.flow)) {
     view_socket(buffer, question.service, question.flow, socket, question.socket);
@@ -70,6 +72,6 @@ extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
     call<long>(BPF_FUNC_sk_release, socket);
   }
   question.socket.is_away = question.socket.state == SocketState::none && find_living(hash) != nullptr;
-  if (question.flow.phone_port == 0) question.queue.oldest = hover_find_oldest(buffer);
-  return overwrite(buffer, 0, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
+  if (question.flow.phone_port == 0) question.queue.oldest = hover_find_oldest(buffer, at);
+  return overwrite(buffer, at, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
 }

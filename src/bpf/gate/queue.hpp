@@ -101,13 +101,13 @@ HOVER_INLINE QueueView view_queue(bpf_sock* listener) {
   return {view_listener(listener), !detail::has_sleeper(waiters)};
 }
 
-// For QueueView::oldest, of the frame's SocketQuestion. As a global function its loop is verified only once.
+// For QueueView::oldest, of the SocketQuestion at `at`. As a global function its loop is verified only once.
 // NOLINTNEXTLINE(misc-definitions-in-headers)
-extern "C" [[gnu::noinline]] int hover_find_oldest(__sk_buff* buffer) {
+extern "C" [[gnu::noinline]] int hover_find_oldest(__sk_buff* buffer, uint32_t at) {
   Address service;
   Flow flow;
-  if (!read_bytes(buffer, __builtin_offsetof(SocketQuestion, service), &service, sizeof service) ||
-      !read_bytes(buffer, __builtin_offsetof(SocketQuestion, flow), &flow, sizeof flow)) {
+  if (!read_bytes(buffer, at + __builtin_offsetof(SocketQuestion, service), &service, sizeof service) ||
+      !read_bytes(buffer, at + __builtin_offsetof(SocketQuestion, flow), &flow, sizeof flow)) {
     return 0;
   }
   bpf_sock* listener = find_socket(buffer, service, flow);

@@ -120,6 +120,21 @@ SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) cons
   return best.value();
 }
 
+// The system call costs far more than a question does, so they go together in a frame, which must fit a page.
+void GatePrograms::look_at_all(std::span<SocketQuestion> questions) const {
+  constexpr size_t most_in_frame = 3000 / sizeof(SocketQuestion);
+  const auto ask_together = [&](std::span<SocketQuestion> some) {
+    const std::shared_lock lock(devices_mutex_);
+    return devices_.size() == 1 && run_program(look_, {reinterpret_cast<uint8_t*>(some.data()), some.size_bytes()},
+                                               devices_.front(), static_cast<int>(some.size()));
+  };
+  for (size_t first = 0; first < questions.size(); first += most_in_frame) {
+    const auto some = questions.subspan(first, std::min(most_in_frame, questions.size() - first));
+    if (ask_together(some)) continue;
+    for (SocketQuestion& question : some) question = look(question.service, question.flow);
+  }
+}
+
 Fd GatePrograms::hear_closings() const {
   const auto prepare = [&](BpfObject& closings) {
     for (const char* map : {tables_map, services_map, living_map, splices_map, "hover_shifts_1", "resets_map"})

@@ -43,6 +43,8 @@ class GatePrograms {
   // The devices by which phones' packets come in, since a server may bind its sockets to one. Any thread may call it.
   void look_through(std::vector<unsigned> devices);
   [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const;
+  // Answers each as look() would.
+  void look_at_all(std::span<SocketQuestion> questions) const;
   // While the descriptor is open, TCP tells the programs how each socket of this thread's namespace closes.
   [[nodiscard]] Fd hear_closings() const;
   [[nodiscard]] std::vector<Notice> take_notices();

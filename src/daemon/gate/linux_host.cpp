@@ -10,6 +10,16 @@ uint64_t LinuxHost::clock_ms() { return std::chrono::steady_clock::now().time_si
 
 SocketView LinuxHost::socket(const Address& service, const Flow& flow) { return programs_.look(service, flow).socket; }
 
+std::vector<SocketView> LinuxHost::sockets(std::span<const SocketName> names) {
+  std::vector<SocketQuestion> questions;
+  questions.reserve(names.size());
+  for (const auto& [service, flow] : names) questions.push_back({.service = service, .flow = flow});
+  programs_.look_at_all(questions);
+  std::vector<SocketView> views(names.size());
+  std::ranges::transform(questions, views.begin(), &SocketQuestion::socket);
+  return views;
+}
+
 QueueView LinuxHost::queue(const Address& service, const Flow& flow) { return programs_.look(service, flow).queue; }
 
 std::unique_ptr<Closer> LinuxHost::make_closer() {

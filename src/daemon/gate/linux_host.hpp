@@ -16,6 +16,7 @@ class LinuxHost final : public Host {
   [[nodiscard]] uint32_t device_mtu() override { return wiring_.device_mtu(); }
   [[nodiscard]] bool has_address(const Address& service) override { return wiring_.has_address(service); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
+  [[nodiscard]] std::vector<SocketView> sockets(std::span<const SocketName> names) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
   [[nodiscard]] Arrivals* arrivals() override { return programs_.is_loading() ? nullptr : &programs_.local().arrivals; }
   [[nodiscard]] std::vector<Notice> take_notices() override { return programs_.take_notices(); }
