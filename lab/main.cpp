@@ -169,7 +169,8 @@ void add_bench(CLI::App& app, BenchOptions& options) {
   bench->add_option("--beside-in-floods", options.beside_in_floods, "Its program for the floods, if that differs")
       ->needs(beside);
   bench->add_option("--beside-stateless", options.beside_stateless, "One that reads the backend from a TCP option");
-  bench->add_option("--beside-gate", options.beside_gate, "Another `hover`, whose gate is timed in turn with ours");
+  bench->add_option("--beside-gate", options.beside_gates,
+                    "Other builds of `hover`, whose gates are timed in turn with ours");
   bench->callback([&] { run_bench(options); });
 }
 

@@ -251,7 +251,7 @@ class Bench {
         return [&, hover, job = work] { return time_backend(job, hover, cpus_.front(), time_per_round); };
       };
       std::vector<Entrant> entrants = {{"windhover", with(program_path("hover"))}, {"kernel", with({})}};
-      if (!options_.beside_gate.empty()) entrants.push_back({"beside", with(options_.beside_gate)});
+      for (const auto& [name, hover] : other_gates()) entrants.push_back({name, with(hover)});
       const auto medians = race(row, "ns of one core", entrants);
       backend_ns_[row] = medians[0];
       backend_ns_[fmt::format("kernel_{}", row)] = medians[1];
@@ -266,9 +266,18 @@ class Bench {
         return [&, hover, wanted] { return time_upload(hover, cpus_, time_per_round).*wanted; };
       };
       std::vector<Entrant> entrants = {{"windhover", with(program_path("hover"))}, {"direct", with({})}};
-      if (!options_.beside_gate.empty()) entrants.push_back({"beside", with(options_.beside_gate)});
+      for (const auto& [name, hover] : other_gates()) entrants.push_back({name, with(hover)});
       race(row, unit, entrants);
     }
+  }
+
+  // By the names of their columns.
+  [[nodiscard]] std::vector<std::pair<std::string, std::filesystem::path>> other_gates() const {
+    std::vector<std::pair<std::string, std::filesystem::path>> gates;
+    gates.reserve(options_.beside_gates.size());
+    for (const auto& hover : options_.beside_gates)
+      gates.emplace_back(gates.empty() ? "beside" : fmt::format("beside{}", gates.size() + 1), hover);
+    return gates;
   }
 
   void time_whole_path() {
@@ -279,13 +288,13 @@ class Bench {
     using enum TimedBackend::Front;
     const uint32_t connections = std::min<size_t>(options_.quick ? 1000 : 10'000, connection_capacity() * 3 / 4);
     std::list<std::pair<std::string, TimedBackend>> backends;
-    const auto add = [&](const char* name, TimedBackend::Front front, const std::filesystem::path& hover = {}) {
+    const auto add = [&](const std::string& name, TimedBackend::Front front, const std::filesystem::path& hover = {}) {
       backends.emplace_back(
           name, TimedBackend::Setup{front, hover, firewall, connections, cpus_.front(), cpus_.at(1 % cpus_.size())});
     };
     add("windhover", gate, program_path("hover"));
     add("decapsulator", decapsulator);
-    if (!options_.beside_gate.empty()) add("beside", gate, options_.beside_gate);
+    for (const auto& [name, hover] : other_gates()) add(name, gate, hover);
     if (!options_.quick) add("floor", floor), add("plain", plain);
     wait_its_turn();
     for (const TimedBackend::Work& work : TimedBackend::works()) {

@@ -16,8 +16,8 @@ struct BenchOptions {
   // Another balancer's pinned XDP program, for the same service, to be timed in turn with ours.
   std::filesystem::path beside;
   std::filesystem::path beside_in_floods;
-  std::filesystem::path beside_stateless;  // One that reads the backend from a TCP option. Only in the mix.
-  std::filesystem::path beside_gate;       // Another `hover`, whose gate is timed in turn with ours.
+  std::filesystem::path beside_stateless;           // One that reads the backend from a TCP option. Only in the mix.
+  std::vector<std::filesystem::path> beside_gates;  // Other builds of `hover`, timed in turn with ours.
 };
 
 [[nodiscard]] std::vector<std::string> bench_groups();
