@@ -1,10 +1,12 @@
 #include "os/host_facts.hpp"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <array>
 #include <charconv>
@@ -116,6 +118,14 @@ std::optional<DeviceFacts> describe_device(const std::string& device) {
   if (error == ENODEV) return std::nullopt;
   if (error != 0) fail("ask about " + device, error);
   return facts;
+}
+
+SysctlSwitch::SysctlSwitch(const std::string& path)
+    : file_(open(("/proc/sys/" + path).c_str(), O_RDONLY | O_CLOEXEC)) {}
+
+bool SysctlSwitch::is_off() const {
+  char digit = 0;
+  return pread(file_.get(), &digit, 1, 0) == 1 && digit == '0';
 }
 
 std::optional<long> sysctl_value(const std::string& path) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "os/fd.hpp"
 #include "packet/address.hpp"
 
 namespace hover {
@@ -42,6 +43,18 @@ struct DeviceFacts {
 
 // The number in /proc/sys/`path`, or nothing if this kernel has no such setting.
 [[nodiscard]] std::optional<long> sysctl_value(const std::string& path);
+
+// A setting that is read often. Opening its file costs far more than reading it, so that is kept open.
+class SysctlSwitch {
+ public:
+  explicit SysctlSwitch(const std::string& path);
+
+  // False if it cannot be read.
+  [[nodiscard]] bool is_off() const;
+
+ private:
+  Fd file_;
+};
 
 // How many cores this process may run on.
 [[nodiscard]] unsigned usable_cores();

@@ -106,7 +106,9 @@ Wiring::Plan Wiring::plan() const {
   Plan plan{
       .addresses = HeldAddresses(gate).all(), .mtu = gate.tables->mtu, .ways_in = {ways_in_.begin(), ways_in_.end()}};
   for (const Address& address : plan.addresses) (address.is_ipv4() ? plan.ipv4 : plan.ipv6) = address;
-  for (const auto& way : programs_.local().ways_out) plan.ways_out.insert(way.get());
+  for (const auto& way : programs_.local().ways_out) {
+    if (const uint32_t device = way.get()) plan.ways_out.insert(device);
+  }
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
   if (gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port) plan.ipv6_capture = Capture::own;
   plan.missed_at = missed_at_;
@@ -118,8 +120,7 @@ Wiring::Outcome Wiring::mend(const Plan& plan) {
     const bool misses_replies = take_stray_replies();
     has_missed_replies_ = has_missed_replies_ || misses_replies;
     // The kernel gives no notice of a change to its cookies.
-    if (!changes_.changed() && !misses_replies && plan == plan_ && outcome_.fault.empty() &&
-        sysctl_value("net/ipv4/tcp_syncookies") != 0)
+    if (!changes_.changed() && !misses_replies && plan == plan_ && outcome_.fault.empty() && !syn_cookies_.is_off())
       return outcome_;
     plan_ = plan;
     outcome_ = set_up();

@@ -11,6 +11,7 @@
 #include "daemon/gate/preflight.hpp"
 #include "daemon/node.hpp"
 #include "gate/families.hpp"
+#include "os/host_facts.hpp"
 #include "os/links.hpp"
 #include "os/route_watch.hpp"
 #include "os/routing.hpp"
@@ -87,6 +88,7 @@ class Wiring {
   const NodeOptions& options_;
   GatePrograms& programs_;
   RouteWatch changes_;
+  SysctlSwitch syn_cookies_{"net/ipv4/tcp_syncookies"};
   Diverter diverter_;
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
