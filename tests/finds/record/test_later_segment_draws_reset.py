@@ -16,7 +16,7 @@ from record_kit import TRIGGER, ask, phone_at, small_fleet  # noqa: F401
 def test_a_phone_whose_first_write_is_lost_is_not_reset(small_fleet, isn, size, trigger):  # noqa: F811
     wire, size = small_fleet, size + (0 if trigger else 1)
     if size > 14_000:  # Linux's first flight is ten segments, unless the route says otherwise.
-        wire.lab.sh("phone", "ip route change $HOVER_VIP4 dev wan0 scope link initcwnd 20")
+        wire.lab.sh("phone", "ip route replace $HOVER_VIP4 dev wan0 scope link initcwnd 20")
     phone = phone_at(wire, isn=struct.pack("I", isn))
     phone.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     with wire.losing(sent=f"tcp flags & syn == 0 tcp sequence != {(isn + 1 + size) % 2**32}"):
