@@ -53,7 +53,7 @@ But the gain could not be told from noise, so the skipped steps were not where t
 for one tick of the coarse clock. The kernel still gives that answer, so a new default route is followed within milliseconds. The list is leased for 250 ms, and without the process every reply is looked up as before.
 As a function of its own, the search of the list took the programs 16 bytes over Linux 6.12's stack. Hosts gain nothing if they have routing rules, over 24 routes in a family or a default route of several paths, or if the fleet tunnels its replies.
 
-## Where it ended
+## After those two
 
 Three runs of seven rounds, each on one core.
 
@@ -68,8 +68,63 @@ Three runs of seven rounds, each on one core.
 | A fake SYN | 0.79, 0.81, 0.80 | 0.70, 0.76, 0.74 |
 | At rest, in cores | 0.014, 0.015, 0.012 | 0.028, 0.033, 0.022 |
 
-Only a fake SYN is clearly cheaper than on 0.5.0. A short connection has become dearer since the first table, and reading quiet sockets less often did little for the row at rest, which follows the traffic within seconds. Neither has been profiled.
+Only a fake SYN is clearly cheaper than on 0.5.0. A short connection has become dearer since the first table, and reading quiet sockets less often did little for the row at rest, which follows the traffic within seconds.
 The gate's [tracepoint](moved-sockets.md#tcps-own-word) runs for every contender's sockets, so part of its cost is in the decapsulator's figure too.
+
+## Profiles of the worse rows
+
+These are from Linux 6.18. A packet and its reply cost 1.47 times the decapsulator's, and no one function had more than 0.05 of the extra 0.47.
+
+| Part | Share, in times the decapsulator |
+| --- | --- |
+| The gate's own programs | 0.14 |
+| Routing, mostly the kernel's lookups for the incoming packet, which pass the gate's rule | 0.10 |
+| The hop: a copy of the buffer's head, the redirect and the second transmission | 0.07 |
+| Helpers that rewrite, cast and read clocks | 0.05 |
+| The rest | 0.11 |
+
+A resting gate's process took 16 ms a second, with 1,000 connections and the two kept changes below. Sleeping, waking and the polls' messages took 5 ms, and the mender's thread 4.
+In a virtual machine every wake-up finds cold caches: opening one sysctl ten times a second took 1 ms. That file is now kept open, which was not timed by itself.
+So the target of 3 ms is out of reach of any process that is woken 48 times a second.
+
+## Each later change by itself
+
+`--beside-gate` takes several builds, and each row here adds one change to the row above. The first three columns are three runs of three rounds on a quiet machine.
+The last two are one run of 21 rounds on a busy one, with 1,000 connections. At rest the decapsulator takes about 1 ms a second.
+
+| Times the decapsulator | A short connection | Behind a firewall | At rest | A packet and its reply | A download |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.55, 1.63, 1.64 | 2.16, 2.00, 1.98 | 54, 23, 25 | 1.51 | 1.55 |
+| No payload pulled in with the headers | 1.76, 1.61, 1.64 | 2.11, 1.99, 1.98 | 22, 23, 27 | | |
+| **A will's sockets read together** | 1.49, 1.55, 1.49 | 2.04, 1.87, 1.90 | 20, 24, 26 | | |
+| **Only the SYN cache's used rows swept** | 1.50, 1.54, 1.53 | 2.13, 1.86, 1.89 | 22, 19, 23 | 1.50 | 1.54 |
+| Stopping early, again | 1.47, 1.45, 1.53 | 2.16, 1.86, 1.95 | 22, 19, 24 | 1.47 | 1.49 |
+| A route pinned to the real device | 1.43, 1.41, 1.47 | 1.88, 1.82, 1.86 | 19, 15, 24 | 1.37 | 1.37 |
+| And no redirect there | 1.40, 1.36, 1.40 | 2.02, 1.77, 1.84 | 20, 17, 23 | 1.33 | 1.37 |
+| The floor | 1.06, 1.06, 1.06 | 1.05, 1.05, 1.08 | 1.0, 1.1, 1.1 | | |
+
+The two in bold were kept. A short connection had grown dearer because its will read its socket twice, each time by a system call that makes a socket and a buffer of its own. One call now answers a frame full of questions.
+The sweep read 12 MB each second. It still does in a drain or a flood, and otherwise every 30 s. Its gain of about 2 ms a second is within the noise of these runs.
+
+We had guessed that reaching for 100 bytes of headers made the kernel copy each reply a second time. Avoiding that gained nothing (`experiments/gate-no-pull.patch`).
+
+## Why replies still hop
+
+A route in the gate's table that leads to the real device gains 0.10, and 0.14 if the filter there lets the reply pass (`experiments/gate-pinned-route.patch`, which is good only for timing).
+Unlike dropping the rule, it lets nothing escape by a VPN, since the filter still asks the host's routes. A made-up gateway with a permanent neighbour would keep it from going stale while the process is dead.
+But `hover0` also hides the real device from TCP and the firewall, and by our reading each of these would need a special case:
+
+- A firewall may accept only what leaves by `hover0`, and may be loaded while the process is dead.
+- A change of the device's MAC address removes even a permanent neighbour.
+- TCP would use the card's segments of over 64 KiB, which the gate cannot parse, and its TLS offload, which goes by sequence numbers that a splice shifts.
+- Another's tcx program on that one device would hide the only filter.
+
+The gain is under 1 µs a packet, or 0.003 cores on one of Kestrel's backends, and it would still miss the target. A second device of our own with a link header would avoid only the copy, which the profile puts at 0.035.
+
+## A balancer whose driver has no XDP
+
+We had assumed that the kernel's generic XDP gains little over the threads. That was wrong: over veth it forwarded 1.63, 1.51 and 1.46 million packets a second, where a thread did 0.19, 0.17 and 0.15 (`experiments/generic-xdp.patch`).
+So no program for traffic control is needed. The balancer does not use generic XDP yet, since it is untested with merged frames, bridges and VLANs.
 
 ## What is left
 

@@ -106,7 +106,7 @@ void Attachment::tend(Card& card, const Look& look, Leave leave) {
   }
 }
 
-// Generic XDP gains little over the threads, and would hide that the driver has none.
+// Generic XDP would hide that the driver has none. It is faster than the threads, but untested (journal/whole-path.md).
 void Attachment::attach(Card& card, const Look& look, AttachedXdp held) const {
   if (held.generic) detach_xdp(card.link.index, held);
   attach_native_xdp(card.link.index, *program_fd_);
