@@ -18,6 +18,7 @@ void TrafficMeter::tick(const SharedSet& set, const FleetConfig& config, Instant
   sampler_.take([&](const Sampler::Note& note, const uint8_t* bytes, size_t size) {
     const std::optional<Glimpse> packet = Glimpse::of({bytes, size});
     if (!packet) return;
+    if (packet->source == packet->destination && !packet->opens) return;  // One of the fleet's own probes.
     const bool has_backend = note.fate == Fate::forwarded && set_ && index_of(note.backend) < set_->set.backends.size();
     add({now, *packet, has_backend ? set_->set.backends[index_of(note.backend)].address : Ipv4{}, note.weight,
          note.fate == Fate::dropped});

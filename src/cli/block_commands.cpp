@@ -65,13 +65,13 @@ json::object send(ApiClient& api, const Edit& edit) {
   json::array parts;
   for (size_t at = 0; at < all.size(); at += max_prefixes_per_change) {
     try {
-      if (at != 0 && !edit.dry_run) let_balancers_catch_up(api);
       parts.push_back(api.change(edit.request(part_at(at), edit.dry_run)));
     } catch (const Error& error) {
       if (at == 0 || edit.dry_run) throw;
       throw Error("{}\nOnly the {} prefixes below {} are done. It is safe to run this again.", error.what(), at,
                   to_string(all[at]));
     }
+    if (!edit.dry_run && all.size() > max_prefixes_per_change) let_balancers_catch_up(api);
   }
   json::object answer = parts.back().as_object();
   answer["op"] = to_string(edit.op);

@@ -22,6 +22,7 @@ const Prefix* first_within(const Prefix& prefix, std::span<const Prefix> sorted)
 
 void check_spares_fleet(const SignedSet& view, const Change& change) {
   std::vector<Prefix> own;
+  own.reserve(change.nodes.size());
   for (const Ipv4 node : change.nodes) own.push_back(Prefix::of(Address::of(node)));
   for (const Backend& backend : view.set.backends) {
     if (backend.is_member()) own.push_back(Prefix::of(Address::of(backend.address)));

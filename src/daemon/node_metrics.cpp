@@ -82,6 +82,8 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
   metrics.counter("delivered_packets_total", "Packets handed to the kernel.", counts.delivered);
   metrics.counter("bounced_packets_total", "Packets sent back to a balancer.", counts.bounced);
   metrics.counter("returned_packets_total", "Packets sent to phones.", counts.returned);
+  metrics.counter("delivered_bytes_total", "The bytes of the packets handed to the kernel.", counts.delivered_bytes);
+  metrics.counter("returned_bytes_total", "The bytes of the packets sent to phones.", counts.returned_bytes);
   metrics.counter("polls_total", "Polls answered.", stats.polls);
   metrics.counter("lookups_total", "Lookups answered.", stats.lookups);
   DropCounts drops = stats.drops;

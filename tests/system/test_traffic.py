@@ -93,6 +93,12 @@ def test_top_and_the_metrics_name_the_busiest_source_and_its_backend(wire):
     eventually(lambda: metric(wire, 1, series) >= before + 200 * len(packet))
     assert "SOURCE" in wire.lab.sh("operator", "hover top")
 
+    gate = int(phone.ask(via=1)[0].partition(":")[2])
+    before = [wire.gate_metric(gate, f"{way}_bytes_total") for way in ("delivered", "returned")]
+    phone.ask(via=1, line="x" * 1000)
+    assert wire.gate_metric(gate, "delivered_bytes_total") > before[0] + 1000
+    assert wire.gate_metric(gate, "returned_bytes_total") > before[1] + 1000
+
 
 def test_a_capture_has_one_phones_packets_both_ways(wire, tmp_path):
     for ipv6 in (False, True):

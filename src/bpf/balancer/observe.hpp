@@ -1,12 +1,10 @@
 // Runs packet/balancer/sampler.hpp in XDP.
 #pragma once
 
+#include "bpf/balancer/tables_map.hpp"
 #include "bpf/frame.hpp"
-#include "bpf/interface.hpp"
 #include "packet/balancer/tables.hpp"
 #include "packet/tunnel.hpp"
-
-extern "C" MappedValue tables_map;
 
 // It is global, so that the verifier checks it once.
 // NOLINTNEXTLINE(misc-definitions-in-headers)

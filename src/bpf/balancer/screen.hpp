@@ -1,7 +1,7 @@
 // Runs packet/balancer/screen.hpp in XDP.
 #pragma once
 
-#include "bpf/interface.hpp"
+#include "bpf/balancer/tables_map.hpp"
 #include "packet/balancer/screen.hpp"
 #include "packet/balancer/tables.hpp"
 
@@ -15,7 +15,6 @@ struct ReplaceableValue {
 
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {
-extern MappedValue tables_map;
 [[gnu::section(".maps")]] ReplaceableValue ranges_map;
 [[gnu::section(".maps")]] MappedValue syn_counts_map;
 }

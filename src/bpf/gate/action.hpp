@@ -130,6 +130,11 @@ HOVER_INLINE int send_to_merger(__sk_buff* buffer, uint64_t now_ms) {
   return call<int>(BPF_FUNC_redirect, local->merger_device, 0ULL);
 }
 
+HOVER_INLINE void count_delivered(const Packet& packet) {
+  count(&GateCounts::delivered);
+  count(&GateCounts::delivered_bytes, packet.length);
+}
+
 // `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST, so the
 // packet is tied to it. That costs a route lookup.
 HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splice* splice, const Work& work) {
@@ -140,13 +145,13 @@ HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splic
     if (!assign_new_socket(buffer, socket, work)) return drop(Drop::not_opened);
   } else if (may_merge && is_part_of_upload(work.socket, packet) &&
              send_to_merger(buffer, work.now_us / 1000) == TC_ACT_REDIRECT) {
-    count(&GateCounts::delivered);
+    count_delivered(packet);
     return TC_ACT_REDIRECT;
   } else if (packet.kind == PacketKind::segment && work.socket.state != SocketState::none &&
              call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
     return drop(Drop::out_of_order);
   }
-  count(&GateCounts::delivered);
+  count_delivered(packet);
   return TC_ACT_OK;
 }
 

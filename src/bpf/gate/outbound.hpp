@@ -106,7 +106,11 @@ HOVER_INLINE int send_either_way(__sk_buff* buffer, Work& work) {
   const Packet& packet = work.in.packet;
   if (packet.kind == PacketKind::segment)
     work.longest = buffer->gso_size != 0 ? packet.payload_at + buffer->gso_size : packet.length;
-  if (!is_reply_probe(packet)) count(&GateCounts::returned, buffer->gso_segs > 1 ? buffer->gso_segs : 1);
+  if (!is_reply_probe(packet)) {
+    const uint32_t segments = buffer->gso_segs > 1 ? buffer->gso_segs : 1;
+    count(&GateCounts::returned, segments);
+    count(&GateCounts::returned_bytes, packet.length + (segments - 1) * packet.payload_at);
+  }
   note_if_repeated(buffer, work);
   const int action = relay_if_need_be(buffer, work);
   return action != not_ours ? action : send_outbound(buffer, work);

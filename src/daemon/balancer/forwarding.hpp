@@ -28,8 +28,10 @@ class Forwarding {
   // Call it on every tick. It takes over from an earlier process's program once the balancer `is_fit`.
   void tend(bool is_fit, bool ready);
 
-  // Whether it has taken over, or has waited for that as long as the phones should.
-  [[nodiscard]] bool is_in_charge() const { return !report_.has_predecessor || now() >= waits_until_; }
+  // Whether it has taken over with its blocks in force, or has waited for that as long as the phones should.
+  [[nodiscard]] bool is_in_charge() const {
+    return (!report_.has_predecessor && !screening_->is_loading()) || now() >= waits_until_;
+  }
 
   // Keeps XDP forwarding and the routers answered. On a starved host one turn of the control thread can take longer
   // than their patience, so call it after each small piece of that thread's work.

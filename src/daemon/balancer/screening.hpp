@@ -25,6 +25,8 @@ class Screening {
 
   // Call it on every tick, with the time by the controllers' clocks if that is known.
   void follow(const SharedSet& set, Duration since_1970);
+  // Whether the prefixes of its first set have yet to come into force.
+  [[nodiscard]] bool is_loading() const { return is_loading_; }
 
   // Any thread may call these.
   [[nodiscard]] Loan lend() const;
@@ -43,6 +45,9 @@ class Screening {
   Mapping thread_counts_{sizeof(SynCounts)};
   Digest offered_lists_{};
   uint64_t offered_at_s_ = 0;
+  bool is_first_set_ = true;
+  bool is_loading_ = false;
+  std::atomic<bool> has_installed_ = false;
   std::atomic<std::shared_ptr<const RangeTable>> table_{std::make_shared<RangeTable>()};
   Alarm alarm_{"XDP has the blocks again"};
   LatestWorker<Job> builder_{[this](const Job& job) { install(job); }};

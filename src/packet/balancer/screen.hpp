@@ -26,7 +26,8 @@ class SynCounts {
         if (count < limit) row[way].set(cell + 1);
         return count < limit;
       }
-      if (count * ways + way < smallest) smallest = count * ways + way;
+      const uint64_t candidate = count * ways + way;
+      smallest = candidate < smallest ? candidate : smallest;
     }
     row[bounded(smallest % ways, ways)].set(name << count_bits | 1);
     return true;

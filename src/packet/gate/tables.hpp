@@ -193,6 +193,8 @@ struct GateCounts {
   uint64_t answered = 0;
   uint64_t resets = 0;
   DropCounts drops;
+  uint64_t delivered_bytes = 0;
+  uint64_t returned_bytes = 0;
 
   void operator+=(const GateCounts& other) {
     delivered += other.delivered;
@@ -201,6 +203,8 @@ struct GateCounts {
     answered += other.answered;
     resets += other.resets;
     drops += other.drops;
+    delivered_bytes += other.delivered_bytes;
+    returned_bytes += other.returned_bytes;
   }
 };
 
