@@ -77,3 +77,15 @@ Its main thread was 61% busy, most of all in `ClaimShard::settle`. So lookups la
 
 One real balancer among puppets showed the wall, and no longer does. Its heirs are puppets, so it cannot say whether 1,800 real gates tell every phone in time.
 That needs many machines. The next run keeps the 1,800 backends, and has 40 million connections and 36 balancers, each on a machine of its own.
+
+**6.** It ran on f0090bf7, with 36 machines of 6 cores for the balancers and 74 of 8 cores. The wall was gone at this size: 13.3 million phones were offline for 16 s at the median and 37 s at p99.9, and came back at up to 790,000 a second.
+No connection was reset or strayed, no change was lost, and the worst share was 7.8% off. The run still failed:
+
+- 2,106 connections waited over 10 s, and the longest wait was 41 s. Some were from before the crash.
+- 59 connections opened on draining backends, and a change took 7.4 s to reach one balancer.
+- Some phones were offline to the end, 171 s after the crash. Routers wrongly dropped a balancer 1,344 times.
+
+Hosts took half or more of the CPU of 71 machines at some time, and the lab dropped 610,018 packets and held one for 9 s. The slow change went to the balancer on that machine. Every long wait crossed a machine that dropped or held packets then,
+but with so many bad machines that is weak evidence, and we did not trace the connections on draining backends. The first balancer's main thread was fully busy during the redials, with 39% in the kernel and no function over 5%.
+
+The whole size was not run again, so the answer to the first question is still not known to be yes.

@@ -29,7 +29,7 @@ On four cores of a shared AMD EPYC machine, while builds ran beside. `record_cos
 
 A member takes 119 bytes where it took 25, since each of its fields has a date.
 
-`hover-lab bench-changes` has 20,000 backends and 100 changes a second, and times each until the last balancer has built its table. [The manual](../docs/scale.md#changes-to-many-services) says what it leaves out.
+`hover-lab bench-changes` has 20,000 backends and 100 changes a second, and times each until the last balancer has built its table. Its nodes were threads, with no API, etcd, gate or packet. It is in 1bbea29d, and was deleted once [services shared the backends](services-and-pools.md) and the real programs could be timed.
 
 | Services | Balancers | p50 | p99 | Cores in all |
 | --- | --- | --- | --- | --- |

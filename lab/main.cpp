@@ -7,7 +7,6 @@
 
 #include "fleet/backend_set.hpp"
 #include "lab/bench/bench.hpp"
-#include "lab/bench/changes.hpp"
 #include "lab/bench/scale.hpp"
 #include "lab/fleet/role.hpp"
 #include "lab/fleet/sandbox.hpp"
@@ -39,7 +38,6 @@ struct Arguments {
   FleetPlan fleet;
   TrafficPlan path;
   ScaleOptions scale;
-  ChangesOptions changes;
   std::filesystem::path scenario;
   std::filesystem::path report;
   std::string node;
@@ -189,19 +187,6 @@ void add_bench_scale(CLI::App& app, Arguments& given) {
   bench->callback([&] { given.exit_code = run_scale_bench(given.scale); });
 }
 
-void add_bench_changes(CLI::App& app, Arguments& given) {
-  CLI::App* bench = app.add_subcommand("bench-changes", "Measure how soon changes to many services reach every table");
-  ChangesOptions& options = given.changes;
-  bench->add_option("--balancers", options.balancers, "Default 48")->transform(between(1, 200));
-  bench->add_option("--services", options.services, "Default 1000")->transform(between(1, 10'000));
-  bench->add_option("--backends", options.backends, "In all. Default 20000")->transform(between(1, 1'000'000));
-  bench->add_flag("--zipf", options.zipf, "Services' sizes follow a Zipf curve, and are not equal");
-  bench->add_option("--rate", options.rate, "Changes a second. Default 100")->transform(between(1, 10'000));
-  bench->add_option("--seconds", options.seconds, "Default 20")->transform(between(1, 600));
-  bench->add_option("--report", options.report, "Write the figures here, as JSON");
-  bench->callback([&] { given.exit_code = run_changes_bench(given.changes); });
-}
-
 void add_roles(CLI::App& app, Arguments& given) {
   for (const auto& [name, entry] : roles) {
     CLI::App* role = add_lab_command(app, given, name, "")->group("");
@@ -223,7 +208,6 @@ int run_command_line(std::span<char*> words) {
   add_run(app, given);
   add_bench(app, given.bench);
   add_bench_scale(app, given);
-  add_bench_changes(app, given);
   add_roles(app, given);
 
   // CLI11 would split a program's argument that looks like "[a,b]", so it never sees those.

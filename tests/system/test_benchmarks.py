@@ -63,8 +63,3 @@ def test_bench_scale_gets_right_answers(tmp_path, role):
     figures = report_of(tmp_path, "bench-scale", *fleet, f"--roles={role}")[role]
     assert all(figures[name] > 0 for name in ANSWERS[role]), figures
     assert all(count == 0 for name, count in figures.items() if name.endswith("_not_rescued")), figures
-
-
-def test_bench_changes_gets_right_answers(tmp_path):
-    fleet = ["--balancers=3", "--services=50", "--backends=1000", "--zipf", "--seconds=1"]
-    assert report_of(tmp_path, "bench-changes", *fleet)["tables_checked"] == 3 * 50
