@@ -286,3 +286,6 @@ Seed 21013's reset did not recur. The check could lose a call's answerer in two 
 
 Nine new seeds then ran on two later builds: 22100 to 22103, 22117, 22122, 22200, 22205 and 22216. Seven held. In 22100 and 22102, `tests/independent` found 56 and 25 packets dropped in no fault, and waits and unfinished handshakes with them.
 Those that we read followed a gate's restart, while a balancer lacked its claims, as in seed 20025. Seed 22102 held once the census no longer waited for the verifier. Seed 22100 also had one SYN sent to a gate that had been dead for 2.1 s, by a balancer just out of a 2 s lag. That was not traced.
+
+Seeds 22302, 22306, 22312 and 22315 ran with all of those fixes. The first two held. In each of the others, one phone that had timestamps but sent only keepalives was not reset until it closed.
+In 22312 it was accepted while its backend was being killed, so nothing had a record of it. In 22315 its gate restarted with an empty folder, and was still verifying its programs when the backend crashed 4.5 s later. A gate now writes its claims during that wait too.

@@ -153,7 +153,7 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   }
   const auto candidates = inquiry.candidates();
   if (!candidates.empty()) fresh.likeliest = std::ranges::max(candidates, {}, &Candidate::has_evidence).gate;
-  if (const Drop refusal = admit(fresh, errand); refusal != Drop::none) return refusal;
+  if (const Drop refusal = admit(fresh, errand, arrival.to.service); refusal != Drop::none) return refusal;
   if (!is_over_share) ++begun;
   fresh.number = ++started_;
   ++room_of(fresh).lookups;
@@ -241,7 +241,7 @@ void Lookups::take(BackendId gate, const Located& place) {
   if (!find_tracked(view_, hash, numbers)) track(view_, claims_, hash, Tracked::make(hash, numbers, gate));
 }
 
-Drop Lookups::admit(const Pending& pending, Errand errand) {
+Drop Lookups::admit(const Pending& pending, Errand errand, uint32_t service) {
   if (pending.is_orphan) return Drop::none;
   const Room& room = room_of(pending);
   const size_t own = by_gate_[index_of(pending.likeliest)];
@@ -249,7 +249,8 @@ Drop Lookups::admit(const Pending& pending, Errand errand) {
   const bool fits = has_fair_room(room.lookups, room.most_lookups, pending.reserved ? own : 0, lookups_per_gate);
   // With no room for its packet a lookup still makes the entry for the next copy.
   if (!fits) return Drop::queue_full;
-  const bool paid = pending.reserved || errand == Errand::best_effort_lookup || view_.credits().best_effort.spend();
+  const bool paid =
+      pending.reserved || errand == Errand::best_effort_lookup || view_.credits(service).best_effort.spend();
   return paid ? Drop::none : Drop::over_budget;
 }
 

@@ -97,7 +97,7 @@ class Lookups {
   [[nodiscard]] Drop begin(uint64_t key, Errand errand, const Arrival& arrival, ByteView bytes, Instant came_at,
                            Instant now);
   void locate(const Arrival& arrival);
-  [[nodiscard]] Drop admit(const Pending& pending, Errand errand);
+  [[nodiscard]] Drop admit(const Pending& pending, Errand errand, uint32_t service);
   void join(Pending& pending, Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   bool keep(Pending& pending, ByteView bytes, Instant came_at);
   [[nodiscard]] std::vector<Held> release(PendingMap::iterator found);

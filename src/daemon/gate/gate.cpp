@@ -118,6 +118,7 @@ class GateDaemon {
     if (programs_.is_loading() && gate_.begin_census(now())) survive([&] { begin_census(); });
     while (programs_.is_loading()) {
       gate_.stand_by(now());
+      survive([&] { store_claims(now()); });
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
       out_.send(gate_.take_datagrams());
@@ -198,8 +199,7 @@ class GateDaemon {
       check_host_options();
     }
     if (auto seals = gate_.take_seals()) folder_.write("seals", std::move(*seals));
-    if (auto opened = folder_.is_writing("opened") ? std::nullopt : gate_.take_opened(time))
-      folder_.write("opened", std::move(*opened), GateFolder::Haste::lazily);
+    store_claims(time);
     metrics_.answer([&](Metrics& metrics) {
       GateStats stats = gate_.stats(time);
       stats.drops.count(Drop::queue_full, control_.skipped() + data_.skipped());
@@ -207,6 +207,11 @@ class GateDaemon {
     });
     if (gate_.begin_census(time)) begin_census();
     if (time >= quiet_at_) loop_alarm_.set({});
+  }
+
+  void store_claims(Instant time) {
+    if (auto opened = folder_.is_writing("opened") ? std::nullopt : gate_.take_opened(time))
+      folder_.write("opened", std::move(*opened), GateFolder::Haste::lazily);
   }
 
   // Listing a million sockets takes a second.
