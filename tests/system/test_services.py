@@ -6,6 +6,7 @@ import socket
 
 import pytest
 
+import test_real_packets as real_packets
 from conftest import eventually
 from wire import Call, chatter, wired_lab
 
@@ -114,3 +115,12 @@ def test_balancers_relay_a_second_services_replies(fleet):
     fleet.lab.do("partition", STABLE, "from=router", "for_s=120")
     assert all(call.works() for call in calls)
     assert all(fleet.wire.gate_metric(1, f'reply_relays{{family="{family}"}}') for family in ("ipv4", "ipv6"))
+
+
+def test_too_big_and_fragments_reach_a_second_services_backend_from_another_balancer(fleet):
+    fleet.add_media()
+    wire = fleet.wire
+    wire.services = dict(zip((False, True), fleet.media))
+    for ipv6 in (False, True):
+        real_packets.test_too_big_reaches_the_backend_from_any_balancer(wire, ipv6, via=1)
+        real_packets.test_fragments_find_their_backend(wire, ipv6, order=1, balancers=[1, 2])
