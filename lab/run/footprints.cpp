@@ -24,7 +24,9 @@ void add_map(uint32_t id, Holdings& holdings) {
   // A walk starts again if its key is deleted, so it is bounded. A ring has no keys.
   std::vector<std::byte> key(static_cast<size_t>(facts["key_size"]));
   const auto most = static_cast<int64_t>(facts["max_entries"]);
-  int64_t entries = 0;
+  // An array is always full, and may have tens of millions of keys.
+  const auto type = static_cast<int>(facts["map_type"]);
+  int64_t entries = type == BPF_MAP_TYPE_ARRAY || type == BPF_MAP_TYPE_PERCPU_ARRAY ? most : 0;
   while (entries < most && bpf_map_get_next_key(map.get(), entries == 0 ? nullptr : key.data(), key.data()) == 0) {
     ++entries;
   }
