@@ -71,6 +71,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-races](gate-races.md) | Reading a socket with no lock |
 | [resetting-phones](resetting-phones.md) | Reset a phone only on proof |
 | [services-and-pools](services-and-pools.md) | Services share the fleet's backends, each of which is in one pool |
+| [many-services](many-services.md) | A balancer has a table for each pool, and a second set of budgets for the services that are not flooded |
 | [one-gate-many-services](one-gate-many-services.md) | A gate serves its pool's services, and keeps an address while it has sockets there |
 | [wills](wills.md) | Two heirs keep a copy of a gate's connections, and reset its phones when it dies |
 | [health](health.md) | Health checks that a well server never sees |
@@ -188,6 +189,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [stamps-against-lookups](stamps-against-lookups.md) | `stamps_tcp.py` |
 | [starved-balancer](starved-balancer.md) | `backlog-by-time.patch`, `discard-stale-queue.patch`, `starved-changes.toml` |
 | [starved-gates](starved-gates.md) | `later-socket.patch` |
+| [many-services](many-services.md) | `many_services.cpp`, `skip-other-services.patch` |
 | [syn-shedding](syn-shedding.md) | `where_lost.py` |
 | [tagged-messages](tagged-messages.md) | `message_codecs.cpp` |
 | [the-real-mix](the-real-mix.md) | `asm-rounds.patch` |

@@ -201,7 +201,7 @@ struct CaseWords {
 };
 
 template <bool opens>
-HOVER_INLINE int decide_words(CaseWords* words) {
+HOVER_INLINE static int decide_words(CaseWords* words) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
