@@ -33,9 +33,6 @@ constexpr uint32_t least_probes = 128;
 constexpr uint32_t least_lossy_trains = 4;
 constexpr uint8_t harmless_percent = 4;
 
-// Longer than a session outlasts a cut.
-constexpr uint32_t rounds_until_black_hole = 3 * rounds_per_second;
-
 // For peers to measure a loss that they all have.
 constexpr Duration patience = 1200ms;
 
@@ -74,8 +71,6 @@ void RouterLink::begin_round(const Circumstances& circumstances, Instant now) {
     loss_ = {};
     excused_until_ = now + window;
   }
-  const bool is_owed = passes_probes_ && has_session_ && circumstances.wants_traffic && !circumstances.has_other_cause;
-  rounds_unheard_ = is_owed && !has_heard ? rounds_unheard_ + 1 : 0;
   if (!circumstances.wants_traffic || service_.ports[0] == 0) return sit_out(now);
 
   while (!trains_.empty() && trains_.front().sent_at < now - window) trains_.pop_front();
@@ -90,7 +85,6 @@ void RouterLink::follow_service() {
   if (before.ipv4 == service_.ipv4 && before.ipv6 == service_.ipv6 && before.ports[0] == service_.ports[0]) return;
   trains_.clear();
   ways_.clear();
-  passes_probes_ = false;
 }
 
 void RouterLink::sit_out(Instant now) {
@@ -135,7 +129,6 @@ RouterLink::Tally RouterLink::count_returns(Instant now) {
 void RouterLink::note_way(Way way, bool leads_here) {
   std::erase(ways_, way);
   if (!leads_here) return;
-  passes_probes_ = true;
   if (ways_.size() == most_ways) ways_.pop_front();
   ways_.push_back(way);
 }
@@ -146,8 +139,6 @@ bool RouterLink::may_be_overload(const Tally& tally, Instant now) const {
 }
 
 Handicap RouterLink::judge(const Tally& tally, Instant now) const {
-  if (rounds_unheard_ >= rounds_until_black_hole && now >= overloaded_until_)
-    return {100, patience, "its router holds a session with it, but no packet comes"};
   if (tally.sent < least_probes || tally.lossy_trains < least_lossy_trains || may_be_overload(tally, now)) return {};
   const bool are_large = tally.large_lost > 4 * tally.small_lost;
   return {tally.percent(), patience,

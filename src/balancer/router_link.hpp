@@ -94,12 +94,10 @@ class RouterLink {
   uint32_t seq_;
   uint32_t scouts_;
   uint32_t rounds_ = 0;
-  uint32_t rounds_astray_ = 0;   // With no way known.
-  uint32_t rounds_unheard_ = 0;  // With a session, but no packet or probe.
+  uint32_t rounds_astray_ = 0;  // With no way known.
   std::optional<uint32_t> full_size_seq_;
   uint8_t seen_percent_ = 0;
   bool passes_full_size_ = false;
-  bool passes_probes_ = false;
   bool has_session_ = false;
   uint64_t forwarded_ = 0;
   uint64_t shed_ = 0;

@@ -6,7 +6,7 @@
 namespace hover {
 
 // Why a packet or a control message went no further. Every drop is counted under one of these.
-enum class Drop : uint8_t {
+enum class Drop : uint8_t {  // NOLINT(readability-enum-initial-value): `probe` lies outside the counted ones.
   none,
   truncated,         // Shorter than its headers say.
   bad_ip_header,     // Unknown version, impossible length or address, or too many extension headers.

@@ -48,8 +48,7 @@ TEST_F(RouterLinks, EachKindOfLossTakesOutItsBalancerAndIsNamed) {
   for (const auto& [percent, over_bytes, time, text] :
        {std::tuple{100, 1200, 2500ms, "the link from its router loses large packets"},
         {100, 1400, 2500ms, "the link from its router loses large packets"},
-        {30, 0, 2500ms, "the link from its router loses many packets"},
-        {100, 0, 5000ms, "its router holds a session with it, but no packet comes"}}) {
+        {30, 0, 2500ms, "the link from its router loses many packets"}}) {
     lose(0, 0);
     start_balancer(0);
     run_for(5s);
@@ -95,6 +94,12 @@ TEST_F(RouterLinks, NobodyLeavesForALittleLossBriefCutsOrDelay) {
     router_link = [=](size_t node, size_t /*bytes*/) { return node == 0 ? delay : Duration{}; };
     EXPECT_EQ(withdrawals_in(10s), 0);
   }
+}
+
+// A gate on its host, or a new filter, may keep its probes from leaving.
+TEST_F(RouterLinks, SilenceIsNoLoss) {
+  lose(1, 100);
+  EXPECT_EQ(withdrawals_in(10s), 0);
 }
 
 TEST_F(RouterLinks, ARehashIsNoLoss) {
