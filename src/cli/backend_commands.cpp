@@ -208,7 +208,7 @@ void add_backend_commands(CLI::App& app) {
       ->required();
   apply.app.add_option("--pool", apply.flags.pool, "The file lists only this pool's backends");
   apply.app.add_flag("--force", apply.flags.force,
-                     "Even if it takes over half of the capacity, or a port, out of service");
+                     "Even if it takes away over half of the capacity, a port or a service");
 
   add_service_commands(app);
   add_settings_command(app);

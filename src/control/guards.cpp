@@ -30,14 +30,22 @@ void check_capacity(const BackendSet& before, const BackendSet& after) {
     active += backend.weight;
     if (after.backends[index_of(backend.id)].state != BackendState::active) lost += backend.weight;
   }
-  if (2 * lost <= active) return;
-  throw Error(
-      "backends: this takes {} of the active weight of {} out of service, and half is the most for one change; "
-      "drain them first, go in steps, or force it",
-      lost, active);
+  check_half_stays(lost, active, "");
 }
 
 }  // namespace
+
+bool has_capacity_rule(const Change& change) {
+  return !change.force && (change.op == Op::apply || (change.op == Op::remove && change.targets.size() > 1));
+}
+
+void check_half_stays(uint64_t lost, uint64_t active, std::string_view where) {
+  if (2 * lost <= active) return;
+  throw Error(
+      "backends: {}this takes {} of the active weight of {} out of service, and half is the most for one change; "
+      "drain them first, go in steps, or force it",
+      where, lost, active);
+}
 
 void refuse_as_unknown(Ipv4 address) {
   throw Refusal(Ruling::unknown_backend,
@@ -68,8 +76,7 @@ void check_result(const Change& change, const BackendSet& before, const BackendS
   if ((admits || change.op == Op::settings) && settings && settings->ipv4) {
     check_service_address(change, before, after, {load32(settings->ipv4.data())});
   }
-  if (change.force) return;
-  if (change.op == Op::apply || (change.op == Op::remove && change.targets.size() > 1)) check_capacity(before, after);
+  if (has_capacity_rule(change)) check_capacity(before, after);
 }
 
 Effect compare_members(const BackendSet& before, const BackendSet& after) {

@@ -29,4 +29,8 @@ void check_result(const Change& change, const BackendSet& before, const BackendS
 // How the members and the stamps of two sets differ.
 [[nodiscard]] Effect compare_members(const BackendSet& before, const BackendSet& after);
 
+// A list, or a removal of several backends, may take away half of the active weight at most. `where` begins the reason.
+[[nodiscard]] bool has_capacity_rule(const Change& change);
+void check_half_stays(uint64_t lost, uint64_t active, std::string_view where);
+
 }  // namespace hover

@@ -28,7 +28,7 @@ class ServiceRows {
       if (change_.op == Op::remove_service) remove(edit.name);
       if (change_.op == Op::close_service) advance(edit);
     }
-    if (change_.op == Op::apply) remove_unlisted(edits);
+    if (change_.op == Op::apply && !change_.pool) remove_unlisted(edits);
     return std::move(rows_);
   }
 
@@ -38,7 +38,7 @@ class ServiceRows {
     throw Refusal(Ruling::unknown_backend, Error("service: there is none named {}; see `hover service list`", name));
   }
 
-  // A list, or a request for a new service, says everything. Otherwise what it leaves out stays as it is.
+  // A list, or a request for a new service, gives every address. Whatever else is left out stays as it is.
   void define(const ServiceEdit& edit) {
     const std::optional<ServiceEntry> entry = entry_of(records_, edit.name);
     const ServiceSettings old = entry ? existing(edit.name) : ServiceSettings{};
@@ -58,7 +58,7 @@ class ServiceRows {
     if (!entry) forget_other_ports(edit.name, wanted.ports);
 
     for (const uint16_t port : wanted.ports) {
-      if (says_all || !edit.split.empty()) {
+      if (!entry || !edit.split.empty()) {
         set_split(edit.name, port, edit.split);
       } else if (!lists(old.ports, port) && !entry->listeners.empty()) {
         set_split(edit.name, port, entry->listeners.front().split);

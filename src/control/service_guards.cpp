@@ -130,15 +130,54 @@ void check_pools_are_filled(const Services& before, const SignedSet& after) {
   }
 }
 
+// A small service can lose every backend while the fleet loses few.
+void check_capacity_of_each(const SignedSet& before, const SignedSet& after) {
+  absl::flat_hash_map<std::string_view, uint64_t> active;
+  absl::flat_hash_map<std::string_view, uint64_t> lost;
+  for (const Backend& backend : before.set.backends) {
+    if (backend.state != BackendState::active) continue;
+    const std::string_view pool = before.terms_of(backend.id).pool;
+    active[pool] += backend.weight;
+    if (after.set.backends[index_of(backend.id)].state != BackendState::active) lost[pool] += backend.weight;
+  }
+  for (const ServiceEntry& service : *before.services) {
+    Pools pools;
+    for (const ServiceListener& listener : service.listeners) {
+      for (const auto& [pool, parts] : listener.split) {
+        if (listener.is_open && parts > 0) pools.insert(pool);
+      }
+    }
+    const auto total = [&](auto& weights) {
+      uint64_t sum = 0;
+      for (const std::string_view pool : pools) sum += weights[pool];
+      return sum;
+    };
+    check_half_stays(total(lost), total(active), fmt::format("for {}, ", service.name));
+  }
+}
+
+// An old or partial list must not end a service that has clients.
+void check_none_is_left_out(const std::vector<ServiceEdit>& listed, const Services& before) {
+  for (const ServiceEntry& service : std::span(before).subspan(1)) {
+    if (service.stage != ServiceStage::open || std::ranges::count(listed, service.name, &ServiceEdit::name) > 0)
+      continue;
+    throw Error("services: the list leaves out {0}; list it, run `hover service remove {0}` first, or force it",
+                service.name);
+  }
+}
+
 }  // namespace
 
 void check_services(const Change& change, const SignedSet& before, const SignedSet& after) {
   if (!before.services || !after.services || is_finding(change.op)) return;
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::add_service) check_addresses(change, after);
+  if (has_capacity_rule(change)) check_capacity_of_each(before, after);
   if (before.services == after.services && !after.has_clashing_services) return;
   check_clashes(before, after);
   check_room_in_pools(*before.services, *after.services);
   if (change.force) return;
+  if (change.op == Op::apply && change.services && !change.pool)
+    check_none_is_left_out(*change.services, *before.services);
   check_default_addresses(*before.services, *after.services);
   check_pools_are_filled(*before.services, after);
 }

@@ -200,6 +200,18 @@ TEST_F(ServiceEdits, ListOfAThousandServicesIsOneChangeAndDrainsThoseLeftOut) {
   EXPECT_LT(written, 500);
 }
 
+TEST_F(ServiceEdits, CarelessListCostsNoServiceItsClients) {
+  must(R"("op":"add_service", "service":"push", "ipv4":"192.0.2.3", "ports":[443])");
+  const std::string others = R"("op":"apply", "backends":[{"address":"10.0.0.1"}, {"address":"10.0.0.2"},
+      {"address":"10.0.2.1", "pool":"canary"}, )";
+  const std::string only_media = R"("services":[{"name":"media", "ipv4":"192.0.2.2", "ports":[443, 80]}])";
+  EXPECT_THAT(refusal(others + R"({"address":"10.0.1.1", "pool":"stable"}], )" + only_media),
+              HasSubstr("leaves out push"));
+  EXPECT_THAT(refusal(others + R"({"address":"10.9.9.9", "pool":"stable"}])"), HasSubstr("for media, this takes 1"));
+  EXPECT_EQ(must(R"("op":"apply", "pool":"stable", "backends":[{"address":"10.0.1.1"}], )" + only_media), "")
+      << "one pool's list removes no service, and media keeps its pool";
+}
+
 TEST(ServiceList, NamesTheLineOfEachMistake) {
   const std::string first = "[[service]]\nname = 'a'\nipv4 = '192.0.2.1'\nports = [443]\n";
   const std::vector<std::pair<std::string, std::string>> cases = {

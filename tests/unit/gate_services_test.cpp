@@ -7,6 +7,7 @@
 #include "os/tcp_sockets.hpp"
 #include "unit/gate_part.hpp"
 #include "unit/kernel_bench.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -137,6 +138,15 @@ TEST_F(GateServices, OnlyTheDeadlineOfARemovalClosesConnectionsAndOnlyThatServic
   EXPECT_EQ(closing.closed(), 1);
   EXPECT_EQ(bench.socket(doomed.phone.flow).state, SocketState::none);
   EXPECT_EQ(spared.speak(), delivered);
+}
+
+TEST_F(GateServices, AGateThatMissesAllOfClosingStillClosesTheConnections) {
+  follow({chat(), media("default")});
+  ASSERT_EQ(caller(media("default")).connect(), opened);
+  follow({chat(), media("default", ServiceStage::draining)});
+  follow({chat()});
+  run_for(2 * Tenancy::linger);
+  KNOWN_ISSUE("Phones that are never told", EXPECT_EQ(closing.closed(), 1));
 }
 
 TEST_F(GateServices, AGateKnowsEveryAddressOfTheFleetAndHoldsOnlyItsOwn) {
