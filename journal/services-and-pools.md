@@ -28,6 +28,17 @@ A service that is merely missing from a set resets nothing, because the store ma
 
 Two lost histories can give one address and port to two services. The first version let the earlier name keep it. That could undo the later request, so the dates now decide, and `hover status` says `CLASH`.
 
+## Careless lists
+
+A model tester found four ways in which `hover apply` cost a service its clients, all without `--force`.
+
+| The list | What it did | What it does now |
+| --- | --- | --- |
+| Left out a service | Removed it | It is refused |
+| Held one team's service and backends, under `--pool` | Removed the other teams' services | It leaves them alone |
+| Had wrong addresses for all of a small service's backends | Removed the real ones, since they were under half of the fleet | It is refused, because the rule counts each service too |
+| Named no pool for a service | Sent its clients to the default pool | The split stays |
+
 ## Speed
 
 `control_speed.py wide 16000 2 10` has real controllers, etcd and two real balancers, with 16,000 backends in 1,000 services and no gates. [The manual](../docs/scale.md#changes-to-many-services) has its figures.
