@@ -42,6 +42,8 @@ The table is a 32 MiB map that is made only when there is a prefix, and replaced
 | 1,000 | 135-206 | 31-52 ms |
 | 1,000,000 | 178-200 | 93-101 ms |
 
+With no blocks and the sampler running, `hover-lab bench --only xdp --quick` gave a stamped packet 147 and 151 ns. Before this work and that on many services, it gave 142, 146 and 170 ns. So any cost is within the noise.
+
 ## Counting SYNs
 
 A count-min sketch adds a flood's SYNs to innocent sources' counts, so it fails shut. Each of our counts carries its source's hash instead, and the smallest is pushed out, so it fails open. In a flood from random sources, a SYN took 337-609 ns with no limit and 467-851 ns with one, in six runs each.
