@@ -47,6 +47,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | Spread the copy over cores, stream it, and fall back in groups |
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
+| [router-link](router-link.md) | Each balancer probes the service's address from ports that hash back to itself |
 | [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
 | [blackouts](blackouts.md) | A balancer starts sooner when its peers are down |
 | [tagged-messages](tagged-messages.md) | Messages have tagged fields, and one function picks their way |

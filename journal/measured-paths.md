@@ -50,11 +50,25 @@ A first flood run shared three cores with four other labs. Even that logged no s
 | A relay went over its budget of polls | Each trial added a poll after 20 ms | No gate is polled twice in 100 ms for a trial |
 | In 60% loss the list of dead ports changed every second | Four probes are all lost by chance on one path in eight | A lossy trial names no dead path |
 
+## Against a stateless change of path
+
+[A patch](experiments/stateless-paths.patch) runs each half of the design alone, and adds a third way. Each row is one run of `one-link` at `--scale 0.5` in threads, two at a time on four full cores. No connection broke.
+
+| A packet's path | p99.9 wait, ms | Longest, ms | Segments that overtake another, if paths differ by 0.1 ms and by 1 ms |
+| --- | --- | --- | --- |
+| As shipped: dead paths are avoided, and flows move while in doubt | 74 | 493 | 0 and 0 |
+| Dead paths are avoided, and flows never move otherwise | 85 | 767 | 0 and 0 |
+| Stateless: every flow moves each 0.2 s | 493 | 1,021 | 0 and 0 |
+| Stateless: by the segment's checksum and IP identification, which a repeat changes | 510 | 4,598 | 14% and 35% |
+
+The lab's paths are equally fast. So [`reordering.py`](experiments/reordering.py) records when about 3,000 segments of uploads leave a balancer with nothing failing, and adds a delay for each port afterwards.
+A stateless scheme goes on losing one packet in 16 for as long as the link is dead, which makes its p99.9 wait over six times as long. The first two rows are too close for one run to rank them. The design stays.
+
 ## What is left
 
-- The change of path and the measurement were not run apart, and neither reordering nor the cost per packet was measured.
+- The cost per packet was not measured.
 - Counts come with polls, so a large fleet learns of a partial loss only after a round of up to 3.2 s. [A whole cut](finding-a-cut.md#large-fleets) is found sooner.
-- The way from a balancer to its relay is not measured, and nor is the way from a router.
+- The way from a balancer to its relay is not measured.
 
 ## Packets that the process sends
 

@@ -32,15 +32,14 @@ Only the third was built. The others lost by argument, or against cases that the
 - **Judging it by its late ticks** ([the patch](experiments/starved-balancer-leaves.patch)). That needs no traffic. But an overloaded balancer is promised to stay, and the independent check `balancers_stay_in_service` holds it to that.
   Lateness alone does not show that a phone is hurt.
 - **Half of the fleet must remain.** Two of three balancers then stay without one backend in eight, and its phones hang. A third is the cost of ending that.
-- **Gates probing the service's address** to show which balancers get traffic. Not built: BFD, BGP and forwarded packets still show that (`router_watch.hpp`).
+- **Gates probing the service's address** to show which balancers get traffic. Balancers [now do that themselves](router-link.md).
 
 ## Counting instead of timing
 
 The first version took missed polls for its link's loss, but a slow gate misses polls too. Now a new fault starts trials to the eight referees, which all balancers share, so their figures compare.
 Probes show only the way out, so gates also number their answers, and a gap is a loss on the way in. An answer that is merely late leaves none.
 
-The controllers' count of each balancer's lost gates (`least_lost`) is gone too. `RouterWatch` stays. It reads BFD, BGP and forwarded packets, and without it a balancer would yield to peers that no router uses.
-Gates probe the service's address only while replies are being repeated, so their probes cannot take its place yet.
+The controllers' count of each balancer's lost gates (`least_lost`) is gone too.
 
 ## Gates as referees
 
@@ -50,4 +49,3 @@ All rank the gates alike, so their choices overlap. A 0.5.0 gate ignores this, a
 ## What is left
 
 - A balancer that hears nobody at all leaves with no comparison. Otherwise its phones hang whenever its way to the fleet fails and its way to the router does not.
-- Loss between a router and a balancer is seen only by BFD.

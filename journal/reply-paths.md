@@ -53,9 +53,7 @@ Behind a strict reverse-path filter with plain IP, a 20 MB download took 2.8 to 
 - Relaying is done by threads, not in XDP. A fleet that forbids direct return everywhere needs far more balancer cores.
 - Switches that drop packets with equal addresses, as a defence against the LAND attack, lose both probes of a pair. Nothing is relayed, and [the count of phones served](serving-health.md) takes the backend out.
 - A loss beyond the router that turns the probe back is not seen by it. The same count catches that too.
-- The probe crosses the link from router to balancer, and could measure it. It does not yet: no balancer is told of probes that were lost on their way to it.
-  With 30% of that link's packets lost the p99.9 wait was 1.5 s, and with its large packets lost 39 of 400 phones hung (`test_router_link_is_not_measured.py`). Lost uploads make no reply repeat, so probes would have to be regular.
-  A balancer that has withdrawn gets no probes, so its return would need timed trials, which no other cause of withdrawal has.
+- The probe crosses the link from router to balancer, but [balancers measure that themselves](router-link.md).
 
 ## Probes in a full network
 
@@ -65,4 +63,8 @@ returns](experiments/probe-back-off.patch) was tried and not kept: it fails `Los
 
 What was kept: once a direct probe comes late, rounds are spaced by eight times its delay. Spacing them after any late probe failed `ACutIsFoundWhereBothWaysAreSlow`.
 In one run each, that version took the balancers' peak from 16,500 packets a second to 11,900, and the longest wait from 4.6 s to 0.4 s. The machine was also quieter, so the gain is not all its own.
-In so idle a fleet, probes still outnumber the phones' packets.
+In so idle a fleet, probes still outnumbered the phones' packets.
+
+The cause was that time earned the probes. One repeated reply drew up to 48, and one of those that was 20 ms late drew 32 more, however little the gate sent.
+Now eight replies earn one probe. Without savings a repeat gets two probes, and a lost one two pairs. A trial that has evidence is not limited, so a whole cut is found as fast as before.
+One dead link of 16 takes longer to find at a gate that sends under 90 replies a second (calculated).

@@ -98,7 +98,12 @@ groups:
         expr: hover_balancer_fault == 1
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} has withdrawn, since its host cannot forward."}
+        annotations: {summary: "{{ $labels.instance }} withdraws if its peers do better: {{ $labels.reason }}."}
+      - alert: WindhoverBalancerNotRouted
+        expr: hover_balancer_routed == 0 and hover_balancer_ready == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} wants traffic, but no router sends to it."}
       - alert: WindhoverSickPath
         expr: hover_balancer_sick_path > 0
         for: 5m

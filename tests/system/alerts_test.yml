@@ -51,6 +51,7 @@ tests:
       - {series: 'hover_gate_reply_relays{instance="g1",family="ipv4"}', values: 2x30}
       - {series: 'hover_gate_unserved{instance="g2",reason="hanging_up"}', values: 1x30}
       - {series: 'hover_balancer_sick_path{instance="b1",backend="g1",remedy="split"}', values: 1x30}
+      - {series: 'hover_balancer_routed{instance="b1"}', values: 0x30}
       - {series: 'hover_balancer_fault{instance="b1",reason="forwarding is off"}', values: 1x30}
       - {series: 'hover_balancer_drops_total{instance="b1",reason="queue_full"}', values: 0+10x30}
       - {series: 'hover_balancer_drops_total{instance="b1",reason="no_backend"}', values: 0+10x30}
@@ -115,6 +116,17 @@ tests:
           - {labels: '{alertname="WindhoverBalancerDetours",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerBehind"}', value: 1}
           - {labels: '{alertname="WindhoverShareOff",instance="g3"}', value: 1}
+
+  - name: no router sends to a ready balancer
+    interval: 1m
+    input_series:
+      - {series: 'hover_balancer_ready{instance="b1"}', values: 1x6}
+      - {series: 'hover_balancer_routed{instance="b1"}', values: 0x6}
+    promql_expr_test:
+      - expr: 'sum by (alertname) (ALERTS{alertstate="firing",instance="b1"})'
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="WindhoverBalancerNotRouted"}', value: 1}
 
   - name: no controller answers at all
     interval: 1m
