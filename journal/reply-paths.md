@@ -35,7 +35,7 @@ Behind a strict reverse-path filter with plain IP, a 20 MB download took 2.8 to 
   Unused turns are now saved, up to 48, and half of the pairs keep to the port that failed.
 - That a probe which is not back when its partner is has been lost. In a lab of 100 million connections direct replies took 30 to 50 ms longer than relayed ones, and gates relayed with nothing lost.
   Each round now waits 90 ms, and twice as long again as any probe that turned up late. A late probe takes its evidence back. That delays relaying by about 0.15 s, which the table above does not include.
-  After congestion it can delay it by seconds. Two runs of `no-replies` since then shared their cores with other work, and the lab's router held packets for 5.9 and 2.9 s. They had p99.9 waits of 9.0 and 4.4 s, and 50 waits of over 10 s in the first. A quiet run is still owed.
+  After congestion it can delay it by seconds. Two runs of `no-replies` since then shared their cores with other work, and the lab's router held packets for 5.9 and 2.9 s. They had p99.9 waits of 9.0 and 4.4 s, and 50 waits of over 10 s in the first. One quieter run had a p99.9 of 14 ms and a longest wait of 1.0 s.
 - That a small probe stands for every reply. With packets over 1,200 bytes lost, 67 of 400 phones hung. Half of the probes are now as long as the repeated reply.
   Probes of full size would not do: they would move replies off a narrow link on which path MTU discovery works.
 
