@@ -90,6 +90,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [etcd](etcd.md) | Why etcd, and how it is used |
 | [safe-rejoin](safe-rejoin.md) | A member that has forgotten does not vote |
 | [records-and-their-join](records-and-their-join.md) | Each field keeps its date, and a merge is a join |
+| [blocking](blocking.md) | A million blocks, the limit on SYNs, samples and captures |
 | [records-in-a-tree](records-in-a-tree.md) | The records live in one Merkle tree, and travel as its pages |
 | [dated-requests](dated-requests.md) | Every request is a dated edit, even one that alters nothing |
 | [merging-histories](merging-histories.md) | Each backend and setting is as it was last asked to be |
@@ -162,6 +163,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [control-budget](control-budget.md) | `aftermath.cpp` |
 | [dated-requests](dated-requests.md) | `dated_requests.cpp` |
 | [etcd](etcd.md), [disposable-etcd](disposable-etcd.md) | `control_speed.py` |
+| [blocking](blocking.md) | `screen_cost.cpp` |
 | [flood-aftermath](flood-aftermath.md) | `flood_cost.py`, `too-few-machines.toml` |
 | [full-copy](full-copy.md) | `full_copy.cpp` |
 | [gate-cost](gate-cost.md) | `gate-fetch-rows.patch`, `gate-main-table.patch`, `gate-no-rule.patch` |
