@@ -37,8 +37,7 @@ void Drain::tick(Instant close_until, Duration elapsed, Instant now) {
 
 void Drain::count_handshakes() {
   const uint64_t clock_ms = host_.clock_ms();
-  handshakes_ = 0;
-  for (SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) handshakes_ += row.sweep(clock_ms);
+  handshakes_ = drain_ != 0 ? syns_.sweep_all(clock_ms) : syns_.sweep_quickly(clock_ms);
   if (handshakes_ == 0 && clock_ms < gate_.tables->unsure_until_ms.get()) handshakes_ = 1;
 }
 

@@ -2,6 +2,7 @@
 
 #include "fleet/time.hpp"
 #include "gate/closing_queue.hpp"
+#include "gate/syn_sweep.hpp"
 
 namespace hover {
 
@@ -18,6 +19,8 @@ class Drain {
 
   // The deadline has passed, by a word that is good until `close_until`.
   void tick(Instant close_until, Duration elapsed, Instant now);
+
+  void note_answered(const Flow& flow) { syns_.note_answered(flow); }
 
   void begin_census() { census_is_final_ = opens_nothing_; }
   void finish_census(const Census& census);
@@ -38,6 +41,7 @@ class Drain {
   void forget_handshakes();
 
   GateView gate_;
+  SynSweep syns_{gate_};
   Host& host_;
   uint64_t drain_ = 0;
   uint32_t ticks_ = 0;  // Of this drain.

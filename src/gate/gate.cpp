@@ -205,6 +205,7 @@ void Gate::take_notices(Instant now) {
     if (is_new) ++stats_.status.opened;
     if (notice.kind == Notice::Kind::answered) {
       claims_.note_answered(notice.flow);
+      drain_.note_answered(notice.flow);
       seals_.note_answered_syn();
     }
     if (notice.kind != Notice::Kind::answered) testator_.note(notice.flow, now);
