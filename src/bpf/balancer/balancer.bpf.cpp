@@ -200,8 +200,10 @@ struct CaseWords {
   uint64_t words[sizeof(hover::Case) / sizeof(uint64_t)];
 };
 
+namespace {
+
 template <bool opens>
-HOVER_INLINE static int decide_words(CaseWords* words) {
+HOVER_INLINE int decide_words(CaseWords* words) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
@@ -212,6 +214,8 @@ HOVER_INLINE static int decide_words(CaseWords* words) {
   one.verdict = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
   return 0;
 }
+
+}  // namespace
 
 // The verifier checks a global function once. Inlined, it would be checked again for each way through the parser,
 // which is more than Linux 6.12 allows. SYNs have a function of their own, since one for both would need too much
