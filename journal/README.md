@@ -120,6 +120,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [several-machines](several-machines.md) | One scenario on many machines |
 | [flood-aftermath](flood-aftermath.md) | A flood at Kestrel's size |
 | [kestrel-peak](kestrel-peak.md) | The full rate, the attack and the soak, and why the lab spares no machine |
+| [orphans-in-a-lost-zone](orphans-in-a-lost-zone.md) | A dead backend's packets and the redials' claims leave time for live phones |
 | [hundred-million](hundred-million.md) | Whether a fleet of 100 million connections survives the loss of a zone |
 | [simulation](simulation.md) | A deterministic simulation, and what it found |
 | [independent-check](independent-check.md) | A checker written without reading the code |

@@ -100,3 +100,18 @@ Fakes can hold every booking, so a SYN that may not be passed on needs none. Wit
 
 A crowded gate keeps its slots, so it sees every copy and [is their witness](syn-copies.md), within that rule's limits. A quarter of the simulation's seeds in format 2 balance by connections,
 under the same checks as the rest, and their balancers must come to one table.
+
+## What scattered claims cost
+
+These are single runs of the model with 10,000 backends, after a deploy, on a busy machine. The model then fed the real claim index, by an addition that was not kept.
+
+| Balance | Gates a bucket | Index | A search | A change |
+| --- | --- | --- | --- | --- |
+| By weight | 11 | 77 MB | 0.65 µs | 165 ns |
+| By connections | 70 | 157 MB | 2.0 µs | 308 ns |
+| The same, with 20 slots a backend instead of 50 | 58 | 147 MB | 2.0 µs | 390 ns |
+
+A search still names only 1.02 gates. A smaller table gained too little, so it stays as it was.
+
+On the real programs and the same busy machine, one more deploy peaked at 1.18, and `load/deploy.toml` at 1.21 with nothing broken. In `spread-deploy.toml` the busiest second had 2.7 times the mean reconnects,
+and three phones waited over 10 s, while the lab's router dropped 18,041 packets and stood still for 7 s.

@@ -51,3 +51,8 @@ Quiet cores would not be enough. At 38 µs, 2 M closes are 9.4 s of all eight. T
 
 `lab/scenarios/closing/dense-deadline.toml` still fails. In one run on the same busy cores, 695,008 of 1 M were open 15 s after the deadline, against 795,384 before.
 Over that run the gates got 0.7 of a core, and the lab, which was also carrying the redials, 5.4. So it may be a lack of CPU, but that is not shown.
+
+## Fetching claims ahead
+
+`dense-look-ahead.patch` prefetches claims, and frees the closing threads' room sooner. With a million connections on four busy cores, one run before it and one that seems to be after it both took 17 s to close.
+The main thread's CPU time was 4.9 and 3.8 s, of 24 s in all. It was not taken.

@@ -75,7 +75,7 @@ Its main thread was 61% busy, most of all in `ClaimShard::settle`. So lookups la
 
 ## After the balancer's fix
 
-One real balancer among puppets showed the wall, and no longer does. Its heirs are puppets, so it cannot say whether 1,800 real gates tell every phone in time.
+One real balancer among puppets [showed the wall](orphans-in-a-lost-zone.md), and no longer does. Its heirs are puppets, so it cannot say whether 1,800 real gates tell every phone in time.
 That needs many machines. The next run keeps the 1,800 backends, and has 40 million connections and 36 balancers, each on a machine of its own.
 
 **6.** It ran on f0090bf7, with 36 machines of 6 cores for the balancers and 74 of 8 cores. The wall was gone at this size: 13.3 million phones were offline for 16 s at the median and 37 s at p99.9, and came back at up to 790,000 a second.
