@@ -169,7 +169,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [full-copy](full-copy.md) | `full_copy.cpp` |
 | [gate-cost](gate-cost.md) | `gate-fetch-rows.patch`, `gate-main-table.patch`, `gate-no-rule.patch` |
 | [gate-races](gate-races.md) | `first_bytes.py` |
-| [whole-path](whole-path.md) | `gate-stop-early.patch` |
+| [whole-path](whole-path.md) | `gate-stop-early.patch`, `gate-no-pull.patch`, `gate-pinned-route.patch`, `generic-xdp.patch` |
 | [gate-uploads](gate-uploads.md) | `gate-merge-unjudged.patch` |
 | [handshakes-in-a-flood](handshakes-in-a-flood.md) | `handshakes-in-a-flood.toml` |
 | [health-at-scale](health-at-scale.md) | `health_at_scale.cpp`, `other-watches.patch`, `shared-watch.toml` |

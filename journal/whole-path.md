@@ -128,6 +128,9 @@ So no program for traffic control is needed. The balancer does not use generic X
 
 ## What is left
 
+[The last runs](../docs/performance.md#a-backend) put a short connection at 1.52 against 0.5.0's 1.42, and a gate at rest at 0.020 cores against 0.013.
+A balancer's SYN flood was only 1.1 times as fast as Katran's in one run, where an earlier build had scored 2.9. Katran's version and the kernel have changed too, and the cause is not known.
+
 Every target is missed. Only removing the hop comes near them: a trial on 0.5.0 reached 1.33 by that alone, but let replies escape by a VPN.
 
 | Not built | Why |
