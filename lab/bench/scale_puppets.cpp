@@ -15,6 +15,7 @@
 #include "lab/fleet/net_namespace.hpp"
 #include "os/udp.hpp"
 #include "os/wait.hpp"
+#include "packet/balancer/router_probes.hpp"
 
 namespace hover::lab {
 namespace {
@@ -315,6 +316,12 @@ class Troupe {
   std::vector<Puppet*> talkers_;
 };
 
+// The router's data port is among those that one socket hears, and a balancer's probes of that link come to it bare.
+bool is_router_probe(ByteView bytes) {
+  Packet packet;
+  return parse(bytes.data(), std::to_address(bytes.end()), packet) == Drop::none && RouterProbes::is_one(packet);
+}
+
 // All the gates' data ports, as one socket, since twice as many would pass a usual limit on descriptors. A message goes
 // on to its gate's control port, from that gate's own address, and a packet other than a SYN to whoever checks them.
 void play_data_ports(const std::stop_token& stop, const UdpSocket& socket) {
@@ -324,6 +331,7 @@ void play_data_ports(const std::stop_token& stop, const UdpSocket& socket) {
     wait_readable({socket.fd()}, 20ms);
     const size_t count = in.receive(socket);
     for (size_t i = 0; i < count; ++i) {
+      if (is_router_probe(in.bytes(i))) continue;
       Envelope envelope;
       Reader(in.bytes(i)).read(envelope);
       if (envelope.format == Envelope::current_format) {

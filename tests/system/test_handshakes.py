@@ -106,6 +106,7 @@ def test_a_copy_of_the_first_segment_after_the_end_is_not_delivered_again(wire, 
 @pytest.mark.parametrize("remnant, rfc1337", [("established", 0), ("time-wait", 0), ("time-wait", 1)])
 def test_a_nat_may_give_an_address_and_port_to_another_phone(wire, ipv6, timestamps, step, remnant, rfc1337):
     first, second = wire.phones(2, ipv6, timestamps)
+    first.bind(("", 0))  # Or it might share its port with a call to another address, which would keep the second out.
     old = Call(*wire.dial([start_at(first, FIRST_SEQ)]))
     port = port_of(first)
     if remnant == "established":

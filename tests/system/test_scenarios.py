@@ -19,8 +19,9 @@ VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "
 EVERY_VARIANT = bool(os.environ.get("HOVER_EVERY_VARIANT"))
 CONNECTIONS = 3000
 # The first two start 100 gates or more, which takes every core for seconds. The third's waits leave no room for that.
+# The last restarts 28 gates at once, and the kernel takes most of a second to verify the programs of each.
 MARKS = {"change-storm": [pytest.mark.alone, pytest.mark.holds_network_lock], "deploy-skew": [pytest.mark.alone],
-         "lossy-full-size": [pytest.mark.alone]}
+         "lossy-full-size": [pytest.mark.alone], "gate-restarts": [pytest.mark.alone]}
 
 
 def cases():

@@ -126,7 +126,18 @@ HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Packet& packet) {
   if (start.begin + at + 20 > start.end) return Drop::truncated;
   const bool extended = start.begin[at] >> 4 == 6 && start.begin[at + 6] != protocol::tcp;
   const Frame frame = extended ? reach(buffer, buffer->len) : start;
-  return parse_headers(frame.begin + at, frame.end, buffer->len - at, packet, Seek::except_in_syns);
+  const Drop fault = parse_headers(frame.begin + at, frame.end, buffer->len - at, packet, Seek::usual_place);
+  if (fault != Drop::none) return fault;
+
+  // The search for an unusual timestamp reads everything afresh. So the verifier checks it once, and not again for each
+  // way through the IP headers.
+  asm volatile("" ::: "memory");
+  if (packet.timestamp_at != 0 || packet.kind != PacketKind::segment || packet.opens()) return Drop::none;
+  constexpr uint32_t beyond_all_headers = 1 << 14;
+  const Frame again(buffer);
+  const uint8_t* header = again.begin + at + bounded(packet.transport_at, beyond_all_headers);
+  detail::parse_timestamp(header, again.end, packet, Seek::everywhere);
+  return Drop::none;
 }
 
 // These two return a Drop.
