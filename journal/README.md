@@ -45,6 +45,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [control-budget](control-budget.md) | Control work has fixed budgets |
 | [finding-a-cut](finding-a-cut.md) | A poll's first retry goes by a peer |
 | [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | Spread the copy over cores, stream it, and fall back in groups |
+| [a-lost-zones-wall](a-lost-zones-wall.md) | Share the control thread between claims and lookups, and keep orphans apart |
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
 | [router-link](router-link.md) | Each balancer probes the service's address from ports that hash back to itself |
@@ -120,7 +121,6 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [several-machines](several-machines.md) | One scenario on many machines |
 | [flood-aftermath](flood-aftermath.md) | A flood at Kestrel's size |
 | [kestrel-peak](kestrel-peak.md) | The full rate, the attack and the soak, and why the lab spares no machine |
-| [orphans-in-a-lost-zone](orphans-in-a-lost-zone.md) | A dead backend's packets and the redials' claims leave time for live phones |
 | [hundred-million](hundred-million.md) | Whether a fleet of 100 million connections survives the loss of a zone |
 | [simulation](simulation.md) | A deterministic simulation, and what it found |
 | [independent-check](independent-check.md) | A checker written without reading the code |

@@ -53,7 +53,7 @@ A change took 12.8 s to reach the balancer on the machine that dropped packets, 
 
 ## The wall, as far as we can tell
 
-This is from reading the code, and was not tested. A phone that has spoken since its line was copied ignores the heir's reset, and is told only when a balancer shows its next packet to the heir.
+This was a guess from reading the code, and [the cause turned out to be another](a-lost-zones-wall.md). A phone that has spoken since its line was copied ignores the heir's reset, and is told only when a balancer shows its next packet to the heir.
 A balancer does that at once if no live gate outlines the packet's bucket. With 90 backends that is usual. With 1,800, the redials soon put live gates into every bucket, so each such packet waits for their answers, in the room that live phones' lookups need.
 64 balancers times the 1,000 best-effort lookups a second that each allows in a flood is near the 80,000 that we saw.
 
@@ -75,7 +75,7 @@ Its main thread was 61% busy, most of all in `ClaimShard::settle`. So lookups la
 
 ## After the balancer's fix
 
-One real balancer among puppets [showed the wall](orphans-in-a-lost-zone.md), and no longer does. Its heirs are puppets, so it cannot say whether 1,800 real gates tell every phone in time.
+One real balancer among puppets [showed the wall](a-lost-zones-wall.md), and no longer does. Its heirs are puppets, so it cannot say whether 1,800 real gates tell every phone in time.
 That needs many machines. The next run keeps the 1,800 backends, and has 40 million connections and 36 balancers, each on a machine of its own.
 
 **6.** It ran on f0090bf7, with 36 machines of 6 cores for the balancers and 74 of 8 cores. The wall was gone at this size: 13.3 million phones were offline for 16 s at the median and 37 s at p99.9, and came back at up to 790,000 a second.

@@ -70,3 +70,11 @@ At 100,000 the lab could not carry the messages even before the rehash, so that 
 With thousands of gates few questions share a datagram, and sending and receiving were still 55% of a profile. Each packet still crosses the kernel's stack twice, so AF_XDP remains the lead. Answers from the gate's programs were not tried.
 
 Fake SYNs that match a claim reach the process at 2,000 a second at most, whatever the flood. `tests/unit/balancer_rehash_test.cpp` holds that.
+
+## A second look
+
+One later run of `bench-scale` with one thread and 1,800 gates made 29,000 lookups a second for each core in `rescue`, and 42,000 in `rehash`, on a machine whose load was 64.
+In a profile of `rehash`, the kernel took 64%: 49% in `sendmmsg` and 8% in `recvmmsg`. Our own code took 26%, with no function over 6%. If all of user space were free, a core would make about 66,000 (calculated), so nothing was changed.
+
+The rehash of 400,000 flows also ran once with one thread, on four cores that the phones and 16 gates shared. The balancer made about 21,000 lookups a second, so even at 30,000 messages a second the p99.9 wait was **4.8 s**.
+At 100,000 it was 10 s, and the lab could not carry that rate before the move.

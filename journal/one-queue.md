@@ -59,3 +59,15 @@ The test that restarts a balancer under a trickle of packets lost one in one who
 Reading found one way for it to happen. On a virtual link, XDP left to the process any packet whose checksum equals its pseudo-header's sum, as an unfinished one does. One true checksum in 65,536 does too,
 and the test's four cases send about 1,000 packets while no process runs, so about one run in 70 should fail. XDP now adds up such a packet, and forwards it if the checksum is true. [debian-kernels.md](debian-kernels.md#room-in-the-verifier) says why the first try did not load.
 The other suspect remains: a restart that takes over 5 s outlasts the old program's lease.
+
+## The verifier's share
+
+Most of a gate's start is the kernel verifying its programs, and the tests start thousands of gates. A log of every verified instruction, counted by source line, showed two causes.
+
+| Change | Gain |
+| --- | --- |
+| The search for an unspent cookie no longer branches | The inbound program went from 494,000 verified instructions to 267,000 |
+| The search for an unusual timestamp starts from values read afresh | All programs went from 1.01 s to 0.84 s, in one run each on a busy machine |
+
+Before the second change, `gate-restarts` failed a whole run: its 28 gates took over 13 s to restart on four cores, and five phones could not connect within 10 s. It now has eight cores, with the same faults and limits.
+Once a gate's last process has been gone for a few seconds it takes no SYNs until its new programs are loaded, and that is not mended.
