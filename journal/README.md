@@ -197,5 +197,5 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [syn-shedding](syn-shedding.md) | `where_lost.py` |
 | [tagged-messages](tagged-messages.md) | `message_codecs.cpp` |
 | [the-real-mix](the-real-mix.md) | `asm-rounds.patch` |
-| [dense-gates](dense-gates.md) | `closing_sockets.cpp` |
+| [dense-gates](dense-gates.md) | `closing_sockets.cpp`, `dense-look-ahead.patch` |
 | [xdp](xdp.md) | `usual-segment.patch` |

@@ -57,6 +57,9 @@ One call failed in the first try, and one with a minute of 3 s, by a reset after
 **1.12 is out of reach in the overlapping deploy.** When the first batch closes, 18 backends are active. They held 1.067 each in our run, and the batch's 1,668 clients add 0.093.
 That makes 1.16 for any balancer that keeps the active backends level. The target's floor of 1.09 needs the deploy's order beforehand, so as to overfill the backends that are about to drain.
 
+A later run peaked at 1.18, with 0.90 resets. Its trace shows the whole first batch returning within a second, which left the 18 active backends between 1.15 and 1.18, at a mean of 1.166.
+`lab/scenarios/load/deploy.toml`, which adds round trips of up to 200 ms, peaked at 1.21 in one run on saturated cores, and broke nothing.
+
 ## Swings and herds
 
 The model plays five hard cases on 40 backends whose connections last six minutes. Green is the backend that was disturbed, and red and blue are the fullest and emptiest of the rest.
@@ -80,7 +83,20 @@ The model gave 10,000 backends 50 million connections, for 30 quiet minutes and 
 | **Weights up to 8, and rounds in neighbouring slots** | 6.8 | 70 | 27 | 8.5% | 1.17 |
 
 So a deploy does scatter the claims, which we had meant to avoid. Much of that comes with the aim: if each of 20 batches takes nearly all arrivals for a while, every bucket gains at least 20 gates.
-We chose 8 since 4 missed the target in turn, with 1.12 and 1.10. We have not measured what the scatter costs real balancers in memory and lookups.
+We chose 8 since 4 missed the target in turn, with 1.12 and 1.10.
+
+`balancing scatter both 10000` puts the model's claims into a balancer's real index. Each row is one run.
+
+| | Memory | A search | A change | Gates that a search names |
+| --- | --- | --- | --- | --- |
+| Plain weights, at rest | 59 MB | 604 ns | 172 ns | 1.000 |
+| Plain weights, after the deploy | 77 MB | 649 ns | 165 ns | 1.012 |
+| By connections, at rest | 62 MB | 704 ns | 153 ns | 1.001 |
+| By connections, after the deploy | 157 MB | 1,987 ns | 308 ns | 1.022 |
+| The same with a quarter of the slots, which leaves 58 gates a bucket. Not kept | 147 MB | 1,967 ns | 390 ns | 1.022 |
+
+So the scatter doubles the memory and triples a search, but a lookup for an open connection still asks one gate.
+The model has no claims of whole buckets. Those scatter too, which lets more blind ACKs name a claimant, and that is not measured.
 
 ## Caps
 
@@ -100,18 +116,3 @@ Fakes can hold every booking, so a SYN that may not be passed on needs none. Wit
 
 A crowded gate keeps its slots, so it sees every copy and [is their witness](syn-copies.md), within that rule's limits. A quarter of the simulation's seeds in format 2 balance by connections,
 under the same checks as the rest, and their balancers must come to one table.
-
-## What scattered claims cost
-
-These are single runs of the model with 10,000 backends, after a deploy, on a busy machine. The model then fed the real claim index, by an addition that was not kept.
-
-| Balance | Gates a bucket | Index | A search | A change |
-| --- | --- | --- | --- | --- |
-| By weight | 11 | 77 MB | 0.65 µs | 165 ns |
-| By connections | 70 | 157 MB | 2.0 µs | 308 ns |
-| The same, with 20 slots a backend instead of 50 | 58 | 147 MB | 2.0 µs | 390 ns |
-
-A search still names only 1.02 gates. A smaller table gained too little, so it stays as it was.
-
-On the real programs and the same busy machine, one more deploy peaked at 1.18, and `load/deploy.toml` at 1.21 with nothing broken. In `spread-deploy.toml` the busiest second had 2.7 times the mean reconnects,
-and three phones waited over 10 s, while the lab's router dropped 18,041 packets and stood still for 7 s.

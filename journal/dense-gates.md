@@ -47,12 +47,17 @@ The test machine tracks at most 262,144 connections, and a namespace cannot rais
 
 ## What is left
 
-Quiet cores would not be enough. At 38 µs, 2 M closes are 9.4 s of all eight. The main thread also spent 8.9 s on them, probably in the claims, which it visits three times for each. It has not been profiled.
+Quiet cores would not be enough. At 38 µs, 2 M closes are 9.4 s of all eight. The main thread also spent 8.9 s on them, probably in the claims, which it visits three times for each.
+
+A profile on four busy cores gave the main thread a third of the gate's CPU. It spent 45% of that in the claims' table, and most of the rest reading closed sockets for its will.
+Closed sockets also take up the closer's room until the claims are told, so the threads can run out of work. `experiments/dense-look-ahead.patch` frees that room first, and fetches claims ahead.
+
+| 1 M connections, which do not dial again | Last close | Main thread | Whole gate |
+| --- | --- | --- | --- |
+| As it is | 16.9 s | 4.9 s | 24.1 s |
+| With the patch | 17.1 s | 3.8 s | 24.3 s |
+
+Each is one run, with the whole lab on four cores that other work shared. The patch made the closing no sooner there, so it is not applied. It has not run on eight quiet cores.
 
 `lab/scenarios/closing/dense-deadline.toml` still fails. In one run on the same busy cores, 695,008 of 1 M were open 15 s after the deadline, against 795,384 before.
 Over that run the gates got 0.7 of a core, and the lab, which was also carrying the redials, 5.4. So it may be a lack of CPU, but that is not shown.
-
-## Fetching claims ahead
-
-`dense-look-ahead.patch` prefetches claims, and frees the closing threads' room sooner. With a million connections on four busy cores, one run before it and one that seems to be after it both took 17 s to close.
-The main thread's CPU time was 4.9 and 3.8 s, of 24 s in all. It was not taken.

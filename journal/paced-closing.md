@@ -25,5 +25,8 @@ A drain reset all its phones within seconds of its deadline, and where nobody ha
 Stalled phones see their resets in a bunch, which accounts for most of the third row. We expected the spread alone to be enough, but under `weight` the fullest backend held 2.57 times its share,
 so its drain runs at about 1.5 times the mean even with no stall. The scenario therefore balances by connections, as the manual recommends.
 
+A fifth run, by connections, shared four cores with a lab of 40 backends, and **failed**: three connections of one backend waited over 10 s, and the ratio was 2.67.
+The lab's routers dropped 18,041 packets and held one for 7.4 s, which is the likely cause but is not proved.
+
 `rebalance.toml` doubles a pool, and rebalances at 500 a second while a gate, a controller and a balancer fail. In one run it ended even after about 41 s, at a mean of 467, and broke nothing.
 It closed 18,950 where 10,000 had to move, since under `weight` half of the phones return to the full backends.
