@@ -76,7 +76,7 @@ A model that wrote none of them read these afterwards.
 | The test of `waits_by_second` also cuts the backends from the balancer | **As strict.** Replies would otherwise be relayed, and nobody would wait |
 | `lab_zones` sets a cap and a slow start | **Stricter** |
 
-The suite has eleven skips. Eight are for what a kernel or a user lacks, and one is a scenario that cannot be scaled down.
+The suite has twelve skips. Nine are for what a kernel or a user lacks, and one is a scenario that cannot be scaled down.
 Two finds skip if the machine is too busy to send their copies of a SYN in time, so a busy machine tests less.
 
 The same reader confirmed that the record check's new dates for packets and for a rebalance's closes excuse nothing new. The second is the rule that deadlines already had.
