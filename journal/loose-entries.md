@@ -57,7 +57,7 @@ with a third of 100 million connections on silent gates, that is 1.5% of them.
 
 ## Late packets
 
-Seed 21020 of [the record check](record-checks.md#after-the-last-fix) had a stray the other way round: a packet of a closed connection came to the backend of its port's next one. Its record was lost, and one more run of that seed had none.
+Seed 21020 of [the record check](record-checks.md#before-many-services) had a stray the other way round: a packet of a closed connection came to the backend of its port's next one. Its record was lost, and one more run of that seed had none.
 Reading found three ways, which the unit tests `NextConnection.*` cover. We cannot say which of them that seed met.
 
 | The late packet | Calculated odds | Now |

@@ -255,7 +255,7 @@ Twelve fuzzers ran for ten minutes each under ASan and UBSan, from an empty corp
 | `records` | 83,657 | 2.9 |
 | `scenario` | 1,595,637 | 6.4 |
 
-## After the last fix
+## Before many services
 
 Seeds 21001 to 21024 ran once each on 4fe42505, with two cores apiece. Sixteen held. None of the rest was fixed.
 
@@ -289,3 +289,13 @@ Those that we read followed a gate's restart, while a balancer lacked its claims
 
 Seeds 22302, 22306, 22312 and 22315 ran with all of those fixes. The first two held. In each of the others, one phone that had timestamps but sent only keepalives was not reset until it closed.
 In 22312 it was accepted while its backend was being killed, so nothing had a record of it. In 22315 its gate restarted with an empty folder, and was still verifying its programs when the backend crashed 4.5 s later. A gate now writes its claims during that wait too.
+
+## The release
+
+Seeds 23001 to 23024 ran once each on the release's code, with two cores apiece. Three were the independent check, twelve the mixed check (four with an upgrade from 0.5.0), six the wire check and three the record check.
+Twenty-two held. No run had a stray, a double read, a lost change or a phone that was never reset. None had more than one service.
+
+| Seed | What the check found |
+| --- | --- |
+| 23007 (mixed, wild, firewalls, upgrade) | One answer took 21.6 s. The server had read the message just as its large replies were being lost and its gate was killed. A zone then rebooted, and a balancer's links lost 30%. It was not traced further |
+| 23009 (mixed, clean, floods, firewalls) | Four sockets were closed outside a deadline. Their backend had been removed by force 8 s before, and added again since. Heirs had already reset the two phones that we traced, so the gate was closing what its ended boot held. The check has no rule for that, and was not changed |
