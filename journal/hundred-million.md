@@ -89,3 +89,16 @@ Hosts took half or more of the CPU of 71 machines at some time, and the lab drop
 but with so many bad machines that is weak evidence, and we did not trace the connections on draining backends. The first balancer's main thread was fully busy during the redials, with 39% in the kernel and no function over 5%.
 
 The whole size was not run again, so the answer to the first question is still not known to be yes.
+
+## Five million on one machine
+
+These runs took turns on one 32-core machine, before and after the balancer's fix. None had a stray or a reset of a live connection.
+
+| Scenario | Build | Offline, p99.9 | Waits over 10 s | Added wait, p99.9 |
+| --- | --- | --- | --- | --- |
+| `zone/lost.toml` | 1bbea29d | 44 s | 4 | 0.29 s |
+| | 7427776a | 33 s | 0 | 0.17 s |
+| `zone/lost-in-flood.toml`, twice | 1bbea29d | 55 s, 49 s | 8,142 and 2,199 | 9.6 s, 4.5 s |
+| | 7427776a | **191 s**, 53 s | **773,592** and 1,352 | 33 s, 4.0 s |
+
+In the worst run the host took up to 35% of the CPU, and the lab's routers dropped 5.3 million packets. The others dropped none, so the flood's long waits are not the lab's doing. Their cause was not traced.
