@@ -3,5 +3,5 @@
 - **Found by:** A model tester.
 - **How it showed:** Each balancer's process had 0.015 of a core, and the table 262,139 slots. In a flood of 160,000 fakes a second, a new weight was not in force for over 3 s. The control has the same share and no flood.
 - **Cause:** The fakes' claims and lookups take that share first. [A plain table at once, and reading changes within a long turn](../starved-balancer.md#why-a-change-was-late), had been enough at 0.02 of a core.
-- **Fix:** None was aimed at it, and we did not find which change mended it. It took 0.17 s in one run. At 0.008 of a core a change [is still late](../starved-balancer.md#slow-is-not-stuck).
+- **Fix:** None yet. We took the mark off after a run of 0.17 s, with no fix aimed at it. That was wrong: a later run took 6.8 s, so the mark is back. We did not measure whether the change for [a lost zone](../a-lost-zones-wall.md) made that likelier. At 0.008 of a core a change [is still late](../starved-balancer.md#slow-is-not-stuck).
 - **Test:** `tests/finds/stress/test_flood_delays_change.py`. It judges a wait, and [has passed](leads-balancer.md#the-four-tests-of-a-starved-fleet) with no change aimed at it.

@@ -4,6 +4,9 @@ weight is not in force for over 3 s. The control has the same share of a core, a
 
 import pytest
 from stress_kit import TRIGGER, starved_in_a_flood
+from known import known_issue
+
+pytestmark = known_issue("Floods")
 
 CHANGES = "".join(f'{{at_s = {at}, do = "weight", target = "backend:1", weight = {300 + at}}},' for at in (4, 8, 12))
 
