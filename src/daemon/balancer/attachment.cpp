@@ -138,8 +138,9 @@ void Attachment::check_work(Card& card, const Look& look) const {
     return;
   }
   // The program's counts are for all cards together, and so cannot show that one of several loses everything.
+  // A link that has gone down since the look cannot send either, so its carrier is checked again afterwards.
   if (cards_.size() > 1 && is_virtual_link(card.link) && device.dropped_sends != card.checked_drops &&
-      !sends_for_other_devices(card.link.index))
+      !sends_for_other_devices(card.link.index) && describe_device(card.link.name).value_or(DeviceFacts{}).running)
     throw Error("{}", unpolled_link);
   const uint64_t sent = before.forwarded + before.hellos - card.checked.forwarded - card.checked.hellos;
   const uint64_t headless = before.headless - card.checked.headless;
