@@ -297,5 +297,21 @@ Twenty-two held. No run had a stray, a double read, a lost change or a phone tha
 
 | Seed | What the check found |
 | --- | --- |
-| 23007 (mixed, wild, firewalls, upgrade) | One answer took 21.6 s. The server had read the message just as its large replies were being lost and its gate was killed. A zone then rebooted, and a balancer's links lost 30%. It was not traced further |
-| 23009 (mixed, clean, floods, firewalls) | Four sockets were closed outside a deadline. Their backend had been removed by force 8 s before, and added again since. Heirs had already reset the two phones that we traced, so the gate was closing what its ended boot held. The check has no rule for that, and was not changed |
+| 23007 (mixed, wild, firewalls, upgrade) | One answer took 21.6 s beyond what its faults excuse |
+| 23009 (mixed, clean, floods, firewalls) | Four sockets seemed to be closed outside a deadline |
+
+### The wait in 23007 was TCP's backoff
+
+The server wrote an answer of 235 kB while its link lost all large replies, which went on for 3.65 s more. The lab's router records each packet that its random loss of 4% takes.
+For this connection it took one 7.36 s after the write and one after 14.79 s, and the answer flowed from about 29.8 s. Those are the fifth, sixth and seventh timeouts of a timer that starts at 0.23 s.
+So both tries after the fault were lost by chance, which befalls one such connection in 625. Five others on that backend were answered at about the time of the fifth timeout, and one at the sixth.
+
+The record does not show why the four earlier tries were not relayed. In those seconds the gate was killed and started, and one balancer was paused, one cut off and one crashed. The check was not changed, and still fails this record.
+
+### The closes in 23009 were a rebalance's
+
+Our first guess was that a gate closes what it held before a forced removal, even once it has been added again. It does not. This gate was restarting during its removal, and was added again 3 s later.
+All four phones had been reset by then, and their sockets stayed open. A `hover rebalance --rate 5` began 4.4 s after that, and closed them 0.39, 0.60, 0.83 and 1.06 s into its run.
+
+The check dates a socket's end by its phone's reset, but by no more than 1.5 s before the server noticed. For a reset that was 6 s older or more, it took those whole 1.5 s, which put the closes before the rebalance.
+It now ignores a reset that is too old to be that socket's end. Nor does a rebalance any longer excuse a reset that came so long before it closed the socket. The record then holds.

@@ -191,7 +191,7 @@ class Record(wire.Record):
             return "crash"
         if ending := super().ending(call, until):
             return ending
-        if any(held.get("how") == "rebalanced" for held in call["sockets"]):
+        if any(held.get("how") == "rebalanced" and held["gone"] - wire.NOTICES_S <= until for held in call["sockets"]):
             return "rebalance"
         if not call["sockets"] and any(self.caps(node, call["t"], until) != {0} for node in nodes):
             return "cap"

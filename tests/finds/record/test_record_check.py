@@ -44,7 +44,8 @@ def test_a_socket_is_late_by_the_time_that_no_fault_covers(record_of, gone, faul
 @pytest.mark.parametrize("reset, gone, is_outside", [
     (11.9, 13, False),  # The server was slow to notice.
     (9.5, 10.5, True), (12.8, 12.9, True),
-    (11.9, 14.5, True)])  # No server is so slow, so that reset was not this socket's end.
+    # No server is so slow, so these resets were not the socket's end.
+    (11.9, 14.5, True), (3, 13.5, True), (3, 10.5, False)])
 def test_a_sockets_end_is_dated_by_its_phones_reset(record_of, reset, gone, is_outside):
     """The drain is called off at 12 s."""
     record = record_of(gone, undone=12, reset=reset)

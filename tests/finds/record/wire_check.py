@@ -23,6 +23,7 @@ from record_check import EQUALS, LOAD_BYTE, LOAD_HALF, now
 
 SYN, RST, ACK, HAS_BITS, REPLY_AT = 2, 4, 16, 0x45, 42
 PHONES = "100.64.", "2001:db8:1:"  # A gate calls its server too, from the service's address.
+NOTICES_S = 1.5  # A server has noticed a socket's end by then.
 FIREWALL = """table inet host { chain in { type filter hook input priority 0;
     meta l4proto tcp ct state invalid drop; ct state established,related accept; }; }"""
 
@@ -175,10 +176,12 @@ class Record(base.Record):
                 self.breaks("C1/C8 reset by another backend", call["ended"], f"{senders}: {self.describe(call)}")
 
     def closing_times(self):
-        """A server that is busy with a late answer notices a socket's end up to a second after the phone does."""
+        """A server that is busy with a late answer notices a socket's end up to a second after the phone does.
+        An earlier reset, such as an heir's, left the socket open and says nothing of its end."""
         resets = {held["socket"]: call["ended"] for call in self.calls.values() for held in call["sockets"]
-                  if call["end"] and call["end"][0]["how"] == "ECONNRESET"}
-        return {name: max(held["gone"] - 1.5, min(held["gone"], resets.get(name, base.NEVER)))
+                  if call["end"] and call["end"][0]["how"] == "ECONNRESET"
+                  and call["ended"] >= held.get("gone", base.NEVER) - NOTICES_S}
+        return {name: min(held["gone"], resets.get(name, base.NEVER))
                 for name, held in self.sockets.items() if "gone" in held}
 
     def check_sockets(self):
