@@ -8,6 +8,9 @@ import pytest
 import worker
 from jobs import plan_jobs, write_costs
 from lanes import Lanes
+from xdp_dispatcher import fill_dispatcher
+
+MANY_JOBS = 100  # A shorter run is not worth the seconds that it takes to fill the XDP dispatcher.
 
 
 class CoreQueue:
@@ -25,6 +28,8 @@ class CoreQueue:
         if config.option.collectonly or session.testsfailed:
             return None  # pytest's own loop deals with both, and runs nothing.
         waiting = deque(plan_jobs(session.items))
+        if len(waiting) >= MANY_JOBS and os.geteuid() == 0:
+            config.add_cleanup(fill_dispatcher().terminate)
         while waiting or self.running:
             while waiting and (cores := self.admit(waiting[0])):
                 job = waiting.popleft()
