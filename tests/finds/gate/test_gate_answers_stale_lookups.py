@@ -3,6 +3,7 @@ of CPU in a flood it never caught up, so no client that needed a lookup got thro
 
 import socket
 import time
+from itertools import cycle, islice
 
 from conftest import eventually
 from gate_kit import fleet  # noqa: F401
@@ -23,11 +24,14 @@ def test_a_gate_that_is_behind_skips_to_the_newest_lookups(fleet):  # noqa: F811
     def queued_bytes():
         return int(site.sh("ss -Huln sport = 6081").split()[1])
 
-    def is_far_behind():
+    def draw_lookups(chosen):
         """A fake ACK on a real connection's 5-tuple is worth a lookup."""
         number = next(rounds) << 20
-        for phone in phones:
+        for phone in chosen:
             router.sendto(segment(site, *phone.getsockname(), ACK, number, number), (balancer, DATA_PORT))
+
+    def is_far_behind():
+        draw_lookups(phones)
         return queued_bytes() > 1 << 20
 
     balancer = site.lab.address("balancer:0")
@@ -35,6 +39,10 @@ def test_a_gate_that_is_behind_skips_to_the_newest_lookups(fleet):  # noqa: F811
     gate = site.gate_pid()
     site.sh(f"kill -STOP {gate}")
     eventually(is_far_behind)
+    # The gate answers its last batch of datagrams. These come too far apart for the balancer to pack many in one.
+    for phone in islice(cycle(phones), 2 * BATCH):
+        draw_lookups([phone])
+        time.sleep(0.04)
     time.sleep(0.6)  # Even the newest has now waited for too long.
     site.sh(f"kill -CONT {gate}")
     eventually(lambda: queued_bytes() == 0)
