@@ -32,7 +32,7 @@ namespace hover {
 namespace {
 
 constexpr Duration host_check_interval = 500ms;
-constexpr Duration loading_check_interval = 5ms;
+constexpr Duration start_check_interval = 5ms;
 constexpr Duration rest_after_fault = 100ms;
 
 // Under another key, an earlier gate's sockets would get other stamps, which half of their phones would refuse for
@@ -77,13 +77,15 @@ class GateDaemon {
   void run(const std::optional<ReadyTarget>& ready_target, const std::optional<ReadyTarget>& drain_target) {
     // An answer lists its socket as living, and an earlier release's filters would not strike it off when it ends.
     hear_closings();
-    answer_while_loading();
+    // A balancer that lacks this gate's claims would not ask it until the first census.
+    if (succeeds_a_gate_ && gate_.begin_census(now())) survive([&] { begin_census(); });
+    answer_until([&] { return !programs_.is_loading(); });
+    std::ignore = programs_.object();  // A program that the kernel refuses ends the process here.
     survive([&] { former_claims_.leave_with(programs_); });
     if (drain_target) drain_hook_.emplace(*drain_target, options_.address);
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();
-    check_firewall();
-    const auto [wired, fault] = wiring_.mend(wiring_.plan());
+    const auto [wired, fault] = set_up_host();
     if (!wired.any() && !succeeds_a_gate_) throw Error("{}", fault);
     wiring_alarm_.set(fault);
     gate_.set_wired(wired);
@@ -113,19 +115,28 @@ class GateDaemon {
     return {options.fleet.backend_connections, attached_gate_programs()};
   }
 
-  // It takes the first census too. A balancer that lacks this gate's claims would not ask it until then.
-  void answer_while_loading() {
-    if (programs_.is_loading() && gate_.begin_census(now())) survive([&] { begin_census(); });
-    while (programs_.is_loading()) {
+  // This waits dozens of times for the kernel's network lock. Balancers count on a gate that has begun to answer, so it
+  // goes on answering, while the earlier gate's programs carry the packets.
+  Wiring::Outcome set_up_host() {
+    auto outcome = std::async(std::launch::async, [this, plan = wiring_.plan()] {
+      check_firewall();
+      return wiring_.mend(plan);
+    });
+    if (succeeds_a_gate_) answer_until([&] { return outcome.wait_for(0s) == std::future_status::ready; });
+    return outcome.get();
+  }
+
+  // Answers polls and lookups, but invites no new phones.
+  void answer_until(auto is_done) {
+    while (!is_done()) {
       gate_.stand_by(now());
       survive([&] { store_claims(now()); });
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
       out_.send(gate_.take_datagrams());
-      if ((wait_readable({census_done_.fd(), control_.fd(), data_.fd()}, loading_check_interval) & 1) != 0)
+      if ((wait_readable({census_done_.fd(), control_.fd(), data_.fd()}, start_check_interval) & 1) != 0)
         survive([&] { finish_census(); });
     }
-    std::ignore = programs_.object();  // A program that the kernel refuses ends the process here.
     gate_.stand_by(now());
   }
 

@@ -1,5 +1,6 @@
 #include "daemon/gate/wiring.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
@@ -116,6 +117,7 @@ Wiring::Plan Wiring::plan() const {
 }
 
 Wiring::Outcome Wiring::mend(const Plan& plan) {
+  const absl::Cleanup note = [this] { has_mended_ = true; };
   try {
     const bool misses_replies = take_stray_replies();
     has_missed_replies_ = has_missed_replies_ || misses_replies;

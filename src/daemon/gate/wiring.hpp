@@ -60,6 +60,9 @@ class Wiring {
   // replaced with no gap. While the host is too short of something to say how it stands, the last verdict holds.
   Outcome mend(const Plan& plan);
 
+  // Until the first mending has ended, an earlier gate's programs may be the ones at work. Any thread may ask.
+  [[nodiscard]] bool has_mended() const { return has_mended_; }
+
   // The least of the devices that take the balancers' packets, as of the last mending. Any thread may ask.
   [[nodiscard]] uint32_t device_mtu() const { return device_mtu_; }
 
@@ -99,6 +102,7 @@ class Wiring {
   bool has_missed_replies_ = false;
   std::map<std::pair<unsigned, Side>, Fd> overtakers_;  // By device.
   std::atomic<uint32_t> device_mtu_ = UINT32_MAX;
+  std::atomic<bool> has_mended_ = false;
   Outcome outcome_;
   std::set<unsigned> likely_ways_out_ = devices_to_routers();  // These are guarded before their first reply.
   Plan plan_;
