@@ -76,7 +76,39 @@ A model that wrote none of them read these afterwards.
 | The test of `waits_by_second` also cuts the backends from the balancer | **As strict.** Replies would otherwise be relayed, and nobody would wait |
 | `lab_zones` sets a cap and a slow start | **Stricter** |
 
-The suite has twelve skips. Nine are for what a kernel or a user lacks, and one is a scenario that cannot be scaled down.
-Two finds skip if the machine is too busy to send their copies of a SYN in time, so a busy machine tests less.
-
 The same reader confirmed that the record check's new dates for packets and for a rebalance's closes excuse nothing new. The second is the rule that deadlines already had.
+
+| Later change | Verdict |
+| --- | --- |
+| `gate-restarts` has eight cores, where it had four | **Easier, but no easier than for 0.5.0,** whose eight labs at a time could each use all 32 cores. The faults and limits are the same, and 28 real gates would not share four cores. The failure did show a weakness, which the manual lists: a restarted gate takes no SYNs until its programs are verified |
+| The scale benchmark ignores routers' probes | **As strict.** It skips only a bare packet from a service's address to itself. A phone's packet to a gate starts with the tunnel's label, so it cannot pass for one |
+| A phone binds its port before it dials | **As strict.** A port that `connect` picks can be shared with another call, and the second phone then cannot bind it. The product sees the same packets |
+| The API's test expects `syns_per_source` | **As strict.** It still compares the whole object |
+| `bench-changes` went, with its test | **Nothing of the product's lost its test.** That one checked the tables of a model. `balancer_services_test.cpp` checks those of the real state machine, for 1,000 services |
+| The record check ignores a reset that is too old to be a socket's end | **The old rule was wrong.** It made up a time of closing, which could blame a right close or excuse a wrong one. The early reset is still judged at its own time |
+
+### The lab's checker, for many services and machines
+
+| Change | Verdict |
+| --- | --- |
+| Each machine judges its own phones, and they add up their counts | **As strict.** Every count that decides the verdict is pooled before it is judged, and each unit test demands the same report of two machines as of one. The peak of connections can only come out low, which fails a run |
+| `connect_success` was taken over the whole fleet | **Too loose, and repaired.** The smallest of 1,000 services has far under a thousandth of the calls, so a run passed if nobody could reach it. Each service must now pass alone |
+| Backends' loads were compared over the whole fleet | **Too loose, and repaired.** Every backend of a busy pool seemed too full, so a rebalance excused any reset there. Loads are now compared within a pool |
+| Shares are due within a pool | **As strict for a large pool.** Small pools are judged in groups of 2,500 connections, in which their errors cancel. A small fleet's always did |
+| A connection in another service's pool is a stray | **Stricter.** It had no test, and now has one |
+| A rebalance excuses resets | **Right.** Only a scenario that asks for one is excused, on backends over their share, and at its rate |
+
+### Skips and expected failures since 0.5.0
+
+| Mark | Does it hide a step back from 0.5.0? |
+| --- | --- |
+| `single_syn_slows_bbr` | **Yes.** Behind a rate limit or `iptables-legacy`, a download that took under 2 s can take 13 s. In exchange, such a limit no longer counts each phone twice |
+| `unseen_end_passes_for_move`, with the gate's process down | **Yes.** 0.5.0 reset those phones at once, and they now wait five minutes. In exchange, a moved socket's phone is no longer reset |
+| The second choice for a dead backend's SYNs | **Yes, during an upgrade.** The two releases choose differently |
+| `fresh_store_with_a_slow_clock`, the three on lost stores, the clone, and the missed closing of a service | Each is a limit of something that 0.5.0 lacked: dated records, wills or services. Only the clone can cost a live connection that 0.5.0 would have kept in a sound fleet |
+| `slow_move_resets_phone`, `syn_copies_meet_two_tables`, `flood_imitates_addresses`, `forgotten_cookie_read_twice`, `lost_folder_reads_twice`, `silent_phone_loses_contest`, `cookie_matched_by_chance` | No. Each is what remains of a bug that 0.5.0 had |
+| The unit tests of a late segment, late answers to polls and an unproved keepalive | No, by reading. They cannot be run on 0.5.0 |
+| The unit test of a handshake that outlasts its gate's folder | **Yes, in a rare case,** by reading. Seals now turn, so that no first message is read twice, and a gate that loses their record can refuse an old cookie |
+| `flood_delays_change` | No. 0.5.0 had the same mark |
+| Skips for Accurate ECN, Multipath TCP, bonds and VLANs | No. Each asks only the kernel, so no fault of the product's can cause one. But the kernel that runs the checks has only Multipath TCP, so the other three are not tested there |
+| Two finds skip if the machine is too busy to send their copies of a SYN in time | No, but a busy machine tests less |

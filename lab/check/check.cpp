@@ -22,9 +22,13 @@ void give_verdict(Report& report) {
   at_most("lost_changes", report.lost_changes, 0);
   at_most("worst_propagation_ms", report.worst_propagation_ms, settling_time / one_millisecond);
   at_most("worst_share_error", report.worst_share_error, most_share_error);
-  if (report.connect_success < least_connect_success) {
+  // Each service is judged alone, since all the calls of a small one may be under a thousandth of the fleet's.
+  const auto worst = std::ranges::min_element(report.services, {}, &ServiceReport::connect_success);
+  if (worst->connect_success() < least_connect_success) {
     report.broken_promises.push_back(
-        fmt::format("connect_success is {}, below {}", report.connect_success, least_connect_success));
+        fmt::format("connect_success is {}{}, below {}", worst->connect_success(),
+                    report.services.size() > 1 ? fmt::format(" for service {}", worst - report.services.begin()) : "",
+                    least_connect_success));
   }
 }
 
@@ -79,7 +83,7 @@ Report judge(const Scenario& scenario, const RunEvidence& evidence, Panel& panel
     run.occupancy.add(connection.backend,
                       {call.connected_at(), lost_by_server(connection, run).value_or(call.ended_at())});
   }
-  run.occupancy.sum_up(run.history, panel);
+  run.occupancy.sum_up(run.history, [&](uint32_t backend) { return run.service_at(backend); }, panel);
   Report report{.name = scenario.name,
                 .services = std::vector<ServiceReport>(scenario.fleet.services.count()),
                 .lab_itself = {evidence.plan.machines, run.history.began, evidence.hindrances, evidence.loads}};

@@ -43,7 +43,7 @@ void Occupancy::add(uint32_t backend, Span held) {
   count(&Sample::lasting, next_sample(held.from), next_sample(held.to) - 1);
 }
 
-void Occupancy::sum_up(const History& history, Panel& panel) {
+void Occupancy::sum_up(const History& history, const std::function<int(uint32_t)>& pool_of, Panel& panel) {
   std::vector<int64_t*> counts;
   for (auto& [address, samples] : samples_) {
     for (Sample& sample : samples) counts.insert(counts.end(), {&sample.held, &sample.lasting});
@@ -55,10 +55,12 @@ void Occupancy::sum_up(const History& history, Panel& panel) {
       samples[second].lasting += samples[second - 1].lasting;
     }
   }
-  const auto compare = [&](int64_t second, double Sample::* ratio, auto weigh) {
+  std::map<int, std::map<uint32_t, std::span<Sample>>> pools;
+  for (auto& [address, samples] : samples_) pools[pool_of(address)][address] = samples;
+  const auto compare = [&](const auto& pool, int64_t second, double Sample::* ratio, auto weigh) {
     double all_held = 0;
     double all_weight = 0;
-    for (auto& [address, samples] : samples_) {
+    for (const auto& [address, samples] : pool) {
       const auto held = static_cast<double>(samples[second].held);
       const double weight = weigh(history.backend(address), began_ + (second * one_second), held > 0);
       if (weight == 0) continue;
@@ -66,11 +68,13 @@ void Occupancy::sum_up(const History& history, Panel& panel) {
       all_held += held;
       all_weight += weight;
     }
-    for (auto& [address, samples] : samples_) samples[second].*ratio *= all_weight / std::max(all_held, 1.0);
+    for (const auto& [address, samples] : pool) samples[second].*ratio *= all_weight / std::max(all_held, 1.0);
   };
-  for (int64_t second = 0; second < seconds_; ++second) {
-    compare(second, &Sample::load, weight_at);
-    compare(second, &Sample::crowding, active_weight_at);
+  for (const auto& [number, pool] : pools) {
+    for (int64_t second = 0; second < seconds_; ++second) {
+      compare(pool, second, &Sample::load, weight_at);
+      compare(pool, second, &Sample::crowding, active_weight_at);
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -22,7 +23,7 @@ class Occupancy {
 
   void add(uint32_t backend, Span held);
   // After the last connection has been added.
-  void sum_up(const History& history, Panel& panel);
+  void sum_up(const History& history, const std::function<int(uint32_t)>& pool_of, Panel& panel);
 
   [[nodiscard]] const std::map<uint32_t, std::vector<Sample>>& by_backend() const { return samples_; }
   // The last sample by then, or else the first.

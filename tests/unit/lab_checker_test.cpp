@@ -68,7 +68,9 @@ class Checker : public testing::Test {
 
   // A connection whose handshake takes 1 ms. Its phone never hears its backend's name.
   FlowId call(double from_s, double to_s, int index, Ending ending = Ending::passed_final_check, int through = 0) {
-    const FlowId flow = flow_id(false, first_phone_block + static_cast<uint32_t>(calls.size()), 2000);
+    const ServicePlan& services = scenario.fleet.services;
+    FlowId flow = flow_id(false, first_phone_block + static_cast<uint32_t>(calls.size()), 2000);
+    while (services.of_flow(flow) != services.of_backend(index)) ++flow;
     const Micros at = micros(from_s);
     const uint32_t address = address_of(backend(index));
     calls.push_back({at, flow, one_millisecond, micros(to_s) - at, 100, 0, ending, false});
@@ -497,6 +499,36 @@ TEST_F(RebalanceChecker, ItMayNotHurry) {
 TEST_F(RebalanceChecker, ItMustEvenOutTheLoad) {
   move(180, 8);
   expect_failure("left_uneven");
+}
+
+// Backends 0 and 1 serve one service, and backend 2 another.
+class ServicesChecker : public Checker {
+ protected:
+  ServicesChecker() { scenario.fleet.services = ServicePlan(2, 3); }
+};
+
+TEST_F(ServicesChecker, ALargeServiceDoesNotHideThatNobodyReachesASmallOne) {
+  land(1, {1000, 1000});
+  call(5, 15, 2, Ending::never_connected);
+  EXPECT_GT(report().connect_success, least_connect_success);
+  expect_failure("connect_success");
+}
+
+TEST_F(ServicesChecker, ARebalanceExcusesNoResetInAPoolThatIsEvenButBusierThanAnother) {
+  fact(10, FactKind::rebalancing, {}).value = 10;
+  fact(40, FactKind::rebalanced, {});
+  for (const int index : {0, 1, 2, 2, 2, 2}) call(1, 100, index);
+  EXPECT_DOUBLE_EQ(report().peak_load, 1);
+  EXPECT_EQ(report().left_uneven, 0);
+  call(1, 20, 2, Ending::reset);
+  expect_failure("broken");
+}
+
+TEST_F(ServicesChecker, AConnectionInAnotherServicesPoolIsAStray) {
+  call(1, 100, 0);
+  EXPECT_EQ(report().strays, 0);
+  syn_acks.back().backend = server_events.back().backend = address_of(backend(2));
+  expect_failure("strays");
 }
 
 TEST_F(Checker, OnlyAForcedRemovalMayResetAtOnce) {
