@@ -124,8 +124,10 @@ std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool
     if (route.rtm_family != family || route.rtm_table < RT_TABLE_DEFAULT) return;
     if (route.rtm_dst_len != 0) {
       found.push_back(network_of(address_in(find(RTA_DST)), route.rtm_dst_len));
-    } else if (find(RTA_MULTIPATH) != nullptr || find(RTA_NH_ID) != nullptr || find(RTA_GATEWAY) == nullptr) {
-      has_one_path = false;  // With no gateway, each destination is its own next hop.
+    } else if (route.rtm_src_len != 0 || find(RTA_MULTIPATH) != nullptr || find(RTA_NH_ID) != nullptr ||
+               find(RTA_GATEWAY) == nullptr) {
+      // A route by source may tell services apart. With no gateway, each destination is its own next hop.
+      has_one_path = false;
     }
   };
   auto networks = list_whole<DefaultWay::Network>("list the host's routes", ask, read);
