@@ -52,6 +52,7 @@ But the gain could not be told from noise, so the skipped steps were not where t
 **Sharing the route lookup was kept.** A cache by destination would do nothing for phones that speak once in seconds. So the process lists the networks that have routes of their own, and every other phone takes the core's last answer,
 for one tick of the coarse clock. The kernel still gives that answer, so a new default route is followed within milliseconds. The list is leased for 250 ms, and without the process every reply is looked up as before.
 As a function of its own, the search of the list took the programs 16 bytes over Linux 6.12's stack. Hosts gain nothing if they have routing rules, over 24 routes in a family or a default route of several paths, or if the fleet tunnels its replies.
+A model tester found that it overlooked IPv6's routes by source. With a default route for each of two services, 937 of 2,800 replies left by the other's uplink. Such a host now shares no lookup, and none did (one run each).
 
 ## After those two
 
