@@ -151,6 +151,11 @@ void BpfObject::keep_only(std::string_view program) {
     checked(bpf_program__set_autoload(one, bpf_program__name(one) == program), "choose a BPF program");
 }
 
+void BpfObject::leave_out(const char* program) {
+  checked(bpf_program__set_autoload(bpf_object__find_program_by_name(object_.get(), program), false),
+          "choose a BPF program");
+}
+
 void BpfObject::load() {
   // The verifier too says "permission denied", of a program that it finds unsafe.
   const bool may_load = has_capability(CAP_NET_ADMIN) &&

@@ -60,6 +60,7 @@ class BpfObject {
   void share_maps_of(const BpfObject& loaded);
   // Makes load() pass over the other programs.
   void keep_only(std::string_view program);
+  void leave_out(const char* program);
   void load();
 
   // Runs a program at the tracepoint that its section names, for as long as the descriptor is open.

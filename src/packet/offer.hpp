@@ -56,30 +56,64 @@ struct Offer {
 struct alignas(8) SynHeader {
   uint8_t bytes[64 + 16] = {};
 
-  // Also sets `syn.timestamp`. A malformed option ends the list, as it does for Linux.
+  // Also sets `syn.timestamp`.
   [[nodiscard]] HOVER_INLINE Offer read_offer(Packet& syn) const {
-    Offer offer{.ecn = (syn.flags & (tcp::ece | tcp::cwr)) == (tcp::ece | tcp::cwr)};
-    const uint32_t size = syn.payload_at - syn.transport_at;
-    volatile uint32_t next = 20;  // In memory, or the verifier would follow every mix of lengths.
+    alignas(8) uint8_t places[kinds] = {};
+    find_options(syn.payload_at - syn.transport_at, places);
+    const auto word = [&](uint8_t kind, int at) __attribute__((always_inline)) {
+      const uint8_t* option = option_at(places[kind]);
+      return uint32_t{option[at]} << 8 | option[at + 1];
+    };
+    Offer offer{.sack = places[tcp_option::sack_permitted] != 0,
+                .timestamps = places[tcp_option::timestamp] != 0,
+                .ecn = (syn.flags & (tcp::ece | tcp::cwr)) == (tcp::ece | tcp::cwr)};
+    if (places[tcp_option::mss] != 0) offer.mss = word(tcp_option::mss, 2);
+    if (places[tcp_option::window_scale] != 0) {
+      const uint32_t scale = option_at(places[tcp_option::window_scale])[2];
+      offer.scale = scale > 14 ? 14 : scale;
+    }
+    if (offer.timestamps) syn.timestamp = word(tcp_option::timestamp, 2) << 16 | word(tcp_option::timestamp, 4);
+    return offer;
+  }
+
+ private:
+  static constexpr uint32_t kinds = 16;
+
+  // As bounded(), with no branch.
+  HOVER_INLINE static uint64_t masked(uint64_t index, uint64_t power_of_two) {
+    asm volatile("" : "+r"(index));
+    return index % power_of_two;
+  }
+
+  [[nodiscard]] HOVER_INLINE const uint8_t* option_at(uint64_t place) const {
+    const uint8_t* option = bytes + masked(place, 64);
+    asm volatile("" : "+r"(option));
+    return option;
+  }
+
+  // Zero for an option that an Offer does not hold.
+  HOVER_INLINE static uint32_t proper_length(uint32_t kind) {
+    constexpr uint64_t lengths = 4ULL << 4 * tcp_option::mss | 3ULL << 4 * tcp_option::window_scale |
+                                 2ULL << 4 * tcp_option::sack_permitted | 10ULL << 4 * tcp_option::timestamp;
+    return lengths >> 4 * kind & 15;
+  }
+
+  // Notes where the last option of each kind starts. A malformed option ends the list, as it does for Linux.
+  // The loop branches only to end, or the verifier would follow it again for each mix of options.
+  HOVER_INLINE void find_options(uint32_t size, uint8_t (&places)[kinds]) const {
+    uint32_t next = 20;
 #pragma GCC unroll 1
     for (int step = 0; step < 40; ++step) {
-      const uint8_t* option = bytes + bounded(next, 64);
-      asm volatile("" : "+r"(option));
+      const uint8_t* option = option_at(next);
       const uint32_t kind = option[0];
-      const uint32_t length = kind == tcp_option::nop ? 1 : option[1];
-      if (kind == tcp_option::end || (kind != tcp_option::nop && length < 2) || next + length > size) break;
-      const auto word = [&](int at)
-                            __attribute__((always_inline)) { return uint32_t{option[at]} << 8 | option[at + 1]; };
-      if (kind == tcp_option::mss && length == 4) offer.mss = word(2);
-      if (kind == tcp_option::window_scale && length == 3) offer.scale = option[2] > 14 ? 14 : option[2];
-      if (kind == tcp_option::sack_permitted && length == 2) offer.sack = true;
-      if (kind == tcp_option::timestamp && length == 10) {
-        offer.timestamps = true;
-        syn.timestamp = word(2) << 16 | word(4);
-      }
-      next = next + length;
+      if (kind == tcp_option::end) break;
+      const uint32_t is_nop = detail::is_zero(kind ^ tcp_option::nop);
+      const uint32_t length = is_nop + (1 - is_nop) * option[1];
+      if (length + is_nop < 2 || next + length > size) break;
+      const uint32_t is_proper = detail::is_zero(kind / kinds | (length ^ proper_length(kind % kinds)));
+      places[masked(is_proper * kind, kinds)] = next;  // Any other goes to place 0, which is not read.
+      next += length;
     }
-    return offer;
   }
 };
 

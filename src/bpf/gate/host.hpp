@@ -82,17 +82,13 @@ HOVER_INLINE bool has_foreign_rules(const nf_hook_entries* list) {
   // A pointer to each hook's description follows the hooks.
   const uint8_t* pointers = reinterpret_cast<const uint8_t*>(entries) +
                             HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET) + size * sizeof(nf_hook_entry);
-#pragma GCC unroll 1
-  for (uint32_t index = 0; index < most_hooks && index < size; ++index) {
-    const auto* pointer = struct_around<hlist_node>(pointers + index * sizeof(void*));
-    const auto* hook = struct_around<nf_hook_ops>(HOVER_FIELD(pointer->next));
-    const int priority = HOVER_FIELD(hook->priority);
-    if (HOVER_FIELD(hook->priv) != nullptr && HOVER_FIELD(&hook->pf)[1] != of_nftables && priority != nat_priority &&
-        priority != -nat_priority) {
-      return true;
-    }
-  }
-  return size > most_hooks;
+  return size > most_hooks || any_index(size, [&](uint32_t index) __attribute__((always_inline)) {
+           const auto* pointer = struct_around<hlist_node>(pointers + index * sizeof(void*));
+           const auto* hook = struct_around<nf_hook_ops>(HOVER_FIELD(pointer->next));
+           const int priority = HOVER_FIELD(hook->priority);
+           return HOVER_FIELD(hook->priv) != nullptr && HOVER_FIELD(&hook->pf)[1] != of_nftables &&
+                  priority != nat_priority && priority != -nat_priority;
+         });
 }
 
 HOVER_INLINE bool has_hooks(const net* host, bool ipv4) {

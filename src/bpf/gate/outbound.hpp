@@ -64,7 +64,9 @@ HOVER_STEP(parse_fragment) {
   packet.transport_at = tcp_at;
   const Frame frame = reach(buffer, ethernet_size + tcp_at + 60);
   const uint8_t* tcp = frame.begin + ethernet_size + bounded(tcp_at, 1U << 14);
-  return static_cast<int>(detail::parse_tcp(tcp, frame.end, packet, Seek::everywhere));
+  const Drop fault = detail::parse_tcp(tcp, frame.end, packet, Seek::usual_place);
+  if (fault == Drop::none) seek_unusual_timestamp(buffer, ethernet_size, work);
+  return static_cast<int>(fault);
 }
 
 // None unless the frame holds an IP packet.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/buffer.hpp"
+#include "bpf/gate/indexes.hpp"
 #include "bpf/gate/layout.hpp"
 #include "bpf/gate/socket.hpp"
 #include "packet/gate/examination.hpp"
@@ -82,12 +83,12 @@ HOVER_INLINE uint32_t find_oldest(const sock* listener) {
   const uint32_t size = group != nullptr ? HOVER_FIELD(group->num_socks) : 0;
   const auto* members =
       reinterpret_cast<const uint8_t*>(group) + HOVER_FIELD_INFO(group->socks, BPF_CORE_FIELD_BYTE_OFFSET);
-#pragma GCC unroll 1
-  for (uint32_t index = 0; index < most_listeners && index < size; ++index) {
+  any_index(size < most_listeners ? size : most_listeners, [&](uint32_t index) __attribute__((always_inline)) {
     // The verifier allows no index into that array, so each pointer is read as a struct that starts with one.
     const auto* member = struct_around<hlist_node>(members + index * sizeof(void*));
     oldest.look_at(HOVER_FIELD(member->next));
-  }
+    return false;
+  });
   oldest.look_at(listener);
   return oldest.name;
 }

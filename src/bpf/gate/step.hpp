@@ -120,29 +120,40 @@ HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn, bo
   call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
 }
 
-HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Packet& packet) {
+// For the TCP header at `at`. Few segments need this search, and as a global function it is verified only once.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_seek_timestamp(__sk_buff* buffer, WorkWords* words, uint32_t at) {
+  constexpr uint32_t beyond_all_headers = 1 << 14;
+  if (words == nullptr) return 0;
+  const Frame frame(buffer);
+  Packet& packet = reinterpret_cast<Work*>(words->words)->in.packet;
+  detail::parse_timestamp(frame.begin + at % beyond_all_headers, frame.end, packet, Seek::everywhere);
+  return 0;
+}
+
+// For a segment that starts at `at`, and has been parsed with Seek::usual_place.
+HOVER_INLINE void seek_unusual_timestamp(__sk_buff* buffer, uint32_t at, Work& work) {
+  const Packet& packet = work.in.packet;
+  if (packet.timestamp_at == 0 && packet.payload_at >= packet.transport_at + 20 + detail::timestamp_size)
+    hover_seek_timestamp(buffer, reinterpret_cast<WorkWords*>(&work), at + packet.transport_at);
+}
+
+HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Work& work) {
+  Packet& packet = work.in.packet;
   // Only extension headers reach further than the usual.
   const Frame start = reach(buffer, at + usual_headers_size);
   if (start.begin + at + 20 > start.end) return Drop::truncated;
   const bool extended = start.begin[at] >> 4 == 6 && start.begin[at + 6] != protocol::tcp;
   const Frame frame = extended ? reach(buffer, buffer->len) : start;
   const Drop fault = parse_headers(frame.begin + at, frame.end, buffer->len - at, packet, Seek::usual_place);
-  if (fault != Drop::none) return fault;
-
-  // The search for an unusual timestamp reads everything afresh. So the verifier checks it once, and not again for each
-  // way through the IP headers.
-  asm volatile("" ::: "memory");
-  if (packet.timestamp_at != 0 || packet.kind != PacketKind::segment || packet.opens()) return Drop::none;
-  constexpr uint32_t beyond_all_headers = 1 << 14;
-  const Frame again(buffer);
-  const uint8_t* header = again.begin + at + bounded(packet.transport_at, beyond_all_headers);
-  detail::parse_timestamp(header, again.end, packet, Seek::everywhere);
-  return Drop::none;
+  if (fault == Drop::none && packet.kind == PacketKind::segment && !packet.opens())
+    seek_unusual_timestamp(buffer, at, work);
+  return fault;
 }
 
 // These two return a Drop.
-HOVER_STEP(parse_tunnelled) { return static_cast<int>(parse_at(buffer, tunnelled_at, work.in.packet)); }
-HOVER_STEP(parse_plain) { return static_cast<int>(parse_at(buffer, ethernet_size, work.in.packet)); }
+HOVER_STEP(parse_tunnelled) { return static_cast<int>(parse_at(buffer, tunnelled_at, work)); }
+HOVER_STEP(parse_plain) { return static_cast<int>(parse_at(buffer, ethernet_size, work)); }
 
 HOVER_INLINE int leave_by(__sk_buff* buffer, const bpf_fib_lookup& route) {
   if (auto* local = only_value<GateLocal>(&local_map)) {
@@ -180,12 +191,20 @@ HOVER_INLINE long find_way_to_phone(__sk_buff* buffer, const GateTables& tables,
                     route);
 }
 
+// Returns 1 or 0. It is a global function, so that the verifier follows its loop only once.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_takes_default_route(uint64_t head, uint64_t tail, uint32_t family,
+                                                           uint64_t now_ms) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && local->default_ways[family % 2].covers({head, tail}, now_ms) ? 1 : 0;
+}
+
 // Null unless the phone takes the default route.
 HOVER_INLINE KnownRoute* shared_route_to(const Address& phone, uint64_t now_ms) {
-  const auto* local = only_value<GateLocal>(&local_map);
-  if (local == nullptr || !local->default_ways[phone.is_ipv4() ? 0 : 1].covers(phone, now_ms)) return nullptr;
+  const uint32_t family = phone.is_ipv4() ? 0 : 1;
+  if (hover_takes_default_route(phone.head, phone.tail, family, now_ms) == 0) return nullptr;
   auto* desk = only_value<Desk>(&desk_map);
-  return desk != nullptr ? &desk->default_routes[phone.is_ipv4() ? 0 : 1] : nullptr;
+  return desk != nullptr ? &desk->default_routes[family] : nullptr;
 }
 
 // As find_way_to_phone(), but the phones that take the default route share its lookup.

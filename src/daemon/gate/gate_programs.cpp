@@ -68,6 +68,7 @@ std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLa
   return std::async(std::launch::async, [&first, layout] {
     return load_object(embedded::gate_bpf(), [&](BpfObject& object) {
       object.share_maps_of(first);
+      object.leave_out(look_program);
       set_layout(object, layout);
     });
   });

@@ -123,7 +123,11 @@ class alignas(64) SynRow {
       const Handshake held{cell.word.get()};
       const uint32_t left = held.left_ms(now_ms);
       if ((left != 0 && !held) || (is_crowded && !held.shares_flow(handshake))) continue;
-      if (left < least_left) victim = held.word, least_left = left;
+      // A plain comparison would narrow the bounds of both, and the verifier would follow each pair of bounds.
+      int64_t lead = int64_t{left} - least_left;
+      asm("" : "+r"(lead));
+      if (lead < 0) victim = held.word, least_left = left;
+      if (left == 0) break;
     }
     // The loss is told first, so that no reader misses both it and the handshake.
     if (least_left == ~0U || (least_left != 0 && !note_loss(victim, is_crowded, now_ms + least_left, now_ms)))
