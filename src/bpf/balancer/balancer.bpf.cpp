@@ -8,6 +8,7 @@
 #include "bpf/balancer/way_out.hpp"
 #include "bpf/balancer/whole_checksum.hpp"
 #include "bpf/frame.hpp"
+#include "bpf/unusual_timestamp.hpp"
 #include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"
 
@@ -232,14 +233,24 @@ extern "C" [[gnu::noinline]] int hover_hand_over(CaseWords* words) {
   return 0;
 }
 
+extern "C" [[gnu::noinline]] int hover_seek_timestamp(xdp_md* context, CaseWords* words, uint32_t packet_at) {
+  using namespace hover;
+  if (words != nullptr)
+    seek_unusual_timestamp(Frame(context), packet_at, reinterpret_cast<Case*>(words->words)->arrival.packet);
+  return 0;
+}
+
 // Parses any packet in full, and returns a Drop. It is global too, or it would be checked for each way of reaching it.
 extern "C" [[gnu::noinline]] int hover_parse(xdp_md* context, CaseWords* words, uint32_t packet_at) {
   using namespace hover;
   if (words == nullptr) return static_cast<int>(Drop::truncated);
   const Frame frame(context);
-  const uint8_t* packet = frame.begin + bounded(packet_at, ethernet_size + tunnel_overhead + 1);
-  return static_cast<int>(
-      parse(packet, frame.end, reinterpret_cast<Case*>(words->words)->arrival.packet, Seek::except_in_syns));
+  const uint8_t* ip = frame.begin + bounded(packet_at, ethernet_size + tunnel_overhead + 1);
+  Packet& packet = reinterpret_cast<Case*>(words->words)->arrival.packet;
+  const Drop fault = parse(ip, frame.end, packet, Seek::usual_place);
+  if (fault == Drop::none && !packet.opens() && may_have_unusual_timestamp(packet))
+    hover_seek_timestamp(context, words, packet_at);
+  return static_cast<int>(fault);
 }
 
 extern "C" [[gnu::noinline]] int hover_recognise(CaseWords* words) {

@@ -65,7 +65,7 @@ HOVER_STEP(parse_fragment) {
   const Frame frame = reach(buffer, ethernet_size + tcp_at + 60);
   const uint8_t* tcp = frame.begin + ethernet_size + bounded(tcp_at, 1U << 14);
   const Drop fault = detail::parse_tcp(tcp, frame.end, packet, Seek::usual_place);
-  if (fault == Drop::none) seek_unusual_timestamp(buffer, ethernet_size, work);
+  if (fault == Drop::none) finish_parsing(buffer, ethernet_size, work);
   return static_cast<int>(fault);
 }
 

@@ -5,6 +5,7 @@
 
 #include "bpf/gate/buffer.hpp"
 #include "bpf/gate/layout.hpp"
+#include "bpf/unusual_timestamp.hpp"
 #include "packet/gate/judge.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
@@ -120,22 +121,15 @@ HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn, bo
   call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
 }
 
-// For the TCP header at `at`. Few segments need this search, and as a global function it is verified only once.
 // NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_seek_timestamp(__sk_buff* buffer, WorkWords* words, uint32_t at) {
-  constexpr uint32_t beyond_all_headers = 1 << 14;
-  if (words == nullptr) return 0;
-  const Frame frame(buffer);
-  Packet& packet = reinterpret_cast<Work*>(words->words)->in.packet;
-  detail::parse_timestamp(frame.begin + at % beyond_all_headers, frame.end, packet, Seek::everywhere);
+  if (words != nullptr) seek_unusual_timestamp(Frame(buffer), at, reinterpret_cast<Work*>(words->words)->in.packet);
   return 0;
 }
 
-// For a segment that starts at `at`, and has been parsed with Seek::usual_place.
-HOVER_INLINE void seek_unusual_timestamp(__sk_buff* buffer, uint32_t at, Work& work) {
-  const Packet& packet = work.in.packet;
-  if (packet.timestamp_at == 0 && packet.payload_at >= packet.transport_at + 20 + detail::timestamp_size)
-    hover_seek_timestamp(buffer, reinterpret_cast<WorkWords*>(&work), at + packet.transport_at);
+// For a packet that starts at `at`.
+HOVER_INLINE void finish_parsing(__sk_buff* buffer, uint32_t at, Work& work) {
+  if (may_have_unusual_timestamp(work.in.packet)) hover_seek_timestamp(buffer, reinterpret_cast<WorkWords*>(&work), at);
 }
 
 HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Work& work) {
@@ -146,8 +140,7 @@ HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Work& work) {
   const bool extended = start.begin[at] >> 4 == 6 && start.begin[at + 6] != protocol::tcp;
   const Frame frame = extended ? reach(buffer, buffer->len) : start;
   const Drop fault = parse_headers(frame.begin + at, frame.end, buffer->len - at, packet, Seek::usual_place);
-  if (fault == Drop::none && packet.kind == PacketKind::segment && !packet.opens())
-    seek_unusual_timestamp(buffer, at, work);
+  if (fault == Drop::none && !packet.opens()) finish_parsing(buffer, at, work);
   return fault;
 }
 
