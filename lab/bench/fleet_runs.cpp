@@ -7,6 +7,7 @@
 
 #include "fleet/crypto.hpp"
 #include "fleet/error.hpp"
+#include "lab/bench/dependant.hpp"
 #include "lab/fleet/child.hpp"
 
 namespace hover::lab {
@@ -40,7 +41,7 @@ boost::json::value FleetRuns::report_of(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), program_path("hover-lab"));
   arguments.insert(arguments.end(), {"--report", path});
   // In this session, so that an interrupt reaches it too.
-  const int exit_code = start_logged({.arguments = arguments, .own_session = false}, log).wait();
+  const int exit_code = start_dependant({.arguments = arguments, .own_session = false}, log).wait();
 
   std::ostringstream text;
   text << std::ifstream(path).rdbuf();

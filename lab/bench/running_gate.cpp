@@ -5,6 +5,7 @@
 
 #include "daemon/node_loop.hpp"
 #include "fleet/text.hpp"
+#include "lab/bench/dependant.hpp"
 #include "os/socket.hpp"
 
 namespace hover::lab::site {
@@ -33,9 +34,9 @@ RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& 
       keys_(make_fleet(hover, with_ipv6)),
       channel_(balancer, keys_.control, random_seed()),
       exchange_(channel_, keys_.set),
-      gate_(start_logged({{hover, "gate", "--config", config(), "--address", to_string(backend), "--interface", device,
-                           "--state-dir", folder_ / "gate", "--threads", "1"}},
-                         folder_ / "log")) {
+      gate_(start_dependant({{hover, "gate", "--config", config(), "--address", to_string(backend), "--interface",
+                              device, "--state-dir", folder_ / "gate", "--threads", "1"}},
+                            folder_ / "log")) {
   const BackendSet set{.counter = 1, .backends = {{.address = backend, .changed_at = 1}}};
   exchange_.adopt(sign_set(set, load_signing_keys(KeyFolder(config())).front()));
 }

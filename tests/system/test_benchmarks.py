@@ -1,11 +1,17 @@
 """Each benchmark checks where its packets go, and stops at a wrong answer. Here each runs briefly, so that none rots
 between the times that someone wants its figures. No time or rate is judged."""
 
+import contextlib
 import json
+import os
+import select
+import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from conftest import hover_lab
+from conftest import BIN, eventually, hover_lab
 
 ROWS = {
     "mix": ["kestrel_mix", "kestrel_mix_foreign"],
@@ -63,3 +69,26 @@ def test_bench_scale_gets_right_answers(tmp_path, role):
     figures = report_of(tmp_path, "bench-scale", *fleet, f"--roles={role}")[role]
     assert all(figures[name] > 0 for name in ANSWERS[role]), figures
     assert all(count == 0 for name, count in figures.items() if name.endswith("_not_rescued")), figures
+
+
+def gate_under(pid):
+    with contextlib.suppress(OSError):  # Its other children and threads come and go.
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            for child in children.read_text().split():
+                if Path(f"/proc/{child}/cmdline").read_text().split("\0")[1:2] == ["gate"]:
+                    return int(child)
+    return None
+
+
+def test_a_benchmark_that_is_killed_leaves_no_gate(tmp_path):
+    command = [BIN / "hover-lab", "bench", "--only=upload"]
+    with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(tmp_path)}) as bench:
+        try:
+            gate = os.pidfd_open(eventually(lambda: gate_under(bench.pid), 120))
+        finally:
+            bench.kill()
+    has_ended = select.select([gate], [], [], 60)[0]
+    if not has_ended:
+        signal.pidfd_send_signal(gate, signal.SIGKILL)
+    os.close(gate)
+    assert has_ended
