@@ -107,6 +107,8 @@ def play(fleet, lanes, options):
 def lead(fleet, meeting, lanes, options):
     """The part of the machine that has the phones. Returns the record so far."""
     fleet.diary.write("options", {name: value for name, value in vars(options).items() if name != "dir"})
+    # Linux loses its local routes for a moment as it gets its first rule, which must not be when the first lag begins.
+    fleet.shell("router:0", "ip rule add priority 1 table 1; ip rule delete priority 1")
     with running(ready([fleet.start("router:0", "capture")])), running(start_phones(fleet, options)) as phones:
         time.sleep(3)
         meeting.reach("begun")

@@ -1,0 +1,29 @@
+# Single packets that the independent check lost in no fault
+
+## A reply, as the first lag began
+
+A deadline's RST left its backend and never reached its client. A trace of the kernel's drops showed that the lab's
+fabric had found no route to the router's own address, 23 µs after the backend's tap saw the packet.
+
+Our first guess was a race with the routes of balancers that were booting. But none of 8.6 million lookups failed while such routes came and went.
+
+The trial's first lag had just begun, and had given the fabric its first routing rule. Linux keeps local routes in the main
+table until then. As we understand it, it moves them out a moment before lookups begin to consult the rules.
+
+| A local address is looked up in a loop while a rule is added | Runs in which a lookup failed |
+| --- | --- |
+| The namespace's first rule | 3 of 5 |
+| A rule was added and deleted before | 0 of 5 |
+
+The trial now does the second before any client connects. Other labs do not, since rules slow every packet a little.
+A gate's first start on a real host adds such a rule too, and may cost that host a packet.
+
+## Clients' packets, between the router and a backend
+
+This one is not explained. Two whole runs of the tests lost six and four tries that the router had sent to a healthy balancer, some of which
+needed only XDP. In the first, their neighbours arrived within microseconds, and one of the six fell in a long wait and so failed the check.
+The serial numbers of the balancer's lookups show that it never began one for that packet.
+
+Three later trials lost none, none and one. The [XDP dispatcher](network-lock.md) was full in those, and the two that were traced showed no failed allocation and no XDP error.
+The test machine initialises its memory only when that is first needed, and had stopped doing so by then. So one suspect is the page
+that a veth allocates for each XDP frame, whose lack it does not log.
