@@ -252,6 +252,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   Verdict offer;
   const auto consider = [&](BackendId gate) {
     if (index_of(gate) < arrival.next_claimant || (placed.next_hop && gate == placed.label.backend)) return;
+    if (poller_.has_only_missed(gate)) return;  // A dead host would not bounce it.
     const Verdict next = offer_syn(view_.tables(), gate);
     if (next.next_hop && (!offer.next_hop || gate < offer.label.backend)) offer = next;
   };

@@ -453,6 +453,10 @@ bool Poller::caught_up(bool needed) const {
   });
 }
 
+bool Poller::has_only_missed(BackendId id) const {
+  return index_of(id) < gates_.size() && gates_[index_of(id)].misses > 1 && !health_.of(id).heard;
+}
+
 bool Poller::send(BackendId backend, const Message& message, Aim aim) {
   if (index_of(backend) >= gates_.size() || !gates_[index_of(backend)].address) return false;
   channel_.send(gates_[index_of(backend)].address, message, {}, aim);

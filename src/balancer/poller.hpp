@@ -77,6 +77,8 @@ class Poller {
   // Whether every gate has given all its claims and had its data port tried, or has been found silent. A balancer that
   // is `needed` stops waiting for a gate at its first missed poll.
   [[nodiscard]] bool caught_up(bool needed) const;
+  // Whether the gate has missed a poll and answered none. It may be too early to call it silent.
+  [[nodiscard]] bool has_only_missed(BackendId id) const;
 
   // Every member has given all the claims that it had at this time. It stands still while one is silent.
   [[nodiscard]] Instant claims_complete_at() const { return claims_.complete_at(); }

@@ -322,6 +322,26 @@ TEST_F(ReusedPort, JustAfterAChangeASynIsOfferedEvenToAGateThatClaimsNothing) {
   EXPECT_EQ(receivers_of(syn), std::vector{first});
 }
 
+// A balancer that is needed takes traffic before it has given such a gate up.
+TEST_F(ReusedPort, ANewBalancerOffersNoSynToAGateThatHasMissedAllItsPolls) {
+  const Segment syn = segment(0, tcp::syn);
+  const size_t dead = tables_choice(syn);
+  gates[dead].up = false;
+  start_balancer(0);
+  set_state(dead, BackendState::draining);
+  for (int tick = 0; tick < 100 && !nodes[0].machine->ready(); ++tick) {
+    run_for(10ms);
+    if (const SharedSet set = nodes[0].machine->take_new_set()) nodes[0].machine->handle_table(build_table(*set));
+  }
+  ASSERT_TRUE(nodes[0].machine->ready());
+  ASSERT_FALSE(nodes[0].view.tables().route(backend_id(dead)).silent);
+  for (ScriptedGate& gate : gates) gate.bounces_offers = true;
+  send(syn);
+  run_for(20ms);
+  EXPECT_EQ(gates[dead].packets.size(), 0);
+  EXPECT_EQ(gates[tables_choice(syn)].placed, 1);
+}
+
 TEST_F(ReusedPort, ASegmentThatFitsAnEntryEndsNoOtherGatesHandshakeOnTheCookieAlone) {
   own(former, segment(0));
   run_for(500ms);
