@@ -308,6 +308,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
 | [shared_loss_moves_balancers](shared_loss_moves_balancers.md) | A loss that all balancers shared moved them in and out of ECMP |
+| [shrunk_buffer_backs_off](shrunk_buffer_backs_off.md) | A phone without timestamps backs off once its server has shrunk its buffer |
 | [shrunk_buffer_shuts_window](shrunk_buffer_shuts_window.md) | A spliced phone stops sending once its server has shrunk its buffer |
 | [shut_control_port_stops_resets](shut_control_port_stops_resets.md) | A rebooted backend whose control port is shut resets nobody |
 | [silent_gate_draws_next_call](silent_gate_draws_next_call.md) | A port's next connection followed the entry of a silent gate |

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: load_programs.sh BIN
 # Starts a balancer and a gate, each in a network namespace of its own, to see that the kernel takes their programs.
-# Then it runs the tests of what only an older kernel gets wrong.
+# Then it runs the tests of what only an older kernel gets wrong, and of the programs that are loaded later.
 set -eu
 hover=$1/hover
 folder=$(mktemp -d)
@@ -29,5 +29,5 @@ if dpkg --compare-versions "$(uname -r)" lt 6.9; then
   try gate 10.1.0.1 'needs Linux 6.9'
 else
   try gate 10.1.0.1 'is up'
-  "$1/unit-tests" --gtest_filter='GateKernel.APatientServers*:*TcpsOwnWord*'
+  "$1/unit-tests" --gtest_filter='GateKernel.APatientServers*:*TcpsOwnWord*:*ShrunkBuffer*'
 fi

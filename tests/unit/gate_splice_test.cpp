@@ -1,6 +1,7 @@
 // Connections whose handshake the gate plays again to the kernel. Every GateCase is also played that way.
 #include <linux/tcp.h>
 
+#include "daemon/gate/buffer_floor.hpp"
 #include "lab/fleet/child.hpp"
 #include "os/links.hpp"
 #include "os/socket.hpp"
@@ -24,6 +25,15 @@ struct GateSplice : ::testing::Test {
     socklen_t size = sizeof result;
     checked(getsockopt(bench.server_fd(phone.flow), IPPROTO_TCP, TCP_INFO, &result, &size), "read TCP_INFO");
     return result;
+  }
+
+  // Returns whether the programs then ask for larger buffers.
+  bool lose_beyond_window(Phone& phone) const {
+    bench.programs.local().has_shrunk_buffers.set(0);
+    Segment far = phone.next("later");
+    far.seq += Position::slack;
+    EXPECT_EQ(phone.send(far), delivered);
+    return bench.programs.local().has_shrunk_buffers.get() != 0;
   }
 
   void expect_answer(Phone& phone) {
@@ -250,6 +260,50 @@ TEST_F(GateSplice, ADamagedSegmentBeyondTheHostsWindowAcknowledgesNothing) {
     EXPECT_EQ(phone.send(damaged), dropped(Drop::bad_checksum));
     EXPECT_EQ(info(phone).tcpi_unacked, 1);
   });
+}
+
+TEST_F(GateSplice, AShrunkBufferIsEnlargedOnceItHasLostASegment) {
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    set_option(bench.server_fd(phone.flow), SOL_SOCKET, SO_RCVBUF, 1024);
+    EXPECT_TRUE(lose_beyond_window(phone));
+    BufferFloor(bench.programs).enforce();
+    EXPECT_EQ(bench.socket(phone.flow).buffer, 32 << 10);
+  });
+}
+
+// After an overflow, TCP widens its window only as more data comes. On Linux 6.12 it may be under 1 KiB until then.
+TEST_F(GateSplice, AShrunkBufferThatOverflowedStillOffersAWindowOnceEnlarged) {
+  // The padding makes a segment take as much memory as a network card's page would.
+  const auto send_padded = [](Phone& phone, uint32_t size) {
+    Bytes packet = build_segment(phone.next(std::string(size, 'x')));
+    packet.resize(4000);
+    EXPECT_EQ(phone.send(packet), delivered);
+    phone.phone_seq += size;
+  };
+  for_each_phone([&](Phone& phone) {
+    set_option(bench.listener_fd(), SOL_SOCKET, SO_RCVBUF, 100'000);  // For a finer scale than the gate's.
+    phone.connect();
+    set_option(bench.server_fd(phone.flow), SOL_SOCKET, SO_RCVBUF, 1024);
+    for (int segment = 0; segment < 10; ++segment) send_padded(phone, 1200);
+    BufferFloor(bench.programs).enforce();
+    EXPECT_LT(bench.received(phone.flow).size(), 12'000);
+    bench.write(phone.flow, "go on");
+    EXPECT_GT(phone.hear().back().window, 0);
+  });
+}
+
+TEST_F(GateSplice, ABufferIsLeftAloneIfItIsRoomyOrWasAlwaysSmall) {
+  for (const int buffer : {2048, 100'000}) {
+    for_each_phone([&](Phone& phone) {
+      phone.flow.phone_port += buffer % 7;
+      set_option(bench.listener_fd(), SOL_SOCKET, SO_RCVBUF, buffer);
+      phone.connect();
+      EXPECT_FALSE(lose_beyond_window(phone));
+      BufferFloor(bench.programs).enforce();
+      EXPECT_EQ(bench.socket(phone.flow).buffer, 2 * buffer);
+    });
+  }
 }
 
 TEST(SplicedWindow, HoldsASegmentIfTheHostsDoesAndIsOtherwiseRoundedDown) {

@@ -35,6 +35,7 @@ struct GateLocal {
   Shared<bool> has_no_syn_limit;      // The process has read the rules of nftables, and found none.
   Shared<uint64_t> heard_process_ms;  // When a packet of the gate's own last reached the fleet device's filter.
   PassedSyns passed_syns;
+  Shared<uint32_t> has_shrunk_buffers;  // The programs set it. See buffer_floor.hpp.
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

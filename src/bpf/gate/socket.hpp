@@ -52,7 +52,7 @@ struct tcp_sock {
   inet_connection_sock inet_conn;
   minmax rtt_min;
   uint32_t rcv_nxt, rcv_wup, rcv_wnd, snd_una, write_seq, tsoffset, srtt_us, retrans_stamp, rto_stamp, segs_in,
-      lsndtime;
+      lsndtime, copied_seq;
   uint64_t bytes_received, bytes_acked, first_tx_mstamp;
   uint16_t total_rto;
   bool is_mptcp;
@@ -187,6 +187,13 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
 HOVER_INLINE uint16_t segment_size_of(bpf_sock* socket) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   return tcp != nullptr ? HOVER_FIELD(tcp->inet_conn.icsk_ack.rcv_mss) : 0;
+}
+
+// Whether the socket that sent this is open, and its server has read all that came.
+HOVER_INLINE bool has_sender_read_all(__sk_buff* buffer) {
+  bpf_sock* sender = buffer->sk;
+  const auto* tcp = sender != nullptr ? call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, sender) : nullptr;
+  return tcp != nullptr && HOVER_FIELD(tcp->copied_seq) == HOVER_FIELD(tcp->rcv_nxt);
 }
 
 // Whether a server made it with TCP_REPAIR, to go on with another socket's connection. Only then was it bound by name.

@@ -154,6 +154,8 @@ HOVER_INLINE uint32_t overshoot_of(bpf_sock* socket, const Packet& packet) {
 // and keeps its options.
 HOVER_SPLICE_STEP(pass_ack_alone) {
   if (splice == nullptr || work.in.packet.end_seq() == work.in.packet.seq) return 0;
+  if (auto* local = only_value<GateLocal>(&local_map); local != nullptr && splice->is_shrunk(work.socket.buffer))
+    local->has_shrunk_buffers.set(1);
   work.judgement.replace(Action::deliver, {.seq = work.in.packet.seq - work.overshoot,
                                            .ack = splice->seq_for_host(work.in.packet.ack),
                                            .window = splice->window_for_host(work.in.packet.window),
@@ -310,10 +312,11 @@ HOVER_SPLICE_STEP(splice_outbound) {
   // The answer to a SYN has no number of the host's.
   const uint32_t seq = splice->is_answered() ? splice->seq_for_phone(packet.seq) : splice->cookie + 1;
   const uint32_t timestamp = splice->clock_for_phone(packet.timestamp);
+  uint16_t window = splice->window_for_phone(packet.window, work.socket.buffer, work.segment_size);
+  if (window == 0 && packet.window != 0 && has_sender_read_all(buffer)) window = 1;  // No wider one would follow.
   const bool rewritten =
       rewrite_tcp_word(buffer, packet, packet.transport_at + 4, packet.seq, seq) &&
-      detail::rewrite_window(buffer, packet,
-                             splice->window_for_phone(packet.window, work.socket.buffer, work.segment_size)) &&
+      detail::rewrite_window(buffer, packet, window) &&
       (packet.timestamp_at == 0 || rewrite_tcp_word(buffer, packet, packet.timestamp_at, packet.timestamp, timestamp));
   packet.seq = seq;
   if (packet.timestamp_at != 0) packet.timestamp = timestamp;

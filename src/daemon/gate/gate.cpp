@@ -8,6 +8,7 @@
 
 #include "bpf/frame.hpp"
 #include "daemon/alarm.hpp"
+#include "daemon/gate/buffer_floor.hpp"
 #include "daemon/gate/default_ways.hpp"
 #include "daemon/gate/drain_hook.hpp"
 #include "daemon/gate/folder.hpp"
@@ -209,6 +210,7 @@ class GateDaemon {
       check_host_at_ = time + host_check_interval;
       check_host_options();
     }
+    buffer_floor_.tick();
     if (auto seals = gate_.take_seals()) folder_.write("seals", std::move(*seals));
     store_claims(time);
     metrics_.answer([&](Metrics& metrics) {
@@ -290,6 +292,7 @@ class GateDaemon {
   Wiring wiring_;
   Merger merger_{programs_};
   DefaultWays default_ways_{programs_};
+  BufferFloor buffer_floor_{programs_};
   FirewallWatch firewall_;
   LinuxHost host_;
   Gate gate_;

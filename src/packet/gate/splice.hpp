@@ -18,6 +18,8 @@ struct HostAnswer {
 
 // The two handshakes of one connection. It does not change once the socket is open.
 struct Splice {
+  static constexpr uint32_t least_buffer = 16 << own_window_scale;  // A smaller one may offer less than two units.
+
   // What the phone was told.
   uint32_t phone_isn = 0;
   uint32_t cookie = 0;
@@ -121,6 +123,11 @@ struct Splice {
     return socket.state == SocketState::handshake ? host_clock : now_ms + (1U << 30);
   }
 
+  // Whether the server has made its receive buffer that small since the handshake. One that was small had no scale.
+  [[nodiscard]] HOVER_INLINE bool is_shrunk(uint32_t buffer) const {
+    return buffer < least_buffer && host_scale != Offer::no_scale && host_scale != 0;
+  }
+
   // It is rounded down, unless that leaves no room for a segment where the host has some, or can offer no more. A phone
   // puts a smaller one into such a window only when a timer tells it to, five times a second.
   [[nodiscard]] HOVER_INLINE uint16_t window_for_phone(uint16_t window, uint32_t buffer, uint32_t segment_size) const {
@@ -133,9 +140,8 @@ struct Splice {
     const uint32_t whole = bytes - bytes % unit;
     // A small buffer is offered in the segments that last came, so one unit would stay one. It suits only a phone that
     // has never seen more than two, since Linux keeps its segments to half of that.
-    const bool has_seen_more = scale != 0;
-    const bool is_all = buffer < 2 * tiny_buffer && (bytes >= segment_size || buffer < tiny_buffer / 2);
-    if (bytes != 0 && bytes <= unit && has_seen_more && is_all) return 2;
+    const bool is_all = bytes >= segment_size || buffer < tiny_buffer / 2;
+    if (bytes != 0 && bytes <= unit && is_shrunk(buffer) && is_all) return 2;
     const bool is_cramped = whole != bytes && (whole < usual_segment || whole < segment_size);
     const bool widens = is_cramped && (bytes >= segment_size || buffer < tiny_buffer);
     return rescale(window, scale, own_window_scale) + (widens ? 1 : 0);
