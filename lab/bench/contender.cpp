@@ -48,7 +48,7 @@ double Contender::time_packets(uint32_t packets) {
     total += outcome.nanoseconds;
     ++timed_;
     ++by_action_.at(outcome.action);
-    if (workload_.work() == Work::ack_flood) continue;
+    if (workload_.work() == Work::ack_flood && (outcome.action == XDP_DROP || outcome.action == XDP_PASS)) continue;
     if (outcome.action == XDP_PASS && kind_ == Kind::windhover && workload_.work() == Work::syn_flood &&
         workload_.looks_claimed(draw)) {
       ++passed_up;

@@ -150,6 +150,13 @@ Draw Workload::fake() {
   if (work_ == Work::ack_flood) {
     draw.shape.bits = Shape::no_payload | (chance(0.5) ? Shape::no_timestamp : 0);
     draw.echo = random_();
+    // By chance its stamp or cookie may name a backend, which is the only one that it may reach.
+    const FlowHash hash = hash_of(draw);
+    const bool is_bare = draw.shape.has(Shape::no_timestamp);
+    const BackendId named = is_bare ? Cookie::read(numbers_of(draw).ack - 1, hash, draw.seq - 1).backend
+                                    : Stamp::read(draw.echo, hash).backend;
+    if ((is_bare || Stamp::is_one(draw.echo, hash)) && index_of(named) < backends)
+      draw.backend = set_.set.backends[index_of(named)].address;
   } else {
     draw.backend = set_.set.backends[index_of(table_.slots[scale(hash_of(draw).high(), table_.slots.size())])].address;
   }
