@@ -1,4 +1,4 @@
-// Times builds of the balancer's XDP program against each other, for journal/misses-together.md.
+// Times builds of the balancer's XDP program against each other, for journal/syns-and-path-rows.md.
 //
 //   experiment-xdp_builds syn|ack|tracked|stamped|mix ROUNDS balancer.bpf.o...
 //
@@ -66,7 +66,7 @@ void race(const std::string& work, int rounds, std::vector<Build>& builds) {
   const ShippedProgram shipped(workload);
   for (int copy = 0; copy < copies; ++copy) {
     for (Build& build : builds)
-      build.loaded.push_back(std::async(std::launch::async, load_beside, std::cref(shipped), build.path));
+      build.loaded.emplace_back(std::async(std::launch::async, load_beside, std::cref(shipped), build.path));
   }
   for (const Build& build : builds) {
     for (const auto& copy : build.loaded) copy.wait();

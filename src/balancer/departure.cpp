@@ -57,7 +57,7 @@ Verdict with_detour(Tables& tables, const Verdict& verdict, const Arrival& arriv
 }
 
 Verdict with_detour(Tables& tables, Verdict verdict) {
-  const Ipv4 relay{tables.paths.to(verdict.label.backend).relay.get()};
+  const Ipv4 relay{tables.paths.remedy(verdict.label.backend).relay.get()};
   if (!relay || verdict.label.leg != Leg::to_gate) return verdict;
   verdict.next_hop = relay;
   verdict.label.leg = Leg::detour;

@@ -39,11 +39,8 @@ void PathWatch::reassign(BackendId id, Ipv4 address) {
   gates_.resize(std::max<size_t>(gates_.size(), index_of(id) + 1));
   gates_[index_of(id)] = {.address = address};
   sick_.erase(id);
-  PathTable::Gate& entry = tables_.paths.to(id);
-  entry.swaps.set(0);
-  entry.samples.set(0);
-  entry.relay.set(0);
-  entry.splits.set(link_loses_large_ ? 1 : 0);
+  tables_.paths.to(id).samples.set(0);
+  tables_.paths.set_remedy(id, 0, {}, link_loses_large_);
   health_.set_shunned(id, false);
 }
 
@@ -195,7 +192,7 @@ void PathWatch::review_link() {
   const bool loses_large = 2 * narrow > witnesses_.size();
   if (std::exchange(link_loses_large_, loses_large) == loses_large) return;
   for (size_t index = 0; index < gates_.size(); ++index)
-    tables_.paths.to(backend_id(index)).splits.set(loses_large || gates_[index].response.splits ? 1 : 0);
+    tables_.paths.set_splits(backend_id(index), loses_large || gates_[index].response.splits);
 }
 
 double PathWatch::link_loss() const {
@@ -215,7 +212,7 @@ Ipv4 PathWatch::relay_for(BackendId id, Instant now) const {
     if (is_no_way_to(gates_[index_of(id)].address, heard.paths)) unfit.insert(peer);
   }
   if (4 * unfit.size() > 3 * peers_.count()) return {};
-  const Ipv4 present{tables_.paths.to(id).relay.get()};
+  const Ipv4 present{tables_.paths.remedy(id).relay.get()};
   if (present && !unfit.contains(present) && peers_.reaches(present, id, now)) return present;
   for (uint32_t turn = 0; turn <= unfit.size(); ++turn) {
     if (const Ipv4 peer = peers_.relay_for(id, index_of(id) + turn, now); !unfit.contains(peer)) return peer;
@@ -232,10 +229,7 @@ void PathWatch::respond(BackendId id, Instant now) {
   // As a loss that was everywhere ends, the last gates to be cleared are few too. But their latest trials are clean.
   const bool is_current = gate.faults.last().loss_percent != 0 || gate.response.shuns;
   const PathResponse response = choose_response(faults, {bool{relay}, are_few && is_current && members_ > 1});
-  PathTable::Gate& entry = tables_.paths.to(id);
-  entry.swaps.set(swaps_avoiding(response.avoided_paths));
-  entry.relay.set(relay.value);
-  entry.splits.set(response.splits || link_loses_large_ ? 1 : 0);
+  tables_.paths.set_remedy(id, swaps_avoiding(response.avoided_paths), relay, response.splits || link_loses_large_);
   health_.set_shunned(id, response.shuns);
   if (std::exchange(gate.response, response) == response || !news_budget_.spend()) return;
   news_.push_back(faults ? explain(describe(id)) : fmt::format("the way to backend {} is sound again", gate.address));

@@ -57,7 +57,7 @@ struct PathResponse {
 // The least response that works.
 [[nodiscard]] PathResponse choose_response(const PathFaults& faults, const Alternatives& alternatives);
 
-// PathTable::Gate::swaps that spread the avoided paths' flows over the others.
+// PathTable::Remedy::swaps that spread the avoided paths' flows over the others.
 [[nodiscard]] uint64_t swaps_avoiding(uint16_t paths);
 
 }  // namespace hover

@@ -58,7 +58,7 @@ TEST(Paths, TheLeastResponseThatWorksIsChosen) {
 TEST(Paths, NoFlowTakesAnAvoidedPath) {
   const auto table = std::make_unique<PathTable>();
   for (uint32_t avoided = 0; avoided < 0xffff; ++avoided) {
-    table->to({}).swaps.set(swaps_avoiding(avoided));
+    table->set_remedy({}, swaps_avoiding(avoided), {}, false);
     for (uint64_t own = 0; own < path_count; ++own) {
       const uint32_t path = table->path_for({}, {own << 32});
       ASSERT_EQ(avoided >> path & 1, 0);
@@ -129,7 +129,7 @@ TEST(Paths, AFlappingLinkIsSoonLeftAlone) {
 
 TEST(Paths, ALargeSegmentIsSplitIntoThoseThatItsSenderCouldHaveSent) {
   const auto tables = std::make_unique<Tables>();
-  tables->paths.to({}).splits.set(1);
+  tables->paths.set_splits({}, true);
   Bytes payload(1301);
   for (size_t at = 0; at < payload.size(); ++at) payload[at] = remix(at);
   for (const char* text : {"192.0.2.1", "2001:db8::1"}) {

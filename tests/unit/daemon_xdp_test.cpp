@@ -154,6 +154,59 @@ TEST_F(Xdp, BothEnginesPlaceOtherServicesSynsAlike) {
   for (const uint32_t action : {XDP_TX, XDP_DROP, XDP_PASS}) EXPECT_GT(actions[action], 500);
 }
 
+void begin_second(Tables& tables, uint32_t second) {
+  tables.moves.set_second(second);
+  tables.recent_syns.set_second(2 * second);  // So that some copies come too late to follow.
+  for (Credits& credits : tables.credits) {
+    for (Credit* credit : {&credits.claimed_syns, &credits.surplus_syns, &credits.roaming_syns}) credit->set(1);
+  }
+}
+
+void change_placing(Tables& tables, uint32_t slot, uint32_t dice) {
+  const BackendId gate = backend_id(dice % 8);
+  const uint32_t change = dice / 8 % 16;
+  const uint32_t on = dice / 128 % 2;
+  if (change == 0) tables.moves.note_slot(slot, gate);
+  if (change == 1) tables.moves.note_doors(gate);
+  if (change == 2) tables.maglev[LiveTable::unpack(tables.live_table.get()).buffer][slot].set(gate);
+  if (change == 3) tables.open_doors[index_of(gate)].set(on * UINT32_MAX);
+  if (change == 4) tables.surplus[index_of(gate)].set(on * 128);
+  if (change == 5) tables.is_by_load.set(on);
+}
+
+TEST_F(Xdp, BothEnginesPlaceNewSynsAndTheirCopiesAlikeWhileTheTableChanges) {
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    const Bytes syn = build_segment(Call(5'000 + i + random() % 4).from_phone(tcp::syn));
+    Packet packet;
+    ASSERT_EQ(parse(syn.data(), syn.data() + syn.size(), packet), Drop::none);
+    const uint32_t slot = scale(hash_flow(tables.key, packet.inbound_flow()).high(), live.size);
+    const uint32_t dice = random();
+    for (Tables* both : {&tables, &balancers[0].view.tables()}) {
+      begin_second(*both, i);
+      change_placing(*both, slot, dice);
+    }
+    ASSERT_NO_FATAL_FAILURE(compare(random() % 2 == 0 ? router : Ipv4{}, syn)) << "packet " << i;
+  }
+  for (const uint32_t action : {XDP_TX, XDP_PASS}) EXPECT_GT(actions[action], 500);
+}
+
+TEST_F(Xdp, ASickPathsRemedyHoldsUntilItIsLifted) {
+  const auto port_taken = [&](uint64_t swaps, Ipv4 relay, bool splits) {
+    for (uint32_t gate = 0; gate < 8; ++gate) tables.paths.set_remedy(backend_id(gate), swaps, relay, splits);
+    Segment segment = Call(7'000).from_phone(tcp::syn);
+    segment.payload.resize(largest_small_packet);
+    Bytes frame = in_ethernet(build_segment(segment));
+    return run(frame) == XDP_TX ? load16(&frame[34]) : 0;
+  };
+  const int usual = port_taken(0, {}, false);
+  ASSERT_GE(usual, first_path_port);
+  EXPECT_EQ(port_taken(0x5555'5555'5555'5555, {}, false), usual ^ 5);
+  EXPECT_EQ(port_taken(0, balancer_address(1), false), 0);
+  EXPECT_EQ(port_taken(0, {}, true), 0);
+  EXPECT_EQ(port_taken(0, {}, false), usual);
+}
+
 TEST_F(Xdp, FakeAcksAndResetsDieThereBeyondTheBestEffortBudget) {
   const size_t budget = balancers[0].view.credits().best_effort.left();
   for (uint32_t i = 0; i < 20'000; ++i) {

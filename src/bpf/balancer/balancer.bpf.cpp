@@ -164,6 +164,13 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   return leave_by(job.context, way.outlet());
 }
 
+HOVER_INLINE int shed_or_send(const Job& job, const Arrival& arrival, const Verdict& verdict) {
+  const Packet& packet = arrival.packet;
+  if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
+    return job.drop(Drop::first_syn);
+  return send_back(job, verdict, arrival.hash, packet.length, packet.destination.is_ipv4());
+}
+
 HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
   const Tables& tables = job.tables;
   if (verdict.reason != Drop::none) [[unlikely]] {
@@ -172,11 +179,8 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
   }
   if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
-  const bool ipv4 = packet.destination.is_ipv4();
-  if (needs_the_stack(job, packet.transport_at, packet.length, ipv4)) return XDP_PASS;
-  if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
-    return job.drop(Drop::first_syn);
-  return send_back(job, verdict, arrival.hash, packet.length, ipv4);
+  if (needs_the_stack(job, packet.transport_at, packet.length, packet.destination.is_ipv4())) return XDP_PASS;
+  return shed_or_send(job, arrival, verdict);
 }
 
 template <bool ipv4>
@@ -186,6 +190,8 @@ HOVER_INLINE int take_hello(const Job& job) {
   ++job.counts.hellos;
   return leave_by(job.context, outlet);
 }
+
+constexpr int unusual = -1;
 
 struct Case {
   Arrival arrival;
@@ -267,10 +273,27 @@ extern "C" [[gnu::noinline]] int hover_direct(CaseWords* words) {
   return 0;
 }
 
+// For a SYN that balance_usual_frame() has checked. Returns the action, or `unusual` if it needs the whole decision.
+extern "C" [[gnu::noinline]] int hover_balance_new_syn(xdp_md* context, uint32_t packet_at, uint64_t hash,
+                                                       uint32_t called) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  auto* pulse = only_value<Pulse>(&pulse_map);
+  auto* counts = only_value<XdpCounts>(&counts_map);
+  if (tables == nullptr || pulse == nullptr || counts == nullptr) return XDP_ABORTED;
+  Job job{context, *tables, *pulse, *counts};
+  job.packet_at = packet_at;
+  Arrival arrival{.hash = {hash}};
+  const uint8_t* ip = job.frame.begin + bounded(packet_at, ethernet_size + outer_size + 1);
+  if (!parse_usual(ip, job.frame.end, arrival.packet) || !arrival.packet.opens()) return unusual;
+  arrival.packet.called = called;
+  arrival.direct(*tables);
+  const Verdict verdict = place_new_syn(XdpView{tables}, arrival);
+  return verdict.next_hop ? shed_or_send(job, arrival, verdict) : unusual;
+}
+
 namespace hover {
 namespace {
-
-constexpr int unusual = -1;
 
 HOVER_INLINE void decide(Case& one) {
   auto* words = reinterpret_cast<CaseWords*>(&one);
@@ -306,6 +329,9 @@ HOVER_INLINE int balance_usual_frame(Job job) {
       return send_back(job, verdict, hash, packet.length, packet.flow.is_ipv4());
     // A fake misses the cache at its tracking bucket, and will again at the filter. This makes the two waits one.
     (void)filter_word_of(view, {hash.high()}).get();
+  } else if (const int action = hover_balance_new_syn(job.context, job.packet_at, hash.bits, packet.called);
+             action != unusual) {
+    return action;
   }
 
   // Reads the frame afresh, so that the lines above have the registers to themselves.

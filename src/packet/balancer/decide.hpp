@@ -476,6 +476,28 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   return note_placed(view, arrival, placed);
 }
 
+// What decide_syn() makes of nearly every router's SYN: the table's first choice is open, and no other gate can have
+// seen it. For any other SYN the verdict has no next hop, and nothing has been changed.
+template <typename View>
+HOVER_INLINE Verdict place_new_syn(const View& view, const Arrival& arrival) {
+  const Tables& tables = view.tables();
+  const DoorIndex door = arrival.to.door;
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  const Stretch slots = tables.slots_of(door.pool, live);
+  if (!door || slots.size == 0) return {};
+  // These reads all miss the cache. Side by side, they wait together.
+  const uint32_t slot = scale(arrival.hash.high(), slots.size);
+  const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
+  if (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
+      tables.recent_syns.find(arrival.hash, arrival.packet.seq).is_known ||
+      tables.moves.touches(Moves::slot_for(door.pool, slot), gate)) {
+    return {};
+  }
+  const Route route = tables.route(gate);
+  if (!route.next_hop || !tables.is_open(door, gate)) return {};
+  return note_placed(view, arrival, forward(live, gate, route, Evidence::table));
+}
+
 // A gate's probe goes back to the gate whose stamp it echoes, even while stamps are off. It never draws a lookup.
 HOVER_INLINE Verdict return_reply_probe(const Tables& tables, const Arrival& arrival) {
   const uint32_t echo = arrival.packet.timestamp_echo;

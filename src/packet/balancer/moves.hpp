@@ -34,6 +34,10 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
+  // Whether a recent change was to this slot, or to the doors of the gate that has it.
+  [[nodiscard]] HOVER_INLINE bool touches(uint32_t slot, BackendId gate) const {
+    return any() && (of_slot(slot, 0).is_recent || of_slot(slot, 1).is_recent || has_changed_doors(gate));
+  }
 
   void note_slot(uint32_t slot, BackendId former) {
     slots_[slot].set(slots_[slot].get() << 32 | note() | index_of(former));
