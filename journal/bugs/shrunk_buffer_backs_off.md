@@ -22,7 +22,7 @@ Each row is one run of a lab on two cores. The first four shared one, and the ph
 
 We expected 1 KiB to be safe. But a phone cuts its repeats where its first segments ended, so even that window comes in two pieces, and the second is lost. [The patch](../experiments/narrower-windows.patch) has those options.
 
-A socket that has overflowed widens its window only as more data comes, and the splice could round that window to nothing once the buffer is large. So a socket whose server has read everything now offers 1 KiB at least.
+A socket that has overflowed widens its window only as more data comes, and the splice could round that window to nothing once the buffer is large. So a socket whose server has read everything now offers 1 KiB at least. Without that rule its test fails on Linux 6.12, though not on 6.18.
 
 Two nearby cases do not stall, and are left alone. Where the listener's buffer is small, no large flight is ever sent: 640 uploads to four sizes took 2.6 s at most.
 A shrunk socket that is not spliced rounds its own window up, and takes what it offers. It is slow, since a phone fills a window of 1 KiB only by its timer: 120 such uploads took about 13 s each, and 13.9 s at most.

@@ -5,7 +5,7 @@ timestamps double their timeout every time, so one upload in five all but stops.
 import socket
 import time
 
-from gate_kit import fates, fleet  # noqa: F401
+from gate_kit import fate, fleet  # noqa: F401
 from move_kit import FIREWALL
 
 UPLOAD = "size " + "x" * 80_000
@@ -18,5 +18,6 @@ def test_phones_without_timestamps_finish_their_uploads_to_shrunk_buffers(fleet)
     calls = [call for ipv6 in (False, True) for call in site.calls(16, ipv6, timestamps=False)]
     for call in calls:
         call.ask(f"set {socket.SOL_SOCKET} {socket.SO_RCVBUF} 1024")
-    found = fates(calls, UPLOAD, str(len(UPLOAD) + 1), patience_s=30)
-    assert found == {"works": 32}, f"BROKEN: 32 connected phones: {found}\n" + site.sh("ss -Htnmi sport = $HOVER_PORT")
+    for call in calls:  # Phones that all upload at once stall less often.
+        found = fate(call, UPLOAD, str(len(UPLOAD) + 1), patience_s=30)
+        assert found == "works", f"BROKEN: a connected phone {found}\n" + site.sh("ss -Htnmi sport = $HOVER_PORT")
