@@ -191,6 +191,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [set-delivery](set-delivery.md) | `set_delivery.cpp` |
 | [settings-in-the-set](settings-in-the-set.md) | `mixed_controllers.py` |
 | [shares-and-reuse](shares-and-reuse.md) | `share-accounts.patch`, `share-reuse.toml` |
+| [shrunk_buffer_backs_off](bugs/shrunk_buffer_backs_off.md) | `narrower-windows.patch` |
 | [stamps-against-lookups](stamps-against-lookups.md) | `stamps_tcp.py` |
 | [starved-balancer](starved-balancer.md) | `backlog-by-time.patch`, `discard-stale-queue.patch`, `starved-changes.toml` |
 | [starved-gates](starved-gates.md) | `later-socket.patch` |
