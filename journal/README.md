@@ -46,6 +46,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [finding-a-cut](finding-a-cut.md) | A poll's first retry goes by a peer |
 | [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | Spread the copy over cores, stream it, and fall back in groups |
 | [a-lost-zones-wall](a-lost-zones-wall.md) | Share the control thread between claims and lookups, and keep orphans apart |
+| [a-busy-heir](a-busy-heir.md) | Let a gate that is behind read more between ticks, and take no overtaken lookup for a replay |
 | [claims-at-scale](claims-at-scale.md) | Be ready on an outline, and keep claims as gaps |
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
 | [router-link](router-link.md) | Each balancer probes the service's address from ports that hash back to itself |
@@ -160,6 +161,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [announcing](announcing.md) | `announce_waits.py` |
 | [balancing-by-load](balancing-by-load.md) | `balancing.cpp`, `balancing.svg`, `plot_balancing.py` |
 | [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | `zone_claims.cpp` |
+| [a-busy-heir](a-busy-heir.md) | `busy-heir.toml` |
 | [claims-at-scale](claims-at-scale.md) | `ack_flood.cpp`, `claim_turnover.cpp`, `claims-by-patch.patch`, `claims-no-outline.patch` |
 | [commands](commands.md) | `serial_failover.py` |
 | [control-budget](control-budget.md) | `aftermath.cpp` |

@@ -56,18 +56,6 @@ std::optional<Received> peek(ByteView datagram) {
   return Received{opened->envelope.from, {}, std::move(*message)};
 }
 
-bool Channel::Window::admit(uint64_t counter) {
-  constexpr uint64_t window = 64;
-  if (counter > newest) {
-    seen = counter - newest < window ? seen << (counter - newest) : 0;
-    newest = counter;
-  }
-  const uint64_t age = newest - counter;
-  if (age >= window || (seen >> age & 1) != 0) return false;
-  seen |= uint64_t{1} << age;
-  return true;
-}
-
 Channel::Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed)
     : self_(self), keys_(std::move(keys)), nonce_(seed), session_(next_nonce()) {}
 
@@ -111,14 +99,16 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hel
     }
     // What the session sent before this was meant for an earlier process at this address, and may have reached it.
     link = {.sent = link.sent, .offer = next_nonce(), .session = session};
-    link.windows.fill({.newest = envelope.counter - 1, .seen = UINT64_MAX});
+    link.windows.fill({ReplayWindow::least_width, envelope.counter - 1});
+    link.windows.at(static_cast<size_t>(Lane::queries)) = {query_window_, envelope.counter - 1};
     link.dialect.meet(envelope.offer);
   }
-  Window& window = link.windows.at(static_cast<size_t>(lane_of(envelope.type)));
+  ReplayWindow& window = link.windows.at(static_cast<size_t>(lane_of(envelope.type)));
   if (!window.admit(envelope.counter)) return drop(Drop::replayed_message);
-  if (envelope.counter == std::ranges::max(link.windows, {}, &Window::newest).newest) link.echo = envelope.offer;
+  if (envelope.counter == std::ranges::max(link.windows, {}, &ReplayWindow::newest).newest())
+    link.echo = envelope.offer;
   // Answers have a lane of their own, and overtake a backlog of hellos. A node that has answered since needs no more.
-  const uint64_t last_answer = link.windows.at(static_cast<size_t>(Lane::poll_answers)).newest;
+  const uint64_t last_answer = link.windows.at(static_cast<size_t>(Lane::poll_answers)).newest();
   if (envelope.type == Hello::type && envelope.counter < last_answer) return std::nullopt;
 
   auto message = decode_message(*opened);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "fleet/messages.hpp"
+#include "fleet/replay_window.hpp"
 #include "fleet/upgrade/dialect.hpp"
 #include "fleet/ways.hpp"
 #include "packet/drop.hpp"
@@ -84,6 +85,9 @@ class Channel {
   using PathFinder = std::function<KnownPath(Ipv4)>;
   void set_path_finder(PathFinder finder) { path_to_ = std::move(finder); }
 
+  // Lets so many of a sender's later datagrams overtake its query. Call it before the first receive().
+  void widen_query_window(size_t width) { query_window_ = width; }
+
   // Call this once the fleet is in format 2. No node can then go back to 0.5.0, so silent ones get no more knocks.
   void note_upgrade_finished() { nodes_may_go_back_ = false; }
 
@@ -98,20 +102,13 @@ class Channel {
   [[nodiscard]] const DropCounts& drops() const { return drops_; }
 
  private:
-  struct Window {
-    uint64_t newest = 0;  // The greatest counter accepted.
-    uint64_t seen = 0;    // Bit i: `newest - i` was accepted.
-
-    bool admit(uint64_t counter);
-  };
-
   struct Link {
     uint64_t sent = 0;
     uint64_t offer = 0;
     uint64_t echo = 0;
     uint64_t session = 0;  // The other side's; zero until it has proved itself.
     // One for each lane that is read here, since lanes overtake each other by any distance.
-    std::array<Window, lane_count - 1> windows{};
+    std::array<ReplayWindow, lane_count - 1> windows;
     upgrade::Dialect dialect;
   };
 
@@ -130,6 +127,7 @@ class Channel {
   uint64_t nonce_;
   uint64_t session_;
   bool nodes_may_go_back_ = true;
+  size_t query_window_ = ReplayWindow::least_width;
   absl::flat_hash_map<Ipv4, Link> links_;
   RelayRule may_relay_ = [](const Envelope& /*envelope*/) { return true; };
   PathFinder path_to_ = [](Ipv4 /*node*/) { return KnownPath{}; };

@@ -26,6 +26,10 @@ constexpr uint32_t callers = 20;
 constexpr Duration lonely_after = 1s;
 constexpr Duration unlisted_trust = 1min;
 
+// A lookup's first question comes to the control port, and all other queries to the data port. So one queue can
+// overtake the other by as many datagrams as it holds (journal/a-busy-heir.md).
+constexpr size_t query_window = 16'384;
+
 // The rest after a census, which for a dense backend follows from how long it took.
 Duration rest_after_census(Duration took, bool urgent) {
   return urgent ? std::clamp<Duration>(10 * took, 200ms, 3s) : std::clamp<Duration>(200 * took, 20s, 5min);
@@ -55,6 +59,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       last_tick_(now),
       calls_(identity.seed) {
   static_assert(GateTables::max_routers >= FleetConfig::max_routers);
+  channel_.widen_query_window(query_window);
   if (tables_.key.first != keys.flow.first) tables_.epoch = tables_.counter = 0;  // They were another fleet's.
   tables_.key = keys.flow;
   if (seals_.lost_tables() && member_.is_active()) view.be_unsure_until(host.clock_ms() + cookie_lifetime_ms);

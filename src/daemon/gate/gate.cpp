@@ -98,6 +98,7 @@ class GateDaemon {
           wait_readable({control_.fd(), data_.fd(), census_done_.fd(), signals_.fd()}, tick_at_ - now());
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
+      out_.send(gate_.take_datagrams());  // Answers do not wait for a tick.
       if ((readable & 4) != 0) survive([&] { finish_census(); });
       if ((readable & 8) != 0) stops = handle_signal(signals_, options_, gate_, metrics_);
       if (now() >= tick_at_) survive([&] { tick(now()); });

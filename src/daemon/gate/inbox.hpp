@@ -13,10 +13,24 @@ class GateInbox {
  public:
   GateInbox(Ipv4 address, uint16_t port) : address_(address), socket_(address, port) {}
 
-  // Calls `take(batch, index)` for each datagram of one batch. A backlog is skipped whole, since a starved gate's loop
-  // turns only a few times a second. Call it in every turn: it dates the queue by when that was last empty.
+  // Calls `take(batch, index)` for each datagram that is waiting, up to a turn's worth. A backlog is skipped whole,
+  // since a starved gate's loop turns only a few times a second. Call it in every turn: it dates the queue by when that
+  // was last empty.
   void receive(auto take) {
-    for (size_t read = 0; read < most_queued_datagrams && receive_batch(take);) read += batch_size;
+    for (size_t read = 0, most = datagrams_per_turn; read < most; read += batch_size) {
+      const Instant began = now();
+      const size_t count = batch_.receive(socket_);
+      const bool is_behind = age_.are_stale(count, began, now()) && count == batch_size;
+      for (size_t i = 0; i < count; ++i) {
+        if (is_behind && lane_of(batch_.bytes(i), address_) == Lane::queries) {
+          ++skipped_;
+        } else {
+          take(batch_, i);
+        }
+      }
+      if (count < batch_size) return;
+      most = is_behind ? most_queued_datagrams : datagrams_per_turn;
+    }
   }
 
   [[nodiscard]] const UdpSocket& socket() const { return socket_; }
@@ -24,22 +38,10 @@ class GateInbox {
   [[nodiscard]] uint64_t skipped() const { return skipped_; }
 
  private:
-  static constexpr Duration longest_wait = 500ms;
+  static constexpr Duration longest_wait = 1s;
 
-  // Returns whether the gate is still behind.
-  bool receive_batch(auto& take) {
-    const Instant began = now();
-    const size_t count = batch_.receive(socket_);
-    const bool is_behind = age_.are_stale(count, began, now()) && count == batch_size;
-    for (size_t i = 0; i < count; ++i) {
-      if (is_behind && lane_of(batch_.bytes(i), address_) == Lane::queries) {
-        ++skipped_;
-      } else {
-        take(batch_, i);
-      }
-    }
-    return is_behind;
-  }
+  // These take about as long as a busy heir's tick, which a gate that is short of CPU has in every turn.
+  static constexpr size_t datagrams_per_turn = 16 * batch_size;
 
   Ipv4 address_;
   UdpSocket socket_;
