@@ -23,8 +23,22 @@ extern "C" {
 namespace hover {
 namespace {
 
+// By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
+HOVER_INLINE void copy_verdict(const Verdict& from, Verdict& to) {
+  const auto [next_hop, label, errand, reason] = from;
+  to = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
+}
+
 struct XdpView {
   Tables* fixed;
+  Verdict* scratch = nullptr;  // In memory whose contents the verifier does not follow.
+
+  // The verifier then checks what follows once, and not again for each way to this verdict.
+  HOVER_INLINE friend const Verdict& afresh(const XdpView& view, const Verdict& verdict) {
+    copy_verdict(verdict, *view.scratch);
+    asm volatile("" ::: "memory");
+    return *view.scratch;
+  }
 
   [[nodiscard]] HOVER_INLINE Tables& tables() const { return *fixed; }
   [[nodiscard]] HOVER_INLINE Credits& credits(uint32_t service = 0) const {
@@ -216,9 +230,7 @@ HOVER_INLINE int decide_words(CaseWords* words) {
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
   if (one.arrival.packet.opens() != opens) return 0;
-  const auto [next_hop, label, errand, reason] = decide_arrival(XdpView{tables}, one.arrival, one.label);
-  // By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
-  one.verdict = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
+  copy_verdict(decide_arrival(XdpView{tables, &one.verdict}, one.arrival, one.label), one.verdict);
   return 0;
 }
 

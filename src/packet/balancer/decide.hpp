@@ -446,6 +446,9 @@ HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const
   return found;
 }
 
+// XDP's view has its own version, which spares the verifier.
+inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { return verdict; }
+
 // If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
 // to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
 // before the table places it.
@@ -454,7 +457,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   Tables& tables = view.tables();
   const bool is_fresh = label.leg != Leg::bounce;
   if (label.evidence == Evidence::tracked) label.leg = Leg::to_gate;  // An offer uses up no round.
-  const Verdict placed = place_syn(tables, arrival, label);
+  const Verdict& placed = afresh(view, place_syn(tables, arrival, label));
   if (placed.reason == Drop::not_service) return placed;
   const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
   if (is_fresh && last.is_recent) {
@@ -523,6 +526,7 @@ HOVER_INLINE void hand_to_deputy(const Tables& tables, FlowHash hash, const Labe
 template <typename View>
 HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, Label label) {
   const Packet& packet = arrival.packet;
+  const bool opens = packet.opens();  // Read once, so that a caller which knows it gets only the code for that case.
   if (packet.kind == PacketKind::fragment) {
     const uint64_t sender = packet.source.is_ipv4() ? packet.source.tail : packet.source.head;
     const uint64_t share = bounded(remix(sender ^ view.tables().key.first) % Credits::sources, Credits::sources);
@@ -531,14 +535,14 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
     return {.errand = label.leg == Leg::fragment ? Errand::gather_fragment : Errand::route_fragment};
   }
   // A peer that was paused or starved may not know that the gate is silent, so its SYN counts as bounced.
-  if (label.leg == Leg::detour && packet.opens() && view.tables().route(label.backend).silent) label.leg = Leg::bounce;
+  if (label.leg == Leg::detour && opens && view.tables().route(label.backend).silent) label.leg = Leg::bounce;
   if (label.leg == Leg::detour) {
     const Route route = view.tables().route(label.backend);
     if (!route.next_hop || route.detour) return Verdict::drop(Drop::no_backend);  // One hop at most.
     label.leg = Leg::to_gate;
     return {route.next_hop, label};
   }
-  if (packet.opens()) return decide_syn(view, arrival, label);
+  if (opens) return decide_syn(view, arrival, label);
   // An ICMP error quotes the server's sequence number, which only the gate can check.
   if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
   if (RouterProbes::is_one(packet)) {
