@@ -61,6 +61,12 @@ HOVER_INLINE const sk_buff* kernel_buffer(__sk_buff* buffer) {
   return static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(buffer));
 }
 
+// Without the cast, the verifier would search all the kernel's types at each use, to see if it may trust this pointer.
+HOVER_INLINE const net_device* device_of(__sk_buff* buffer) {
+  const auto* whole = struct_around<sk_buff>(kernel_buffer(buffer));
+  return HOVER_FIELD(whole->dev);
+}
+
 // AppArmor, which Debian turns on, has a hook after routing in every namespace. It acts only on marks that a firewall
 // has set. A firewall's own hook carries its rules.
 HOVER_INLINE bool has_rules(const nf_hook_entries* list) {
@@ -127,20 +133,20 @@ HOVER_INLINE bool takes_cookie(const net* host, const Offer& options) {
 }  // namespace detail
 
 HOVER_INLINE bool has_firewall(__sk_buff* buffer, bool ipv4) {
-  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  const net_device* device = detail::device_of(buffer);
   return detail::has_hooks(HOVER_FIELD(device->nd_net.net), ipv4);
 }
 
 // The same, but a hook on the frame's own device counts too.
 HOVER_INLINE bool passes_netfilter(__sk_buff* buffer, bool ipv4) {
-  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  const net_device* device = detail::device_of(buffer);
   return (HOVER_HAS(device->nf_hooks_ingress) && HOVER_FIELD(device->nf_hooks_ingress) != nullptr) ||
          has_firewall(buffer, ipv4);
 }
 
 // Whether a packet for the host meets rules that the gate's process does not read, such as iptables-legacy's.
 HOVER_INLINE bool meets_unread_rules(__sk_buff* buffer, bool ipv4) {
-  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  const net_device* device = detail::device_of(buffer);
   const net* host = HOVER_FIELD(device->nd_net.net);
   if (!HOVER_HAS(host->nf)) return false;
   const auto any = [](nf_hook_entries* const* hooks) __attribute__((always_inline)) {
@@ -154,7 +160,7 @@ HOVER_INLINE bool meets_unread_rules(__sk_buff* buffer, bool ipv4) {
 // Whether TCP would make a socket from a cookie's ACK, with no netfilter hook and no second receiver on the way.
 HOVER_INLINE bool needs_no_handshake(__sk_buff* buffer, bool ipv4, const Offer& options) {
   const uint16_t protocol = __builtin_bswap16(ipv4 ? ethertype_ipv4 : ethertype_ipv6);
-  const net_device* device = HOVER_FIELD(detail::kernel_buffer(buffer)->dev);
+  const net_device* device = detail::device_of(buffer);
   const net* host = HOVER_FIELD(device->nd_net.net);
   return detail::takes_cookie(host, options) && !passes_netfilter(buffer, ipv4) &&
          !detail::has_packet_socket(host, protocol);
