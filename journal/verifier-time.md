@@ -48,7 +48,13 @@ A gate that succeeds another also verified `hover_gate_look` twice, and no longe
 
 ## Result
 
-RESULT
+| CPU until ready, nine interleaved starts | Before | After |
+| --- | --- | --- |
+| A first gate | 1,018 ms (807 to 1,295) | 517 ms (427 to 691) |
+| A balancer | 684 ms (595 to 936) | 469 ms (377 to 607) |
+
+We aimed at a third for the gate, and got half. The later balancer also has a new short path for SYNs, and takes 251,000 steps.
+On Linux 6.1 it went from 667,000 steps to 222,000, and on 6.12 from 445,000 to 239,000. Its time for a packet was not measured apart from that path's gain.
 
 `hover-lab bench --only whole-path` ran the gate of the seventh row beside the old one, four times with 21 rounds and in both orders. Each run has a row with and without a firewall.
 
