@@ -136,6 +136,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [one-queue](one-queue.md) | Every check waits in one queue, and tests that judge waits get cores of their own |
 | [verifier-time](verifier-time.md) | Shape the few loops that the verifier follows many times, so that gates and balancers start sooner |
 | [network-lock](network-lock.md) | No thread that has begun to serve waits for the kernel's network lock, and the tests keep XDP from holding it |
+| [lone-lost-packets](lone-lost-packets.md) | A first routing rule can lose a packet, and another loss in no fault is still unexplained |
+| [lower-mtu-ends-orphan](lower-mtu-ends-orphan.md) | A gate lowers the MTU of its device a second late |
 
 ## Replaced
 

@@ -27,3 +27,16 @@ The serial numbers of the balancer's lookups show that it never began one for th
 Three later trials lost none, none and one. The [XDP dispatcher](network-lock.md) was full in those, and the two that were traced showed no failed allocation and no XDP error.
 The test machine initialises its memory only when that is first needed, and had stopped doing so by then. So one suspect is the page
 that a veth allocates for each XDP frame, whose lack it does not log.
+
+## The other failures of those trials
+
+Sixteen trials ran on that busy machine after the dispatcher was filled, while these fixes were being made. Eleven passed.
+
+| Trials | Breach | Cause |
+| --- | --- | --- |
+| 1 | A lost RST | The first routing rule, above |
+| 2 | A stream was cut short | [A lower MTU](lower-mtu-ends-orphan.md) |
+| 1 | A stream halted for 10.1 s | The trial's own loss had left a client without timestamps a timeout of 3.3 s. Its next two tries each met a balancer's fault |
+| 1 | SYNs to a dead gate, and a share 18.6% off | [A new balancer's offers](bugs/new_balancer_offers_syn_to_dead_gate.md). And a rebooted backend got no clients for 6 s while the controllers were down. Its gate had taken 2.4 s to start, so we infer an [unconfirmed boot](unconfirmed-boots.md) |
+
+The halt and the share can recur. The checks are unchanged.
