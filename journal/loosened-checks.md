@@ -87,6 +87,7 @@ The same reader confirmed that the record check's new dates for packets and for 
 | `bench-changes` went, with its test | **Nothing of the product's lost its test.** That one checked the tables of a model. `balancer_services_test.cpp` checks those of the real state machine, for 1,000 services |
 | The record check ignores a reset that is too old to be a socket's end | **The old rule was wrong.** It made up a time of closing, which could blame a right close or excuse a wrong one. The early reset is still judged at its own time |
 | The test of stale lookups ends its backlog with single questions | **The old test was wrong.** A gate answers its last batch of up to 63 datagrams, each of which can hold 24 lookups, and the limit is 192 lookups. With skipping turned off the new test counts 7,569 and fails. With it on, two runs counted 28 |
+| The independent check gives its fabric a routing rule before any client connects | **No rule changed.** It only keeps the lab from losing a packet by itself |
 
 ### The lab's checker, for many services and machines
 

@@ -221,6 +221,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [old_gate_after_finish](old_gate_after_finish.md) | A 0.5.0 gate that joined a fleet in format 2 read as healthy |
 | [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 split the store in mid-upgrade |
 | [old_removal_spoils_a_drain](old_removal_spoils_a_drain.md) | A removal that was called off in a lost history spoils a later drain or apply |
+| [old_set_closes_a_service](old_set_closes_a_service.md) | An old set closes a service whose removal was called off |
 | [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
 | [old_splice_misses_reject](old_splice_misses_reject.md) | An old connection's phone is not told that the firewall has rejected it |
 | [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |

@@ -1,5 +1,6 @@
 #include "control/notary.hpp"
 
+#include "fleet/closing_services.hpp"
 #include "fleet/drain.hpp"
 
 namespace hover {
@@ -39,10 +40,12 @@ void Notary::end_read(const SignedSet* confirmed, Duration fleet_deadline,
   reading_ = false;
   Questions asked = std::exchange(round_, {});
   if (confirmed == nullptr) return;
+  const auto closing = confirmed->services ? std::optional(name_of_closing(*confirmed->services)) : std::nullopt;
   for (const Backend& entry : confirmed->set.backends) {
     const auto found = asked.find(entry.address);
     if (found == asked.end()) continue;
     std::erase_if(found->second, [&](const Copy& copy) {
+      if (copy.ask.question.deadline_s == of_closing_services) return copy.ask.question.drain != closing;
       return !stands(entry, copy.ask.question, fleet_deadline, confirmed->terms_of(entry.id).spread_s * 1s) ||
              (is_spared && is_spared(entry, copy.ask));
     });

@@ -148,7 +148,7 @@ class Gate {
   Drain drain_;
   PacedClosing paced_;
   Tenancy tenancy_{view_, host_};
-  ServiceClosing service_closing_{view_, claims_, host_};
+  ServiceClosing service_closing_{view_, claims_, host_, std::bind_front(&Member::confirm_closing, &member_)};
   Health health_;
   Testator testator_;
   Heir heir_;

@@ -2,11 +2,14 @@
 
 #include <utility>
 
+#include "fleet/closing_services.hpp"
+
 namespace hover {
 
 // It goes by the address and not by the pool, since the listener may have left this host's pool earlier.
 void ServiceClosing::follow(const SharedServices& services) {
   if (std::exchange(services_, services) == services) return;
+  name_ = name_of_closing(*services);
   const HeldAddresses held(gate_);
   std::vector<uint64_t> doors;
   for (const ServiceEntry& service : *services) {
@@ -20,7 +23,9 @@ void ServiceClosing::follow(const SharedServices& services) {
 }
 
 void ServiceClosing::tick(Duration elapsed, Instant now) {
-  if (doomed_.waiting() != 0) doomed_.close_all_soon(elapsed, now + 1s);
+  const Instant until = doomed_.waiting() != 0 ? confirm_(name_, now) : Instant::min();
+  has_word_ = now < until;
+  if (has_word_) doomed_.close_all_soon(elapsed, until);
   doomed_.note_closed();
 }
 

@@ -1,5 +1,6 @@
 #include "gate/standing.hpp"
 
+#include "fleet/closing_services.hpp"
 #include "fleet/records/schema.hpp"
 #include "packet/hash.hpp"
 
@@ -53,7 +54,8 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
       started_at_(now),
       polled_at_(now),
       watched_at_(now),
-      seeker_(self, config, channel, seed) {
+      seeker_(self, config, channel, seed),
+      services_seeker_(self, config, channel, remix(seed + 4)) {
   StoredHeader header;
   Reader reader(stored);
   reader.read(header);
@@ -68,7 +70,10 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
 
 bool Member::handle(const Received& message, Instant now) {
   if (const auto* poll = std::get_if<Poll>(&message.message)) hear(message, *poll, now);
-  if (const auto* word = part_of(message.message, &Quorum::drain_stands)) seeker_.take(*word, exchange_.keys(), now);
+  if (const auto* word = part_of(message.message, &Quorum::drain_stands)) {
+    seeker_.take(*word, exchange_.keys(), now);
+    services_seeker_.take(*word, exchange_.keys(), now);
+  }
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
   const bool is_newer = exchange_.handle(message, now);
   if (is_newer && !last_balancer_) last_balancer_ = message.from;
@@ -137,11 +142,13 @@ void Member::hear(const Received& message, const Poll& poll, Instant now) {
   // Changes to other backends are no concern of a gate, so 1,800 of them do not fetch each one.
   if (is_behind(poll) || (wants_every_change_ && poll.version > version())) exchange_.heard(message, poll.version, now);
   fetch_for_straggler(message, poll, now);
-  seeker_.hear_from(message.via ? message.via : message.from, now);
+  const Ipv4 neighbour = message.via ? message.via : message.from;
+  seeker_.hear_from(neighbour, now);
+  services_seeker_.hear_from(neighbour, now);
   polled_at_ = now;
   is_confirmed_ = is_confirmed_ || (poll.confirmed_life == life_ && !is_behind(poll));
   if (std::ranges::find(config_.controllers, message.from) != config_.controllers.end()) watched_at_ = now;
-  if (poll.wants_claims) last_balancer_ = message.via ? message.via : message.from;
+  if (poll.wants_claims) last_balancer_ = neighbour;
   hear_of(poll.drain, now);
 }
 
@@ -181,6 +188,11 @@ bool Member::wants_early_word(Instant now, bool has_connections) const {
 
 Instant Member::spread_until(Instant now) const {
   return is_spreading(now) && seeker_.has_word(standing_.entry.drain, now) ? seeker_.good_until() : Instant::min();
+}
+
+Instant Member::confirm_closing(uint64_t services, Instant now) {
+  services_seeker_.seek(services, of_closing_services * 1s, now);
+  return services_seeker_.has_word(services, now) ? services_seeker_.good_until() : Instant::min();
 }
 
 std::optional<ConfirmedDrain> Member::confirm_drain(Instant now) {

@@ -82,6 +82,8 @@ class Member {
   }
   // The same for the word that lets it close them a few at a time, in the last part of a drain that is spread out.
   [[nodiscard]] Instant spread_until(Instant now) const;
+  // The same for the services with that name_of_closing(). It asks for the word, so call it while that is wanted.
+  [[nodiscard]] Instant confirm_closing(uint64_t services, Instant now);
   [[nodiscard]] Duration time_to_deadline(Instant now) const { return drain_began_ + drain_deadline() - now; }
   // After the first call, it asks a quorum about each drain as soon as that begins.
   [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(Instant now);
@@ -139,6 +141,7 @@ class Member {
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.
   uint64_t earlier_drain_ = 0;  // On disk before that.
   WordSeeker seeker_;
+  WordSeeker services_seeker_;
 };
 
 }  // namespace hover

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "balancer/uplink.hpp"
+#include "fleet/closing_services.hpp"
 #include "gate/standing.hpp"
 #include "unit/control_rig.hpp"
 
@@ -333,6 +334,43 @@ TEST_P(Word, BalancerLearnsOfAControllerThatGreetsIt) {
   EXPECT_THAT(uplink.controllers(), testing::ElementsAre(Ipv4{1}, Ipv4{2}, Ipv4{3}, Ipv4{4}));
   uplink.tick(now + 1h);
   EXPECT_EQ(uplink.controllers(), controllers);
+}
+
+class ServicesWord : public Word {
+ protected:
+  void edit(Op op, const ServiceEdit& service) {
+    ASSERT_EQ(commit({.op = op, .force = true, .services = std::vector{service}}).effect.ruling, Ruling::done);
+    run(1s);
+  }
+
+  bool is_confirmed(uint64_t services) {
+    run(word_life);
+    for (const Instant end = now + 5s; now < end; step()) {
+      if (now < host().member.confirm_closing(services, now)) return true;
+    }
+    return false;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Format, ServicesWord, testing::Values(2), testing::PrintToStringParamName());
+
+TEST_P(ServicesWord, OnlyAQuorumConfirmsAClosingAndOnlyUntilItIsCalledOff) {
+  commit({.op = Op::settings, .settings = {.ipv4 = Address::of({0xc0000201}), .add_ports = {443}}});
+  edit(Op::add_service, {.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}});
+  edit(Op::remove_service, {.name = "media"});
+  ASSERT_EQ(host().member.services()->back().stage, ServiceStage::closing);
+  const uint64_t closing = name_of_closing(*host().member.services());
+  EXPECT_TRUE(is_confirmed(closing));
+  separate(backend, controllers);
+  EXPECT_TRUE(is_confirmed(closing)) << "balancers relay the word";
+
+  edit(Op::add_service, {.name = "media"});
+  EXPECT_FALSE(is_confirmed(closing));
+  edit(Op::remove_service, {.name = "media"});
+  EXPECT_TRUE(is_confirmed(closing));
+  set_quorum(false);
+  EXPECT_FALSE(is_confirmed(closing));
+  EXPECT_FALSE(host().closed) << "it is no word about the backend's own drain";
 }
 
 }  // namespace

@@ -68,7 +68,9 @@ struct GateServices : GatePart {
 
   std::optional<Tenancy> tenancy{std::in_place, bench.view(), bench.host};
   Claims claims{bench.tables(), 1, {}, bench.now};
-  ServiceClosing closing{bench.view(), claims, bench.host};
+  bool has_quorum = true;
+  ServiceClosing closing{bench.view(), claims, bench.host,
+                         [this](uint64_t /*services*/, Instant now) { return has_quorum ? now + 1s : Instant::min(); }};
 };
 
 TEST_F(GateServices, AHostTakesOnlyItsOwnPoolsPhonesWhateverItListensOn) {
@@ -138,6 +140,19 @@ TEST_F(GateServices, OnlyTheDeadlineOfARemovalClosesConnectionsAndOnlyThatServic
   EXPECT_EQ(closing.closed(), 1);
   EXPECT_EQ(bench.socket(doomed.phone.flow).state, SocketState::none);
   EXPECT_EQ(spared.speak(), delivered);
+}
+
+TEST_F(GateServices, NothingIsClosedWithoutAQuorumsFreshWord) {
+  follow({chat(), media("default")});
+  Caller call = caller(media("default"));
+  ASSERT_EQ(call.connect(), opened);
+  has_quorum = false;
+  follow({chat(), media("default", ServiceStage::closing)});
+  run_for(10s);
+  EXPECT_EQ(call.speak(), delivered);
+  has_quorum = true;
+  run_for(1s);
+  EXPECT_EQ(closing.closed(), 1);
 }
 
 TEST_F(GateServices, AGateThatMissesAllOfClosingStillClosesTheConnections) {

@@ -1,0 +1,29 @@
+// How a gate asks a quorum whether the services that it takes for closing still are.
+#pragma once
+
+#include "fleet/services.hpp"
+#include "fleet/word.hpp"
+
+namespace hover {
+
+// With this deadline, a DrainQuestion is about services. Its `drain` is then their name_of_closing().
+inline constexpr uint32_t of_closing_services = DrainQuestion::of_boot - 1;
+
+// A hash of the addresses and ports of all the services that are closing.
+[[nodiscard]] inline uint64_t name_of_closing(const Services& services) {
+  Bytes doors;
+  Writer writer(doors);
+  for (const ServiceEntry& service : services) {
+    if (service.stage != ServiceStage::closing) continue;
+    for (const ServiceListener& listener : service.listeners) {
+      writer.write(std::array{service.ipv4, service.ipv6});
+      writer.write(listener.port);
+    }
+  }
+  const Digest whole = digest(doors);
+  uint64_t name = 0;
+  Reader(whole).read(name);
+  return name;
+}
+
+}  // namespace hover
