@@ -35,6 +35,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [xdp](xdp.md) | One decision, compiled for XDP and for threads |
 | [following-routes](following-routes.md) | XDP sends by the host's routes, on every uplink; a gate on a balancer's host |
 | [the-real-mix](the-real-mix.md) | A short path for usual packets, which [xdp](xdp.md) had rejected |
+| [syns-and-path-rows](syns-and-path-rows.md) | A short path for new SYNs, and what measured paths cost a packet |
 | [balancer-upkeep](balancer-upkeep.md) | XDP is the default, and a balancer repairs its host |
 | [announcing](announcing.md) | BIRD announces only while the balancer answers its BFD |
 | [hellos](hellos.md), [quick-hellos](quick-hellos.md) | The forwarding path answers the router's BFD; how short the interval can be |
@@ -204,5 +205,6 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [syn-shedding](syn-shedding.md) | `where_lost.py` |
 | [tagged-messages](tagged-messages.md) | `message_codecs.cpp` |
 | [the-real-mix](the-real-mix.md) | `asm-rounds.patch` |
+| [syns-and-path-rows](syns-and-path-rows.md) | `xdp_builds.cpp`, `syn-early-reads.patch`, `bucket-early-exit.patch` |
 | [dense-gates](dense-gates.md) | `closing_sockets.cpp`, `dense-look-ahead.patch` |
 | [xdp](xdp.md) | `usual-segment.patch` |
