@@ -30,7 +30,7 @@ that a veth allocates for each XDP frame, whose lack it does not log.
 
 ## The other failures of those trials
 
-Sixteen trials ran on that busy machine after the dispatcher was filled, while these fixes were being made. Eleven passed.
+Seventeen trials ran on that busy machine after the dispatcher was filled, while these fixes were being made. Eleven passed.
 
 | Trials | Breach | Cause |
 | --- | --- | --- |
@@ -38,5 +38,6 @@ Sixteen trials ran on that busy machine after the dispatcher was filled, while t
 | 2 | A stream was cut short | [A lower MTU](lower-mtu-ends-orphan.md) |
 | 1 | A stream halted for 10.1 s | The trial's own loss had left a client without timestamps a timeout of 3.3 s. Its next two tries each met a balancer's fault |
 | 1 | SYNs to a dead gate, and a share 18.6% off | [A new balancer's offers](bugs/new_balancer_offers_syn_to_dead_gate.md). And a rebooted backend got no clients for 6 s while the controllers were down. Its gate had taken 2.4 s to start, so we infer an [unconfirmed boot](unconfirmed-boots.md) |
+| 1 | SYNs to a backend behind a firewall | All four balancers crashed, and one was cut off from the gates as it started. Being needed, it took traffic without having heard any, and learnt of the firewall 0.45 s later |
 
-The halt and the share can recur. The checks are unchanged.
+The halt, the share and the last of these can recur. The checks are unchanged.

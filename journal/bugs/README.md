@@ -209,6 +209,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [nine_syns_are_a_flood](nine_syns_are_a_flood.md) | Nine SYNs from one port held a drain to its deadline |
 | [nine_syns_read_twice](nine_syns_read_twice.md) | Nine SYNs from one port let any closed connection be read again |
 | [network_lock_silences_new_gate](network_lock_silences_new_gate.md) | A restarted gate falls silent while it waits for the network lock |
+| [new_balancer_offers_syn_to_dead_gate](new_balancer_offers_syn_to_dead_gate.md) | A new balancer offers SYNs to a gate that has never answered it |
 | [no_route_for_ten_seconds](no_route_for_ten_seconds.md) | Ten seconds without a route reset every phone |
 | [offered_set_revives_a_drain](offered_set_revives_a_drain.md) | A returning gate's set revives another backend's drain |
 | [old_address_stays_on_backends](old_address_stays_on_backends.md) | A former service address stayed on every backend |
