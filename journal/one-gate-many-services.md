@@ -46,3 +46,13 @@ Balancers hear of a split before gates do, so they send SYNs to a pool whose doo
 The verifier of Linux 6.12 refused the first version, since four more bytes in a parsed packet took one program to 528 bytes of stack, of the 512 allowed. Hashing a reply's flow in a function of its own cured that.
 
 The default service's packets pay for two more comparisons of an address. Any other pays for a scan of the host's addresses, of which a pool has at most 32, and one more round of SipHash. Neither cost was timed.
+
+## Under faults
+
+A model tester ran five services on eight backends in three pools, on two busy cores. Some services shared an address, and each phone's port called several.
+Meanwhile balancers crashed, gates and backends restarted with kept, empty or old disks, backends were deployed or moved between pools, splits changed, and removals were made and called off.
+
+Five runs of 80 or 90 s recorded 18,595 calls. None got wrong bytes, reached a wrong pool, opened on a draining backend, or ended without a reboot or a forced removal to allow it.
+Two without timestamps were never told of a reboot with an empty disk. They had connected just as their backend was killed, which is a known issue. Four took 4 s to connect, each just after a split had named a new pool. That wait was not traced.
+
+The runs had no partitions, and so missed [old_set_closes_a_service](bugs/old_set_closes_a_service.md).
