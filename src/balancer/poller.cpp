@@ -443,13 +443,14 @@ void Poller::start_over() {
 }
 
 bool Poller::caught_up(bool needed) const {
+  const bool hurries = needed && std::ranges::any_of(gates_, &Watched::was_reached);
   return std::ranges::all_of(members_, [&](const auto& member) {
     const BackendId id = member.second;
     const Watched& gate = gates_[index_of(id)];
     const bool tried = gate.was_reached || gate.unreached;
     // A poll that only brought the link up, and is being followed by another, was not missed.
     const bool overdue = gate.misses > 1 && !gate.said_hello && !claims_.is_queued(id) && !claims_.is_hurried(id);
-    return (claims_.has_enough(id) && tried) || gate.silent() || (needed && overdue);
+    return (claims_.has_enough(id) && tried) || gate.silent() || (hurries && overdue);
   });
 }
 

@@ -75,7 +75,8 @@ class Poller {
   void start_over();
 
   // Whether every gate has given all its claims and had its data port tried, or has been found silent. A balancer that
-  // is `needed` stops waiting for a gate at its first missed poll.
+  // is `needed` stops waiting for a gate at its first missed poll, unless it has reached none: then it is likely cut
+  // off itself, and cannot tell the backends that serve from the others.
   [[nodiscard]] bool caught_up(bool needed) const;
   // Whether the gate has missed a poll and answered none. It may be too early to call it silent.
   [[nodiscard]] bool has_only_missed(BackendId id) const;

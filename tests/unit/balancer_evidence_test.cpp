@@ -342,6 +342,18 @@ TEST_F(ReusedPort, ANewBalancerOffersNoSynToAGateThatHasMissedAllItsPolls) {
   EXPECT_EQ(gates[tables_choice(syn)].placed, 1);
 }
 
+TEST_F(ReusedPort, ANewBalancerThatHasReachedNoGateTakesNoTrafficUntilTheyAreSilent) {
+  for (ScriptedGate& gate : gates) gate.up = false;
+  start_balancer(0);
+  set_state(0, BackendState::draining);
+  for (int tick = 0; tick < 300 && !nodes[0].machine->ready(); ++tick) {
+    run_for(10ms);
+    if (const SharedSet set = nodes[0].machine->take_new_set()) nodes[0].machine->handle_table(build_table(*set));
+  }
+  ASSERT_TRUE(nodes[0].machine->ready());
+  EXPECT_TRUE(nodes[0].view.tables().route(backend_id(1)).silent);
+}
+
 TEST_F(ReusedPort, ASegmentThatFitsAnEntryEndsNoOtherGatesHandshakeOnTheCookieAlone) {
   own(former, segment(0));
   run_for(500ms);
