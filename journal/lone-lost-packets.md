@@ -40,4 +40,7 @@ Seventeen trials ran on that busy machine after the dispatcher was filled, while
 | 1 | SYNs to a dead gate, and a share 18.6% off | [A new balancer's offers](bugs/new_balancer_offers_syn_to_dead_gate.md). And a rebooted backend got no clients for 6 s while the controllers were down. Its gate had taken 2.4 s to start, so we infer an [unconfirmed boot](unconfirmed-boots.md) |
 | 1 | SYNs to a backend behind a firewall | All four balancers crashed, and one was cut off from the gates as it started. Being needed, it took traffic without having heard any, and learnt of the firewall 0.45 s later |
 
-The halt, the share and the last of these can recur. The checks are unchanged.
+For the last of these, a needed balancer now stops waiting for overdue gates only once it has reached at least one. Otherwise it waits until they are silent, about 0.5 s longer.
+Waiting until it had reached most of them would be safer still, but in a large fleet with half its gates dead that could take many seconds. A unit test holds the rule; we did not force the case on the real programs.
+
+The halt and the share can recur. The checks are unchanged.
