@@ -44,7 +44,28 @@ Each row is two labs that ran at once, on two cores each. Other work shared thos
 
 No run had a stray or reset a live connection. Two cores did not make the whole flood: the runs reached 40% to 91% of it.
 
+## The full size
+
+    hover-lab run lab/scenarios/zone/lost-in-flood.toml
+
+Each build ran three times, in turn, on a 32-core AMD EPYC virtual machine that ran nothing else. The counters are sums over the surviving nodes, as the final check began.
+
+| | Before (a668a76b) | All three changes (d927c1ce) |
+| --- | --- | --- |
+| Live connections that waited over 10 s | 4,065; 985; 7,359 | 0; 0; 0 |
+| Added wait, p99.9 | 7.4; 2.7; 9.4 s | 0.36; 0.52; 0.36 s |
+| Longest added wait | 62; 39; 64 s | 1.8; 2.2; 1.3 s |
+| Offline, median | 23; 18; 23 s | 24; 21; 22 s |
+| Offline, p99.9 | 58; 53; 59 s | 50; 40; 49 s |
+| Gates' `queue_full` | 641,530; 401,698; 697,619 | 0; 0; 0 |
+| Gates' `replayed_message` | 15,555; 8,191; 15,137 | 8; 8; 1 |
+| Balancers' `queue_full` | 0; 0; 0 | 0; 0; 0 |
+| Time that the cores waited for their host, beside about 5,000 s of work | 104; 76; 118 s | 85; 13; 43 s |
+
+Every run made the whole flood, none had a stray, and the lab dropped nothing. The balancers' queues never overflowed, so they were left as they are.
+The host took less from the new build's runs, but its first run lost more than the old build's second, and still passed.
+
 ## What is left
 
-In the last row a build was running too, and the lab itself held packets for up to 2.3 s. A gate that is starved enough still skips lookups, and its phones still wait.
+During the last pair of small runs a build was running too, and the lab itself held packets for up to 2.3 s. A gate that is starved enough still skips lookups, and its phones still wait.
 A tick's work is bounded by counts and not by time, and fakes still share the budget for repeats. Neither was changed.

@@ -101,4 +101,4 @@ These runs took turns on one 32-core machine, before and after the balancer's fi
 | `zone/lost-in-flood.toml`, twice | 1bbea29d | 55 s, 49 s | 8,142 and 2,199 | 9.6 s, 4.5 s |
 | | 7427776a | **191 s**, 53 s | **773,592** and 1,352 | 33 s, 4.0 s |
 
-In the worst run the host took up to 35% of the CPU, and the lab's routers dropped 5.3 million packets. The others dropped none, so the flood's long waits are not the lab's doing. A smaller run [traced such waits to the gates](a-busy-heir.md).
+In the worst run the host took up to 35% of the CPU, and the lab's routers dropped 5.3 million packets. The others dropped none, so the flood's long waits are not the lab's doing. A smaller run [traced such waits to the gates](a-busy-heir.md), and the scenario now passes.
