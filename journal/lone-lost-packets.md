@@ -43,4 +43,4 @@ Seventeen trials ran on that busy machine after the dispatcher was filled, while
 For the last of these, a needed balancer now stops waiting for overdue gates only once it has reached at least one. Otherwise it waits until they are silent, about 0.5 s longer.
 Waiting until it had reached most of them would be safer still, but in a large fleet with half its gates dead that could take many seconds. A unit test holds the rule; we did not force the case on the real programs.
 
-The halt and the share can recur. The checks are unchanged.
+The halt and the share can recur. The checks are unchanged. With every fix but this last, and [quicker starts](verifier-time.md), the default seed passed 16 trials of 16, two at a time on seven cores each.

@@ -71,3 +71,16 @@ Most of a gate's start is the kernel verifying its programs, and the tests start
 
 Before the second change, `gate-restarts` failed a whole run: its 28 gates took over 13 s to restart on four cores, and five phones could not connect within 10 s. It now has eight cores, with the same faults and limits.
 Once a gate's last process has been gone for a few seconds it takes no SYNs until its new programs are loaded, and that is not mended.
+
+## Looking for the failures that come once
+
+Three whole runs in a row failed, nearly always on different tests. We guessed at dozens of tests that each fail rarely from overload, and meant to run fewer at once. That was wrong.
+A fourth run failed on two tests that had failed in the third. Then the 1,100 small tests ran at twice the queue's density, and only one of those two failed.
+
+| Test | Cause |
+| --- | --- |
+| The independent check | [Several bugs](lone-lost-packets.md), and [the network lock](network-lock.md) |
+| `shrunk_buffer_shuts_window` | A bug in the splice, which hung one client in five of those without timestamps |
+| `gate_answers_stale_lookups` | [The test counted lookups](loosened-checks.md), where the gate bounds datagrams |
+
+After the fixes, all the small tests passed at twice the density, in 12 minutes on 16 cores. We left the density as it was, since one pass is little evidence.

@@ -290,9 +290,9 @@ Those that we read followed a gate's restart, while a balancer lacked its claims
 Seeds 22302, 22306, 22312 and 22315 ran with all of those fixes. The first two held. In each of the others, one phone that had timestamps but sent only keepalives was not reset until it closed.
 In 22312 it was accepted while its backend was being killed, so nothing had a record of it. In 22315 its gate restarted with an empty folder, and was still verifying its programs when the backend crashed 4.5 s later. A gate now writes its claims during that wait too.
 
-## The release
+## Before the last fixes
 
-Seeds 23001 to 23024 ran once each on the release's code, with two cores apiece. Three were the independent check, twelve the mixed check (four with an upgrade from 0.5.0), six the wire check and three the record check.
+Seeds 23001 to 23024 ran once each, with two cores apiece. Three were the independent check, twelve the mixed check (four with an upgrade from 0.5.0), six the wire check and three the record check.
 Twenty-two held. No run had a stray, a double read, a lost change or a phone that was never reset. None had more than one service.
 
 | Seed | What the check found |
@@ -315,3 +315,10 @@ All four phones had been reset by then, and their sockets stayed open. A `hover 
 
 The check dates a socket's end by its phone's reset, but by no more than 1.5 s before the server noticed. For a reset that was 6 s older or more, it took those whole 1.5 s, which put the closes before the rebalance.
 It now ignores a reset that is too old to be that socket's end. Nor does a rebalance any longer excuse a reset that came so long before it closed the socket. The record then holds.
+
+## The release
+
+Seeds 24001 to 24024 ran once each on 8812c848, with the same mix of checks and two cores apiece. Twenty-three held. None had more than one service.
+
+In 24011 (mixed, lossy, floods), one phone without timestamps was never reset after its backend rebooted. It connected 29 ms after the lab had begun to kill that backend, and at most 0.16 s before the host died.
+We infer that no record of it had reached the disk or an heir, which is a [known issue](../docs/known-issues.md#phones-that-are-never-told).
