@@ -41,7 +41,7 @@ $(CHECKS): %: prepare-%
 prepare-test: recent-kernel root configure
 	@tools/install-packages test package
 	cmake --build build -j $(JOBS)
-	@tools/build_release.sh 0.5.0 > build/release.log 2>&1 || ! cat build/release.log
+	@(tools/build_release.sh 0.5.0 && tools/build_release.sh 0.6.0) > build/release.log 2>&1 || ! cat build/release.log
 
 prepare-lint:
 	@tools/install-packages test lint

@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([0.5.0]=63c55b6)
+declare -A commits=([0.5.0]=63c55b6 [0.6.0]=82b07bda)
 commit=${commits[${1:-none}]:?"give one of: ${!commits[*]}"}
 folder=$PWD/build/releases/$1
 package=$folder/windhover_$1_$(dpkg --print-architecture).deb

@@ -1,4 +1,4 @@
-"""The last release's programs, and what each release stored."""
+"""Earlier releases' programs, and what each release stored."""
 
 import base64
 import json
@@ -14,24 +14,24 @@ import hosts
 from conftest import BIN, ROOT, eventually, release_package
 from hosts import BACKENDS, BALANCERS, CONTROLLERS
 
-LAST = "0.5.0"
+LAST = "0.5.0"  # The last release of format 1.
 GOLDEN = ROOT / "tests/golden"
 NODES = {"controller": CONTROLLERS, "balancer": BALANCERS, "gate": BACKENDS}
 OUR_KEYS = {"key": base64.b64encode(b"windhover/").decode(), "range_end": base64.b64encode(b"windhover0").decode()}
 
 
-def last_program(folder):
-    """Unpacks the last release's package in `folder`, and returns its `hover`."""
-    subprocess.run(["dpkg", "--extract", release_package(LAST), folder / "old"], check=True)
+def last_program(folder, version=LAST):
+    """Unpacks that release's package in `folder`, and returns its `hover`."""
+    subprocess.run(["dpkg", "--extract", release_package(version), folder / "old"], check=True)
     return folder / "old/usr/bin/hover"
 
 
 class LabReleases:
     """Chooses the release that each node of a lab runs when it next starts. All begin on `release`."""
 
-    def __init__(self, folder, monkeypatch, release):
+    def __init__(self, folder, monkeypatch, release, version=LAST):
         self.folder = folder
-        self.programs = {"old": last_program(folder), "new": BIN / "hover"}
+        self.programs = {"old": last_program(folder, version), "new": BIN / "hover"}
         # The lab runs the `hover` that lies beside it.
         (folder / "hover").write_text(f"""#!/bin/sh
             address=$(echo "$*" | grep -Po -- '--address \\K[0-9.]+')
@@ -85,13 +85,13 @@ def become_fleet(plane, folder):
 
 
 class Upgrade:
-    """Sets a site up on the last release, by that release's manual. Then moves its nodes, one at a time."""
+    """Sets a site up on an earlier release, by that release's manual. Then moves its nodes, one at a time."""
 
-    def __init__(self, site, balancer_options="", init_options=""):
+    def __init__(self, site, balancer_options="", init_options="", version=LAST):
         self.site = site
         self.old, self.new = site.folder / "old", site.folder / "new"  # Each holds one package.
-        last_program(site.folder)
-        shutil.copy(release_package(LAST), self.old)
+        last_program(site.folder, version)
+        shutil.copy(release_package(version), self.old)
         self.new.mkdir()
         shutil.move(next(site.folder.glob("windhover_*.deb")), self.new)
 

@@ -1,5 +1,7 @@
 """What each release's controllers stored is still read whole."""
 
+import shutil
+
 import pytest
 
 from control_plane import ControlPlane, backend
@@ -7,6 +9,7 @@ from releases import GOLDEN, become_fleet, golden, upgrade_from_store
 
 RELEASES = pytest.mark.parametrize("release", ["0.1.0", "0.3.0", "0.4.0", "0.5.0"])
 FLEETS = pytest.mark.parametrize("folder", ["0.4.0/fleet", "0.5.0/fleet"])
+IN_FORMAT_2 = pytest.mark.parametrize("release", ["0.6.0"])
 CHANGES = [
     {"op": "add", "backends": [backend(number) for number in range(5)], "weight": 2},
     {"op": "weight", "backends": [backend(0)], "weight": 7},
@@ -28,6 +31,18 @@ def contents(fleet):
     backends = [{key: each[key] for key in ("id", "address", "state", "weight")}
                 for each in fleet.read("/v1/backends")["backends"]]
     return {"backends": backends, "stamps": fleet.read("/v1/status")["stamps"], "log": fleet.read("/v1/log")["log"]}
+
+
+def records(fleet):
+    """What only format 2 holds."""
+    def only(entries, *keys):
+        return [{key: each[key] for key in keys} for each in entries]
+
+    return {"backends": only(fleet.members().values(), "address", "pool", "zone", "max_connections"),
+            "services": [{**only([each], "name", "state", "ipv4", "ipv6")[0],
+                          "listeners": only(each["listeners"], "port", "open", "split")}
+                         for each in fleet.read("/v1/services")["services"]],
+            **{kind: only(fleet.read(f"/v1/{kind}")["prefixes"], "prefix") for kind in ("blocks", "exemptions")}}
 
 
 def assert_has_its_settings_and_its_drain(plane):
@@ -88,3 +103,41 @@ def test_its_backup_is_restored_whole(tmp_path, release):
     assert founding["op"] == restoring["op"] == "restore" and restored["log"].pop() == restoring
     restored["log"].remove(founding)
     assert restored == golden(release, "contents")
+
+
+def start_on_copy(plane, folder):
+    """Starts a plane whose controllers have rebooted, each with the store in a golden folder on its disk."""
+    become_fleet(plane, folder)
+    for node in range(3):
+        plane.disk(node).mkdir()
+        shutil.copy(GOLDEN / folder / "copy", plane.disk(node))
+    plane.start(0, 1, 2)
+
+
+@IN_FORMAT_2
+def test_its_copy_opens_whole_and_its_requests_are_remembered(tmp_path, release):
+    with ControlPlane(tmp_path) as plane:
+        start_on_copy(plane, release)
+        assert contents(plane) == golden(release, "contents")
+        assert all(answer["replayed"] for answer in make_changes(plane))
+
+
+@IN_FORMAT_2
+def test_a_working_fleets_copy_opens_whole(tmp_path, release):
+    with ControlPlane(tmp_path) as plane:
+        start_on_copy(plane, folder := f"{release}/fleet")
+        assert (contents(plane), records(plane)) == (golden(folder, "contents"), golden(folder, "records"))
+        assert_has_its_settings_and_its_drain(plane)
+
+
+@IN_FORMAT_2
+def test_its_services_zones_caps_and_blocks_are_restored(tmp_path, release):
+    with ControlPlane(tmp_path) as plane:
+        become_fleet(plane, folder := f"{release}/fleet")
+        plane.bootstrap()
+        plane.hover("restore", GOLDEN / folder / "backup.json")
+        restored, saved = contents(plane), golden(folder, "contents")
+        assert (restored["backends"], restored["stamps"]) == (saved["backends"], saved["stamps"])
+        assert all(entry in restored["log"] for entry in saved["log"])
+        assert records(plane) == golden(folder, "records")
+        assert_has_its_settings_and_its_drain(plane)

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "daemon/config.hpp"
+#include "fleet/holdings.hpp"
+#include "fleet/message_body.hpp"
+#include "fleet/records/view.hpp"
 #include "fleet/text.hpp"
 #include "gate/claims.hpp"
 #include "gate/seals.hpp"
@@ -17,7 +20,8 @@ struct ReleasedFolder : ::testing::TestWithParam<const char*> {
   [[nodiscard]] Bytes golden(const char* name) const { return read_file(folder / name, 1 << 20).value(); }
 
   static void expect_the_drained_entry(const Backend& entry) {
-    EXPECT_EQ(entry.id, backend_id(GetParam() == std::string_view("0.4.0") ? 15 : 16)) << "as in contents.json";
+    const std::map<std::string, uint16_t> ids{{"0.4.0", 15}, {"0.5.0", 16}, {"0.6.0", 0}};
+    EXPECT_EQ(entry.id, backend_id(ids.at(GetParam()))) << "as in contents.json";
     EXPECT_EQ(entry.weight, 7);
     EXPECT_EQ(entry.state, BackendState::draining);
     EXPECT_EQ(deadline_of(entry.drain, 1s), 1h);
@@ -36,10 +40,11 @@ struct ReleasedFolder : ::testing::TestWithParam<const char*> {
   const Ipv4 drained{0x0a800001};
   GateMemory memory{{1}};
 };
-INSTANTIATE_TEST_SUITE_P(Each, ReleasedFolder, ::testing::Values("0.4.0", "0.5.0"));
+INSTANTIATE_TEST_SUITE_P(Each, ReleasedFolder, ::testing::Values("0.4.0", "0.5.0", "0.6.0"));
 
 TEST_P(ReleasedFolder, ABalancerFindsTheBackendsAndEverySetting) {
-  const SharedSet set = load_set(golden("backend-set"), keys.set);
+  const Holdings held = load_holdings(golden("backend-set"), keys.set);
+  const SharedSet set = held.copies.empty() ? held.former : view_of(held.copies.front(), default_name);
   ASSERT_NE(set, nullptr);
   ASSERT_NE(set->set.find(drained), nullptr);
   expect_the_drained_entry(*set->set.find(drained));
@@ -69,7 +74,7 @@ TEST_P(ReleasedFolder, AGateClaimsTheConnectionsThatItHadAndNoOther) {
 }
 
 using ReleasedSeals = ReleasedFolder;
-INSTANTIATE_TEST_SUITE_P(Each, ReleasedSeals, ::testing::Values("0.5.0"));
+INSTANTIATE_TEST_SUITE_P(Each, ReleasedSeals, ::testing::Values("0.5.0", "0.6.0"));
 
 // A gate that could not read the file would seal its cookies with this boot's name.
 TEST_P(ReleasedSeals, AGateGoesOnCountingFromTheBootThatWroteThem) {
@@ -78,6 +83,24 @@ TEST_P(ReleasedSeals, AGateGoesOnCountingFromTheBootThatWroteThem) {
   const Seals seals(memory.view(), this_boot, stored, 0);
   EXPECT_EQ(memory.view().tables->sealing.life, that_boot);
   EXPECT_EQ(memory.view().tables->last_boot.life, that_boot);
+}
+
+using ReleasedMessages = ReleasedFolder;
+INSTANTIATE_TEST_SUITE_P(Each, ReleasedMessages, ::testing::Values("0.6.0"));
+
+// A field that was skipped, or whose form has changed, would not be written again as it came.
+TEST_P(ReleasedMessages, EachIsReadWhole) {
+  std::set<uint8_t> types;
+  for (const auto& file : std::filesystem::directory_iterator(folder / "messages")) {
+    const Bytes datagram = read_file(file, max_message_size).value();
+    const Message message = peek(datagram).value().message;
+    Bytes body;
+    append_body(body, message);
+    EXPECT_EQ(body, Bytes(datagram.begin() + Knock::envelope_size, datagram.end() - sizeof(Digest))) << file;
+    types.insert(type_of(message));
+  }
+  EXPECT_THAT(types, ::testing::IsSupersetOf({Status::type, Quorum::type, Poll::type, PollAnswer::type,
+                                              CopyRequest::type, CopyPart::type, Wills::type}));
 }
 
 }  // namespace
