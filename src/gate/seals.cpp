@@ -44,6 +44,7 @@ uint16_t periods_skipped(uint64_t life) { return 16 + remix(life) % (Cookie::sea
 
 // A row of 31 spent cookies overflows within two turns once in 10^9.
 constexpr uint32_t spent_per_row_per_turn = 4;
+constexpr uint32_t rows_per_reprieve = 2;
 constexpr uint32_t most_sampled_rows = 256;
 
 uint32_t sampled_rows(const GateView& gate) {
@@ -68,7 +69,7 @@ Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t cloc
     reader.read(reprieve);
     reprieves_[reprieve.key] = reprieve.answered_ms;
   }
-  if (!may_have_lost_handshakes(clock_ms)) list_pending(clock_ms);  // In case the file was lost.
+  list_pending(clock_ms);  // In case the file was lost.
 
   if (std::exchange(gate.tables->life, life) == life) return;
   tables_.sealing = {life};
@@ -102,35 +103,39 @@ void Seals::go_on_from(const Sealing& former, uint64_t clock_ms) {
 
 void Seals::tick(uint64_t clock_ms) {
   if (sample_spent() - spent_at_turn_ < spent_per_row_per_turn * sampled_rows(gate_)) return;
-  if (!may_have_lost_handshakes(clock_ms)) turn(clock_ms);
-  // Spent cookies push these out too, so they are written again.
-  for (const auto& [key, answered_ms] : reprieves_) {
-    if (clock_ms < answered_ms + cookie_lifetime_ms) gate_.reprieve(key, answered_ms);
-  }
+  turn(clock_ms);
   spent_at_turn_ = sample_spent();
 }
 
 // A flood may yet push a pending handshake out of the cache, so its cookie gets a reprieve, where no flood reaches.
 // Another core may answer a SYN while the period changes, hence the second look.
 void Seals::turn(uint64_t clock_ms) {
-  reprieves_.clear();
+  end_needless_reprieves(clock_ms);
   list_pending(clock_ms);
   ++tables_.sealing.period;
   list_pending(clock_ms);
+  // Spent cookies push these out too, so each is written again.
+  for (const auto& [key, answered_ms] : reprieves_) gate_.spent(key).add_anew(key, answered_ms);
 }
 
-// Their cookies are unknown, so their seals must stay good.
-bool Seals::may_have_lost_handshakes(uint64_t clock_ms) const {
-  return clock_ms < tables_.unsure_until_ms.get() ||
-         std::ranges::any_of(
-             std::span(gate_.syn_rows(), gate_.layout.rows),
-             [&](const SynRow& row) { return row.may_have_lost_any(clock_ms); });
+// A reprieve must not outlast the record that its cookie is spent, or the cookie would be good again.
+void Seals::end_needless_reprieves(uint64_t clock_ms) {
+  absl::erase_if(reprieves_, [&](const auto& reprieve) {
+    const auto [key, answered_ms] = reprieve;
+    const uint64_t spent_key = SpentRow::key_of_reprieved(key);
+    const bool is_spent = gate_.spent(spent_key).has(spent_key, clock_ms);
+    if (is_spent) gate_.spent(key).erase(key, clock_ms);
+    return is_spent || clock_ms >= answered_ms + cookie_lifetime_ms;
+  });
 }
 
+// Reprieves take their room from the spent cookies, so a flood's fakes must not get one each.
 void Seals::list_pending(uint64_t clock_ms) {
+  const size_t most = (gate_.layout.rows + GateLayout::spare_spent_rows) / rows_per_reprieve;
   for (const SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) {
     row.for_each(clock_ms, [&](const Handshake& pending) {
-      reprieves_[SpentRow::reprieve_key({pending.word}, pending.cookie)] = clock_ms - pending.age_ms(clock_ms);
+      const uint64_t key = SpentRow::reprieve_key({pending.word}, pending.cookie);
+      if (reprieves_.size() < most || reprieves_.contains(key)) reprieves_[key] = clock_ms - pending.age_ms(clock_ms);
     });
   }
 }

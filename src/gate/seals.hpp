@@ -27,7 +27,8 @@ class Seals {
   void note_answered_syn() { is_a_guess_ = false; }
 
   // Ends the period early whenever an eighth of the spent cookies have been replaced. A cookie is then void before it
-  // is forgotten, and a late copy of its SYN gets another.
+  // is forgotten, and a late copy of its SYN gets another. No flood stops that, so a handshake that the cache has lost
+  // before it got a reprieve must finish within two such turns (journal/spent-cookies.md).
   void tick(uint64_t clock_ms);
 
   // The last three periods of earlier boots, latest first. So reboots in quick succession forget no handshake, and a
@@ -41,7 +42,7 @@ class Seals {
  private:
   void go_on_from(const Sealing& former, uint64_t clock_ms);
   void turn(uint64_t clock_ms);
-  [[nodiscard]] bool may_have_lost_handshakes(uint64_t clock_ms) const;
+  void end_needless_reprieves(uint64_t clock_ms);
   void list_pending(uint64_t clock_ms);
   [[nodiscard]] uint32_t sample_spent() const;
 

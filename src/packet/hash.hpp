@@ -107,4 +107,11 @@ HOVER_INLINE uint64_t remix(uint64_t bits) {
   return bits ^ bits >> 31;
 }
 
+// The inverse of remix().
+inline uint64_t unmix(uint64_t bits) {
+  bits = (bits ^ bits >> 31 ^ bits >> 62) * 0x319642b2d24d8ec3;
+  bits = (bits ^ bits >> 27 ^ bits >> 54) * 0x96de1b173f119089;
+  return (bits ^ bits >> 30 ^ bits >> 60) - 0x9e3779b97f4a7c15;
+}
+
 }  // namespace hover

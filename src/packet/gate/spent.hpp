@@ -25,6 +25,9 @@ class alignas(64) SpentRow {
     return remix(uint64_t{hash.high() & ~1U} << 32 | cookie);
   }
 
+  // The key() of the cookie that has this reprieve_key().
+  static uint64_t key_of_reprieved(uint64_t reprieve) { return remix(unmix(reprieve) | uint64_t{1} << 32); }
+
   // A record outlasts its cookie by a period, and counts though another core's clock is behind.
   [[nodiscard]] HOVER_INLINE bool has(uint64_t key, uint64_t now_ms) const {
     const uint32_t latest = mark(key, now_ms) + 1;
@@ -42,6 +45,13 @@ class alignas(64) SpentRow {
   }
   HOVER_INLINE void add_anew(uint64_t key, uint64_t now_ms) {
     marks_[bounded(added_.increment() % ways, ways)].set(mark(key, now_ms));
+  }
+
+  // Spoils each record that has() would find.
+  void erase(uint64_t key, uint64_t now_ms) {
+    for (auto& cell : marks_) {
+      if (const uint32_t held = cell.get(); mark(key, now_ms) + 1 - held < 4) (void)cell.replace(held, ~held);
+    }
   }
 
   // How many records it has ever taken. It wraps.

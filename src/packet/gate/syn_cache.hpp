@@ -85,11 +85,6 @@ class alignas(64) SynRow {
     return now_ms < lost_until_ms_.get() || ((crowded ^ hash.bits) / instants == 0 && now_ms < crowded % instants);
   }
 
-  // The same, for any flow.
-  [[nodiscard]] bool may_have_lost_any(uint64_t now_ms) const {
-    return now_ms < lost_until_ms_.get() || now_ms < crowded_.get() % instants;
-  }
-
   // Calls `visit(handshake)` for each that is pending.
   void for_each(uint64_t now_ms, auto visit) const {
     for (const Cell& cell : cells_) {

@@ -164,7 +164,9 @@ struct GateView {
     const uint64_t key = SpentRow::reprieve_key(hash, cookie);
     return spent(key).has(key, now_ms);
   }
-  void reprieve(uint64_t key, uint64_t answered_ms) const { spent(key).add_anew(key, answered_ms); }
+  [[nodiscard]] HOVER_INLINE SpentRow& spent(uint64_t key) const {
+    return spent_rows()[row_of({key >> 32}, layout.rows + GateLayout::spare_spent_rows)];
+  }
   [[nodiscard]] HOVER_INLINE SpentRow* spent_rows() const {
     return reinterpret_cast<SpentRow*>(grave_rows() + layout.rows);
   }
@@ -179,9 +181,6 @@ struct GateView {
   }
 
  private:
-  [[nodiscard]] HOVER_INLINE SpentRow& spent(uint64_t key) const {
-    return spent_rows()[row_of({key >> 32}, layout.rows + GateLayout::spare_spent_rows)];
-  }
   HOVER_INLINE static uint64_t row_of(FlowHash hash, uint32_t rows) { return bounded(scale(hash.low(), rows), rows); }
 };
 

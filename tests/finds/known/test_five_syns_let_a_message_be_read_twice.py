@@ -6,10 +6,7 @@ the default has room for 2 million. In the control the phone dials four times.""
 import sys
 
 from conftest import eventually
-from known import known_issue
 from record_kit import COME_AND_GO, EVERYTHING, TRIGGER, deliver, noted_call, readers, small_fleet  # noqa: F401
-
-pytestmark = known_issue("Handshakes", at="BROKEN")
 
 
 @TRIGGER

@@ -1,18 +1,17 @@
 """C1 (W4). A connection closes, and so many others follow that its gate forgets that its cookie is spent. Late copies
-of its SYN and first segment must not open it again, but do if a flood has kept the seals from turning. This gate has
+of its SYN and first segment must not open it again, whether or not a flood has come. This gate has
 room for 40,000 cookies, where the default has room for 2 million. In the control they all fit."""
 
 import sys
 
 import pytest
 
-from known import known_issue
 from record_kit import (COME_AND_GO, EVERYTHING, TRIGGER, deliver, noted_call, readers, small_fleet,  # noqa: F401
                         syn_flood)
 
 
 @TRIGGER
-@pytest.mark.parametrize("syns", ["calm", pytest.param("flood", marks=known_issue("Handshakes"))])
+@pytest.mark.parametrize("syns", ["calm", "flood"])
 def test_a_late_copy_is_not_read_again_after_many_connections(small_fleet, tmp_path, syns, trigger):  # noqa: F811
     fleet = small_fleet
     fleet.activate(0)
