@@ -206,6 +206,7 @@ void Balancer::handle_table(const BuiltTable& table) {
   table_version_ = table.version;
   table_load_serial_ = table.load_serial;
   table_digest_ = table.digest;
+  shares_.set_levelled(table.levelled);
 }
 
 // A starved process takes seconds to build a table and come back for it. Any table will do meanwhile, if it has the
@@ -307,7 +308,6 @@ void Balancer::tick(Instant now) {
   paths_.tick(paid, poller_.members(), self_check_.is_starved(), now);
   health_.tick(elapsed);
   follow_moves(now);
-  if (view_.tables().is_by_load.get() != 0) shares_.stand_down();
   if (exchange_.set()) shares_.tick(exchange_.set()->set.backends, poller_.interval(), now);
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);

@@ -141,7 +141,7 @@ void HealthBoard::publish() {
   std::vector<DoorRanks> ranks;
   Stretch standby{Tables::standby_slots};
   for (const Directory::Pool& pool : directory_.pools()) {
-    const uint32_t slots = pool.number == 0 ? 0 : pool.members.size() * Tables::standby_slots_each;
+    const uint32_t slots = pool.number == 0 ? 0 : pool.members.size();
     standby = {standby.first + standby.size, slots};
     tables_.pool_standby[pool.number].set(standby.pack());
     ranks.emplace_back();

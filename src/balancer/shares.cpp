@@ -50,6 +50,9 @@ void ShareKeeper::tick(std::span<const Backend> backends, Duration round, Instan
     account.surplus = 0;
     if (account.is_steady()) pools_[account.pool].steady.push_back(&account);
   }
+  for (size_t id = 0; id < std::min(accounts_.size(), levelled_.size()); ++id) {
+    if (levelled_[id]) pools_.erase(accounts_[id].pool);
+  }
   for (auto& [number, pool] : pools_) judge(pool, now);
   for (size_t id = 0; id < accounts_.size(); ++id)
     tables_.surplus[id].set(static_cast<uint8_t>(256 * accounts_[id].surplus));

@@ -23,8 +23,8 @@ class ShareKeeper {
   // `round` is the longest time between two polls of a gate.
   void tick(std::span<const Backend> backends, Duration round, Instant now);
 
-  // Call it before each tick while the shares are meant to be uneven.
-  void stand_down() { pools_.clear(); }
+  // By id: the backends whose shares are meant to be uneven. Their pools are left alone.
+  void set_levelled(std::vector<bool> levelled) { levelled_ = std::move(levelled); }
 
  private:
   struct Account {
@@ -61,6 +61,7 @@ class ShareKeeper {
 
   Tables& tables_;
   std::vector<Account> accounts_;  // By id.
+  std::vector<bool> levelled_;
   Instant booked_until_;
   Instant closed_at_;
   std::map<uint32_t, Pool> pools_;  // By number.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fleet/maglev.hpp"
+#include "fleet/records/load_weights.hpp"
 
 namespace hover {
 namespace {
@@ -31,27 +32,54 @@ std::vector<BackendId> strew(std::vector<Backend> backends, uint32_t size) {
 struct Plans {
   std::vector<Backend> of_default;
   std::map<std::string_view, PoolTable::Plan> named;
-  uint32_t enough_each = 1U << 16;
+  std::vector<bool> levelled = std::vector<bool>(max_backends);
 };
 
-// If the named pools' tables do not fit, those with the most slots for each backend get fewer.
+// Whether the controllers steer this member away from its weighted share, or may have to.
+bool is_levelled(const SignedSet& set, BackendId member) {
+  return !set.load_weights.empty() &&
+         (set.policy.balance != Balance::weight || set.terms_of(member).max_connections != 0 ||
+          set.load_weights[index_of(member)] != LoadWeights::neutral);
+}
+
 Plans plans_for(const SignedSet& set) {
-  Plans plans;
-  for (const Backend& backend : set.set.backends) {
-    if (!backend.is_member()) continue;
-    if (const std::string& pool = set.terms_of(backend.id).pool; pool == default_name) {
-      plans.of_default.push_back(backend);
-    } else {
-      PoolTable::Plan& plan = plans.named[pool];
-      plan.members.push_back(backend);
-      if (!set.load_weights.empty()) plan.load_weights.push_back(set.load_weights[index_of(backend.id)]);
+  static_assert(Tables::max_slots + slots_of_named_pools <= Tables::all_slots);
+  const MembersByPool pools = members_by_pool(set);
+  Plans plans{pools.at(default_name)};
+  for (const auto& [name, size] : maglev_sizes(pools)) {
+    PoolTable::Plan plan{.members = pools.at(name), .size = size};
+    for (const Backend& member : plan.members) {
+      plans.levelled[index_of(member.id)] = is_levelled(set, member.id);
+      if (!set.load_weights.empty()) plan.load_weights.push_back(set.load_weights[index_of(member.id)]);
     }
+    if (name != default_name) plans.named[name] = std::move(plan);
   }
-  for (;; plans.enough_each /= 2) {
-    uint64_t total = Tables::max_slots;
-    for (auto& [name, plan] : plans.named) total += plan.size = maglev_size(plan.members, 0, plans.enough_each);
-    if (total <= Tables::all_slots) return plans;
+  return plans;
+}
+
+// Walker's alias method: a slot that one backend cannot fill is topped up by one that has more than a slot's worth.
+// So as many slots as backends hold any weights exactly.
+std::vector<StandbySlot> pair_by_weight(std::span<const Backend> backends, uint32_t size) {
+  struct Portion {
+    BackendId id = {};
+    uint64_t amount = 0;  // A slot holds the backends' total weight.
+  };
+  const uint64_t whole = total_weight(backends);
+  std::vector<Portion> small(size - backends.size(), {backends.front().id});
+  std::vector<Portion> large;
+  const auto file = [&](Portion portion) { (portion.amount < whole ? small : large).push_back(portion); };
+  for (const Backend& backend : backends) file({backend.id, uint64_t{backend.weight} * size});
+  std::vector<StandbySlot> slots;
+  while (!small.empty()) {
+    const Portion own = small.back();
+    const Portion other = large.back();
+    small.pop_back();
+    large.pop_back();
+    slots.push_back({own.id, other.id, static_cast<uint32_t>((own.amount << 32) / whole)});
+    file({other.id, other.amount + own.amount - whole});
   }
+  for (const Portion& exact : large) slots.push_back({exact.id, exact.id});
+  return slots;
 }
 
 template <typename Element>
@@ -93,13 +121,14 @@ BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
   BuiltTable table{set.version, build_maglev(plans.of_default, usual_least_slots, set.load_weights)};
   table.load_serial = set.load_serial;
   table.is_by_load = !set.load_weights.empty();
+  table.levelled = plans.levelled;
   std::vector<Digest> digests{digest_of(table.slots)};
   for (const auto& [name, plan] : plans.named) {
     std::shared_ptr<const PoolTable>& pool = table.pools[std::string(name)];
     if (const auto old = before.pools.find(std::string(name)); old != before.pools.end() && old->second->plan == plan) {
       pool = old->second;
     } else {
-      const std::vector<BackendId> slots = build_maglev(plan.members, 0, set.load_weights, plans.enough_each);
+      const std::vector<BackendId> slots = build_maglev_of_size(plan.members, plan.size, set.load_weights);
       pool = std::make_shared<PoolTable>(plan, slots, digest_of(slots));
     }
     digests.push_back(pool->digest);
@@ -148,10 +177,17 @@ void install_table(Tables& tables, const BuiltTable& table, const Numbering<std:
   tables.is_by_load.set(table.is_by_load ? 1 : 0);
 }
 
+// The default pool's slots are many, and are dealt as every release deals them.
 void install_standby(Tables& tables, DoorIndex door, std::span<const Backend> accepting) {
-  const Stretch slots = tables.standby_of(door.pool);
-  deal_by_weight(accepting, slots.size,
-                 [&](uint32_t slot, BackendId id) { tables.standby[door.value][slots.first + slot].set(id); });
+  if (accepting.empty()) return;
+  const Stretch stretch = tables.standby_of(door.pool);
+  Shared<uint64_t>* cell = &tables.standby[door.value][stretch.first];
+  if (door.pool == 0) {
+    deal_by_weight(accepting, stretch.size,
+                   [&](uint32_t slot, BackendId id) { cell[slot].set(StandbySlot{id, id}.pack()); });
+  } else {
+    for (const StandbySlot& slot : pair_by_weight(accepting, stretch.size)) (cell++)->set(slot.pack());
+  }
 }
 
 }  // namespace hover

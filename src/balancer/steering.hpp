@@ -47,6 +47,7 @@ struct BuiltTable {
   Digest digest{};
   uint32_t load_serial = 0;
   bool is_by_load = false;
+  std::vector<bool> levelled;  // By id, or empty: whether its share is meant to depart from its weight.
   std::map<std::string, std::shared_ptr<const PoolTable>> pools;
 };
 

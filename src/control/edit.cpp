@@ -9,6 +9,7 @@
 #include "control/service_edit.hpp"
 #include "control/service_guards.hpp"
 #include "fleet/drain.hpp"
+#include "fleet/maglev.hpp"
 #include "fleet/some_of.hpp"
 #include "fleet/text.hpp"
 #include "packet/hash.hpp"
@@ -256,6 +257,7 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
     const SharedSet after = viewer.view(result, change.service);
     if (!change.only_service.empty()) check_within_service(change, *before, *after);
     if (records.latest().clock > change.as_of) check_not_overtaken(change, records, result);
+    if (sets_weights(change)) check_weights(*before, *after);
     check_result(change, before->set, after->set, after->service);
     check_services(change, *before, *after);
     if (!change.force) check_pools(change, *before, *after);

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -72,7 +71,6 @@ void check_rested(const Change& change, const Backend& former) {
 void check_result(const Change& change, const BackendSet& before, const BackendSet& after,
                   const std::optional<ServiceSettings>& settings) {
   const bool admits = change.op == Op::add || change.op == Op::apply;
-  if (admits || change.op == Op::weight) check_weights(after.backends);
   if ((admits || change.op == Op::settings) && settings && settings->ipv4) {
     check_service_address(change, before, after, {load32(settings->ipv4.data())});
   }

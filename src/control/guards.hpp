@@ -22,6 +22,10 @@ class Refusal : public Error {
 void check_not_a_node(const Change& change, std::string_view what, Ipv4 address);
 // Before a newcomer gets the id that `former` had.
 void check_rested(const Change& change, const Backend& former);
+// Whether the change can give a backend a weight or a pool, so that check_weights() applies.
+[[nodiscard]] inline bool sets_weights(const Change& change) {
+  return change.op == Op::add || change.op == Op::apply || change.op == Op::weight;
+}
 // Checks what a change makes of the set. `settings` are the service's after it.
 void check_result(const Change& change, const BackendSet& before, const BackendSet& after,
                   const std::optional<ServiceSettings>& settings);

@@ -23,6 +23,21 @@ std::vector<Backend> select(std::span<const Backend> backends, auto wanted) {
 
 bool is_active(const Backend& backend) { return backend.state == BackendState::active; }
 
+// The least table that honours the lightest one's share, or else the largest.
+uint32_t least_honest_size(std::span<const Backend> backends) {
+  if (backends.empty()) return 0;
+  const uint64_t lightest = std::ranges::min(backends, {}, &Backend::weight).weight;
+  const uint64_t needed = (fewest_slots * total_weight(backends) + lightest - 1) / lightest;
+  return *std::ranges::lower_bound(table_sizes, std::min<uint64_t>(needed, table_sizes.back()));
+}
+
+uint64_t slots_needed_by_named(const MembersByPool& pools, auto counts) {
+  uint64_t slots = 0;
+  for (const auto& [name, members] : pools)
+    slots += name != default_name ? least_honest_size(select(members, counts)) : 0;
+  return slots;
+}
+
 }  // namespace
 
 uint32_t maglev_size(std::span<const Backend> backends, uint32_t least_size, uint32_t enough_each) {
@@ -65,13 +80,12 @@ std::vector<BackendId> fill_maglev(std::span<const MaglevTurn> turns, uint32_t s
   }
 }
 
-std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size,
-                                    std::span<const uint16_t> factors, uint32_t enough_each) {
+std::vector<BackendId> build_maglev_of_size(std::span<const Backend> backends, uint32_t size,
+                                            std::span<const uint16_t> factors) {
   auto active = select(backends, is_active);
   if (active.empty()) return {};
   std::ranges::sort(active, {}, [](const Backend& backend) { return backend.address.value; });
 
-  const uint32_t size = maglev_size(active, least_size, enough_each);
   std::vector<MaglevTurn> turns;
   for (const Backend& backend : active) {
     const FlowHash hash{SipHash(FlowKey{}).finish(backend.address.value, 4)};
@@ -79,6 +93,37 @@ std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t 
     turns.push_back({backend.id, hash.high() % size, hash.low() % (size - 1) + 1, backend.weight * factor});
   }
   return fill_maglev(turns, size);
+}
+
+std::vector<BackendId> build_maglev(std::span<const Backend> backends, uint32_t least_size,
+                                    std::span<const uint16_t> factors) {
+  return build_maglev_of_size(backends, maglev_size(backends, least_size), factors);
+}
+
+MembersByPool members_by_pool(const SignedSet& set) {
+  MembersByPool pools{{default_name, {}}};
+  for (const Backend& backend : set.set.backends) {
+    if (backend.is_member()) pools[set.terms_of(backend.id).pool].push_back(backend);
+  }
+  return pools;
+}
+
+// Only a set that was never checked, such as a join of two histories, can lack room for honest tables.
+std::map<std::string_view, uint32_t> maglev_sizes(const MembersByPool& pools) {
+  const bool has_room = slots_needed_by_named(pools, is_active) <= slots_of_named_pools;
+  std::map<std::string_view, uint32_t> sizes;
+  for (uint32_t enough_each = 1U << 16;; enough_each /= 2) {
+    uint64_t total = 0;
+    for (const auto& [name, members] : pools) {
+      if (name == default_name) {
+        sizes[name] = maglev_size(members, usual_least_slots);
+      } else {
+        const uint32_t least = has_room ? least_honest_size(select(members, is_active)) : 0;
+        total += sizes[name] = maglev_size(members, least, enough_each);
+      }
+    }
+    if (total <= slots_of_named_pools) return sizes;
+  }
 }
 
 void check_weights(std::span<const Backend> backends) {
@@ -92,6 +137,18 @@ void check_weights(std::span<const Backend> backends) {
         "weight: {} has {} of a total of {}, too small a share to honour; give it at least {} or lower the others",
         lightest.address, lightest.weight, total, least_weight);
   }
+}
+
+void check_weights(const SignedSet& before, const SignedSet& after) {
+  const MembersByPool pools = members_by_pool(after);
+  for (const auto& [name, members] : pools) check_weights(members);
+  const uint64_t needed = slots_needed_by_named(pools, &Backend::is_member);
+  if (needed <= slots_of_named_pools || needed <= slots_needed_by_named(members_by_pool(before), &Backend::is_member))
+    return;
+  throw Error(
+      "weight: the named pools would need {} slots to honour their smallest shares, and have {}; make the weights "
+      "within some pools more alike",
+      needed, slots_of_named_pools);
 }
 
 }  // namespace hover

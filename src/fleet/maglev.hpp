@@ -8,6 +8,7 @@
 //    that much and takes the first free slot among its preferences. The rounds end as the last slot is taken.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,7 @@
 namespace hover {
 
 inline constexpr uint32_t usual_least_slots = 65'521;
+inline constexpr uint32_t slots_of_named_pools = 2U << 20;  // All together.
 
 // One backend's part in filling a table.
 struct MaglevTurn {
@@ -34,14 +36,25 @@ struct MaglevTurn {
 [[nodiscard]] uint32_t maglev_size(std::span<const Backend> backends, uint32_t least_size,
                                    uint32_t enough_each = UINT32_MAX);
 
-// The table of the active backends, of maglev_size(), or an empty one if there are none.
+// The table of the active backends, or an empty one if there are none. `size` is one that maglev_size() can give.
 // `factors`, by id, multiply the weights. They have no say in the size, since a new size would move every slot.
+[[nodiscard]] std::vector<BackendId> build_maglev_of_size(std::span<const Backend> backends, uint32_t size,
+                                                          std::span<const uint16_t> factors = {});
+// The same, of maglev_size().
 [[nodiscard]] std::vector<BackendId> build_maglev(std::span<const Backend> backends,
                                                   uint32_t least_size = usual_least_slots,
-                                                  std::span<const uint16_t> factors = {},
-                                                  uint32_t enough_each = UINT32_MAX);
+                                                  std::span<const uint16_t> factors = {});
 
-// Throws Error if, with every member active, the lightest would get too few slots for its share to be honoured.
+using MembersByPool = std::map<std::string_view, std::vector<Backend>>;
+[[nodiscard]] MembersByPool members_by_pool(const SignedSet& set);
+
+// The size of each pool's table. If the named pools' do not fit, those with the most slots for each backend get fewer.
+[[nodiscard]] std::map<std::string_view, uint32_t> maglev_sizes(const MembersByPool& pools);
+
+// Throws Error if, with every member of this pool active, the lightest would get too few slots for its share to be
+// honoured.
 void check_weights(std::span<const Backend> backends);
+// The same for each pool, given the room that the others leave. A change that needs no more room is not refused it.
+void check_weights(const SignedSet& before, const SignedSet& after);
 
 }  // namespace hover

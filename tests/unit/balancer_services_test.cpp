@@ -9,6 +9,8 @@
 #include "balancer/syn_throttle.hpp"
 #include "bpf/balancer/usual_packet.hpp"
 #include "fleet/build_packet.hpp"
+#include "fleet/error.hpp"
+#include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 #include "os/files.hpp"
 #include "packet/balancer/decide.hpp"
@@ -186,6 +188,34 @@ TEST_F(ManyServices, AThousandWithLopsidedWeightsFitAndOnlyAChangedPoolIsRebuilt
       ASSERT_EQ(pool_of(decide(service.ipv6, listener.port, 1)), service.name);
     }
   }
+}
+
+TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {
+  const uint32_t first = set.set.backends.size();
+  const std::array<uint16_t, 5> weights{1, 6, 2, 11, 1'000};
+  for (const uint16_t weight : weights) add_backends("chat", 1, weight);
+  services[1].listeners[0].split = {{"chat", 100}};
+  health.set(set.set.backends.back(), {.contact = Condition::Contact::silent});
+  publish();
+  std::array<int, 5> got{};
+  for (uint32_t phone = 0; phone < 100'000; ++phone)
+    ++got.at(index_of(decide(vip(1), 443, phone).label.backend) - first);
+  for (size_t place = 0; place < 4; ++place)
+    EXPECT_NEAR(got.at(place), 5'000 * weights.at(place), 250 * weights.at(place));
+}
+
+TEST_F(ManyServices, PoolsAreAcceptedForAsLongAsEachMemberGetsTwentySlots) {
+  const auto add_lopsided_pool = [&](int number) {
+    const SignedSet before = set;
+    add_backends(std::to_string(number), 1, 300);
+    add_backends(std::to_string(number), 1);
+    check_weights(before, set);
+  };
+  for (int number = 0; number < 128; ++number) ASSERT_NO_THROW(add_lopsided_pool(number));
+  for (const auto& [name, table] : build_table(set).pools)
+    EXPECT_GE(std::ranges::count(table->slots, table->plan.members.back().id), 20) << name;
+  EXPECT_THROW(add_lopsided_pool(128), Error);
+  EXPECT_NO_THROW(check_weights(set, set));
 }
 
 TEST_F(ManyServices, AnAckFloodOnOneLeavesTheOthersTheirLookups) {

@@ -7,6 +7,7 @@
 #include "control/guards.hpp"
 #include "control/last_server.hpp"
 #include "control/upgrade/parts.hpp"
+#include "fleet/maglev.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -31,6 +32,7 @@ class Edit {
     admit_newcomers();
     edit_settings();
     mark_changes();
+    if (sets_weights(change_)) check_weights(after_.set.backends);
     check_result(change_, before_.set, after_.set, settings_in(after_.set));
     if (change_.survey && !change_.force)
       check_pools(change_, {before_.set}, {.set = after_.set, .service = settings_in(after_.set)});

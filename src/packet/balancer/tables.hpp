@@ -51,6 +51,21 @@ struct Stretch {
   }
 };
 
+// One of a standby list's equal slots, which two backends may share.
+struct StandbySlot {
+  BackendId first = {};
+  BackendId second = {};
+  uint32_t firsts_part = 0;  // Of 2^32.
+
+  [[nodiscard]] uint64_t pack() const {
+    return uint64_t{firsts_part} << 32 | uint64_t{index_of(first)} << 16 | index_of(second);
+  }
+  // It does not branch, to spare the BPF verifier.
+  HOVER_INLINE static BackendId draw(uint64_t packed, uint32_t bits) {
+    return backend_id(packed >> ((bits - (packed >> 32)) >> 59 & 16));
+  }
+};
+
 // Whose a flow is, and where its SYN would go now.
 struct Destination {
   DoorIndex door;
@@ -226,9 +241,8 @@ struct Tables {
   // The default pool's slots come first, and the other pools' follow.
   static constexpr uint32_t max_slots = Moves::max_slots;
   static constexpr uint32_t all_slots = 3 * max_slots;
-  static constexpr uint32_t standby_slots = 16'384;
-  static constexpr uint32_t standby_slots_each = 2;  // For a member of another pool.
-  static constexpr uint32_t all_standby_slots = standby_slots + standby_slots_each * max_backends;
+  static constexpr uint32_t standby_slots = 16'384;  // Any other pool has one for each member.
+  static constexpr uint32_t all_standby_slots = standby_slots + max_backends;
 
   // Written before the first packet.
   FlowKey key;
@@ -254,8 +268,8 @@ struct Tables {
   Shared<uint64_t> routes[max_backends];
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
   Shared<uint8_t> surplus[max_backends];      // How many of every 256 SYNs a backend is to pass on. See ShareKeeper.
-  // The open backends by weight, for when most of the table is not among them.
-  Shared<BackendId> standby[DoorIndex::count][all_standby_slots];
+  // The open backends by weight, for when most of the table is not among them. Each is a StandbySlot.
+  Shared<uint64_t> standby[DoorIndex::count][all_standby_slots];
   Shared<BackendId> maglev[2][all_slots];
   Shared<uint16_t> pool_of[max_backends];
   Shared<uint64_t> pool_slots[2][pool_numbers];  // With the next, each a Stretch.
@@ -307,7 +321,8 @@ struct Tables {
   [[nodiscard]] HOVER_INLINE BackendId on_standby(DoorIndex door, uint32_t bits) const {
     const Stretch slots = standby_of(door.pool);
     const uint32_t slot = slots.first + (slots.size != 0 ? bits % slots.size : 0);
-    return standby[bounded(door.value, DoorIndex::count)][bounded(slot, all_standby_slots)].get();
+    return StandbySlot::draw(standby[bounded(door.value, DoorIndex::count)][bounded(slot, all_standby_slots)].get(),
+                             bits);
   }
   [[nodiscard]] HOVER_INLINE bool is_in(uint32_t pool, BackendId id) const {
     return pool_of[index_of(id)].get() == pool;

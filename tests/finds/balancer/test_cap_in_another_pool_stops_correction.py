@@ -6,11 +6,8 @@ import collections
 import itertools
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend
 from balancer_kit import call_and_abort, prepare, wired
-
-pytestmark = known_issue("Shares", at="BROKEN")
 PORTS_ON = {"backend:0": 17, "backend:1": 20, "backend:2": 23}
 ROUNDS, ROUND_S = 125, 0.125  # That makes 2,500 connections for each backend.
 

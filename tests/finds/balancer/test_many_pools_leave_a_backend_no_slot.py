@@ -5,10 +5,7 @@ running."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes
-
-pytestmark = known_issue("Shares", at="BROKEN")
 OTHER_POOLS = 600
 
 

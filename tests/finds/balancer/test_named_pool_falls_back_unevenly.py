@@ -3,10 +3,7 @@ default pool, which is the control, it gets that. In a pool with any other name 
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes
-
-pytestmark = known_issue("Shares", at="BROKEN")
 
 
 @TRIGGER

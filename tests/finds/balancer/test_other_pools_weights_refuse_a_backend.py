@@ -2,10 +2,7 @@
 With 53 backends of weight 1,000 in one pool, a backend of the default weight cannot be added to a pool of its own,
 whose whole table it would have. The control has 50 such backends. Their hosts are not running."""
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of
-
-pytestmark = known_issue("Shares", at="BROKEN")
 
 
 @TRIGGER
