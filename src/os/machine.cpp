@@ -5,7 +5,7 @@
 #include <net/if_arp.h>
 #include <netpacket/packet.h>
 
-#include <fstream>
+#include <algorithm>
 #include <memory>
 
 #include "fleet/crypto.hpp"
@@ -34,9 +34,8 @@ Bytes first_ethernet_address() {
 uint64_t machine_id() {
   Bytes marks = first_ethernet_address();
   for (const char* path : {"/sys/class/dmi/id/product_uuid", "/sys/class/dmi/id/board_asset_tag"}) {
-    std::string id;
-    std::getline(std::ifstream(path), id);
-    marks.insert(marks.end(), id.begin(), id.end());
+    const Bytes id = read_file(path, 4096).value_or(Bytes{});
+    marks.insert(marks.end(), id.begin(), std::ranges::find(id, '\n'));
   }
   return marks.empty() ? boot_id() : load<uint64_t>(digest(marks).data());
 }

@@ -50,6 +50,21 @@ GateView keyed_alike(const GateView& view, const FlowKey& key) {
       open);
 }
 
+// Tables do not outlast a reboot, so a gate that inherits them is of the same boot, whatever id its container shows it.
+uint64_t life_of(const GateTables& tables) {
+  return tables.life != 0 ? tables.life : remix(boot_id() + namespace_id());
+}
+
+// Heirs take a new boot under the same name for a reboot. So a machine that cannot prove its name takes one of its own.
+uint64_t name_machine() {
+  try {
+    return machine_id();
+  } catch (const Error& error) {
+    spdlog::warn("{}; so after a reboot, heirs will not reset this backend's idle phones", error.what());
+    return random_seed();
+  }
+}
+
 // Once a host has had a gate, its connections need the lookups. So from then on a fault is logged, and keeps new phones
 // away, but only a signal ends the process.
 class GateDaemon {
@@ -66,7 +81,7 @@ class GateDaemon {
         wiring_(options, programs_),
         host_(programs_, wiring_),
         gate_(options.fleet, keys,
-              {options.address, remix(boot_id() + namespace_id()), random_seed(), random_seed(), machine_id()},
+              {options.address, life_of(*programs_.view().tables), random_seed(), random_seed(), name_machine()},
               {folder_.take_stored("standing"),
                former_claims_.restore(programs_, folder_.take_stored("opened"), !succeeds_a_gate_, now()),
                folder_.take_stored("seals")},

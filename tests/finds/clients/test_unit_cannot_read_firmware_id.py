@@ -9,10 +9,8 @@ reset A's idle clients, although A is up. In the control, the file is readable, 
 import time
 import uuid
 
-from known import known_issue
 from routed_kit import BOOT, ROOT, ROUTER, TRIGGER, A, B, C, ask_again, eventually, fleet, ipv6_of  # noqa: F401
 
-pytestmark = known_issue("Backend hosts")
 COPY = "copy"
 
 

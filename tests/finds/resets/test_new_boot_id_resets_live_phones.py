@@ -6,10 +6,7 @@ import uuid
 
 import pytest
 from conftest import BIN, eventually
-from known import known_issue
 from resets_kit import Phones, address, addresses, gate_metric, server
-
-pytestmark = known_issue("Backend hosts")
 
 
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
