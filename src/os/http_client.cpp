@@ -43,7 +43,7 @@ class HttpClient::Connection {
     for (;;) {
       const bool reused = plain_.has_value();
       try {
-        return run(exchange(message, deadline, request.expires));
+        return run(exchange(message, deadline, request));
       } catch (const boost::system::system_error& error) {
         close();
         if (error.code() == beast::error::timeout) throw HttpFailure("{} did not answer in time", authority());
@@ -73,14 +73,14 @@ class HttpClient::Connection {
     return result;
   }
 
-  asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, Instant expires) {
+  asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, const HttpRequest& request) {
     if (!plain_) co_await connect(deadline);
-    if (expires != Instant::max()) {
-      message.set(patience_header, std::to_string(std::max(expires - now(), Duration{}) / 1ms));
+    if (request.expires != Instant::max()) {
+      message.set(patience_header, std::to_string(std::max(request.expires - now(), Duration{}) / 1ms));
     }
     plain_->expires_at(deadline);
-    if (secure_) co_return co_await exchange_on(*secure_, message);
-    co_return co_await exchange_on(*plain_, message);
+    if (secure_) co_return co_await exchange_on(*secure_, message, request.wants_body);
+    co_return co_await exchange_on(*plain_, message, request.wants_body);
   }
 
   asio::awaitable<void> connect(Instant deadline) {
@@ -95,17 +95,20 @@ class HttpClient::Connection {
   }
 
   template <typename Stream>
-  asio::awaitable<HttpResponse> exchange_on(Stream& stream, const WireRequest& message) {
+  asio::awaitable<HttpResponse> exchange_on(Stream& stream, const WireRequest& message, bool wants_body) {
     co_await http::async_write(stream, message, use_awaitable);
     MeteredBuffer buffer(size_t{48} << 10);
-    http::response_parser<http::string_body> parser;
-    parser.body_limit(max_response_bytes);
     buffer.allow_head();
-    co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+    // Interim answers may come first (RFC 9110, 15.2). They share the final one's allowance.
+    std::optional<http::response_parser<http::string_body>> parser;
+    while (!parser || http::to_status_class(parser->get().result_int()) == http::status_class::informational) {
+      parser.emplace().body_limit(max_response_bytes);
+      co_await http::async_read_header(stream, buffer, *parser, use_awaitable);
+    }
     buffer.allow_body(max_response_bytes);
-    co_await http::async_read(stream, buffer, parser, use_awaitable);
-    auto& answer = parser.get();
-    if (!answer.keep_alive()) close();
+    if (wants_body) co_await http::async_read(stream, buffer, *parser, use_awaitable);
+    auto& answer = parser->get();
+    if (!parser->is_done() || !answer.keep_alive()) close();
     HttpResponse response;
     response.status = answer.result_int();
     response.content_type = answer[http::field::content_type];

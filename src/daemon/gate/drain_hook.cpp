@@ -42,6 +42,7 @@ void DrainHook::run(const std::stop_token& stop) {
 void DrainHook::post(const ConfirmedDrain& drain) const {
   HttpRequest request = target_.request;
   request.method = "POST";
+  request.wants_body = false;
   request.body = fmt::format(R"({{"backend":"{}","deadline_in_s":{},"spread_s":{}}})", backend_, drain.left / 1s,
                              drain.spread / 1s);
   try {

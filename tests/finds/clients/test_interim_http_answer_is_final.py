@@ -9,10 +9,7 @@ import time
 
 import pytest
 
-from known import known_issue
 from routed_kit import TRIGGER, A, fleet  # noqa: F401
-
-pytestmark = known_issue("Health")
 
 
 SERVER = """
