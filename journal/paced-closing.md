@@ -9,7 +9,23 @@ A drain reset all its phones within seconds of its deadline, and where nobody ha
 - **A spread drain** closes at the rate of what is left over the time that is left, longest silent first. So it needs no state, and allows for hang-ups and outages. Each close needs a quorum's fresh word.
 - **The hook** posts once for each drain and gate process, after a word, since a server that says goodbye ends connections too. An undrain sends nothing: a handler that ignored the body would hang up on everyone.
 - **A rebalance** is a 2 s lease in one controller, which the command renews. A stored record was rejected because it would outlive the command. The word carries each gate's floor and rate.
-  It ends when no backend has over 1.05 times its share. It gives up once it has closed as many as there are, or makes no progress. Closed phones count until they are back, or slow redials would lower every share.
+  It ends when no backend has over 1.05 times its share. It gives up only if it [makes no progress](#when-to-give-up). Closed phones count until they are back, or slow redials would lower every share.
+
+## When to give up
+
+The first rule stopped at as many closes as there were connections. That looked generous, and was not. If a share *p* of the clients returns to the full backend, moving the
+other 1 − *p* of them takes as many closes as there are connections, whatever *p* is. So filling new backends from one old one always ran right up to the limit, and chance decided.
+
+| Option | Verdict |
+| --- | --- |
+| A larger multiple | It only moves the edge, and lets a hopeless rebalance reset everyone several times |
+| Steer SYNs away from gates that are shedding | It saves closes, but changes the shares of new connections, and a rule to end by is still needed |
+| Only the time without progress, 30 s | At 100 a second, a hopeless pool of 2,000 takes 3,000 resets, where it took 2,100 |
+| The largest fall within a window | A small excess that is closed and comes back passes for progress for ever |
+| Closes or time since the excess was last at a new low, for each pool | Chosen. The excess cannot fall for ever, so it ends |
+
+A low can be too good, since it may be read while the closed clients are still away. Closing those that return takes *p* times the pool's connections, which is within the limit.
+The limit is at least 100 closes, so that a pool of four is not given up by chance.
 
 ## Measurements
 

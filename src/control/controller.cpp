@@ -149,7 +149,17 @@ std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceReq
   if (gates_.hears_none()) return Effect{Ruling::unavailable, "this controller hears no gate"};
   if (set()->policy.balance == Balance::load)
     return Effect{Ruling::conflict, "a rebalance evens out connections, which would undo `--balance load`"};
-  return rebalancer_.renew(request, gates_.view(now), now);
+  const std::vector<BackendView> backends = gates_.view(now);
+  for (const BackendView& one : backends) {
+    if (one.is_heard_elsewhere && one.backend.state == BackendState::active) {
+      return Effect{Ruling::unavailable, fmt::format("this controller cannot count the connections of {}, which "
+                                                     "balancers reach; mend the way to it, or drain it",
+                                                     one.backend.address)};
+    }
+  }
+  const RebalanceProgress progress = rebalancer_.renew(request, backends, *settings_.services, now);
+  if (progress.state == RebalanceProgress::State::running) tell_controllers(Status{.rebalance = request.name()});
+  return progress;
 }
 
 void Controller::answer_inquiries(Instant now) {
@@ -190,6 +200,7 @@ void Controller::handle_status(const Received& message, const Status& status, In
   for (const Reach& page : status.reach) gates_.handle(page, balancers_.note_reach(from, now), now);
   eviction_.hear(from, status, now);
   if (status.roll) balancers_.note_running(status.roll->balancers);
+  if (status.rebalance != 0) rebalancer_.hear_of(status.rebalance, now);
   if (status.served_doors) gates_.handle(*status.served_doors, now);
 
   Status reply;

@@ -24,7 +24,9 @@ constexpr Duration closing_time = 15s;  // For a live gate to close what is left
 // A draining gate does not try its server, and balancers do not poll a stranger. Each finds a fault in 2 s once it
 // does, and a balancer reports within another.
 constexpr Duration trial_time = 3s;
-constexpr Duration reach_interval = 1s;  // Between a balancer's reports.
+constexpr Duration reach_interval = 1s;   // Between a balancer's reports.
+constexpr Duration slowest_notice = 15s;  // The balancers of any fleet have missed a dead gate by then.
+constexpr Duration doubt_time = 30s;      // A gate or a server that is only restarting is back by then.
 constexpr Duration shunned_until_cut_off = 2s;
 constexpr Duration behind_until_outdated = 4s;  // Two of the longest rounds: a gate fetches the set after a poll.
 constexpr Duration first_survey_time = 1s;
@@ -227,6 +229,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   const bool is_well = gate->backend.state == BackendState::active && gate->logged.health == GateHealth::up &&
                        (answer.status.accepting || is_spare(*gate)) &&
                        answer.status.applied >= gate->backend.changed_at;
+  if (is_well) gate->well_at = now;
   gate->well_since = is_well ? gate->well_since.value_or(now) : std::optional<Instant>();
   judge(*gate, now);
 }
@@ -384,6 +387,12 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     view.release = gate.doors.release();
     view.ailments = std::move(ailments);
     view.serving = health == GateHealth::up && is_serving(gate);
+    const bool is_counting = health == GateHealth::up && gate.status && gate.status->is_counting;
+    view.is_in_doubt =
+        gate.backend.state == BackendState::active &&
+        (is_counting || (!gate.well_since && now - std::max(gate.well_at, gate.entry_seen) < doubt_time));
+    view.is_heard_elsewhere = gate.silent() && now - gate.reached_at < 2 * reach_interval &&
+                              gate.reached_at - std::max(gate.status_at, gate.entry_seen) > slowest_notice;
     view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
     if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
   }

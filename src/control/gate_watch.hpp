@@ -92,6 +92,7 @@ class GateWatch {
     std::optional<GateStatus> status;
     Instant status_at;
     std::optional<Instant> well_since;     // Its answers have shown it accepting, with no fault, from then on.
+    Instant well_at;                       // The last such answer.
     uint32_t polled = 0;                   // The serial of the last poll,
     uint32_t answered = 0;                 // and of the one that `status` answers.
     uint32_t missed = 0;                   // Turns since then.

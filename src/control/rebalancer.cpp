@@ -1,6 +1,7 @@
 #include "control/rebalancer.hpp"
 
 #include <cmath>
+#include <set>
 #include <utility>
 
 namespace hover {
@@ -14,9 +15,11 @@ constexpr double kept_share = 1.02;
 constexpr double even_share = 1.05;
 constexpr Duration settling_time = 2s;  // For the last phones to dial again.
 
-// It gives up if the excess has not fallen for this long, and for this many closes.
+// It gives a pool up if the excess has not fallen for this long, and for the time that this many closes take.
 constexpr Duration patience = 30s;
-constexpr uint32_t patience_in_closes = 300;
+constexpr double patience_in_closes = 300;
+// It does so sooner if it has meanwhile closed as many as the pool holds, and too many for that to be chance.
+constexpr uint64_t closes_beyond_chance = 100;
 
 // A backend that takes no phones has no share to fill, and would not get back those that it closed.
 bool takes_part(const BackendView& one) {
@@ -24,96 +27,157 @@ bool takes_part(const BackendView& one) {
          one.status->accepting && !one.status->is_counting;
 }
 
+// The pools to which a phone of `pool` may go when it dials again.
+std::set<std::string_view> destinations_of(std::string_view pool, const Services& services) {
+  std::set<std::string_view> pools;
+  for (const ServiceEntry& service : services) {
+    for (const ServiceListener& listener : service.listeners) {
+      if (!listener.is_open || std::ranges::count(listener.split, pool, &PoolShare::pool) == 0) continue;
+      for (const PoolShare& share : listener.split) {
+        if (share.parts > 0) pools.insert(share.pool);
+      }
+    }
+  }
+  return pools;
+}
+
+// The share of a backend of weight 1. What a backend's cap keeps it from taking is shared by the others.
+double share_per_weight(std::span<const BackendView* const> backends, uint64_t total) {
+  std::vector<std::pair<double, uint16_t>> limits;  // For each unit of its weight, and that weight.
+  double weights = 0;
+  for (const BackendView* one : backends) {
+    const uint32_t cap = one->terms.max_connections;
+    const double most = std::max(cap, one->status.value().connections);
+    if (cap != 0) limits.emplace_back(most / one->backend.weight, one->backend.weight);
+    weights += one->backend.weight;
+  }
+  std::ranges::sort(limits);
+  auto left = static_cast<double>(total);
+  for (const auto& [limit, weight] : limits) {
+    if (limit >= left / weights || weight == weights) break;
+    left -= limit * weight;
+    weights -= weight;
+  }
+  return left / weights;
+}
+
 }  // namespace
 
+uint64_t RebalanceRequest::name() const {
+  const Digest whole = digest(encode(id));
+  uint64_t name = 0;
+  Reader(whole).read(name);
+  return name;
+}
+
 RebalanceProgress Rebalancer::renew(const RebalanceRequest& request, std::span<const BackendView> backends,
-                                    Instant now) {
-  if (request.id != run_.id) {
-    if (now < run_.until && run_.progress.state == State::running) return {State::waiting};
-    run_ = {.id = request.id, .uneven_at = now};
+                                    const Services& services, Instant now) {
+  if (const uint64_t asked = request.name(); asked != run_.lease.name) {
+    const bool runs_here = now < run_.lease.until && run_.progress.state == State::running;
+    if (runs_here || (now < elsewhere_.until && elsewhere_.name != asked)) return {State::waiting};
+    run_ = {.lease = {asked}, .unsettled_at = now};
   }
   if (run_.progress.state != State::running) return run_.progress;
-  if (now >= std::exchange(run_.until, now + lease)) run_.improved_at = now;
+  const bool has_lapsed = now >= std::exchange(run_.lease.until, now + lease);
 
-  std::map<std::string_view, std::vector<const BackendView*>> pools;
-  for (const BackendView& one : backends) {
-    if (takes_part(one)) pools[one.terms.pool].push_back(&one);
-    // It may turn out to be the fullest.
-    if (one.health == GateHealth::unknown || (one.health == GateHealth::up && one.status && one.status->is_counting))
-      run_.uneven_at = now;
-  }
   run_.progress = {.closed = run_.progress.closed};
-  run_.parts.clear();
-  uint64_t total = 0;
-  for (const auto& [name, pool] : pools) {
-    const uint64_t shared = count(pool);
-    plan(pool, shared);
-    total += shared;
+  Counts counts = count(backends);
+  bool is_futile = false;
+  for (auto& [name, pool] : run_.pools) {
+    pool.parts.clear();
+    pool.excess = 0;
+    const Count& own = counts[name];
+    const std::set<std::string_view> destinations = destinations_of(name, services);
+    if (!destinations.contains(name)) continue;  // It would get back none of the phones that it closed.
+
+    // Phones that it has closed count until they are back in some pool. Otherwise the shares would sink with every
+    // close, and phones that are slow to dial again would all be closed.
+    int64_t gained = 0;
+    for (const std::string_view destination : destinations) gained += counts[destination].gained;
+    pool.total = own.open + std::clamp(-std::max(gained, own.gained), int64_t{0}, static_cast<int64_t>(pool.closed));
+    if (has_lapsed) pool.best = {};
+    if (own.is_in_doubt) run_.unsettled_at = now;
+    if (!own.backends.empty()) plan(pool, own.backends);
+    if (own.is_in_doubt || pool.is_futile) pool.parts.clear();
+    note_best(pool, own, now);
+    is_futile = is_futile || pool.is_futile;
   }
-  share_out(request.rate);
-  run_.progress.state = judge(total, request.rate, now);
+  if (share_out(request.rate, now)) run_.unsettled_at = now;
+  if (now - run_.unsettled_at >= settling_time) run_.progress.state = is_futile ? State::futile : State::even;
   return run_.progress;
 }
 
 std::optional<Shedding> Rebalancer::part_of(Ipv4 gate, Instant now) const {
-  const auto found = run_.parts.find(gate);
-  if (now >= run_.until || run_.progress.state != State::running || found == run_.parts.end()) return std::nullopt;
-  return found->second.shedding;
+  const auto found = run_.sheddings.find(gate);
+  if (now >= run_.lease.until || found == run_.sheddings.end()) return std::nullopt;
+  return found->second;
 }
 
-// Phones that it has closed count until they are back. Otherwise the shares would sink with every close, and phones
-// that are slow to dial again would all be closed.
-uint64_t Rebalancer::count(std::span<const BackendView* const> pool) {
-  uint64_t at_start = 0;
-  uint64_t open = 0;
-  for (const BackendView* one : pool) {
-    const GateStatus& status = one->status.value();
-    Tally& tally = run_.tallies.try_emplace(one->backend.address, status.connections, status.rebalanced).first->second;
+Rebalancer::Counts Rebalancer::count(std::span<const BackendView> backends) {
+  Counts counts;
+  for (const BackendView& one : backends) {
+    Pool& pool = run_.pools[one.terms.pool];
+    Count& count = counts[one.terms.pool];
+    count.is_in_doubt = count.is_in_doubt || (one.is_in_doubt && !takes_part(one));
+    if (!one.status || (!takes_part(one) && !run_.tallies.contains(one.backend.address))) continue;
+    const GateStatus& status = *one.status;
+    Tally& tally = run_.tallies.try_emplace(one.backend.address, status.connections, status.rebalanced).first->second;
     const uint32_t before = std::exchange(tally.rebalanced, status.rebalanced);
-    run_.progress.closed += status.rebalanced - (status.rebalanced >= before ? before : 0);  // It may have restarted.
-    at_start += tally.at_start;
-    open += status.connections;
+    const uint32_t closed = status.rebalanced - (status.rebalanced >= before ? before : 0);  // It may have restarted.
+    pool.closed += closed;
+    run_.progress.closed += closed;
+    if (!takes_part(one)) continue;
+    count.backends.push_back(&one);
+    count.open += status.connections;
+    count.gained += int64_t{status.connections} - tally.at_start;
   }
-  return std::clamp(at_start, open, open + run_.progress.closed);
+  return counts;
 }
 
-void Rebalancer::plan(std::span<const BackendView* const> pool, uint64_t total) {
-  double weights = 0;
-  for (const BackendView* one : pool) weights += one->backend.weight;
-  RebalanceProgress& progress = run_.progress;
-  std::map<Ipv4, Part> parts;
+void Rebalancer::plan(Pool& pool, std::span<const BackendView* const> backends) {
+  const double unit = share_per_weight(backends, pool.total);
   bool is_even = true;
-  for (const BackendView* one : pool) {
+  for (const BackendView* one : backends) {
     const uint32_t open = one->status.value().connections;
-    const double share = static_cast<double>(total) * one->backend.weight / weights;
-    if (open > share) progress.fullest = std::max(progress.fullest, open / share);
+    const double share = unit * one->backend.weight;
+    if (open > share) run_.progress.fullest = std::max(run_.progress.fullest, open / share);
     if (open <= std::ceil(kept_share * share)) continue;
     const auto keep = static_cast<uint32_t>(std::ceil(kept_share * share));
     is_even = is_even && open <= even_share * share;
-    progress.excess += open - keep;
-    parts[one->backend.address] = {open - keep, {.keep = keep}};
+    pool.excess += open - keep;
+    pool.parts[one->backend.address] = {open - keep, keep};
   }
-  if (!is_even) run_.parts.merge(parts);
+  run_.progress.excess += pool.excess;
+  if (is_even) pool.parts.clear();
 }
 
-// The rate is shared out in proportion to the excess, so all the gates finish together.
-void Rebalancer::share_out(uint32_t rate) {
+// An excess says how well closing works only beside one of the same backends. Time without closing does not count.
+void Rebalancer::note_best(Pool& pool, const Count& count, Instant now) {
+  Best present{.excess = pool.excess, .closed = pool.closed, .at = now};
+  for (const BackendView* one : count.backends) {
+    present.roster.emplace_back(one->backend.address, one->backend.weight, one->status.value().life);
+  }
+  if (present.roster != pool.best.roster || present.excess < pool.best.excess) pool.best = std::move(present);
+  if (pool.parts.empty()) pool.best.at = now;
+}
+
+// The rate is shared out in proportion to the excess, so all the gates finish together. A rebalance always ends, since
+// no pool's excess can fall for ever.
+bool Rebalancer::share_out(uint32_t rate, Instant now) {
   uint64_t excess = 0;
-  for (const auto& [gate, part] : run_.parts) excess += part.excess;
-  if (excess == 0) return;
-  for (auto& [gate, part] : run_.parts) part.shedding.per_1000_s = part.excess * rate * 1000 / excess;
-}
-
-// It always ends: the excess cannot fall for ever, and it closes no more connections than there are.
-State Rebalancer::judge(uint64_t total, uint32_t rate, Instant now) {
-  if (run_.parts.empty()) return now - run_.uneven_at >= settling_time ? State::even : State::running;
-  run_.uneven_at = now;
-  if (run_.progress.excess < run_.least_excess) {
-    run_.least_excess = run_.progress.excess;
-    run_.improved_at = now;
+  for (const auto& [name, pool] : run_.pools) excess += pool.parts.empty() ? 0 : pool.excess;
+  run_.sheddings.clear();
+  if (excess == 0) return false;
+  for (auto& [name, pool] : run_.pools) {
+    if (pool.parts.empty()) continue;
+    const Duration in_vain = now - pool.best.at;
+    const double per_s = rate * static_cast<double>(pool.excess) / static_cast<double>(excess);
+    pool.is_futile = (in_vain > patience && in_vain / 1.0s * per_s > patience_in_closes) ||
+                     pool.closed - pool.best.closed > std::max(pool.total, closes_beyond_chance);
+    if (pool.is_futile) continue;
+    for (const auto& [gate, part] : pool.parts) run_.sheddings[gate] = {part.keep, part.excess * rate * 1000 / excess};
   }
-  const bool is_stuck = now - run_.improved_at > std::max<Duration>(patience, patience_in_closes * 1s / rate);
-  return is_stuck || run_.progress.closed > total ? State::futile : State::running;
+  return true;
 }
 
 }  // namespace hover

@@ -23,6 +23,9 @@ struct BackendView {
   bool is_held = false;  // Its drain or removal turned up late, and resets nothing until someone asks again.
   bool has_contested_id = false;  // Its gate keeps a former id, which its connections carry.
   MemberTerms terms;
+  // It is active, but has only just come, or failed, or begun to count its connections. It may serve in a moment.
+  bool is_in_doubt = false;
+  bool is_heard_elsewhere = false;  // It has long been silent here, and yet balancers reach it.
 
   [[nodiscard]] bool is_unhealthy() const { return health != GateHealth::up && health != GateHealth::unknown; }
 };

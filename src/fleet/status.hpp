@@ -143,6 +143,7 @@ struct Status {
   std::optional<WeightsPart> weights;
   bool is_starved = false;  // The sender's process is short of CPU. It says so with each greeting.
   uint64_t unix_ms = 0;     // By the controllers' clocks, which blocks expire by.
+  uint64_t rebalance = 0;   // Between controllers: names one that the sender runs.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -163,6 +164,7 @@ struct Status {
     field(26, self.is_starved);
     field(40, self.weights);
     field(70, self.unix_ms);
+    field.fixed(31, self.rebalance);
   }
 };
 

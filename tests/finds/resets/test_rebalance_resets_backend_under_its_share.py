@@ -6,10 +6,7 @@ from collections import Counter
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from resets_kit import Phones, address, server
-
-pytestmark = known_issue("Orders")
 
 
 @pytest.mark.parametrize("fault", ["restart", "cut"])

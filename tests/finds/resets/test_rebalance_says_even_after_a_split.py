@@ -4,10 +4,7 @@ a backend held 1.38 times its share. It counted the phones that had redialled to
 import time
 
 import pytest
-from known import known_issue
 from resets_kit import Phones, address, server
-
-pytestmark = known_issue("Orders")
 
 
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
