@@ -8,7 +8,6 @@ namespace {
 
 // In looks. A frozen server is found in 1.3 s, and a firewall in 1 s, which leaves time for a poll within 2 s.
 constexpr uint32_t unattended_until_knock = 3;
-constexpr uint32_t waited_until_slow = 2;
 constexpr uint32_t waited_until_stuck = 10;
 constexpr uint32_t probe_interval = 5;
 constexpr uint32_t unanswered_until_blocked = 5;
@@ -43,7 +42,7 @@ void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
     Watched& watched = doors_[index];
     watch_queue(watched, may_knock);
     probe(watched, index);
-    if (watched.waited >= waited_until_slow) watched.outcomes.note_queue_stands();
+    watched.outcomes.note_queue_stands(watched.waited);
     // A look shows the end of a fault that it can see, at once and at no phone's cost.
     if (watched.ill()) watched.outcomes.forgive();
     watched.outcomes.tick();
@@ -61,7 +60,8 @@ void Health::take(const Notice& notice, bool is_new) {
   if (notice.kind == Notice::Kind::answered) watched->outcomes.note_answered();
   if (notice.kind == Notice::Kind::opened) watched->unattended = 0;
   if (is_new) watched->outcomes.note_opened(notice.flow);
-  if (notice.said_nothing) watched->outcomes.note_hung_up(notice.flow);
+  if (notice.ending == Notice::Ending::hung_up) watched->outcomes.note_hung_up(notice.flow);
+  if (notice.ending == Notice::Ending::unused) watched->outcomes.note_unused(notice.flow);
 }
 
 void Health::note_dropped(const Flow& flow) {

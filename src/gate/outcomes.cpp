@@ -1,6 +1,7 @@
 #include "gate/outcomes.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace hover {
@@ -13,8 +14,13 @@ constexpr double many = 32;
 constexpr double least_failures = 3.5;  // Four phones, which have faded a little.
 
 // Any server may fall behind for a moment in a storm. It is slow once its queue has stood for 2 s of the last five.
+constexpr uint32_t ticks_of_a_stand = 2;
 constexpr double stands_until_slow = 20;
 constexpr double kept_of_stands = 0.98;
+
+// Chance makes a lull this many times the usual one in about one try of ten million.
+constexpr double usual_lulls_until_mute = 16;
+constexpr double longest_round_trip = 20;  // In ticks.
 
 constexpr uint32_t shortest_spell = 50;
 constexpr uint32_t longest_spell = 600;
@@ -23,18 +29,27 @@ constexpr uint32_t served_until_trusted = 100;
 }  // namespace
 
 void Outcomes::Recent::fade(double kept) {
-  for (double* count : {&answered, &opened, &dropped, &hung_up, &kept_waiting}) *count *= kept;
+  for (double* count : {&opened, &dropped, &hung_up, &kept_waiting}) *count *= kept;
 }
 
-void Outcomes::note_answered() { ++recent_.answered; }
+void Outcomes::Lull::end() { *this = {.usual_ticks = std::lerp(usual_ticks, ticks, 1 / usual_lulls_until_mute)}; }
+
+bool Outcomes::Lull::is_mute() const {
+  return answered >= least_failures && ticks_since_answer >= longest_round_trip &&
+         ticks >= usual_lulls_until_mute * usual_ticks;
+}
+
+void Outcomes::note_answered() { ++lull_.answered; }
 
 void Outcomes::note_opened(const Flow& flow) {
   ++recent_.opened;
+  lull_.end();
   young_.at(newest_).insert(flow);
 }
 
-void Outcomes::note_queue_stands() {
-  if (++stands_ < stands_until_slow) return;
+void Outcomes::note_queue_stands(uint32_t ticks) {
+  is_standing_ = ticks != 0;
+  if (ticks < ticks_of_a_stand || ++stands_ < stands_until_slow) return;
   for (auto& flows : young_) recent_.kept_waiting += static_cast<double>(std::exchange(flows, {}).size());
 }
 
@@ -42,48 +57,57 @@ void Outcomes::note_dropped(const Flow& flow) { recent_.dropped += forget(flow) 
 
 void Outcomes::note_hung_up(const Flow& flow) { recent_.hung_up += forget(flow) ? 1 : 0; }
 
+void Outcomes::note_unused(const Flow& flow) {
+  if (forget(flow)) recent_.opened = std::max(recent_.opened - 1, 0.0);
+}
+
 bool Outcomes::forget(const Flow& flow) {
   return std::ranges::any_of(young_, [&](auto& flows) { return flows.erase(flow) != 0; });
 }
 
 void Outcomes::note_behind() {
-  const double taken = std::max(recent_.answered, recent_.opened);
-  const double failed = taken - recent_.opened + recent_.failed_once_open();
-  if (shut_for_ == 0 && failed >= least_failures && failed > taken / 2) shut();
-}
-
-void Outcomes::shut() {
+  if (shut_for_ != 0) return;
   const std::array<std::pair<double, Ill>, 3> causes{
       {{recent_.dropped, Ill::dropping}, {recent_.hung_up, Ill::hanging_up}, {recent_.kept_waiting, Ill::slow}}};
-  const bool fail_once_open = recent_.failed_once_open() > recent_.opened / 2;
-  ill_ = fail_once_open ? std::ranges::max(causes).second : Ill::unanswered;
+  if (recent_.failed() >= least_failures && recent_.failed() > recent_.opened / 2) {
+    shut(std::ranges::max(causes).second);
+  } else if (lull_.is_mute()) {
+    shut(Ill::unanswered);
+  }
+}
+
+void Outcomes::shut(Ill ill) {
+  ill_ = ill;
   shut_for_ = last_spell_ = std::clamp(3 * last_spell_, shortest_spell, longest_spell);
 }
 
 void Outcomes::forgive() {
   shut_for_ = last_spell_ = 0;
   stands_ = 0;
+  start_afresh();
+}
+
+void Outcomes::start_afresh() {
   recent_ = {};
+  lull_ = {.usual_ticks = lull_.usual_ticks};
+  served_at_return_ = served_;
 }
 
 void Outcomes::tick() {
-  newest_ = (newest_ + 1) % ticks_until_served;
-  served_ += young_.at(newest_).size();
-  young_.at(newest_).clear();
+  // A connection that lasts only because nobody accepts it has not been served.
+  if (!std::exchange(is_standing_, false)) {
+    newest_ = (newest_ + 1) % ticks_until_served;
+    served_ += std::exchange(young_.at(newest_), {}).size();
+  }
   if (shut_for_ != 0) {
     --shut_for_;
-    recent_ = {};
-    served_at_return_ = served_;
-    return;
+    return start_afresh();
   }
+  ++lull_.ticks;
+  if (lull_.answered != 0) ++lull_.ticks_since_answer;
   stands_ *= kept_of_stands;
   if (served_ - served_at_return_ >= served_until_trusted) last_spell_ = 0;
-  // A trial in which every connection fails needs no balancer's word, since fake SYNs open none.
-  const bool has_served =
-      served_ != served_at_return_ || recent_.opened - recent_.failed_once_open() > recent_.opened / 2;
-  if (last_spell_ != 0 && !has_served && recent_.failed_once_open() >= least_failures) return shut();
-  const double taken = std::max(recent_.answered, recent_.opened);
-  recent_.fade(taken > many ? kept_of_many : kept_of_few);
+  recent_.fade(recent_.opened > many ? kept_of_many : kept_of_few);
 }
 
 }  // namespace hover

@@ -11,20 +11,24 @@ namespace hover {
 
 // Follows what becomes of the phones that come to one door, and shuts the door for a while if they are not served.
 //
-// That needs two things. A balancer must have found that it serves far fewer than its pool (balancer/laggards.hpp),
-// which fake SYNs cannot bring about. And most of the phones that it took must have failed here, so a backend that is
-// sent few, or turns them away on purpose, is not blamed. Afterwards it gets SYNs on trial, and stays shut for longer
-// each time that it fails again.
+// That needs two things. A balancer must have found that it serves far fewer than its pool (balancer/laggards.hpp).
+// And most of the phones that it took must have failed through this host's own doing, so a backend is not blamed for
+// being sent few, or fakes, or monitors. Afterwards it gets SYNs on trial, which the same two things end. It stays shut
+// for longer each time.
 //
 // Time is counted in calls of tick(), which should come every 100 ms.
 class Outcomes {
  public:
   void note_answered();
   void note_opened(const Flow& flow);
-  // These three count only for connections that have just opened.
-  void note_queue_stands();
+  // The rest count only for connections that have just opened.
   void note_dropped(const Flow& flow);
   void note_hung_up(const Flow& flow);
+  // The phone left without a word, as a health check does, so it was neither served nor failed.
+  void note_unused(const Flow& flow);
+  // The server has accepted nobody for this many ticks, although phones wait.
+  void note_queue_stands(uint32_t ticks);
+
   // A balancer says that this door is far behind its pool.
   void note_behind();
   // Something has changed that may be the cure, so the trial begins now.
@@ -40,24 +44,38 @@ class Outcomes {
 
   // The latest phones. Each counts for less as it ages, and as others come.
   struct Recent {
-    double answered = 0;
     double opened = 0;
     double dropped = 0;
     double hung_up = 0;
     double kept_waiting = 0;
 
     void fade(double kept);
-    [[nodiscard]] double failed_once_open() const { return dropped + hung_up + kept_waiting; }
+    [[nodiscard]] double failed() const { return dropped + hung_up + kept_waiting; }
+  };
+
+  // Anyone can leave SYNs unfinished, but cannot stop other phones from finishing theirs. So a door counts as mute only
+  // if no handshake at all has finished, for far longer than is usual there.
+  struct Lull {
+    double ticks = 0;  // Since the last handshake finished.
+    double usual_ticks = 0;
+    double answered = 0;            // SYNs, in that time.
+    double ticks_since_answer = 0;  // To the first of those.
+
+    void end();
+    [[nodiscard]] bool is_mute() const;
   };
 
   [[nodiscard]] bool forget(const Flow& flow);
-  void shut();
+  void shut(Ill ill);
+  void start_afresh();
 
   std::array<absl::flat_hash_set<Flow>, ticks_until_served> young_;  // By the tick in which they opened.
   size_t newest_ = 0;
   uint32_t served_ = 0;
   Recent recent_;
+  Lull lull_;
   double stands_ = 0;  // Recent ticks at which the queue stood.
+  bool is_standing_ = false;
 
   Ill ill_ = Ill::unanswered;
   uint32_t shut_for_ = 0;

@@ -131,7 +131,7 @@ inline Drop read_inbound(const GateView& gate, ByteView datagram, Label& label, 
   packet.called = called_at(gate.tables->service, packet.source);
   const Flow flow = packet.outbound_flow();
   const Release leaving = release(gate, sender, packet, hash_flow(gate.tables->key, flow), now_ms);
-  const Notice notice{flow, {.isn = packet.ack - 1}, leaving.notice, leaving.said_nothing};
+  const Notice notice{flow, {.isn = packet.ack - 1}, leaving.notice, leaving.ending};
   if (packet.timestamp_at == 0) return {Drop::none, notice};
   detail::rewrite_word(bytes, packet, packet.timestamp_at, leaving.timestamp);
   return {leaving.reason, notice};

@@ -93,6 +93,71 @@ TEST(Outcomes, FakeSynsAloneBlameNobodyAndNorDoesBeingSentFew) {
   EXPECT_FALSE(spared.ill());
 }
 
+// A balancer says at each tick that the door is behind, as it does if an outsider's handshakes favour other backends.
+struct Flooded {
+  // Returns whether the door was shut. One real phone comes every `gap` ticks, or none if that is zero.
+  bool run(uint16_t ticks, uint16_t gap) {
+    for (uint16_t tick = 1; tick <= ticks && !outcomes.ill(); ++tick) {
+      for (int fakes = 0; fakes < 100; ++fakes) outcomes.note_answered();
+      if (gap != 0 && tick % gap == 0) outcomes.note_opened({.phone_port = tick});
+      outcomes.tick();
+      outcomes.note_behind();
+    }
+    return outcomes.ill().has_value();
+  }
+
+  Outcomes outcomes;
+};
+
+TEST(Outcomes, NoFloodShutsADoorAtWhichHandshakesFinish) {
+  Flooded door;
+  EXPECT_FALSE(door.run(600, 15));
+  EXPECT_FALSE(door.run(6000, 100));  // Its phones have become rare.
+}
+
+TEST(Outcomes, ADoorAtWhichNoHandshakeFinishesIsShutAfterTwoSeconds) {
+  Flooded door;
+  ASSERT_FALSE(door.run(100, 1));
+  EXPECT_FALSE(door.run(19, 0));
+  EXPECT_TRUE(door.run(2, 0));
+  EXPECT_EQ(door.outcomes.ill(), Ill::unanswered);
+}
+
+TEST(Outcomes, HealthChecksNeitherCountAsServedNorHideAServerThatHangsUp) {
+  Outcomes outcomes;
+  for (uint16_t port = 0; port < 100; ++port) {
+    outcomes.note_opened({.phone_port = port});
+    port < 95 ? outcomes.note_unused({.phone_port = port}) : outcomes.note_hung_up({.phone_port = port});
+  }
+  for (int tick = 0; tick < 4; ++tick) outcomes.tick();
+  EXPECT_EQ(outcomes.served(), 0);
+  outcomes.note_behind();
+  EXPECT_EQ(outcomes.ill(), Ill::hanging_up);
+}
+
+TEST(Outcomes, StrangersThatTheServerHangsUpOnEndNoTrial) {
+  Outcomes outcomes;
+  for (uint16_t port = 0; port < 500; ++port) {
+    outcomes.note_opened({.phone_port = port});
+    outcomes.note_hung_up({.phone_port = port});
+    if (port == 10) outcomes.note_behind();
+    outcomes.tick();
+    ASSERT_EQ(outcomes.ill().has_value(), port >= 10 && port < 59) << port;
+  }
+}
+
+TEST(Outcomes, AConnectionThatWaitsInTheQueueHasNotBeenServed) {
+  Outcomes outcomes;
+  outcomes.note_opened({});
+  for (uint32_t ticks = 0; ticks < 8; ++ticks) {
+    outcomes.note_queue_stands(ticks);
+    outcomes.tick();
+  }
+  EXPECT_EQ(outcomes.served(), 0);
+  for (int tick = 0; tick < 3; ++tick) outcomes.tick();
+  EXPECT_EQ(outcomes.served(), 1);
+}
+
 TEST(Outcomes, ABackendStaysOutForLongerAfterEachFailedTrial) {
   Outcomes outcomes;
   for (const int spell : {50, 150, 450, 600, 600}) {
@@ -100,7 +165,7 @@ TEST(Outcomes, ABackendStaysOutForLongerAfterEachFailedTrial) {
       outcomes.note_opened({.phone_port = port});
       outcomes.note_hung_up({.phone_port = port});
     }
-    spell == 50 ? outcomes.note_behind() : outcomes.tick();
+    outcomes.note_behind();
     for (int tick = 0; tick < spell; ++tick) {
       ASSERT_EQ(outcomes.ill(), Ill::hanging_up);
       outcomes.tick();
@@ -114,7 +179,7 @@ TEST(Outcomes, AQueueMustStandForSecondsBeforeItsPhonesCountAsUnserved) {
   uint16_t ticks = 0;
   for (; ticks < 100 && !outcomes.ill(); ++ticks) {
     outcomes.note_opened({.phone_port = ticks});
-    outcomes.note_queue_stands();
+    outcomes.note_queue_stands(2 + ticks);
     outcomes.note_behind();
     outcomes.tick();
   }

@@ -45,7 +45,7 @@ HOVER_STEP(stamp_segment) {
   const Packet& packet = work.in.packet;
   const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000;
   const Release leaving = release(gate, work.socket, packet, work.in.hash, now_ms);
-  notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1}, leaving.said_nothing);
+  notify(leaving.notice, packet.outbound_flow(), {.isn = packet.ack - 1}, leaving.ending);
   if (packet.timestamp_at == 0) return TC_ACT_OK;
   if (leaving.reason != Drop::none) return drop(leaving.reason);
   return rewrite_tcp_word(buffer, packet, packet.timestamp_at, packet.timestamp, leaving.timestamp) ? TC_ACT_OK

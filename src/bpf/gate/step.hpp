@@ -109,7 +109,8 @@ HOVER_INLINE int drop(Drop reason) {
   return TC_ACT_SHOT;
 }
 
-HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn, bool said_nothing = false) {
+HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn,
+                         Notice::Ending ending = Notice::Ending::other) {
   if (kind == Notice::Kind::none) return;
   auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
   if (notice == nullptr) {
@@ -117,7 +118,7 @@ HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn, bo
     if (tables != nullptr && kind != Notice::Kind::answered) tables->lost_notice.set(1);
     return;
   }
-  *notice = {flow, syn, kind, said_nothing};
+  *notice = {flow, syn, kind, ending};
   call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
 }
 

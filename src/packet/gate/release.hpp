@@ -40,9 +40,19 @@ HOVER_INLINE uint32_t tcp_in_fragment(const Packet& fragment, const uint8_t* hea
 struct Release {
   Drop reason = Drop::none;  // If it may not leave.
   Notice::Kind notice = Notice::Kind::none;
-  uint32_t timestamp = 0;     // To write into it.
-  bool said_nothing = false;  // For the notice.
+  uint32_t timestamp = 0;                         // To write into it.
+  Notice::Ending ending = Notice::Ending::other;  // For the notice.
 };
+
+// For a segment of a socket that may end. A server that closes after its phone has only followed it, unless it resets
+// the connection, as the kernel does when bytes were left unread.
+HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& packet) {
+  const bool said_nothing = packet.seq + packet.payload_size() == socket.own_isn() + 1;
+  if (!said_nothing) return Notice::Ending::other;
+  if (socket.finished) return Notice::Ending::hung_up;
+  if (socket.bytes_received == 1) return Notice::Ending::unused;  // That is the phone's FIN.
+  return packet.has(tcp::rst) ? Notice::Ending::hung_up : Notice::Ending::other;
+}
 
 // `socket` is the one that sent the segment, if that is open. The kernel answers for the others.
 [[nodiscard]] HOVER_INLINE Release release(const GateView& gate, const SocketView& socket, const Packet& packet,
@@ -64,7 +74,7 @@ struct Release {
     count = grave != nullptr ? grave->stamp_count : 0;
   } else if (socket.may_end || packet.has(tcp::fin | tcp::rst)) {
     bury(gate, socket, hash, now_ms);
-    release.said_nothing = packet.seq + packet.payload_size() == socket.own_isn() + 1;
+    release.ending = ending_of(socket, packet);
     if (packet.has(tcp::fin)) release.notice = Notice::Kind::closing;
     if (packet.has(tcp::rst) || (socket.finished && socket.recovery.timeouts != 0))
       release.notice = Notice::Kind::aborted;

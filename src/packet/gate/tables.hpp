@@ -46,16 +46,24 @@ struct AnsweredBuckets {
 struct Notice {
   enum class Kind : uint8_t {
     none,
-    answered,  // `syn` is whole.
-    opened,    // Only `syn.isn` is set.
-    closing,   // And the phone knows, or will.
-    aborted,   // The phone may not hear of it.
+    answered,     // `syn` is whole.
+    opened,       // Only `syn.isn` is set.
+    closing,      // And the phone knows, or will.
+    aborted,      // The phone may not hear of it.
+    half_closed,  // The server has no more to send, but still reads.
+    ended,        // The server holds it no longer.
+  };
+  // What became of a connection on which the server never sent a byte.
+  enum class Ending : uint8_t {
+    other,
+    hung_up,  // The server closed it first, or reset it.
+    unused,   // The phone closed it first, and had sent no byte either.
   };
 
   Flow flow;
   Syn syn;
   Kind kind = Kind::none;
-  bool said_nothing = false;  // The server has ended the connection without sending a byte.
+  Ending ending = Ending::other;
 };
 
 // The latest notices of answered SYNs. Only the process uses it, and saves their buckets for the next boot.

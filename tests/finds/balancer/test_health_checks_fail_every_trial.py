@@ -4,10 +4,7 @@ TCP health checks. Those fail each of its trials, so it stays out. The control h
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes, results
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER

@@ -4,10 +4,7 @@ connect and close. The two old backends are then left out as `hanging_up`. The c
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes, results
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER

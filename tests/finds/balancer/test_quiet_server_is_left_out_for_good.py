@@ -4,10 +4,7 @@ message, is then left out as `hanging_up`, and fails each of its trials. The con
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes, results
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER
