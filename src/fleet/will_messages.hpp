@@ -43,6 +43,8 @@ struct Will {
   std::vector<Amendment> amendments;
   uint64_t machine = 0;   // As in Successor.
   bool is_whole = false;  // This heir has had all of this edition, and needs no earlier one.
+  // Nobody polls the sender, so it would not hear of its own removal.
+  bool is_forsaken = false;
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.life);
@@ -55,6 +57,7 @@ struct Will {
     field(9, self.amendments, max_amendments);
     field.fixed(10, self.machine);
     field(11, self.is_whole);
+    field(12, self.is_forsaken);
   }
 };
 
@@ -64,12 +67,14 @@ struct WillReceipt {
   uint64_t edition = 0;
   uint64_t serial = 0;
   uint64_t first_serial = 0;  // Its copy began with this one, and lacks what was sent before.
+  uint64_t changed_at = 0;    // The counter of the last set that concerned the heir, as by giving it a zone.
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.life);
     field.fixed(2, self.edition);
     field(3, self.serial);
     field(4, self.first_serial);
+    field(5, self.changed_at);
   }
 };
 

@@ -48,13 +48,14 @@ Heir::Estate* Heir::estate_for(const Boot& boot, const Will& will) {
   std::erase_if(estates_, [&](const auto& one) {
     const Estate& held = one.second;
     const bool is_wanted = held.terms.edition == will.edition || (&held == fullest && !will.is_whole);
-    return one.first == boot && (!is_wanted || will.is_revoked || held.ended_at);
+    return one.first == boot && (!is_wanted || will.is_revoked || (held.ended_at && !will.is_forsaken));
   });
   for (Estate& held : estates_of(boot)) {
     if (held.terms.edition == will.edition) return &held;
   }
   if (will.is_revoked || estates_.size() == most_estates) return nullptr;
-  Estate fresh{.seeker = {boot.first, config_, channel_, secret_ + ++opened_}, .first_serial = will.serial};
+  const auto seeker = [&] { return WordSeeker(boot.first, config_, channel_, secret_ + ++opened_); };
+  Estate fresh{.removal = seeker(), .reboot = seeker(), .first_serial = will.serial};
   return &estates_.emplace(boot, std::move(fresh))->second;
 }
 
@@ -63,7 +64,7 @@ void Heir::take(Ipv4 from, const Will& will, Instant now) {
   for (Estate& held : estates_of(boot)) {
     held.silent_for = {};
     held.has_rebooted = false;
-    held.ask_at = now;
+    if (!will.is_forsaken) held.ask_at = now;
     if (held.terms.edition == will.edition && will.serial <= held.terms.serial) return;
   }
   Estate* const found = estate_for(boot, will);
@@ -80,7 +81,7 @@ void Heir::take(Ipv4 from, const Will& will, Instant now) {
     if (std::exchange(estate.lines[line], bequest)) --estate.connections;
     if (bequest) ++estate.connections;
   }
-  const WillReceipt receipt{will.life, will.edition, will.serial, estate.first_serial};
+  const WillReceipt receipt{will.life, will.edition, will.serial, estate.first_serial, tables_.counter};
   channel_.send(from, Wills{.receipt = receipt}, {}, Aim::control_path);
 }
 
@@ -94,7 +95,10 @@ void Heir::take(Ipv4 from, const Successor& successor, Instant now) {
 
 void Heir::handle(const Received& received, std::span<const VerifyingKey> keys, Instant now) {
   if (const DrainStands* word = part_of(received.message, &Quorum::drain_stands)) {
-    for (Estate& estate : estates_of({word->question.gate, word->question.drain})) estate.seeker.take(*word, keys, now);
+    for (Estate& estate : estates_of({word->question.gate, word->question.drain})) {
+      estate.removal.take(*word, keys, now);
+      estate.reboot.take(*word, keys, now);
+    }
   }
   const Wills* wills = std::get_if<Wills>(&received.message);
   if (wills == nullptr) return;
@@ -136,9 +140,9 @@ void Heir::tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instan
   for (auto& [boot, estate] : estates_) {
     // After a pause of this process, heartbeats may be waiting unread.
     estate.silent_for += std::min(elapsed, suspect_after / 10);
-    if (estate.silent_for <= suspect_after || estate.connections == 0) continue;
+    if ((estate.silent_for <= suspect_after && !estate.terms.is_forsaken) || estate.connections == 0) continue;
     inquire(boot, estate, now);
-    if (estate.seeker.has_word(estate.terms.life, now)) {
+    if (estate.word().has_word(estate.terms.life, now)) {
       estate.ended_at = estate.ended_at.value_or(now);
       ended.push_back(&estate);
     }
@@ -151,18 +155,23 @@ void Heir::tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instan
   }
 }
 
-// The gate is asked too, since it may only have chosen another heir. A question that is not `of_boot` is about a drain
-// that no entry has, so a quorum says yes only if the backend has left the set.
+// The gate is asked too, since it may only have chosen another heir, or may have rebooted. The question of a removal
+// is about a drain that no entry has, so a quorum says yes only if the backend has left the set.
 void Heir::inquire(const Boot& boot, Estate& estate, Instant now) {
-  if (estate.ended_at) {
-    if (estate.speakers.empty() && estate.pass == passes) return;
-  } else {
-    if (now < estate.ask_at) return;
-    estate.ask_at = now + std::clamp<Duration>(estate.silent_for / 16, 500ms, longest_ask_interval);
+  const bool is_due = now >= estate.ask_at;
+  if (estate.ended_at ? estate.speakers.empty() && estate.pass == passes : !is_due) return;
+  if (is_due) {
+    const bool is_heard = estate.silent_for <= suspect_after;
+    estate.ask_at = now + (is_heard ? longest_ask_interval
+                                    : std::clamp<Duration>(estate.silent_for / 16, 500ms, longest_ask_interval));
     channel_.send(boot.first, Wills{.receipt = WillReceipt{.life = boot.second}}, {}, Aim::control_path);
   }
-  estate.seeker.set_drain_date(estate.terms.drain_date);
-  estate.seeker.seek(boot.second, estate.has_rebooted ? DrainQuestion::of_boot * 1s : 0s, now, WordSeeker::Way::direct);
+  const auto ask = [&](WordSeeker& seeker, Duration deadline) {
+    seeker.set_drain_date(estate.terms.drain_date);
+    seeker.seek(boot.second, deadline, now, WordSeeker::Way::direct);
+  };
+  ask(estate.removal, 0s);
+  if (estate.has_rebooted) ask(estate.reboot, DrainQuestion::of_boot * 1s);
 }
 
 void Heir::index(Estate& estate) const {
@@ -181,7 +190,7 @@ void Heir::announce(Estate& estate, const absl::btree_set<Ipv4>& balancers, Inst
 
 // A phone that has spoken has a user who is waiting, so it goes first.
 void Heir::tell_phones(Estate& estate, size_t most, Duration elapsed) {
-  const auto may_go_on = [&] { return most > 0 && !host_.has_passed(estate.seeker.good_until()); };
+  const auto may_go_on = [&] { return most > 0 && !host_.has_passed(estate.word().good_until()); };
   const double per_second =
       std::max<double>(static_cast<double>(estate.connections) / 2 / (telling_time / 1.0s), least_told_per_second);
   estate.tellings_due = std::min<double>(estate.tellings_due + per_second * (elapsed / 1.0s), most_told_per_tick);

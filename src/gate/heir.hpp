@@ -13,8 +13,8 @@ namespace hover {
 // Holds other gates' wills (gate/testator.hpp), and resets their phones when their boots are over.
 //
 // Silence only makes it ask. It sends a reset only while it has a quorum's fresh word that the backend has left the set
-// or has booted again, and only while it hears nothing from that boot itself. It asks about a reboot only if the gate
-// that now has the address is on the same machine.
+// or has booted again. It asks about a removal while that boot is silent, or says that nobody polls it. It asks about a
+// reboot only while that boot is silent, and the gate that now has the address is on the same machine.
 class Heir {
  public:
   // `secret` is as for WordSeeker.
@@ -43,7 +43,8 @@ class Heir {
 
   // One edition of a boot's will, and how far it has been carried out.
   struct Estate {
-    WordSeeker seeker;
+    WordSeeker removal;  // Either of these ends the boot.
+    WordSeeker reboot;
     Will terms;  // The latest, without its amendments.
     uint64_t first_serial = 0;
     std::deque<Bequest> lines;
@@ -60,6 +61,10 @@ class Heir {
     size_t step = 0;
     double tellings_due = 0;
     Instant announce_at = Instant::min();
+
+    [[nodiscard]] const WordSeeker& word() const {
+      return removal.good_until() > reboot.good_until() ? removal : reboot;
+    }
   };
 
   [[nodiscard]] auto estates_of(const Boot& boot) {

@@ -175,6 +175,7 @@ void Testator::choose_heirs(const SignedSet& set, Instant now) {
   for (size_t rank = 0; rank < copies_.size(); ++rank) {
     Copy& copy = copies_.at(rank);
     if (copy.unanswered_for > replace_heir_after) failed_at_[copy.heir] = now;
+    wants_newer_set_ = wants_newer_set_ || copy.changed_at > set.set.counter;
     const Backend* best = copy.heir ? set.set.find(copy.heir) : nullptr;
     if (best != nullptr && !best->is_member()) best = nullptr;
     if (best != nullptr && drawbacks(best) == none) continue;
@@ -195,12 +196,15 @@ void Testator::take(Ipv4 from, const WillReceipt& receipt) {
     return channel_.send(from, Wills{.successor = Successor{machine_}}, {}, Aim::control_path);
   auto* copy = std::ranges::find(copies_, from, &Copy::heir);
   if (copy == copies_.end()) {
+    // A former heir that is back may be a better choice than its stand-in, so it keeps its copy for now.
+    if (failed_at_.erase(from) != 0) return;
     if (heirs() == 0 && !(lists_all_ && line_by_hash_.empty())) return;  // An old copy is better than none.
     const Will revocation{.life = tables_.life, .edition = edition_, .serial = ++serial_, .is_revoked = true};
     return channel_.send(from, Wills{.will = revocation}, {}, Aim::control_path);
   }
   if (receipt.edition != edition_ || copy->unconfirmed.erase(receipt.serial) == 0) return;
   copy->unanswered_for = {};
+  copy->changed_at = receipt.changed_at;
   failed_at_.erase(from);
   if (std::exchange(copy->first_serial, receipt.first_serial) != receipt.first_serial) queue_all(*copy);
   copy->was_whole = copy->was_whole || (lists_all_ && copy->unsent.empty());
@@ -223,6 +227,7 @@ void Testator::send(size_t rank, Instant now) {
     Will will{tables_.life, edition_, ++serial_, id_, drain_date_, rank == 1};
     will.machine = machine_;
     will.is_whole = copy.was_whole;
+    will.is_forsaken = is_forsaken_;
     Unconfirmed& sent = copy.unconfirmed[will.serial] = {now};
     for (; is_answering && !copy.unsent.empty() && sent.lines.size() < Will::max_amendments; copy.unsent.pop_front()) {
       const uint32_t line = copy.unsent.front();
@@ -241,6 +246,10 @@ void Testator::tick(const SharedSet& set, Duration elapsed, Instant now) {
   read_new(now);
   read_again(elapsed, now);
   if (!set || !set->copy) return;  // In format 1, another gate may be of 0.5.0.
+  // Balancers relay nothing for a backend that has left, not even its resets. So it falls silent, and its heirs act.
+  const Backend* self = set->set.find(tables_.self);
+  is_mute_ = (self == nullptr || !self->is_member()) && (is_mute_ || host_.reply_ways().has_relays());
+  if (is_mute_) return;
   if (line_by_hash_.empty()) {
     wants_newer_set_ = false;
   } else if (now >= choose_at_) {

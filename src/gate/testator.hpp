@@ -27,6 +27,8 @@ class Testator {
   // Finds the connections that no notice told of.
   void note_census(const Census& census);
   void take(Ipv4 from, const WillReceipt& receipt);
+  // As in Will.
+  void set_forsaken(bool is_forsaken) { is_forsaken_ = is_forsaken; }
   // `set` may be null.
   void tick(const SharedSet& set, Duration elapsed, Instant now);
 
@@ -48,6 +50,7 @@ class Testator {
   struct Copy {
     Ipv4 heir;
     uint64_t first_serial = 0;  // As in WillReceipt. Zero until the heir has answered.
+    uint64_t changed_at = 0;    // Likewise.
     bool was_whole = false;
     Duration unanswered_for{};
     Instant sent_at = Instant::min();
@@ -93,6 +96,8 @@ class Testator {
   Instant choose_at_ = Instant::min();
   uint64_t amendments_sent_ = 0;
   bool wants_newer_set_ = false;
+  bool is_forsaken_ = false;
+  bool is_mute_ = false;
   bool is_busy_ = false;
 };
 

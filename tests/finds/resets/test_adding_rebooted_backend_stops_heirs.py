@@ -3,10 +3,8 @@ booted, and was added again. The heirs stopped for good, and most of the idle ph
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from resets_kit import Phones, address, addresses, gate_metric, server, within
 
-pytestmark = known_issue("Phones that are never told")
 PHONES = 2000
 
 

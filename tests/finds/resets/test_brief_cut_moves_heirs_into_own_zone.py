@@ -5,10 +5,8 @@ import time
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from resets_kit import Phones, addresses, gate_metric, server, within
 
-pytestmark = known_issue("Phones that are never told")
 WEST, EAST = (0, 1, 2), (3, 4, 5)
 
 

@@ -5,10 +5,8 @@ import time
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from resets_kit import Phones, address, gate_metric, server, within
 
-pytestmark = known_issue("Phones that are never told")
 ZONES = ["west", "east"] * 3
 
 
