@@ -12,6 +12,7 @@ constexpr Duration forsaken_after = 5s;
 // A balancer that is cut off does, so a gate also asks while no controller polls it. That is every gate when the
 // controllers are down, so it asks seldom, and through no balancer.
 constexpr Duration unwatched_after = 10s;
+constexpr Duration longest_watch_interval = 2s;  // Each controller polls every gate in this time.
 // A balancer that is this far behind has no better source than the gates, of which about `helpers` serve it.
 constexpr Duration straggling_after = 2s;
 constexpr uint32_t helpers = 20;
@@ -201,8 +202,12 @@ std::optional<ConfirmedDrain> Member::confirm_drain(Instant now) {
   return ConfirmedDrain{standing_.entry.drain, std::max(time_to_deadline(now), Duration{}), spread_};
 }
 
+bool Member::is_unwatched(Instant now) const { return now - watched_at_ > longest_watch_interval; }
+
+bool Member::is_forsaken(Instant now) const { return now - polled_at_ > forsaken_after; }
+
 bool Member::has_cause(Instant now) const {
-  return is_overdue(now) || standing_.entry.state == BackendState::abandoned || now - polled_at_ > forsaken_after;
+  return is_overdue(now) || standing_.entry.state == BackendState::abandoned || is_forsaken(now);
 }
 
 uint64_t Member::due_drain(Instant now) const {

@@ -72,6 +72,8 @@ class Member {
 
   // This process's age, until its entry is known to have been current at some time since the host booted.
   [[nodiscard]] std::optional<uint32_t> unconfirmed_ms(Instant now) const;
+  [[nodiscard]] bool is_unwatched(Instant now) const;  // As in GateStatus.
+  [[nodiscard]] bool is_forsaken(Instant now) const;   // As in Will.
   [[nodiscard]] bool is_active() const { return standing_.entry.state == BackendState::active; }
   [[nodiscard]] bool is_draining() const { return standing_.entry.drain != 0; }
   // Only on a quorum's fresh word: the drain may have been called off without its knowing.
