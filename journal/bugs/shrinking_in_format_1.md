@@ -1,0 +1,8 @@
+# Before an upgrade is finished, dropped controllers go on taking changes
+
+- **Found by:** A model tester, on 0.6.0.
+- **Promise:** P1, P2, and the last row of the manual's table of recoveries, which is said to apply in format 1 too.
+- **How it showed:** Three controllers shrank to one. The one that stayed was `READY` at once, as a member of the old cluster, and had no quorum for 97 s after the others were stopped. If its host had rebooted, it founded a cluster of its own while the others kept theirs. A change that they acknowledged was lost, in one run even though a balancer was up. Shrinking five to three likewise left two dead voters in etcd.
+- **Cause:** `EtcdMember` has nothing like `Leavers`. A proven disk resumes with etcd's old members, whatever `fleet.toml` lists. Any other disk founds alone, since `all_heard` counts only the new list.
+- **Test:** `tests/finds/control/test_shrinking_in_format_1.py`.
+- **Status:** Open. A controller in format 1 could refuse a shorter list, and name `hover upgrade finish`.
