@@ -43,13 +43,6 @@ Bytes piece_of(const Packet& packet, ByteView whole, uint32_t offset, uint32_t s
   return datagram;
 }
 
-// A new checksum must not hide damage. One that the sender left to its card holds only the pseudo-header's sum.
-bool is_undamaged(const Packet& packet, ByteView bytes) {
-  const uint32_t size = bytes.size() - packet.transport_at;
-  const uint16_t unfinished = fold(pseudo_header_sum(packet.source, packet.destination, protocol::tcp, size));
-  return tcp_checksum(packet, bytes) == 0 || load16(&bytes[packet.transport_at + 16]) == unfinished;
-}
-
 }  // namespace
 
 Verdict with_detour(Tables& tables, const Verdict& verdict, const Arrival& arrival) {
@@ -69,10 +62,10 @@ std::vector<Bytes> split_for(Tables& tables, const Label& label, ByteView packet
   if (!is_for_gate || !tables.paths.must_split(label.backend, packet.size())) return {};
   Packet parsed;
   if (parse(packet.data(), packet.data() + packet.size(), parsed) != Drop::none || parsed.kind != PacketKind::segment ||
-      parsed.has(tcp::syn) || parsed.has(tcp::rst) || parsed.payload_at > largest_small_packet / 2 ||
-      !is_undamaged(parsed, packet)) {
+      parsed.has(tcp::syn) || parsed.has(tcp::rst) || parsed.payload_at > largest_small_packet / 2) {
     return {};
   }
+  if (tcp_checksum(parsed, packet) != 0) return {};  // The pieces' new checksums would hide the damage.
   const uint32_t room = largest_small_packet - parsed.payload_at;
   const uint32_t payload = packet.size() - parsed.payload_at;
   std::vector<Bytes> pieces;

@@ -20,7 +20,7 @@ struct Sighting {
   uint32_t cookie[2] = {};
 };
 
-// A listing of the service's sockets. Copies share it, and any thread may read it.
+// A listing of the services' sockets, and so of what is still connected. Copies share it, and any thread may read it.
 class Census {
  public:
   Census() : Census(std::vector<Sighting>{}) {}
@@ -38,6 +38,14 @@ class Census {
   [[nodiscard]] std::span<const Sighting> all() const { return *sockets_; }
   // Longest silent first.
   [[nodiscard]] std::span<const Sighting> live() const { return all().first(live_); }
+
+  // Whether no phone is connected, even by a socket that is half closed or is being moved.
+  [[nodiscard]] bool is_empty() const { return live_ == 0 && !has_moving; }
+
+  // Some connection's socket is away. It is looked into only if no socket is live.
+  bool has_moving = false;
+  // The addresses at which the host is connected to its own server. Such a call is no phone's, and is not listed.
+  std::vector<Address> self_called;
 
  private:
   std::shared_ptr<const std::vector<Sighting>> sockets_;

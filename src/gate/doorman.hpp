@@ -25,6 +25,8 @@ class Doorman {
   void keep_cap(uint32_t cap, uint32_t connections, bool may_be_too_low, Instant now);
   void keep_bound(uint32_t connections, Instant now);
 
+  [[nodiscard]] uint32_t cap() const { return cap_; }
+
  private:
   struct Booking {
     Instant at;

@@ -48,7 +48,8 @@ void Drain::forget_handshakes() {
 
 void Drain::finish_census(const Census& census) {
   if (!census_is_final_) return;
-  empty_censuses_ = census.live().empty() ? empty_censuses_ + 1 : 0;
+  // A socket that is being moved is waited for only until the deadline, since it cannot be closed.
+  empty_censuses_ = (must_close_ ? census.live().empty() : census.is_empty()) ? empty_censuses_ + 1 : 0;
   if (!is_closing()) doomed_.fill(census);
 }
 

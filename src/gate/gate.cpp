@@ -98,6 +98,7 @@ void Gate::follow_standing(Instant now) {
     std::atomic_thread_fence(std::memory_order_release);
     tables_.has_id = true;
   }
+  if (member_.max_connections() != doorman_.cap()) keep_room(now);  // Before the first phone is let in.
   if (takes_connections(now)) {
     tables_.answers_until_ms.set(host_.clock_ms() + longest_unnoticed_pause / 1ms);
   } else if (now >= caught_up_at_ || (knows && !member_.is_active()) || member_.must_close(now)) {
@@ -224,6 +225,7 @@ void Gate::take_notices(Instant now) {
 // Until it has counted the sockets, the last process's limit holds.
 void Gate::keep_room(Instant now) {
   if (!census_ended_ || !is_abreast()) return;
+  take_notices(now);
   doorman_.keep_cap(member_.max_connections(), claims_.connections(), in_census_ || tables_.lost_notice.get() != 0,
                     now);
   doorman_.keep_bound(claims_.connections(), now);
@@ -276,7 +278,7 @@ Instant Gate::tick(Instant now) {
 bool Gate::begin_census(Instant now) {
   if (in_census_ || drain_.is_closing()) return false;
   const bool urgent = drain_.needs_census() || paced_.needs_census() || service_closing_.needs_census() ||
-                      tables_.lost_notice.get() != 0;
+                      tenancy_.needs_census() || tables_.lost_notice.get() != 0;
   if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
     return false;
   }
@@ -297,7 +299,7 @@ void Gate::finish_census(const Census& census, Instant now) {
   service_closing_.finish_census(census);
   tenancy_.finish_census(census, now);
   testator_.note_census(census);
-  has_sockets_ = claims_.connections() != 0 || !census.live().empty();
+  has_sockets_ = claims_.connections() != 0 || !census.is_empty();
   is_listed_ = true;
   end_census(now);
 }

@@ -5,6 +5,8 @@ namespace {
 
 static_assert(ServiceTable::max_known >= 2 * max_services);
 
+constexpr uint64_t shutting_ms = 1000;  // A core may still be answering a SYN as its door shuts.
+
 bool contains(const auto& range, const auto& value) { return std::ranges::count(range, value) != 0; }
 
 uint64_t key_of(Door door) { return door_key(door.called, door.port, door.ipv6); }
@@ -13,10 +15,15 @@ bool has_port(const ServiceEntry& service, uint16_t port) {
   return std::ranges::count(service.listeners, port, &ServiceListener::port) != 0;
 }
 
-bool uses_pool(const ServiceEntry& service, const std::string& pool) {
-  return std::ranges::any_of(service.listeners, [&](const ServiceListener& listener) {
-    return std::ranges::count(listener.split, pool, &PoolShare::pool) != 0;
-  });
+// The cache does not say at which address a handshake began, and one that it has lost may be as old as any.
+uint64_t age_of_oldest_handshake_ms(const GateView& gate, uint64_t clock_ms) {
+  if (clock_ms < gate.tables->unsure_until_ms.get()) return cookie_lifetime_ms;
+  uint32_t oldest = 0;
+  for (const SynRow& row : std::span(gate.syn_rows(), gate.layout.rows)) {
+    if (row.may_have_lost(FlowHash{}, clock_ms)) return cookie_lifetime_ms;
+    row.for_each(clock_ms, [&](const Handshake& held) { oldest = std::max(oldest, held.age_ms(clock_ms)); });
+  }
+  return oldest;
 }
 
 }  // namespace
@@ -66,14 +73,9 @@ void Tenancy::list_known(const Services& services) {
 void Tenancy::choose_addresses(const Services& services) {
   const ServiceEntry& first = services.front();
   Service& by_default = gate_.tables->service;
-  bool has_last_port = false;
   needed_.clear();
-  for (const ServiceEntry& service : services) {
-    if (!uses_pool(service, pool_)) continue;
-    has_last_port = has_last_port || has_port(service, UINT16_MAX);
-    for (const Address& address : {service.ipv4, service.ipv6}) {
-      if (address) needed_.push_back(address);
-    }
+  for (const PoolDoor& door : doors_) {
+    if (!contains(needed_, door.address)) needed_.push_back(door.address);
   }
   const HeldAddresses held(gate_);
   const std::vector<Leftover> earlier = std::exchange(leftovers_, {});
@@ -81,8 +83,9 @@ void Tenancy::choose_addresses(const Services& services) {
     const bool is_given_up = by_default.has_address(address) && address != first.ipv4 && address != first.ipv6;
     if (contains(needed_, address) || is_given_up || !gate_.tables->has_id) continue;
     const auto found = std::ranges::find(earlier, address, &Leftover::address);
-    leftovers_.push_back(found != earlier.end() ? *found : Leftover{address});
+    leftovers_.push_back(found != earlier.end() ? *found : Leftover{address, host_.clock_ms()});
   }
+  const bool has_last_port = std::ranges::any_of(doors_, [](const PoolDoor& at) { return at.door.port == UINT16_MAX; });
   table_.has_last_port = has_last_port || (table_.has_last_port && (services.size() > 1 || !leftovers_.empty()));
   by_default.ipv4 = first.ipv4;
   by_default.ipv6 = first.ipv6;
@@ -128,15 +131,31 @@ void Tenancy::publish_doors() {
   }
 }
 
+size_t Tenancy::lacking_places() const {
+  return std::max<size_t>(needed_.size() + leftovers_.size(), ServiceTable::max_held) - ServiceTable::max_held;
+}
+
+// If places are lacking, the oldest addresses go without lingering, unless a socket is known to be away.
 void Tenancy::finish_census(const Census& census, Instant now) {
+  if (leftovers_.empty()) return;
   for (Leftover& leftover : leftovers_) {
     const uint32_t called = called_at(gate_.tables->service, leftover.address);
-    const bool is_used = std::ranges::any_of(census.all(), [&](const Sighting& socket) {
+    const bool has_phones = std::ranges::any_of(census.all(), [&](const Sighting& socket) {
       return socket.flow.called == called && socket.flow.phone.is_ipv4() == leftover.address.is_ipv4();
     });
+    const bool is_used = has_phones || contains(census.self_called, leftover.address);
     leftover.empty_since = is_used ? std::nullopt : std::optional(leftover.empty_since.value_or(now));
   }
-  const auto may_go = [&](const Leftover& leftover) { return now - leftover.empty_since.value_or(now) >= linger; };
+  const uint64_t clock_ms = host_.clock_ms();
+  const uint64_t oldest_ms = age_of_oldest_handshake_ms(gate_, clock_ms);
+  size_t lacking = census.has_moving ? 0 : lacking_places();
+  std::ranges::stable_sort(leftovers_, {}, &Leftover::shut_at_ms);
+  const auto may_go = [&](const Leftover& leftover) {
+    if (!leftover.empty_since || clock_ms - leftover.shut_at_ms <= oldest_ms + shutting_ms) return false;
+    if (lacking == 0) return now - *leftover.empty_since >= linger;
+    --lacking;
+    return true;
+  };
   if (std::erase_if(leftovers_, may_go) != 0) publish_addresses();
 }
 

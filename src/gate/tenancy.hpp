@@ -8,19 +8,22 @@
 namespace hover {
 
 // Decides which services' addresses the host has, and at which doors it takes new connections, and keeps both in the
-// gate's tables. An address comes before its doors open, and stays for as long as the host has sockets there. So a
-// listener or a backend that changes pool breaks no connection (journal/one-gate-many-services.md).
+// gate's tables. An address comes before its doors open, and stays for as long as anyone may be connected there: by a
+// socket, or by a handshake whose last ACK has yet to come. So a listener or a backend that changes pool breaks no
+// connection (journal/one-gate-many-services.md).
 //
 // Call follow() at each tick, and give it every census.
 class Tenancy {
  public:
-  // An address that no listener needs goes once it has had no socket for this long, since one may be away, being moved.
+  // An address with no door stays until it has had no socket for this long, since one may be away, being moved.
   static constexpr Duration linger = 5min;
 
   Tenancy(const GateView& gate, Host& host);
 
   void follow(const SharedServices& services, const std::string& pool);
   void finish_census(const Census& census, Instant now);
+  // Whether a door waits for another address to give up its place.
+  [[nodiscard]] bool needs_census() const { return lacking_places() != 0; }
 
   // Those that it should serve, even if the host has yet to get their addresses.
   [[nodiscard]] const std::vector<PoolDoor>& doors() const { return doors_; }
@@ -28,6 +31,7 @@ class Tenancy {
  private:
   struct Leftover {
     Address address;
+    uint64_t shut_at_ms = 0;  // When its last door shut.
     std::optional<Instant> empty_since;
   };
 
@@ -35,6 +39,7 @@ class Tenancy {
   void choose_addresses(const Services& services);
   void publish_addresses();
   void publish_doors();
+  [[nodiscard]] size_t lacking_places() const;
 
   GateView gate_;
   ServiceTable& table_;

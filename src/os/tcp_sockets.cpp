@@ -68,9 +68,10 @@ DestroyRequest request_to_destroy(const Address& service, const Sighting& socket
 
 TcpSockets::TcpSockets() : netlink_(NETLINK_SOCK_DIAG) {}
 
-std::vector<Sighting> TcpSockets::list(const HeldAddresses& held, bool with_silences) {
+Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
   const uint8_t extras = with_silences ? 1 << (INET_DIAG_INFO - 1) : 0;
   std::vector<Sighting> sockets;
+  std::vector<Address> self_called;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
     const auto address_of = [&](const uint32_t* words) {
       const auto* bytes = reinterpret_cast<const uint8_t*>(words);
@@ -86,8 +87,10 @@ std::vector<Sighting> TcpSockets::list(const HeldAddresses& held, bool with_sile
       const Address own = address_of(socket.id.idiag_src);
       const Flow flow{address_of(socket.id.idiag_dst), ntohs(socket.id.idiag_dport), ntohs(socket.id.idiag_sport),
                       held.called_at(own)};
-      // The host's own calls to a service are no phone's.
-      if (held.contains(own) && !held.contains(flow.phone) && !is_probe(flow)) {
+      if (!held.contains(own) || is_probe(flow)) return;
+      if (held.contains(flow.phone)) {
+        if (is_live(socket) && std::ranges::count(self_called, own) == 0) self_called.push_back(own);
+      } else {
         sockets.push_back({flow,
                            is_live(socket),
                            has_finished(socket),
@@ -98,7 +101,9 @@ std::vector<Sighting> TcpSockets::list(const HeldAddresses& held, bool with_sile
     });
     if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
   }
-  return sockets;
+  Census census(std::move(sockets));
+  census.self_called = std::move(self_called);
+  return census;
 }
 
 bool TcpSockets::has_connection_on(uint16_t port) {

@@ -17,7 +17,7 @@ class TcpSockets {
   TcpSockets();
 
   // All that are on those addresses, but for listeners. Their silences make the listing slower.
-  [[nodiscard]] std::vector<Sighting> list(const HeldAddresses& held, bool with_silences = false);
+  [[nodiscard]] Census list(const HeldAddresses& held, bool with_silences = false);
 
   // Whether a connection is established that has this port at either end.
   [[nodiscard]] bool has_connection_on(uint16_t port);

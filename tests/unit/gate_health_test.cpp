@@ -181,7 +181,7 @@ TEST_F(ExaminingTheKernel, ProbesLeaveNothingOnTheWireOrInTheServersQueue) {
   EXPECT_THAT(ailments_after(30), IsEmpty());
   EXPECT_THAT(bench.take_sent(), IsEmpty());
   EXPECT_THAT(bench.take_notices(), IsEmpty());
-  EXPECT_THAT(TcpSockets().list(test_service), IsEmpty());
+  EXPECT_THAT(TcpSockets().list(test_service).all(), IsEmpty());
 }
 
 TEST_F(ExaminingTheKernel, ASynProxyBlocksNoDoor) {

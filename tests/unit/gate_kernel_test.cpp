@@ -364,7 +364,8 @@ TEST_F(GateKernel, WhatTheProcessWritesReachesThePhoneOrThePrograms) {
 TEST_F(GateKernel, TheCensusTellsWhichSocketsTheServerHasFinishedWith) {
   for_each_family([&](Phone& phone) {
     const auto sighting = [&] {
-      const std::vector<Sighting> all = TcpSockets().list(test_service);
+      const Census census = TcpSockets().list(test_service);
+      const auto all = census.all();
       const auto found = std::ranges::find(all, phone.flow, &Sighting::flow);
       return found == all.end() ? Sighting{} : *found;
     };

@@ -114,14 +114,14 @@ const Case cases[] = {
   EXPECT_EQ(other.send(other.syn()), bounced);
   expect_conversation(phone, bench);
 }},
-{"ABackendThatFillsDuringAHandshakeResetsThePhone", [](Phone& phone, Bench& bench) {
+{"APhoneWhoseBackendFillsDuringItsHandshakeWaitsForRoom", [](Phone& phone, Bench& bench) {
   phone.dial();
-  bench.tables().turnstile.stop_at(0);
-  EXPECT_EQ(phone.say(""), reset);
-  EXPECT_TRUE(has_reset(phone.hear()));
+  bench.tables().turnstile.stop_at(bench.tables().turnstile.passed());
+  EXPECT_EQ(phone.say(""), (Fate{Action::drop, Drop::not_opened}));
+  EXPECT_FALSE(has_reset(phone.hear()));
+  EXPECT_EQ(bench.socket(phone.flow).state, SocketState::none);
   bench.tables().turnstile.lift_cap();
-  bench.pass(200ms);
-  EXPECT_NE(phone.say("crossed the reset"), opened);
+  EXPECT_EQ(phone.say("hello"), opened);
 }},
 };
 // clang-format on

@@ -109,6 +109,24 @@ TEST_F(GateServices, AnAddressStaysWhileItHasSocketsEvenOverARestart) {
   EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6));
 }
 
+TEST_F(GateServices, AnAddressStaysForAHandshakeThatBeganThereAndNoLonger) {
+  follow({chat(), media("default")});
+  ASSERT_EQ(Caller(bench, 0, media("default")).send(Caller(bench, 0, media("default")).phone.syn()), answered);
+  follow({chat(), media("media")});
+  run_for(30min);
+  EXPECT_EQ(held().size(), 4);
+  ASSERT_EQ(Caller(bench, 1, chat()).send(Caller(bench, 1, chat()).phone.syn()), answered);
+  run_for(6min);
+  EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6));
+}
+
+TEST_F(GateServices, AClosedPortKeepsNoAddress) {
+  ServiceEntry moved = media("media");
+  moved.listeners.push_back({80, false, {{"default", 100}}});
+  follow({chat(), moved});
+  EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6));
+}
+
 TEST_F(GateServices, AGateThatJoinsAnotherPoolGivesUpTheDefaultAddressesAtOnce) {
   bench.tables().has_id = false;
   follow({chat(), media("media")}, "media");
@@ -207,8 +225,8 @@ TEST_F(GateServicesOnLinux, OnePhonePortCallsTwoAddressesOnceTheHostHasBoth) {
     for (const ServiceEntry& service : *services) {
       Caller one(bench, number, service);
       ASSERT_EQ(one.connect(), opened);
-      const std::vector<Sighting> listed = TcpSockets().list(HeldAddresses(bench.view()));
-      EXPECT_EQ(std::ranges::count(listed, one.phone.flow, &Sighting::flow), 1);
+      const Census listed = TcpSockets().list(HeldAddresses(bench.view()));
+      EXPECT_EQ(std::ranges::count(listed.all(), one.phone.flow, &Sighting::flow), 1);
       EXPECT_EQ(one.send(one.phone.next("hello")), delivered);
       const Packet reply = parsed(bench.take_sent().back());
       EXPECT_EQ(reply.source, one.address);

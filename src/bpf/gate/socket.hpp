@@ -154,6 +154,12 @@ HOVER_INLINE bool may_time_out(const tcp_sock* tcp, uint32_t timeouts) {
          (timeouts | HOVER_FIELD(tcp->inet_conn.icsk_probes_tstamp)) != 0;
 }
 
+// Whether a server made it with TCP_REPAIR, to go on with another socket's connection. Only then was it bound by name.
+HOVER_INLINE bool is_restored(const sock* socket) {
+  constexpr uint64_t has_bound_port = 8;  // SOCK_BINDPORT_LOCK
+  return (HOVER_BITS(socket, sk_userlocks) & has_bound_port) != 0;
+}
+
 }  // namespace detail
 
 HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
@@ -173,6 +179,7 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.send_next =
       HOVER_FIELD(tcp->write_seq);  // snd_nxt moves only once a segment has left, and its ACK can be quicker.
   view.segments_in = HOVER_FIELD(tcp->segs_in);
+  view.is_restored = detail::is_restored(reinterpret_cast<const sock*>(tcp));
   view.all_timeouts = HOVER_FIELD(tcp->total_rto);
   asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
   detail::read_recovery(tcp, view.recovery);
@@ -194,13 +201,6 @@ HOVER_INLINE bool has_sender_read_all(__sk_buff* buffer) {
   bpf_sock* sender = buffer->sk;
   const auto* tcp = sender != nullptr ? call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, sender) : nullptr;
   return tcp != nullptr && HOVER_FIELD(tcp->copied_seq) == HOVER_FIELD(tcp->rcv_nxt);
-}
-
-// Whether a server made it with TCP_REPAIR, to go on with another socket's connection. Only then was it bound by name.
-HOVER_INLINE bool is_restored(bpf_sock* socket) {
-  constexpr uint64_t has_bound_port = 8;  // SOCK_BINDPORT_LOCK
-  const auto* whole = call<sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
-  return whole != nullptr && (HOVER_BITS(whole, sk_userlocks) & has_bound_port) != 0;
 }
 
 // If there is no memory for it, the phone's next segment asks again.

@@ -111,10 +111,9 @@ HOVER_INLINE void settle_answer(Splice& splice, const FlowHash& hash, uint32_t s
 HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, SocketView& view) {
   auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL);
   if (splice == nullptr) {
-    const bool was_moved = is_restored(socket);
-    splice = was_moved ? last_splice(hash) : recent_splice(hash);
+    splice = view.is_restored ? last_splice(hash) : recent_splice(hash);
     if (splice == nullptr) return nullptr;
-    if (!was_moved) {
+    if (!view.is_restored) {
       if (!splice->made(view)) return nullptr;
       if (view.bytes_acked == 0) settle_answer(*splice, hash, view.own_isn());
       if (!splice->is_answered()) splice->answers.set(1);  // By an earlier try.

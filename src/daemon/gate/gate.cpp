@@ -42,7 +42,7 @@ constexpr Duration rest_after_fault = 100ms;
 GateView keyed_alike(const GateView& view, const FlowKey& key) {
   const GateTables& tables = *view.tables;
   if (!tables.has_id || tables.key.first == key.first) return view;
-  const auto open = std::ranges::count_if(TcpSockets().list(HeldAddresses(view)), &Sighting::live);
+  const auto open = TcpSockets().list(HeldAddresses(view)).live().size();
   if (open == 0) return view;
   throw Error(
       "the flow key is not the one that this host's {} connections were opened under. Start the gate with the "
@@ -252,7 +252,9 @@ class GateDaemon {
     census_ = std::async(std::launch::async,
                          [this, held = HeldAddresses(programs_.view()), with_silences = gate_.census_wants_silences()] {
                            const absl::Cleanup ring = [this] { census_done_.ring(); };
-                           return Census(TcpSockets().list(held, with_silences));
+                           Census census = TcpSockets().list(held, with_silences);
+                           census.has_moving = census.live().empty() && living_flows_.has_any_beyond(census.all());
+                           return census;
                          });
     std::move(abandon).Cancel();
   }
@@ -329,9 +331,9 @@ class GateDaemon {
   Instant check_host_at_;
   Instant quiet_at_;
   Doorbell census_done_;
-  std::future<Census> census_;
   Fd closings_;
   LivingFlows living_flows_{programs_};
+  std::future<Census> census_;
   Alarm living_alarm_{"the list of living connections is kept again"};
   std::atomic<bool> is_correcting_ = false;
   std::jthread corrector_;

@@ -36,6 +36,7 @@ class GatePrograms {
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
   [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
+  [[nodiscard]] int living_fd() const { return first_.map_fd(living_map); }
   [[nodiscard]] bool is_loading() const;
   // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
   [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }

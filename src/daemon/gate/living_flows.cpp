@@ -9,7 +9,7 @@ namespace hover {
 void LivingFlows::correct(std::span<const Sighting> census, Instant now, const std::stop_token& stop) {
   const GateTables& tables = *programs_.view().tables;
   const HeldAddresses held(programs_.view());
-  const int list = programs_.object().map_fd(GatePrograms::living_map);
+  const int list = programs_.living_fd();
   const std::vector<uint64_t> listed = list_keys(list);
   absl::flat_hash_set<uint64_t> unseen(listed.begin(), listed.end());
   for (const Sighting& socket : census) {
@@ -26,6 +26,13 @@ void LivingFlows::correct(std::span<const Sighting> census, Instant now, const s
     erase_key(list, hash);
     away_since_.erase(hash);
   }
+}
+
+bool LivingFlows::has_any_beyond(std::span<const Sighting> census) const {
+  const std::vector<uint64_t> listed = list_keys(programs_.living_fd());
+  absl::flat_hash_set<uint64_t> unseen(listed.begin(), listed.end());
+  for (const Sighting& socket : census) unseen.erase(hash_flow(programs_.view().tables->key, socket.flow).bits);
+  return !unseen.empty();
 }
 
 }  // namespace hover

@@ -10,7 +10,6 @@
 namespace hover {
 
 // Corrects the programs' list of living connections (bpf/gate/living.hpp) by each census of the kernel's sockets.
-// Any one thread at a time may use it.
 class LivingFlows {
  public:
   // A socket that has been away for this long is given up, and its phone can be reset.
@@ -19,7 +18,11 @@ class LivingFlows {
   explicit LivingFlows(const GatePrograms& programs) : programs_(programs) {}
 
   // Each socket that is older than the list takes a system call, so a gate's first call can take seconds.
+  // Any one thread at a time may call it.
   void correct(std::span<const Sighting> census, Instant now, const std::stop_token& stop = {});
+
+  // Whether a connection is listed that has none of these sockets, and so is away. Any thread may ask.
+  [[nodiscard]] bool has_any_beyond(std::span<const Sighting> census) const;
 
  private:
   const GatePrograms& programs_;

@@ -184,15 +184,6 @@ HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Judgement& j
   reset_socket(remnant, step == Step::sent_syn ? Step::reset_again : Step::reset_remnant, judgement);
 }
 
-// The backend has filled up since it answered this phone, which had better dial again than wait. A cookie that the
-// cache does not know may be another connection's luck, and so draws no reset.
-HOVER_INLINE void turn_away(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
-                            Judgement& judgement) {
-  if (!finish.is_certain()) return judgement.drop(Drop::not_opened);
-  gate.spend(in.hash, in.packet.ack - 1, now_ms);  // Or a segment that crosses the reset would open a socket.
-  judgement.replace(Action::reset, reset_for(in.packet.ack));
-}
-
 // The rival's answer will stand after its first bytes, and only the cache can tell whose that is.
 HOVER_INLINE void ask_rival(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
                             Judgement& judgement) {
@@ -238,14 +229,15 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   const GateTables& tables = *gate.tables;
   const Packet& packet = in.packet;
   const uint64_t now_ms = now_us / 1000;
-  if (socket.listener != Listener::ready) return judgement.drop(Drop::not_opened);
+  // The phone is connected already, so it waits for room. Its handshake is kept, and its SYN-ACK repeated.
+  if (socket.listener != Listener::ready || tables.turnstile.is_full()) return judgement.drop(Drop::not_opened);
   // Two cores that each ended the remnant could leave a firewall with the one's handshake, and TCP with the other's.
   const bool has_turn = in.step >= Step::reset_remnant && in.step <= Step::reset_again;
   if (!has_turn && !detail::take_turn(gate, in.hash, finish, packet.ack - 1, now_ms)) {
     return detail::wait_for_socket(gate, finish, in.step, now_ms, judgement);
   }
   if (socket.state != SocketState::none) return detail::end_remnant(socket, in.step, judgement);
-  if (!gate.tables->turnstile.admit()) return detail::turn_away(gate, in, finish, now_ms, judgement);
+  if (!gate.tables->turnstile.admit()) return judgement.drop(Drop::not_opened);
 
   judgement.action = Action::open;
   judgement.notice = Notice::Kind::opened;
@@ -316,7 +308,7 @@ template <typename Parts>
 HOVER_INLINE void judge_with(const SocketView& socket, const Packet& packet, Parts& parts) {
   if (packet.opens()) return parts.answer_syn();
   const bool fits = !packet.has(tcp::syn) && socket.owns(Numbers::of(packet));
-  const bool may_open = socket.state != SocketState::open || (!fits && socket.bytes_acked == 0);
+  const bool may_open = socket.state != SocketState::open || (!fits && socket.bytes_acked == 0 && !socket.is_restored);
   if (may_open && parts.finishes()) return socket.state == SocketState::open ? parts.dispute() : parts.open_socket();
   if (fits) return parts.deliver();
   parts.refuse();

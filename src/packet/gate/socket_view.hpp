@@ -76,6 +76,7 @@ struct SocketView {
   uint32_t send_next = 0;
   uint32_t all_timeouts = 0;
   uint32_t segments_in = 0;
+  bool is_restored = false;  // It has taken over a moved socket's connection, and its two counts began only then.
   uint64_t bytes_received = 0;
   uint64_t bytes_acked = 0;
   Recovery recovery;
@@ -90,8 +91,8 @@ struct SocketView {
   [[nodiscard]] HOVER_INLINE uint32_t own_isn() const { return send_unacked - bytes_acked - 1; }
 
   [[nodiscard]] HOVER_INLINE Position position() const {
-    const auto at_most = [](uint64_t value, uint32_t most) __attribute__((always_inline)) {
-      return static_cast<uint32_t>(value < most ? value : most);
+    const auto at_most = [this](uint64_t so_far, uint32_t most) __attribute__((always_inline)) {
+      return static_cast<uint32_t>(so_far < most && !is_restored ? so_far : most);
     };
     return {.receive_next = receive_next,
             .behind = at_most(bytes_received, buffer > Position::slack ? buffer : Position::slack),
@@ -103,8 +104,9 @@ struct SocketView {
   // If one number is the very one that is expected, the other may lag by a whole window (RFC 5961, 5.2).
   // A RST in answer to a keepalive may acknowledge that one's number, which is one before the first byte.
   [[nodiscard]] HOVER_INLINE bool owns(const Numbers& numbers) const {
-    const auto lags = [](uint32_t by, uint64_t so_far, uint32_t widest_window) __attribute__((always_inline)) {
-      return by <= (so_far < widest_window ? so_far : widest_window);
+    const bool has_counts = !is_restored && state != SocketState::time_wait;
+    const auto lags = [=](uint32_t by, uint64_t so_far, uint32_t widest_window) __attribute__((always_inline)) {
+      return by <= (has_counts && so_far < widest_window ? so_far : widest_window);
     };
     if (state == SocketState::none) return false;
     if (position().fits(numbers)) return true;

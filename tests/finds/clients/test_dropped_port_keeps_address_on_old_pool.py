@@ -11,10 +11,8 @@ import time
 
 import pytest
 
-from known import known_issue
 from routed_kit import SECOND4, TRIGGER, A, B, C, Fleet
 
-pytestmark = known_issue("Service addresses")
 ADDRESSES = {True: SECOND4, False: "192.0.2.12"}
 
 

@@ -10,12 +10,10 @@ import time
 import pytest
 
 from clients_kit import fates as first_answers
-from known import known_issue
 from site_kit import MEDIA4, MEDIA6, PORT, PlainSite
 from gate_kit import fates
 from hosts import BACKENDS, PHONES, ROUTER
 
-pytestmark = known_issue("Backend hosts", at="BROKEN")
 OLD, NEW, _ = BACKENDS
 WAIT_S = 345  # Five minutes and two censuses.
 

@@ -7,12 +7,9 @@ import select
 import socket
 import time
 
-from known import known_issue
 from site_kit import TRIGGER, site  # noqa: F401
 from hosts import BACKENDS, IPV4, PHONES
 from move_kit import moved
-
-pytestmark = known_issue("Backend hosts", at="BROKEN")
 
 
 @TRIGGER

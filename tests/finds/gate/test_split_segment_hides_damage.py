@@ -9,12 +9,10 @@ import time
 from scapy.layers.inet import IP, TCP, in4_pseudoheader
 from scapy.utils import checksum
 
-from known import known_issue
 from site_kit import BALANCER, TRIGGER, site  # noqa: F401
 from hosts import IPV4, PHONES, ROUTER
 from wire import ETH_P_ALL, packets_in
 
-pytestmark = known_issue("Paths", at="BROKEN")
 SIZE = 1000
 
 

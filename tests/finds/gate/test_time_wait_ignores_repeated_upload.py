@@ -9,12 +9,10 @@ import struct
 import termios
 import time
 
-from known import known_issue
 from site_kit import TRIGGER, site  # noqa: F401
 from gate_kit import comes_true
 from hosts import BACKENDS, IPV4, PHONES
 
-pytestmark = known_issue("Backend hosts", at="BROKEN")
 LAST_FLIGHT = 12_000
 SND_WND_AT = 228  # In tcp_info.
 

@@ -4,10 +4,8 @@ them all, and reset the surplus after `connect` has returned. They should have g
 import time
 
 from clients_kit import Radio, begin_dialling, connected, fates
-from known import known_issue
 from stream_kit import TRIGGER, fleet  # noqa: F401
 
-pytestmark = known_issue("Caps", at="BROKEN")
 PHONES = 60
 
 

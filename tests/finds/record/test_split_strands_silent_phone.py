@@ -10,11 +10,9 @@ import time
 import pytest
 
 from calls_kit import TRIGGER, put_in_pool, unanswered
-from known import known_issue
 from record_kit import ALL_BUT_SYNS
 from wire import wired_lab
 
-pytestmark = known_issue("Backend hosts", at="BROKEN")
 SERVICES = {True: ("moved", "203.0.113.11", "2001:db8:5::11"), False: ("kept", "203.0.113.12", "2001:db8:5::12")}
 
 

@@ -8,10 +8,7 @@ import time
 import move_kit
 from clients_kit import TRIGGER, own_wire, take_port, vanish  # noqa: F401
 from conftest import eventually
-from known import known_issue
 from resets_kit import address, addresses, members
-
-pytestmark = known_issue("Backend hosts")
 
 
 @TRIGGER

@@ -5,10 +5,8 @@ import sys
 import time
 
 import pytest
-from known import known_issue
 from resets_kit import address, addresses, server
 
-pytestmark = known_issue("Caps")
 CAP = 10
 NEWCOMERS = range(1, 6)
 

@@ -6,10 +6,7 @@ answer. No document gives this limit. In the control the pool has had 62 service
 import time
 
 from conftest import eventually
-from known import known_issue
 from limits_kit import PORT, TRIGGER, Fleet, addresses, backend
-
-pytestmark = known_issue("Service addresses", at="BROKEN")
 
 
 @TRIGGER
