@@ -88,7 +88,7 @@ void Gate::follow_standing(Instant now) {
   if (is_abreast()) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
-    tenancy_.follow(member_.services(), member_.pool());
+    tenancy_.follow(member_.services(), member_.pool(), standing.entry.is_member());
     service_closing_.follow(member_.services());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;

@@ -42,13 +42,15 @@ Tenancy::Tenancy(const GateView& gate, Host& host) : gate_(gate), table_(*gate.s
   }
 }
 
-void Tenancy::follow(const SharedServices& services, const std::string& pool) {
-  if (services != services_ || pool != pool_) {
+void Tenancy::follow(const SharedServices& services, const std::string& pool, bool is_member) {
+  if (services != services_ || pool != pool_ || is_member != is_member_) {
     services_ = services;
     pool_ = pool;
+    is_member_ = is_member;
     doors_ = doors_of(*services, pool);
     list_known(*services);
     choose_addresses(*services);
+    host_.route_own_calls(far_doors());
     is_settled_ = false;
   }
   if (is_settled_) return;
@@ -89,6 +91,24 @@ void Tenancy::choose_addresses(const Services& services) {
   table_.has_last_port = has_last_port || (table_.has_last_port && (services.size() > 1 || !leftovers_.empty()));
   by_default.ipv4 = first.ipv4;
   by_default.ipv6 = first.ipv6;
+}
+
+std::vector<FarDoor> Tenancy::far_doors() const {
+  const auto has_parts = [&](const PoolShare& share) { return share.pool == pool_ && share.parts != 0; };
+  const HeldAddresses held(gate_);
+  std::vector<FarDoor> far;
+  for (const ServiceEntry& service : *services_) {
+    for (const Address& address : {service.ipv4, service.ipv6}) {
+      if (!contains(needed_, address) && !held.contains(address)) continue;
+      for (const ServiceListener& listener : service.listeners) {
+        const bool is_open_here = std::ranges::any_of(
+            doors_, [&](const PoolDoor& at) { return at.address == address && at.door.port == listener.port; });
+        if (!is_open_here || !is_member_ || std::ranges::none_of(listener.split, has_parts))
+          far.push_back({address, listener.port, is_open_here});
+      }
+    }
+  }
+  return far;
 }
 
 void Tenancy::publish_addresses() {

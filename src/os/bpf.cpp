@@ -233,6 +233,10 @@ std::vector<uint64_t> list_keys(int map_fd) {
   return keys;
 }
 
+void put_key(int map_fd, uint64_t key, uint32_t value) {
+  checked(bpf_map_update_elem(map_fd, &key, &value, BPF_ANY), "write to a BPF map");
+}
+
 void erase_key(int map_fd, uint64_t key) {
   if (const int result = bpf_map_delete_elem(map_fd, &key); result != -ENOENT) checked(result, "erase from a BPF map");
 }

@@ -101,6 +101,7 @@ class RingReader {
 
 // For a hash map with keys of eight bytes. Erasing a key that is not there is no error.
 [[nodiscard]] std::vector<uint64_t> list_keys(int map_fd);
+void put_key(int map_fd, uint64_t key, uint32_t value);
 void erase_key(int map_fd, uint64_t key);
 
 // Every CPU's copy of the first value of a per-CPU array, end to end.

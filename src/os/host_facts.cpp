@@ -24,10 +24,10 @@ std::optional<RouteFacts> read_route(Netlink& netlink) {
   unsigned device = 0;
   const int error = netlink.finish([&](const nlmsghdr& answer) {
     route.local = static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&answer))->rtm_type == RTN_LOCAL;
-    if (const nlattr* source = find_attribute<rtmsg>(answer, RTA_PREFSRC);
-        source != nullptr && mnl_attr_get_payload_len(source) == 4) {
-      route.source = {ntohl(mnl_attr_get_u32(source))};
-    }
+    const nlattr* source = find_attribute<rtmsg>(answer, RTA_PREFSRC);
+    const size_t size = source != nullptr ? mnl_attr_get_payload_len(source) : 0;
+    if (size == 4) route.source = {ntohl(mnl_attr_get_u32(source))};
+    if (size == 16) route.ipv6_source = Address::from_ipv6(static_cast<const uint8_t*>(mnl_attr_get_payload(source)));
     if (const nlattr* mtu = find_nested(find_attribute<rtmsg>(answer, RTA_METRICS), RTAX_MTU))
       route.mtu = mnl_attr_get_u32(mtu);
     if (const nlattr* index = find_attribute<rtmsg>(answer, RTA_OIF)) device = mnl_attr_get_u32(index);

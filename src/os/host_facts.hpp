@@ -12,9 +12,10 @@ namespace hover {
 
 struct RouteFacts {
   std::string device;
-  Ipv4 source;         // What the kernel would send from.
-  bool local = false;  // The destination is this host.
-  uint32_t mtu = 0;    // If the route has one of its own.
+  Ipv4 source;          // What the kernel would send from.
+  Address ipv6_source;  // The same, by a route of IPv6.
+  bool local = false;   // The destination is this host.
+  uint32_t mtu = 0;     // If the route has one of its own.
 };
 
 // Stands for the phones when asking the kernel for a route: 203.0.113.1, which is reserved for examples.

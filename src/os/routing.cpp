@@ -17,6 +17,10 @@ namespace {
 uint8_t family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
 uint8_t prefix_length(const Address& address) { return address.size() * 8; }
 
+// A local route's protocol tells who made it: the kernel, add_address() or prefer_source().
+constexpr uint8_t of_address = RTPROT_STATIC;
+constexpr uint8_t of_source = RTPROT_BOOT;
+
 constexpr uint16_t add_flags = NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL;
 
 Address address_in(const nlattr* attribute) {
@@ -25,18 +29,6 @@ Address address_in(const nlattr* attribute) {
 }
 
 bool is_ip(uint8_t family) { return family == AF_INET || family == AF_INET6; }
-
-// But for those of the link.
-std::vector<Address> addresses_on(unsigned device) {
-  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}); };
-  return list_whole<Address>("list the host's addresses", ask, [&](const nlmsghdr& answer, auto& addresses) {
-    const auto& header = header_of<ifaddrmsg>(answer);
-    const nlattr* address = find_attribute<ifaddrmsg>(answer, IFA_ADDRESS);
-    if (header.ifa_index == device && header.ifa_scope != RT_SCOPE_LINK && is_ip(header.ifa_family) &&
-        address != nullptr)
-      addresses.push_back(address_in(address));
-  });
-}
 
 struct ListedRule {
   uint8_t family = 0;
@@ -171,6 +163,17 @@ void DeviceRouting::outrank_ipv4_default(uint32_t table) {
   }
 }
 
+std::vector<Address> DeviceRouting::addresses() const {
+  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}); };
+  return list_whole<Address>("list the host's addresses", ask, [&](const nlmsghdr& answer, auto& addresses) {
+    const auto& header = header_of<ifaddrmsg>(answer);
+    const nlattr* address = find_attribute<ifaddrmsg>(answer, IFA_ADDRESS);
+    if (header.ifa_index == index_ && header.ifa_scope != RT_SCOPE_LINK && is_ip(header.ifa_family) &&
+        address != nullptr)
+      addresses.push_back(address_in(address));
+  });
+}
+
 void DeviceRouting::add_address(const Address& address) { edit_address(Edit::add, address); }
 
 void DeviceRouting::edit_address(Edit edit, const Address& address) {
@@ -185,16 +188,56 @@ void DeviceRouting::edit_address(Edit edit, const Address& address) {
   if (address.is_ipv4()) return;
 
   // Linux makes an IPv6 address's route later, in one queue for all namespaces, which can be many seconds behind.
-  const rtmsg route{.rtm_family = AF_INET6,
-                    .rtm_dst_len = prefix_length(address),
-                    .rtm_table = RT_TABLE_LOCAL,
-                    .rtm_protocol = RTPROT_STATIC,
-                    .rtm_scope = RT_SCOPE_HOST,
-                    .rtm_type = RTN_LOCAL};
-  request = netlink_.begin(adds ? RTM_NEWROUTE : RTM_DELROUTE, adds ? add_flags : NLM_F_ACK, route);
+  edit_local_route(edit, {.called = address}, of_address);
+
+  // It also makes one in the main table, which would hide the way to the address's other hosts.
+  const rtmsg route{.rtm_family = AF_INET6, .rtm_dst_len = prefix_length(address), .rtm_table = RT_TABLE_MAIN};
+  request = netlink_.begin(RTM_DELROUTE, NLM_F_ACK, route);
   mnl_attr_put(request, RTA_DST, address.size(), address.data());
   mnl_attr_put_u32(request, RTA_OIF, index_);
+  finish("remove a route through", Edit::remove);
+}
+
+// Of IPv4's equal routes the latest is used. IPv6 goes by the metric, and lets only the kernel's have 0.
+void DeviceRouting::edit_local_route(Edit edit, const CallSource& route, uint8_t protocol) {
+  const auto& [called, source] = route;
+  const bool adds = edit == Edit::add;
+  const rtmsg header{.rtm_family = family_of(called),
+                     .rtm_dst_len = prefix_length(called),
+                     .rtm_table = RT_TABLE_LOCAL,
+                     .rtm_protocol = protocol,
+                     .rtm_scope = RT_SCOPE_HOST,
+                     .rtm_type = RTN_LOCAL};
+  const uint16_t flags = !adds ? NLM_F_ACK : called.is_ipv4() ? NLM_F_ACK | NLM_F_CREATE : add_flags;
+  nlmsghdr* request = netlink_.begin(adds ? RTM_NEWROUTE : RTM_DELROUTE, flags, header);
+  mnl_attr_put(request, RTA_DST, called.size(), called.data());
+  mnl_attr_put_u32(request, RTA_OIF, index_);
+  if (source) mnl_attr_put(request, RTA_PREFSRC, source.size(), source.data());
+  if (protocol == of_source && !called.is_ipv4()) mnl_attr_put_u32(request, RTA_PRIORITY, 1);
   finish(adds ? "add a local route on" : "remove a local route from", edit);
+}
+
+void DeviceRouting::prefer_source(const CallSource& preferred) { edit_local_route(Edit::add, preferred, of_source); }
+
+void DeviceRouting::prefer_only(std::span<const CallSource> kept) {
+  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
+  const auto read = [&](const nlmsghdr& answer, auto& found) {
+    const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
+    const auto& route = header_of<rtmsg>(answer);
+    if (route.rtm_type != RTN_LOCAL || route.rtm_protocol != of_source || find(RTA_DST) == nullptr ||
+        find(RTA_OIF) == nullptr || mnl_attr_get_u32(find(RTA_OIF)) != index_) {
+      return;
+    }
+    found.push_back(
+        {address_in(find(RTA_DST)), find(RTA_PREFSRC) != nullptr ? address_in(find(RTA_PREFSRC)) : Address{}});
+  };
+  for (const CallSource& listed : list_whole<CallSource>("list the host's routes", ask, read)) {
+    if (std::ranges::count(kept, listed) == 0) {
+      edit_local_route(Edit::remove, listed, of_source);
+    } else if (!listed.called.is_ipv4()) {
+      edit_local_route(Edit::remove, {.called = listed.called}, RTPROT_KERNEL);
+    }
+  }
 }
 
 void DeviceRouting::add_link(const Address& own, const Address& peer) {
@@ -233,7 +276,7 @@ void DeviceRouting::capture_from(const SourceRule& rule, uint32_t table) {
 // A rule goes after its address, and an older rule only once its successor is there.
 void DeviceRouting::keep_only(std::span<const SourceRule> kept, uint32_t table) {
   const auto kept_for = [&](const Address& address) { return std::ranges::find(kept, address, &SourceRule::source); };
-  for (const Address& address : addresses_on(index_)) {
+  for (const Address& address : addresses()) {
     if (kept_for(address) == kept.end()) edit_address(Edit::remove, address);
   }
   const std::vector<ListedRule> rules = list_rules();

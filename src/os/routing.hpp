@@ -37,6 +37,14 @@ struct SourceRule {
   friend bool operator==(const SourceRule&, const SourceRule&) = default;
 };
 
+// The address from which the host calls another of its own.
+struct CallSource {
+  Address called;
+  Address source;
+
+  friend bool operator==(const CallSource&, const CallSource&) = default;
+};
+
 // Configures one network device. Each call can be repeated without harm, and throws Error if the kernel refuses.
 class DeviceRouting {
  public:
@@ -51,6 +59,14 @@ class DeviceRouting {
 
   // Makes `address` one of this host's own.
   void add_address(const Address& address);
+
+  // But for those of the link.
+  [[nodiscard]] std::vector<Address> addresses() const;
+
+  // Adds a local route with that source. For IPv6 it counts only after prefer_only(), since the kernel's own is better.
+  void prefer_source(const CallSource& preferred);
+  // Undoes prefer_source() for all but these, and removes the kernel's routes that hide them.
+  void prefer_only(std::span<const CallSource> kept);
 
   // Makes the device a point-to-point link from `own` to `peer`.
   void add_link(const Address& own, const Address& peer);
@@ -69,6 +85,7 @@ class DeviceRouting {
   enum class Edit : uint8_t { add, remove };
 
   void edit_address(Edit edit, const Address& address);
+  void edit_local_route(Edit edit, const CallSource& route, uint8_t protocol);
   void edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority);
   void finish(std::string_view what, Edit edit = Edit::add);
 

@@ -8,18 +8,17 @@
 
 namespace hover {
 
-int call_and_hang_up(const Address& address, uint16_t port, Duration timeout) {
+int call_and_hang_up(const Address& address, uint16_t port, Duration timeout, const Address& from) {
   const Fd fd(socket(address.is_ipv4() ? AF_INET : AF_INET6, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const auto call = [&](const auto& name) {
-    return connect(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name);
+  const auto with_name = [&](auto act, const Address& host, uint16_t at) {
+    const sockaddr_in ipv4 = socket_address({load32(host.data())}, at);
+    sockaddr_in6 ipv6{.sin6_family = AF_INET6, .sin6_port = htons(at)};
+    std::memcpy(&ipv6.sin6_addr, &host, sizeof host);
+    return host.is_ipv4() ? act(fd.get(), reinterpret_cast<const sockaddr*>(&ipv4), sizeof ipv4)
+                          : act(fd.get(), reinterpret_cast<const sockaddr*>(&ipv6), sizeof ipv6);
   };
-  sockaddr_in6 ipv6{.sin6_family = AF_INET6, .sin6_port = htons(port)};
-  std::memcpy(&ipv6.sin6_addr, &address, sizeof address);
-  if (!fd) return errno;
-  if ((address.is_ipv4() ? call(socket_address({load32(address.data())}, port)) : call(ipv6)) != 0 &&
-      errno != EINPROGRESS) {
-    return errno;
-  }
+  if (!fd || (from && with_name(bind, from, 0) != 0)) return errno;
+  if (with_name(connect, address, port) != 0 && errno != EINPROGRESS) return errno;
   pollfd waiting{fd.get(), POLLOUT, 0};
   int error = ETIMEDOUT;
   socklen_t size = sizeof error;

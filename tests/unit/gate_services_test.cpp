@@ -94,6 +94,7 @@ TEST_F(GateServices, AnAddressStaysWhileItHasSocketsEvenOverARestart) {
   follow({chat(), media("default")});
   Caller old = caller(media("default"));
   ASSERT_EQ(old.connect(), opened);
+  bench.host.transmit(old.phone.flow, tcp::ack);  // The handshake is over once its socket has been seen.
   follow({chat(), media("media")});
   tenancy.emplace(bench.view(), bench.host);
   follow({chat(), media("media")});

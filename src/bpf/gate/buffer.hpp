@@ -121,7 +121,7 @@ HOVER_INLINE bool read_source(__sk_buff* buffer, bpf_fib_lookup& route) {
 // Asks the host's routes, as for a packet that `own_device` took, which is the only way that a program can ask. `route`
 // comes with its source, and may have a `tot_len` to check. Returns one of BPF_FIB_LKUP_RET_*, or less than zero.
 HOVER_INLINE long find_route(__sk_buff* buffer, uint32_t own_device, const Address& to, FlowHash hash,
-                             bpf_fib_lookup& route) {
+                             bpf_fib_lookup& route, uint32_t flags = 0) {
   constexpr uint8_t inet = 2;
   constexpr uint8_t inet6 = 10;
   route.family = to.is_ipv4() ? inet : inet6;
@@ -130,7 +130,7 @@ HOVER_INLINE long find_route(__sk_buff* buffer, uint32_t own_device, const Addre
   route.ifindex = own_device;
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst), to.is_ipv4() ? to.tail >> 32 : to.head);
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst + 2), to.is_ipv4() ? 0 : to.tail);
-  return call<long>(BPF_FUNC_fib_lookup, buffer, &route, sizeof route, skip_neighbour);
+  return call<long>(BPF_FUNC_fib_lookup, buffer, &route, sizeof route, flags | skip_neighbour);
 }
 
 HOVER_INLINE int send_by(__sk_buff* buffer, const bpf_fib_lookup& route) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/action.hpp"
+#include "bpf/gate/own_calls.hpp"
 #include "bpf/gate/services.hpp"
 #include "packet/knock.hpp"
 
@@ -166,16 +167,19 @@ HOVER_INLINE bool is_for_a_vlan(const __sk_buff* buffer) {
   return buffer->vlan_present != 0 && buffer->vlan_tci % 4096 != 0;
 }
 
+// It may be a reply to one of the host's own calls.
+HOVER_INLINE int take_untunnelled(__sk_buff* buffer) {
+  return buffer->ifindex != loopback_index && hover_take_reply(buffer) == TC_ACT_REDIRECT ? TC_ACT_REDIRECT : not_ours;
+}
+
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
   if (buffer->tc_index == from_process) take_from_process(buffer);
-  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->pkt_type != PACKET_HOST ||
-      is_for_a_vlan(buffer) || buffer->gso_size != 0) {
-    return not_ours;
-  }
+  if (buffer->pkt_type != PACKET_HOST || is_for_a_vlan(buffer)) return not_ours;
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->gso_size != 0) return take_untunnelled(buffer);
   const Frame frame = reach(buffer, tunnelled_at);
   const uint8_t* outer = frame.begin + ethernet_size;
-  if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
+  if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return take_untunnelled(buffer);
   if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
   if (buffer->ifindex == loopback_index) return send_inward(buffer);  // From a balancer on this host.
   if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);

@@ -1,6 +1,6 @@
 #include "daemon/gate/diverter.hpp"
 
-#include "daemon/gate/preflight.hpp"
+#include "daemon/gate/gate_programs.hpp"
 #include "daemon/host_names.hpp"
 #include "embedded/divert_bpf.hpp"
 #include "os/traffic_control.hpp"
@@ -10,23 +10,22 @@ namespace {
 
 constexpr const char* program = "hover_divert";
 
-BpfObject load_program(const Diversion& diversion) {
+BpfObject load_program(int locals_fd, uint32_t device) {
   return load_object(embedded::divert_bpf(), [&](BpfObject& object) {
-    object.set_constants({reinterpret_cast<const uint8_t*>(&diversion), sizeof diversion});
+    object.reuse(GatePrograms::locals_map, locals_fd);
+    object.set_constants({reinterpret_cast<const uint8_t*>(&device), sizeof device});
   });
 }
 
 }  // namespace
 
-void Diverter::tend(std::span<const Address> held, std::span<const Link> fleet_devices) {
+void Diverter::tend(std::span<const Link> fleet_devices) {
   const std::vector<Link> links = list_links();
   const Link* balancers = find_link(links, service_device);
   if (balancers == nullptr) return;
-  Diversion wanted{.device = balancers->index};
-  std::copy_n(held.begin(), std::min(held.size(), std::size(wanted.held)), wanted.held);
-  if (!object_ || wanted != loaded_) {
-    object_ = load_program(wanted);
-    loaded_ = wanted;
+  if (!object_ || balancers->index != balancers_device_) {
+    object_ = load_program(locals_fd_, balancers->index);
+    balancers_device_ = balancers->index;
   }
   for (const Link& link : links) {
     // A bridge is taken to lead to the host's containers, whose calls go straight to its server.

@@ -3,7 +3,6 @@
 #include <optional>
 #include <span>
 
-#include "bpf/gate/divert.hpp"
 #include "os/bpf.hpp"
 #include "os/links.hpp"
 
@@ -13,12 +12,16 @@ namespace hover {
 // process, as the service's addresses do.
 class Diverter {
  public:
+  // It diverts the addresses in that map. See bpf/gate/local_addresses.hpp.
+  explicit Diverter(int locals_fd) : locals_fd_(locals_fd) {}
+
   // Does nothing on a host with no balancer. Call it before the host gets the addresses, or its kernel would reset
   // other backends' connections. Throws Error.
-  void tend(std::span<const Address> held, std::span<const Link> fleet_devices);
+  void tend(std::span<const Link> fleet_devices);
 
  private:
-  Diversion loaded_;
+  int locals_fd_;
+  uint32_t balancers_device_ = 0;
   std::optional<BpfObject> object_;
 };
 

@@ -56,6 +56,7 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
   for (const char* name : socket_maps) {
     if (const auto map = find_map(earlier, name)) object.reuse(name, *map);
   }
+  if (const auto locals = find_map(earlier, GatePrograms::locals_map)) object.reuse(GatePrograms::locals_map, *locals);
   object.set_value_size("local_map", sizeof(GateLocal));
   object.set_value_size("tap_map", sizeof(Tap));
   object.set_value_size("desk_map", desk_size);

@@ -23,6 +23,8 @@ class GatePrograms {
   static constexpr const char* net = "hover_gate_net";
   static constexpr const char* own = "hover_gate_own";
   static constexpr const char* merged = "hover_gate_merged";
+  static constexpr const char* call = "hover_gate_call";
+  static constexpr const char* locals_map = "hover_locals_1";
   static constexpr const char* living_map = "hover_living_1";
 
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
@@ -37,6 +39,7 @@ class GatePrograms {
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
   [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
   [[nodiscard]] int living_fd() const { return first_.map_fd(living_map); }
+  [[nodiscard]] int locals_fd() const { return first_.map_fd(locals_map); }
   [[nodiscard]] bool is_loading() const;
   // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
   [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }

@@ -38,7 +38,10 @@ void LinuxHost::send_to_phone(const Address& service, const Flow& flow, const Ba
 }
 
 // On one host the handshake is over before connect() returns. If it fails, the probes say why.
-void LinuxHost::knock(const Address& service, uint16_t port) { std::ignore = call_and_hang_up(service, port, 0s); }
+// A call from the service's own address stays on the host.
+void LinuxHost::knock(const Address& service, uint16_t port) {
+  std::ignore = call_and_hang_up(service, port, 0s, service);
+}
 
 void LinuxHost::probe(const Address& service, const Flow& flow, uint32_t index) {
   Shared<uint32_t>& latest = programs_.local().probe_isns[index];

@@ -9,12 +9,13 @@ namespace hover {
 // The gate's own host, through its programs, its device and sock_diag.
 class LinuxHost final : public Host {
  public:
-  LinuxHost(GatePrograms& programs, const Wiring& wiring) : programs_(programs), wiring_(wiring) {}
+  LinuxHost(GatePrograms& programs, Wiring& wiring) : programs_(programs), wiring_(wiring) {}
 
   [[nodiscard]] uint64_t clock_ms() override;
   [[nodiscard]] bool has_passed(Instant time) override { return now() >= time; }
   [[nodiscard]] uint32_t device_mtu() override { return wiring_.device_mtu(); }
   [[nodiscard]] bool has_address(const Address& service) override { return wiring_.has_address(service); }
+  void route_own_calls(std::vector<FarDoor> doors) override { wiring_.note_far_doors(std::move(doors)); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] std::vector<SocketView> sockets(std::span<const SocketName> names) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
@@ -33,7 +34,7 @@ class LinuxHost final : public Host {
   void write(const BarePacket& packet) const { wiring_.write({packet.data(), packet.size()}); }
 
   GatePrograms& programs_;
-  const Wiring& wiring_;
+  Wiring& wiring_;
   uint32_t probes_ = 0;
 };
 

@@ -15,7 +15,8 @@ inline constexpr const char* gate_device = "hover0";
 inline constexpr const char* decoy_device = "hover-decoy";
 inline constexpr uint32_t decoy_group = 6080;
 inline constexpr uint32_t gate_routing_table = 6080;
-inline constexpr uint16_t guard_filter_priority = 6082;  // On the other devices that replies leave by.
+inline constexpr uint16_t guard_filter_priority =
+    6082;  // On the other devices that replies leave by, and the loopback.
 
 // The devices on which balancers' packets arrive: `interface`, or else the one with the address and those that lead to
 // the balancers.

@@ -48,11 +48,9 @@ void unfilter_unnumbered(std::span<const Link> devices) {
   }
 }
 
-void accept_own_sources(std::span<const Link> devices) {
-  for (const Link& device : devices) {
-    const std::string setting = fmt::format("net/ipv4/conf/{}/accept_local", device.name);
-    if (sysctl_value(setting) != 1) set_sysctl(setting, 1);
-  }
+void accept_own_sources(std::string_view device) {
+  const std::string setting = fmt::format("net/ipv4/conf/{}/accept_local", device);
+  if (sysctl_value(setting) != 1) set_sysctl(setting, 1);
 }
 
 }  // namespace hover

@@ -15,7 +15,7 @@ void loosen_reverse_path_filters();
 // and keeps it as it is on all others.
 void unfilter_unnumbered(std::span<const Link> devices);
 
-// Lets the gate's programs return a packet to a balancer on the same host.
-void accept_own_sources(std::span<const Link> devices);
+// Lets the gate's programs hand the kernel, by that device, a packet from one of the host's own addresses.
+void accept_own_sources(std::string_view device);
 
 }  // namespace hover

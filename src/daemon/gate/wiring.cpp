@@ -112,6 +112,7 @@ Wiring::Plan Wiring::plan() const {
   }
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
   if (gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port) plan.ipv6_capture = Capture::own;
+  plan.far_doors = far_doors_;
   plan.missed_at = missed_at_;
   return plan;
 }
@@ -146,13 +147,16 @@ Wiring::Outcome Wiring::set_up() {
       device_mtu_ = std::ranges::min(devices, {}, &Link::mtu).mtu;
     }
     open_device();
+    const OwnCalls calls(programs_.locals_fd(), options_.address, plan_.addresses, plan_.far_doors);
+    calls.announce();
     attach_filters(devices);
     overtake_filters(devices);
     std::ignore = take_stray_replies();
-    diverter_.tend(plan_.addresses, devices);
+    diverter_.tend(devices);
+    attempt(lesser, [&] { carry_own_calls(); });
     if (shares_host_with_a_balancer()) attempt(lesser, [&] { hear_own_balancer(devices); });
     if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
-    route_services(faults, lesser);
+    route_services(calls, faults, lesser);
     if (plan_.ipv4) attempt(lesser, lay_decoy);
     attempt(lesser, [&] { tend_other_devices(devices); });
   });
@@ -169,8 +173,13 @@ bool Wiring::shares_host_with_a_balancer() const {
 
 // Its threads send by the loopback, and their packets too must be carried while this process is down.
 void Wiring::hear_own_balancer(std::span<const Link> devices) const {
-  accept_own_sources(devices);
+  for (const Link& device : devices) accept_own_sources(device.name);
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
+}
+
+void Wiring::carry_own_calls() const {
+  accept_own_sources("lo");
+  attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
 }
 
 // Linux keeps a route whose link has died.
@@ -224,6 +233,8 @@ void Wiring::open_device() {
   }
   DeviceRouting(gate_device).bring_up(std::max(room(), least_mtu), 1);
   allow_route_lookups("ipv4");
+  // An heir may have to reset the phones of another pool's IPv6 address. A kernel can be built or booted without IPv6.
+  if (sysctl_value(fmt::format("net/ipv6/conf/{}/forwarding", gate_device))) allow_route_lookups("ipv6");
 }
 
 void Wiring::attach(const FilterPlace& place, const char* program) const {
@@ -299,18 +310,21 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
   if (unguarded) throw Error("{}", *unguarded);
 }
 
-void Wiring::route_services(HostFaults& faults, std::vector<std::string>& lesser) {
+void Wiring::route_services(const OwnCalls& calls, HostFaults& faults, std::vector<std::string>& lesser) {
   std::vector<SourceRule> rules;
   std::vector<Address> routed;
   for (const Address& address : plan_.addresses) {
     const bool ipv4 = address.is_ipv4();
     rules.push_back(ipv4 ? SourceRule{address, Capture::own, decoy_group} : SourceRule{address, plan_.ipv6_capture});
     attempt(ipv4 ? faults.ipv4 : faults.ipv6, [&] {
-      route_service(rules.back());
+      route_service(rules.back(), calls);
       routed.push_back(address);
     });
   }
-  attempt(lesser, [&] { DeviceRouting(gate_device).keep_only(rules, gate_routing_table); });
+  attempt(lesser, [&] {
+    DeviceRouting(gate_device).keep_only(rules, gate_routing_table);
+    calls.forget_the_rest();
+  });
   const std::scoped_lock lock(routed_mutex_);
   routed_ = std::move(routed);
 }
@@ -321,15 +335,15 @@ bool Wiring::has_address(const Address& address) const {
 }
 
 // The route comes before the address, so that no packet from the service ever leaves by another way.
-void Wiring::route_service(const SourceRule& rule) const {
+void Wiring::route_service(const SourceRule& rule, const OwnCalls& calls) const {
   const Address& address = rule.source;
   if (!address.is_ipv4()) {
     set_own("ipv6", "disable_ipv6", 0);
     set_own("ipv6", "ignore_routes_with_linkdown", 0);  // The device has a carrier only while this process runs.
   }
-  if (!address.is_ipv4() && options_.fleet.routers.empty()) allow_route_lookups("ipv6");
   DeviceRouting routing(gate_device);
   routing.capture_from(rule, gate_routing_table);
+  calls.choose_source_for(address);
   routing.add_address(address);
 }
 

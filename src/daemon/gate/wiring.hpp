@@ -8,6 +8,7 @@
 
 #include "daemon/gate/diverter.hpp"
 #include "daemon/gate/gate_programs.hpp"
+#include "daemon/gate/own_calls.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/node.hpp"
 #include "gate/families.hpp"
@@ -32,6 +33,7 @@ class Wiring {
     std::vector<Address> addresses;
     Address ipv4;  // One of them in each family, if there is any.
     Address ipv6;
+    std::optional<std::vector<FarDoor>> far_doors;  // Once the gate knows them.
     uint32_t mtu = 0;
     std::set<unsigned> ways_in;   // Devices by which balancers' datagrams have reached the process.
     std::set<unsigned> ways_out;  // Devices by which the programs have sent packets.
@@ -50,7 +52,8 @@ class Wiring {
 
   Wiring(const NodeOptions& options, GatePrograms& programs);
 
-  // These four are only for the thread that writes the tables.
+  // These five are only for the thread that writes the tables.
+  void note_far_doors(std::vector<FarDoor> doors) { far_doors_ = std::move(doors); }
   void note_way_in(unsigned device);
   void note_missed(Instant now);   // A phone's packet has got past the filters.
   void note_blocked(Instant now);  // Probes go unanswered.
@@ -80,23 +83,25 @@ class Wiring {
   void open_device();
   [[nodiscard]] bool shares_host_with_a_balancer() const;
   void hear_own_balancer(std::span<const Link> devices) const;
+  void carry_own_calls() const;
   void attach(const FilterPlace& place, const char* program) const;
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
   void tend_other_devices(std::span<const Link> devices) const;
   [[nodiscard]] bool take_stray_replies() const;
-  void route_services(HostFaults& faults, std::vector<std::string>& lesser);
-  void route_service(const SourceRule& rule) const;
+  void route_services(const OwnCalls& calls, HostFaults& faults, std::vector<std::string>& lesser);
+  void route_service(const SourceRule& rule, const OwnCalls& calls) const;
 
   const NodeOptions& options_;
   GatePrograms& programs_;
   RouteWatch changes_;
   SysctlSwitch syn_cookies_{"net/ipv4/tcp_syncookies"};
-  Diverter diverter_;
+  Diverter diverter_{programs_.locals_fd()};
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
   mutable std::mutex routed_mutex_;
   std::vector<Address> routed_;
+  std::optional<std::vector<FarDoor>> far_doors_;
   std::deque<unsigned> ways_in_;
   std::optional<Instant> missed_at_;
   bool has_missed_replies_ = false;

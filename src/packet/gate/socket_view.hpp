@@ -76,7 +76,6 @@ struct SocketView {
   uint32_t send_next = 0;
   uint32_t all_timeouts = 0;
   uint32_t segments_in = 0;
-  bool is_restored = false;  // It has taken over a moved socket's connection, and its two counts began only then.
   uint64_t bytes_received = 0;
   uint64_t bytes_acked = 0;
   Recovery recovery;
@@ -85,7 +84,9 @@ struct SocketView {
   bool finished = false;      // Its server has no more to send, and the phone has yet to acknowledge that.
   bool is_held = false;       // Its server has not closed it, and at least one of the two ends may still send.
   bool may_time_out = false;  // Its phone has stopped answering, so it may go with no further packet.
-  bool is_away = false;       // There is none, and the last gave no sign of ending. See bpf/gate/living.hpp.
+  // These two share a byte, since the view must fit a BPF program's stack.
+  bool is_away : 1 = false;      // There is none, and the last gave no sign of ending. See bpf/gate/living.hpp.
+  bool is_restored : 1 = false;  // It has taken over a moved socket's connection, and its byte counts began only then.
 
   [[nodiscard]] HOVER_INLINE uint32_t phone_isn() const { return receive_next - bytes_received - 1; }
   [[nodiscard]] HOVER_INLINE uint32_t own_isn() const { return send_unacked - bytes_acked - 1; }

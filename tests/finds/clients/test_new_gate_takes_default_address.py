@@ -6,10 +6,7 @@ started before `backend add --pool media`, as docs/operations.md has it. In the 
 
 import time
 
-from known import known_issue
 from routed_kit import IPV4, IPV6, SECOND4, TRIGGER, A, B, C, ask_again, eventually, fleet  # noqa: F401
-
-pytestmark = known_issue("Service addresses")
 
 
 @TRIGGER

@@ -5,11 +5,8 @@ kernel answers other backends' phones with RSTs. In the control the gate joins t
 import time
 
 from conftest import eventually
-from known import known_issue
 from site_kit import BALANCER, LODGER, MEDIA4, MEDIA6, PORT, TRIGGER, site, talking  # noqa: F401
 from hosts import BACKENDS, IPV4, IPV6, PHONES
-
-pytestmark = known_issue("Service addresses", at="BROKEN")
 
 
 @TRIGGER

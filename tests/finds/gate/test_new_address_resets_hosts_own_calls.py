@@ -6,12 +6,10 @@ import time
 
 import pytest
 
-from known import known_issue
 from site_kit import MEDIA4, PORT, TRIGGER, site  # noqa: F401
 from gate_kit import fates
 from hosts import BACKENDS, IPV4, IPV6
 
-pytestmark = known_issue("Service addresses", at="BROKEN")
 CHAT, MEDIA, OTHER = BACKENDS
 CHANGES = {"split": "service split default default=100 {}=0",
            "shared-address": f"service add uploads --ipv4 {IPV4} --ipv6 {IPV6} --ports 8443 --pool {{}}"}

@@ -4,11 +4,9 @@ is refused. In the control the second service has an address of its own."""
 
 import pytest
 
-from known import known_issue
 from site_kit import MEDIA4, MEDIA6, PORT, TRIGGER, site  # noqa: F401
 from hosts import BACKENDS, IPV4, IPV6, PHONES
 
-pytestmark = known_issue("Service addresses", at="BROKEN")
 CHAT, MEDIA, _ = BACKENDS
 
 

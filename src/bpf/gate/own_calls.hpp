@@ -1,0 +1,87 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// Lets the host be a phone of a service whose address it has. Its kernel routes every such call into the loopback.
+// Those that are for other backends are taken from there and sent to the fleet, and their replies come back the same
+// way. No packet is changed, so a call outlasts the address's coming and going (journal/own-calls.md).
+#pragma once
+
+#include "bpf/gate/served.hpp"
+#include "bpf/gate/socket.hpp"
+#include "bpf/gate/step.hpp"
+
+namespace hover {
+namespace detail {
+
+struct PlainSegment {
+  Address source;
+  Address destination;
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  bool opens = false;
+};
+
+// Returns false unless the frame holds a whole TCP segment, with no IPv6 extension header.
+HOVER_INLINE bool read_plain_segment(__sk_buff* buffer, PlainSegment& segment) {
+  const bool ipv4 = buffer->protocol == __builtin_bswap16(ethertype_ipv4);
+  alignas(8) uint8_t ip[40];
+  alignas(4) uint8_t header[14];
+  if ((!ipv4 && buffer->protocol != __builtin_bswap16(ethertype_ipv6)) ||
+      !read_bytes(buffer, ethernet_size, ip, sizeof ip) ||
+      (ipv4 ? ip[9] != protocol::tcp || (load16(ip + 6) & 0x3fff) != 0 : ip[6] != protocol::tcp) ||
+      !read_bytes(buffer, ethernet_size + (ipv4 ? (ip[0] & 0x0f) * 4 : 40), header, sizeof header)) {
+    return false;
+  }
+  segment = {ipv4 ? Address::from_ipv4(ip + 12) : Address::from_ipv6(ip + 8),
+             ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24), load16(header), load16(header + 2),
+             (header[13] & (tcp::syn | tcp::ack)) == tcp::syn};
+  return true;
+}
+
+enum class Receiver : uint8_t { none, any_device, one_device };
+
+// Whether a socket of this host, other than a listener, is at the segment's far end.
+HOVER_INLINE Receiver receiver_of(__sk_buff* buffer, const PlainSegment& segment) {
+  bpf_sock* socket =
+      find_socket(buffer, segment.destination, {segment.source, segment.source_port, segment.destination_port});
+  if (socket == nullptr) return Receiver::none;
+  const bool listens = socket->state == BPF_TCP_LISTEN;
+  const bool is_bound = socket->bound_dev_if != 0;
+  call<long>(BPF_FUNC_sk_release, socket);
+  return listens ? Receiver::none : is_bound ? Receiver::one_device : Receiver::any_device;
+}
+
+}  // namespace detail
+
+// For a frame that is leaving by the loopback. A new call goes where its door is served, and an open one to where its
+// other end is.
+HOVER_INLINE int route_own_call(__sk_buff* buffer) {
+  detail::PlainSegment segment;
+  if (!detail::read_plain_segment(buffer, segment) || !is_local(segment.destination)) return not_ours;
+  const Served* served = segment.opens ? find_served(segment.destination, segment.destination_port) : nullptr;
+  // No reply could come back to a service's address, but neither may another pool's call reach this host's server.
+  if (is_local(segment.source))
+    return served != nullptr && *served == Served::elsewhere ? drop(Drop::not_service) : not_ours;
+  if (segment.opens ? served == nullptr : detail::receiver_of(buffer, segment) != detail::Receiver::none)
+    return not_ours;
+
+  alignas(8) bpf_fib_lookup route{};
+  const bool is_routed = read_source(buffer, route) &&
+                         find_route(buffer, device(&GateLocal::own_device), segment.destination, {segment.source_port},
+                                    route, BPF_FIB_LOOKUP_DIRECT) == BPF_FIB_LKUP_RET_SUCCESS;
+  return is_routed ? send_by(buffer, route) : drop(Drop::send_failed);
+}
+
+// For a frame that has come in. The kernel and its firewall believe one of the host's own addresses as a source only
+// on the loopback. Nothing is taken there but a segment for a call that is open.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
+  constexpr uint8_t loopbacks_mac[6] = {};
+  detail::PlainSegment segment;
+  const bool is_reply = detail::read_plain_segment(buffer, segment) && is_local(segment.source) && !segment.opens &&
+                        !is_local(segment.destination) &&
+                        detail::receiver_of(buffer, segment) == detail::Receiver::any_device;
+  if (!is_reply || call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, loopbacks_mac, sizeof loopbacks_mac, 0ULL) != 0)
+    return not_ours;
+  return call<int>(BPF_FUNC_redirect, loopback_index, uint64_t{BPF_F_INGRESS});
+}
+
+}  // namespace hover
