@@ -98,6 +98,10 @@ Batch::Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool 
       counter_(roster_.set.counter + 1) {}
 
 Outcome Batch::add(const Change& change) {
+  if (!change.only_service.empty()) {
+    return {.effect = {Ruling::forbidden,
+                       "token: it is limited to one service, which needs format 2; run `hover upgrade finish` first"}};
+  }
   LogEntry entry = entry_for(change, unix_seconds_);
   if (change.op == Op::settings) entry.op = Op::stamps;  // As 0.5.0 logs it, with a `reason`.
   if (const LogEntry* earlier = find(entry.request)) return earlier->answer_to(entry);
