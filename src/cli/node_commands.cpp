@@ -71,7 +71,8 @@ void add_node_commands(CLI::App& app) {
 
   const auto flags = std::make_shared<NodeFlags>();
   CLI::App& controller = add_node_command(app, "controller", "Serve the API, and run a member of etcd", *flags);
-  controller.add_flag("--bootstrap", flags->bootstrap, "Found a new control plane. Only for the fleet's first start");
+  controller.add_flag("--bootstrap", flags->bootstrap,
+                      "Found a new control plane, without waiting for controllers that are gone");
   controller.callback([flags] { run_controller(flags->options(), KeyFolder(flags->config), flags->bootstrap); });
 }
 

@@ -169,6 +169,8 @@ std::string status_view(const json::object& status) {
   if (field(status, "full") == true) text += "FULL: every backend is at its cap, so new connections are refused.\n";
   if (const json::value missing = field(status, "loads_missing"); !missing.is_null() && missing != 0)
     text += fmt::format("Backends that report no load, and so are balanced by connections: {}.\n", cell(missing));
+  if (const json::value why = field(status, "changes_wait"); why.is_string())
+    text += fmt::format("CHANGES WAIT: {}.\n", why.get_string().c_str());
   text += joined_text(field(status, "joined"));
   text += releases_text(status.at("backends").as_array()) + format_text(field(status, "format")) + "\n";
   text += table_of(status.at("controllers").as_array(), {{"CONTROLLER", "address"},

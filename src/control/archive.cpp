@@ -41,13 +41,24 @@ void Archive::apply(Commit commit) {
   epoch = commit.epoch;
   counter = commit.counter;
   records = *patched;
+  for (auto* entries : {&commit.recovered_log, &commit.log}) std::ranges::for_each(*entries, &LogEntry::abridge);
   if (!commit.recovered_log.empty()) log.weave(commit.recovered_log);
-  for (LogEntry& entry : commit.log) log.append(std::move(entry));
+  for (LogEntry& entry : commit.refusals) refusals.append(std::move(entry));
+  for (LogEntry& entry : commit.log) {
+    const bool is_shown = entry.effect.ruling == Ruling::done || entry.op == Op::restore;
+    (is_shown ? log : refusals).append(std::move(entry));
+  }
+}
+
+const LogEntry* Archive::find(const Digest& request) const {
+  const LogEntry* entry = log.find(request);
+  return entry != nullptr ? entry : refusals.find(request);
 }
 
 Bytes Archive::whole() const {
   if (is_empty()) return {};
-  return write_commit({epoch, counter, {records.rows()}, {}, {log.entries().begin(), log.entries().end()}});
+  const auto all = [](const RequestLog& one) { return std::vector(one.entries().begin(), one.entries().end()); };
+  return write_commit({epoch, counter, {records.rows()}, {}, all(log), all(refusals)});
 }
 
 }  // namespace hover

@@ -15,6 +15,7 @@ struct Commit {
   RecordsDelta delta;
   std::vector<LogEntry> recovered_log;  // Entries of another history.
   std::vector<LogEntry> log;
+  std::vector<LogEntry> refusals;  // Of a whole store, or of another history.
 
   static void fields(auto& self, auto& field) {
     field(1, self.epoch);
@@ -22,6 +23,7 @@ struct Commit {
     field(3, self.delta);
     field(4, self.recovered_log);
     field(5, self.log, RequestLog::max_size);
+    field(6, self.refusals);
   }
 };
 
@@ -31,16 +33,23 @@ struct Commit {
 
 // What the commits so far add up to.
 struct Archive {
+  // A recovery moves the whole store in one request to etcd, and a restore in one to the API. They allow this much.
+  static constexpr size_t max_bytes = size_t{95} << 20;
+  // No request may add more to records of this size. The rest is for the logs, removals and other histories.
+  static constexpr size_t full_records = size_t{44} << 20;
+
   uint64_t epoch = 0;  // Rises whenever another history is joined in. Zero until the first commit.
   uint64_t counter = 0;
   Records records;
   RequestLog log;
+  RequestLog refusals;  // They have a log of their own, so that no number of them pushes out a change.
 
   // From a whole store, or from no bytes. Throws as apply() does.
   [[nodiscard]] static Archive from(ByteView whole);
   // Throws Error if the commit is malformed.
   void apply(Commit commit);
 
+  [[nodiscard]] const LogEntry* find(const Digest& request) const;
   [[nodiscard]] bool is_empty() const { return epoch == 0; }
   [[nodiscard]] Version version() const { return version_of(records, epoch, counter); }
   [[nodiscard]] Bytes whole() const;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <ranges>
+
 #include "control/guards.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/some_of.hpp"
@@ -47,14 +49,18 @@ std::string some_prefixes(std::span<const Prefix> prefixes) {
   return some_of(names, prefixes.size());
 }
 
-// One pass over all the bundles. It erases those that have expired, and takes the change's prefixes off its list.
+// One pass over all the bundles. It takes the change's prefixes off its list, and erases the oldest that have ended.
 class Sweep {
  public:
-  Sweep(const Records& records, const Change& change, PrefixList list, const Date& date)
-      : change_(change), date_(date), named_(change.prefixes.begin(), change.prefixes.end()) {
+  Sweep(const Records& records, const Change& change, PrefixList list, const Date& date, uint64_t unix_s)
+      : change_(change), date_(date), unix_s_(unix_s), named_(change.prefixes.begin(), change.prefixes.end()) {
     for (const PrefixList one : {PrefixList::blocked, PrefixList::exempt}) {
-      for (const Row& row : bundles_in(records, one)) visit(row, one == list);
+      ended_bytes_ = 0;
+      const std::vector<Row> rows = bundles_in(records, one);
+      for (const Row& row : std::views::reverse(rows)) visit(row, one == list);
     }
+    std::ranges::sort(delta.erased);
+    std::ranges::sort(delta.rows, {}, &Row::key);
   }
 
   RecordsDelta delta;
@@ -66,12 +72,17 @@ class Sweep {
  private:
   void visit(const Row& row, bool is_edited) {
     auto bundle = record_in<BundleRecord>(row);
-    std::vector<Prefix> kept = bundle.until_s.value > change_.unix_s ? bundle.prefixes() : std::vector<Prefix>();
-    const bool shrinks = is_edited && std::erase_if(kept, [&](const Prefix& prefix) { return take(prefix); }) > 0;
+    const bool is_in_force = bundle.until_s.value > unix_s_;
+    if (!is_in_force) ended_bytes_ += row.key.size() + row.cells.size();
+    std::vector<Prefix> kept = bundle.prefixes();
+    const auto is_taken = [&](const Prefix& prefix) { return is_in_force ? take(prefix) : named_.contains(prefix); };
+    const bool shrinks = is_edited && std::erase_if(kept, is_taken) > 0;
     if (shrinks && bundle.until_s.date.clock > change_.as_of) refuse_as_overtaken();
-    if (kept.empty()) return delta.erased.push_back(row.key);
-    prefixes_left += kept.size();
-    ++bundles_left;
+    if (kept.empty() || (!is_in_force && ended_bytes_ > max_ended_bytes)) return delta.erased.push_back(row.key);
+    if (is_in_force) {
+      prefixes_left += kept.size();
+      ++bundles_left;
+    }
     if (!shrinks) return;
     bundle.set_prefixes(kept, date_);
     delta.rows.push_back({row.key, tagged::encode(bundle)});
@@ -87,12 +98,14 @@ class Sweep {
 
   const Change& change_;
   Date date_;
+  uint64_t unix_s_;
   absl::flat_hash_set<Prefix> named_;
+  size_t ended_bytes_ = 0;  // Of the list that is being visited.
 };
 
 }  // namespace
 
-Effect edit_prefixes(Records& records, const SignedSet& view, const Change& change, const Date& date) {
+Effect edit_prefixes(Records& records, const SignedSet& view, const Change& change, const Date& date, uint64_t unix_s) {
   const bool adds = change.op == Op::block || change.op == Op::exempt;
   const PrefixList list = change.op <= Op::unblock ? PrefixList::blocked : PrefixList::exempt;
   if (!change.only_service.empty())
@@ -102,12 +115,12 @@ Effect edit_prefixes(Records& records, const SignedSet& view, const Change& chan
     if (adds && record_in<MarkRecord>(mark).removed.date.clock > change.as_of) refuse_as_overtaken();
   }
 
-  const Sweep sweep(records, change, list, date);
+  Sweep sweep(records, change, list, date, unix_s);
   std::vector<Row> rows;
   Effect effect{.stamps_before = view.set.settings.stamps, .stamps_after = view.set.settings.stamps};
   if (adds) {
     // The current second is nearly over, for all we know, so it does not count.
-    const uint64_t until_s = change.for_s ? change.unix_s + 1 + *change.for_s : BundleRecord::for_ever;
+    const uint64_t until_s = change.for_s ? unix_s + 1 + *change.for_s : BundleRecord::for_ever;
     rows = make_bundles(list, change.prefixes, until_s, date);
     if (sweep.prefixes_left + change.prefixes.size() > max_prefixes) {
       throw Error("prefixes: {} are blocked or exempt, and {} is the most; remove some first",
@@ -121,6 +134,8 @@ Effect edit_prefixes(Records& records, const SignedSet& view, const Change& chan
     }
     effect.reason = some_prefixes(change.prefixes) + (change.for_s ? fmt::format(" for {} s", *change.for_s) : "");
   } else {
+    rows = make_bundles(list, change.prefixes, BundleRecord::lifted, date);
+    std::ranges::sort(sweep.taken);
     effect.reason = (sweep.taken.empty() ? "none, since none was listed" : some_prefixes(sweep.taken)) + sweep.wider;
   }
   rows.push_back(mark_key(date.founding).row({.asked = {true, date}, .removed = {!adds, adds ? Date{} : date}}));

@@ -11,7 +11,8 @@ inline constexpr uint32_t max_block_s = 10 * 365 * 24 * 3600;
 
 [[nodiscard]] constexpr bool edits_prefixes(Op op) { return op >= Op::block && op <= Op::unexempt; }
 
-// Applies such a change to the records, of which `view` is the view. Throws Error to refuse it.
-Effect edit_prefixes(Records& records, const SignedSet& view, const Change& change, const Date& date);
+// Applies such a change to the records, of which `view` is the view, at the fleet's time `unix_s`. Throws Error to
+// refuse it.
+Effect edit_prefixes(Records& records, const SignedSet& view, const Change& change, const Date& date, uint64_t unix_s);
 
 }  // namespace hover

@@ -16,6 +16,12 @@ bool is_time_to_collect(uint64_t counter, uint64_t rows) {
   return rows > 0 && counter * std::bit_floor(rows) % 4096 == 0;
 }
 
+// Whether a request asks for something new to be kept. A drain or a removal is never refused for room.
+bool takes_room(Op op) {
+  constexpr std::array adders = {Op::add, Op::apply, Op::add_service, Op::split, Op::block, Op::exempt};
+  return std::ranges::count(adders, op) > 0;
+}
+
 Effect too_old() {
   return {Ruling::conflict,
           "data: this copy is from before removals that the controllers have since forgotten, and could bring those "
@@ -58,8 +64,20 @@ Outcome Draft::add(const Change& change) {
     return epoch_ == 0 ? Outcome{std::move(effect)} : conclude(std::move(entry), std::move(effect));
   }
 
+  if (const uint64_t waited_s = change.waited / 1s;
+      waited_s > 0 && base_.log.may_have_dropped(entry.unix_seconds - waited_s - 1, entry.unix_seconds)) {
+    return {{Ruling::conflict,
+             "waited_ms: the log no longer reaches back to the first attempt, which may have been carried out; look, "
+             "and make a new request if need be"},
+            version()};
+  }
+
   Records result = records_;
-  Effect effect = apply_change(result, change, next_date(), counter_, viewer_);
+  Effect effect = apply_change(result, change, next_date(), counter_, viewer_, unix_ms_ / 1000);
+  if (result.size() > std::max(records_.size(), Archive::full_records) && takes_room(change.op)) {
+    result = records_;
+    effect = {Ruling::conflict, "the store is as large as can be recovered; remove some blocks or services first"};
+  }
   const bool may_be_retried = effect.ruling > last_of(Ruling{});
   const bool dates_nothing = effect.ruling == Ruling::done && result == records_;
   if (change.dry_run || may_be_retried || dates_nothing) return {std::move(effect), version()};
@@ -93,7 +111,7 @@ void Draft::seed(const ServiceSettings& first) {
 
 const LogEntry* Draft::find(const Digest& request) const {
   const auto mine = std::ranges::find(log_, request, &LogEntry::request);
-  return mine != log_.end() ? &*mine : base_.log.find(request);
+  return mine != log_.end() ? &*mine : base_.find(request);
 }
 
 // Whether the fleet has backends, and neither one of those nor any request is known to the backup.
@@ -132,10 +150,14 @@ Effect Draft::adopt(const Records& joined, const Archive& theirs, Source source)
   counter_ = std::max(counter_, theirs.counter + 1);
 
   absl::flat_hash_set<Digest> recovered;
-  for (const LogEntry& entry : recovered_log_) recovered.insert(entry.request);
-  std::ranges::copy_if(theirs.log.entries(), std::back_inserter(recovered_log_), [&](const LogEntry& entry) {
+  for (const auto* entries : {&recovered_log_, &recovered_refusals_}) {
+    for (const LogEntry& entry : *entries) recovered.insert(entry.request);
+  }
+  const auto is_new = [&](const LogEntry& entry) {
     return find(entry.request) == nullptr && !recovered.contains(entry.request);
-  });
+  };
+  std::ranges::copy_if(theirs.log.entries(), std::back_inserter(recovered_log_), is_new);
+  std::ranges::copy_if(theirs.refusals.entries(), std::back_inserter(recovered_refusals_), is_new);
   return effect;
 }
 
@@ -154,10 +176,15 @@ void Draft::log_own_restore(Effect effect) {
 
 std::optional<Commit> Draft::commit() const {
   if (log_.empty() && records_ == base_.records) return std::nullopt;
-  const bool collects = is_time_to_collect(counter_, delta_between(base_.records, records_).rows.size());
+  const bool collects = records_.size() > Archive::full_records ||
+                        is_time_to_collect(counter_, delta_between(base_.records, records_).rows.size());
   const Records kept = collects ? without_old_tombstones(records_, next_date()) : records_;
-  return Commit{epoch_, version().counter, delta_between(base_.records, with_counter(base_.records, kept, counter_)),
-                recovered_log_, log_};
+  return Commit{epoch_,
+                version().counter,
+                delta_between(base_.records, with_counter(base_.records, kept, counter_)),
+                recovered_log_,
+                log_,
+                recovered_refusals_};
 }
 
 }  // namespace hover

@@ -48,6 +48,7 @@ class Draft {
   uint64_t epoch_ = base_.epoch;
   uint64_t counter_ = base_.counter + 1;
   std::vector<LogEntry> recovered_log_;
+  std::vector<LogEntry> recovered_refusals_;
   std::vector<LogEntry> log_;
 };
 

@@ -108,18 +108,15 @@ class Edit {
     MemberRecord member{.presence = {Presence::in, date_}};
     if (target.weight || is_listed || is_new) member.weight = {target.weight.value_or(1), date_};
     const bool starts_afresh = is_listed || is_new;
-    if (target.zone || (starts_afresh && !old.terms.zone.empty())) member.zone = {target.zone.value_or(""), date_};
-    if (target.max_connections || (starts_afresh && old.terms.max_connections != 0)) {
-      member.max_connections = {target.max_connections.value_or(0), date_};
-    }
+    if (target.zone || starts_afresh) member.zone = {target.zone.value_or(""), date_};
+    if (target.max_connections || starts_afresh) member.max_connections = {target.max_connections.value_or(0), date_};
     if (target.state == BackendState::draining) {
       member.drain = drain_for(old);
     } else if (target.state || !is_listed || is_new) {
       member.drain = {{}, date_};
     }
     const std::optional<std::string> pool = target.pool ? target.pool : change_.pool;
-    const bool was_in_default = old.terms.pool.empty() || old.terms.pool == default_name;
-    if (pool || (starts_afresh && !was_in_default)) member.pool = {pool.value_or(std::string(default_name)), date_};
+    if (pool || starts_afresh) member.pool = {pool.value_or(""), date_};
     return member;
   }
 
@@ -147,8 +144,7 @@ class Edit {
       if (index_of(ids[i]) < set_.backends.size()) check_rested(change_, set_.backends[index_of(ids[i])]);
       const RecordKey<MemberRecord> key = key_of(newcomers_[i]->address);
       const MemberRecord former = key.in(records_);
-      const MemberTerms terms{former.zone.value, former.max_connections.value, 0, former.pool.value};
-      MemberRecord member = enrolled({.terms = terms}, *newcomers_[i]);
+      MemberRecord member = enrolled({}, *newcomers_[i]);
       member.id = {ids[i], date_};
       if (former.crashed.value) member.crashed = {false, date_};
       put(key, member);
@@ -169,6 +165,10 @@ class Edit {
       put(key_of(backend.address), {.presence = {Presence::leaving, date_}, .drain = drain_for(old)});
     }
     for (const std::string& pool : pools) put(pool_key(change_.service, pool), {.listed = {true, date_}});
+    if (change_.pool) return;
+    ListRecord list{.members = {true, date_}};
+    if (change_.services) list.services = {true, date_};
+    put(list_key(change_.service), list);
   }
 
   void edit_settings() {
@@ -213,12 +213,28 @@ class Edit {
   std::vector<Row> rows_;
 };
 
+// The date of the last list that left out what this row now brings in, if it does.
+Date left_out_at(const Records& before, const Records& after, const Row& row) {
+  const std::string_view service = service_in(row.key);
+  if (kind_in(row.key) == RecordKind::service && !settings_of(before, service) && service != default_name) {
+    return list_key(default_name).in(before).services.date;
+  }
+  if (kind_in(row.key) != RecordKind::member) return {};
+  const Membership member = membership_of(after, row);
+  const Membership old = membership_of(before, service, member.backend.address).value_or(Membership{});
+  if (old.backend.is_member() || !member.backend.is_member()) return {};
+  return std::max(list_key(service).in(before).members.date,
+                  pool_key(service, member.terms.pool).in(before).listed.date);
+}
+
 // A request may be held up on its way until its sender has given up and asked for the opposite. So it may not alter
 // what was asked for after the sender last looked. A sender that is still there looks again, and retries.
 void check_not_overtaken(const Change& change, const Records& before, const Records& after) {
   for_each_difference(before, after, [&](const Row* old, const Row* now) {
-    if (old == nullptr || latest_date(*old).value_or(Date{}).clock <= change.as_of) return;
-    if (kind_in(old->key) == RecordKind::member && membership_of(before, *old) == membership_of(after, *now)) return;
+    const Date asked = old != nullptr ? latest_date(*old).value_or(Date{}) : Date{};
+    if (std::max(asked, left_out_at(before, after, *now)).clock <= change.as_of) return;
+    const bool is_a_members = old != nullptr && kind_in(old->key) == RecordKind::member;
+    if (is_a_members && membership_of(before, *old) == membership_of(after, *now)) return;
     throw Refusal(Ruling::overtaken, Error("as_of: a later request has changed the same thing; read the date again"));
   });
 }
@@ -249,10 +265,11 @@ SharedSet Viewer::view(const Records& records, const std::string& service) {
   return last;
 }
 
-Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer) {
+Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer,
+                    uint64_t unix_s) {
   try {
     const SharedSet before = viewer.view(records, change.service);
-    if (edits_prefixes(change.op)) return edit_prefixes(records, *before, change, date);
+    if (edits_prefixes(change.op)) return edit_prefixes(records, *before, change, date, unix_s);
     const Records result = records.with(Edit(*before, change, date, counter).rows());
     const SharedSet after = viewer.view(result, change.service);
     if (!change.only_service.empty()) check_within_service(change, *before, *after);

@@ -49,7 +49,10 @@ std::string Keeper::why_unavailable(Instant now) const {
   if (current(now) && version().epoch == 0 && !may_found_) {
     return "the store is empty and no balancer has a set; restore a backup, or start a new fleet with --bootstrap";
   }
-  return "no quorum of controllers answered in time; send the request again with the same request_id";
+  const std::string why = trouble(now).empty() ? "" : fmt::format("this controller {}", trouble(now));
+  if (current(now) && !why.empty()) return why;
+  return fmt::format("no quorum of controllers answered in time; send the request again with the same request_id{}",
+                     why.empty() ? "" : " (" + why + ")");
 }
 
 std::string Keeper::new_request_id() { return fmt::format("{:016x}/{}", seed_, ++requests_made_); }

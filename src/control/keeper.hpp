@@ -62,6 +62,8 @@ class Keeper {
   [[nodiscard]] virtual bool current(Instant now) const = 0;
   // It has all that was committed before this.
   [[nodiscard]] virtual Instant confirmed_at() const = 0;
+  // Why it takes no changes, if it knows. It reads on from "this controller".
+  [[nodiscard]] virtual std::string_view trouble(Instant /*now*/) const { return {}; }
   // Whether a node has offered a request that the store lacks and has yet to join in.
   [[nodiscard]] virtual bool has_offers() const { return false; }
 

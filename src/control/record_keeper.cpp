@@ -8,6 +8,24 @@ namespace {
 // A commit takes no more requests once they have named this many backends, which bounds its size.
 constexpr size_t max_targets = 2048;
 
+// A sender may give up on a request that waits this long, and ask another controller for the opposite.
+constexpr Duration least_patience = 500ms;
+
+// A request that gives neither `as_of` nor its patience may then alter nothing that was asked for after it came.
+Outcome add_unless_late(Draft& draft, const Change& change, uint64_t unix_ms, Instant now) {
+  const bool is_guarded = change.as_of != UINT64_MAX || change.expires != Instant::max();
+  if (is_guarded || !change.received_at || now - *change.received_at < least_patience) return draft.add(change);
+  Change late = change;
+  late.as_of = (unix_ms - std::min<uint64_t>(unix_ms, (now - *change.received_at) / 1ms)) * 1000;
+  Outcome outcome = draft.add(late);
+  if (outcome.effect.ruling == Ruling::overtaken) {
+    outcome.effect = {
+        Ruling::unavailable,
+        "the request was held up, and a later one has changed the same thing; send it again if it stands"};
+  }
+  return outcome;
+}
+
 Archive fold(const CopyParts& parts) {
   Archive archive;
   for (const Bytes& part : parts) {
@@ -73,6 +91,13 @@ bool RecordKeeper::has_offers() const {
   });
 }
 
+std::string_view RecordKeeper::trouble(Instant now) const {
+  if (!current(now)) return replica_.trouble(now);
+  if (replica_.clocks_agree()) return {};
+  return "cannot date a change, because the clocks of the controllers that it hears differ by more than 2 s. Set them "
+         "alike, or start the missing controller";
+}
+
 void RecordKeeper::tick(const FleetWitness& fleet, Instant now) {
   unix_ms_ = replica_.unix_ms(now);
   failing_since_ = current(now) ? std::optional<Instant>() : failing_since_.value_or(now);
@@ -104,8 +129,8 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
     if (!is_caught_up || taken == max_batch || targets >= max_targets) break;
     if (!request.change || now >= request.deadline) continue;
     const bool is_restore = request.change->op == Op::restore;
-    if (archive_.is_empty() && !is_restore) continue;
-    request.outcome = draft.add(*request.change);
+    if (!is_restore && (archive_.is_empty() || !replica_.clocks_agree())) continue;
+    request.outcome = add_unless_late(draft, *request.change, unix_ms_, now);
     targets += is_restore ? max_targets : request.change->targets.size();
     ++taken;
   }

@@ -9,7 +9,8 @@ namespace hover {
 // Takes requests and the nodes' copies to the store, one commit at a time, and follows what other controllers commit.
 //
 // It takes no request while a live node is known to be ahead of the store. That node's copy is joined in first, so that
-// the request is judged by all that can be known, and is dated after it whatever the clocks say.
+// the request is judged by all that can be known, and is dated after it whatever the clocks say. Only a
+// clock can date it after a history that is out of reach, so a request also waits until the fleet's time is known.
 class RecordKeeper : public Keeper, private Contents {
  public:
   // A fleet that has never had settings gets `first_settings`.
@@ -25,6 +26,7 @@ class RecordKeeper : public Keeper, private Contents {
   [[nodiscard]] std::function<Bytes()> back_up(bool is_confirmed) const override;
   [[nodiscard]] bool current(Instant now) const override { return replica_.has_quorum(now); }
   [[nodiscard]] Instant confirmed_at() const override { return replica_.confirmed_at(); }
+  [[nodiscard]] std::string_view trouble(Instant now) const override;
   [[nodiscard]] bool has_offers() const override;
 
  private:

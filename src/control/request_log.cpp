@@ -72,6 +72,15 @@ void LogEntry::conclude(const Outcome& outcome) {
   effect = outcome.effect;
   effect.changed.resize(std::min<size_t>(effect.count, max_differences));
   effect.changed.shrink_to_fit();
+  abridge();
+}
+
+void LogEntry::abridge() {
+  if (effect.reason.size() <= max_reason) return;
+  constexpr std::string_view ellipsis = " ...";
+  size_t kept = max_reason - ellipsis.size();
+  while (kept > 0 && (effect.reason[kept] & 0xc0) == 0x80) --kept;  // Not within a character of UTF-8.
+  effect.reason = effect.reason.substr(0, kept).append(ellipsis);
 }
 
 Outcome LogEntry::answer_to(const LogEntry& retry) const {
@@ -105,14 +114,20 @@ const LogEntry* RequestLog::find(const Digest& request) const {
   return found == places_.end() ? nullptr : &entries_[found->second - dropped_];
 }
 
-std::vector<LogEntry> RequestLog::last_changes(size_t limit) const {
+bool RequestLog::may_have_dropped(uint64_t from_unix_s, uint64_t to_unix_s) const {
+  if (entries_.size() < max_size) return false;
+  return from_unix_s <= entries_.front().unix_seconds && entries_.front().unix_seconds <= to_unix_s;
+}
+
+std::vector<LogEntry> RequestLog::last_changes(size_t limit, unsigned format) const {
   std::vector<LogEntry> changes;
   for (auto entry = entries_.rbegin(); entry != entries_.rend() && changes.size() < limit; ++entry) {
     const Effect& effect = entry->effect;
     const bool is_done = effect.ruling == Ruling::done && entry->request != Digest{};
     const bool altered = effect.count > 0 || effect.stamps_before != effect.stamps_after || !effect.reason.empty();
-    const bool made_version =
-        entry + 1 != entries_.rend() && entry[1].epoch == entry->epoch && entry[1].counter < entry->counter;
+    const bool made_version = format == 2 || (entry + 1 != entries_.rend() && entry[1].epoch == entry->epoch &&
+                                              entry[1].counter < entry->counter);
+    if (entry->op == Op::upgrade) format = 1;
     if ((is_done && (altered || made_version)) || entry->op == Op::restore || entry->op == Op::rekey) {
       changes.push_back(*entry);
     }

@@ -12,6 +12,7 @@ namespace hover {
 // Requests that were refused or altered nothing are kept too, or a delayed retry of one could take effect later.
 struct LogEntry {
   static constexpr size_t max_differences = 8;
+  static constexpr size_t max_reason = 800;
 
   Digest request{};  // Of the request's id.
   Digest content{};  // Of what it asked.
@@ -25,6 +26,8 @@ struct LogEntry {
 
   // Fills in what came of the request.
   void conclude(const Outcome& outcome);
+  // Cuts the description short, so that a full log has a bounded size.
+  void abridge();
   // The answer to a later request with the same id.
   [[nodiscard]] Outcome answer_to(const LogEntry& retry) const;
 
@@ -55,8 +58,11 @@ class RequestLog {
 
   [[nodiscard]] const std::deque<LogEntry>& entries() const { return entries_; }
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
-  // The last entries that altered something or made a version, oldest first.
-  [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit) const;
+  // Whether the entry of a request that was made in this span of time may have had to make room.
+  [[nodiscard]] bool may_have_dropped(uint64_t from_unix_s, uint64_t to_unix_s) const;
+  // The last entries that altered something or made a version, oldest first. In format 2 every request that is logged
+  // as done has made one.
+  [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit, unsigned format = 2) const;
 
  private:
   std::deque<LogEntry> entries_;

@@ -53,6 +53,7 @@ class ServiceRows {
     ServiceRecord service{.exists = {true, date_}, .removal = {{}, date_}};
     if (settings.ipv4) service.ipv4 = {wanted.ipv4, date_};
     if (settings.ipv6) service.ipv6 = {wanted.ipv6, date_};
+    if (!edit.ports.empty()) service.listed = {true, date_};
     rows_.push_back(service_key(edit.name).row(service));
     std::ranges::move(port_rows(edit.name, old, wanted, settings, date_), std::back_inserter(rows_));
     if (!entry) forget_other_ports(edit.name, wanted.ports);

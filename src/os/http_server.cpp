@@ -74,6 +74,13 @@ std::optional<HttpRequest> read_head(const http::request<http::string_body>& mes
   return request;
 }
 
+Instant last_received_at(Tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return now() - info.tcpi_last_data_recv * 1ms;
+}
+
 // None if the header is not a number.
 std::optional<Instant> expiry_of(const http::request<http::string_body>& message, Instant spoken_at) {
   const std::string_view text = message[patience_header];
@@ -258,6 +265,7 @@ class HttpServer::Listener {
                                                 "or from its start; send the request on a new one",
                                                 patience_header));
     }
+    head->received_at = last_received_at(connection.plain.socket());
     exchange.request = std::move(*head);
     exchange.request.body = std::move(parser.get().body());
     co_return std::nullopt;

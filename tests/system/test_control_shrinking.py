@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from conftest import eventually
@@ -37,7 +38,7 @@ def test_the_leavers_hand_over_all_that_they_acknowledged_and_take_no_more(tmp_p
         assert set(acknowledged) <= set(plane.members([0]))
 
 
-def test_leavers_that_are_frozen_count_as_gone(tmp_path):
+def test_leavers_that_are_frozen_are_waited_for_until_the_operator_gives_them_up(tmp_path):
     with Plane(tmp_path) as plane:
         plane.start(0, 1, 2, bootstrap=True)
         plane.wait_for_voters()
@@ -46,5 +47,10 @@ def test_leavers_that_are_frozen_count_as_gone(tmp_path):
         keep_only_the_first(plane, tmp_path)
         plane.signal(signal.SIGSTOP, 1, 2)
         plane.start(0)
+        time.sleep(8)  # Its first questions have timed out.
+        assert plane.ask(0, "/v1/changes", {"op": "add", "backends": [f"{plane.network}.97"]})[0] == 503
+        assert "--bootstrap" in plane.ask(0, "/v1/status")[1]["error"]
+        plane.stop(0)
+        plane.start(0, bootstrap=True)
         plane.change("add", [f"{plane.network}.98"], nodes=[0])
         assert f"{plane.network}.99" in plane.members([0])

@@ -27,14 +27,9 @@ struct Store : Requests {
     std::ranges::sort(prefixes);
     Viewer viewer;
     Records after = records;
-    Effect effect = apply_change(after,
-                                 {.op = op,
-                                  .nodes = {*parse_ipv4("10.0.1.1")},
-                                  .as_of = as_of,
-                                  .prefixes = prefixes,
-                                  .for_s = for_s,
-                                  .unix_s = unix_ms / 1000},
-                                 date(), counter + 1, viewer);
+    Effect effect = apply_change(
+        after, {.op = op, .nodes = {*parse_ipv4("10.0.1.1")}, .as_of = as_of, .prefixes = prefixes, .for_s = for_s},
+        date(), counter + 1, viewer, unix_ms / 1000);
     commit(after);
     return effect;
   }
@@ -148,6 +143,34 @@ TEST(Blocks, TwoHistoriesKeepAllThatEitherAddedOrRemoved) {
     EXPECT_EQ(ours.table().blocked, 3);
     EXPECT_TRUE(ours.blocks("192.0.2.3") && ours.blocks("192.0.2.5") && ours.blocks("192.0.2.6"));
   }
+}
+
+TEST(Blocks, TheLatestRequestWinsOverABlockThatItsStoreNeverSaw) {
+  Store lost;
+  Store store{lost.recovered()};
+  lost.change(Op::block, "192.0.2.1\n192.0.2.2\n192.0.2.3", 86'400);
+  store.change(Op::unblock, "192.0.2.1");
+  store.change(Op::block, "192.0.2.2", 1);
+  lost.unix_ms = store.unix_ms += 5000;
+  store.change(Op::block, "192.0.2.4");
+  for (auto [ours, theirs] : {std::pair(store, lost), std::pair(lost, store)}) {
+    ours.absorb(theirs.records);
+    EXPECT_TRUE(covers(ours.records, store.records) && covers(ours.records, lost.records));
+    EXPECT_EQ(ours.table().blocked, 2);
+    EXPECT_TRUE(ours.blocks("192.0.2.3") && ours.blocks("192.0.2.4"));
+  }
+}
+
+TEST(Blocks, ThoseThatHaveEndedTakeBoundedRoom) {
+  Store store;
+  for (uint32_t request = 0; request < 8; ++request) {
+    std::vector<Prefix> prefixes;
+    for (uint32_t host = 0; host < 40'000; ++host) prefixes.push_back(Prefix::of(Address::of({request << 24 | host})));
+    store.change(Op::unblock, prefixes);
+  }
+  store.change(Op::block, "192.0.2.1");
+  EXPECT_LT(store.records.size(), max_ended_bytes * 11 / 10);
+  EXPECT_EQ(store.table().blocked, 1);
 }
 
 struct SynLimit : ::testing::Test {

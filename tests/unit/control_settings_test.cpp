@@ -56,7 +56,7 @@ TEST_F(Settings, ChangeConcernsEveryGateAndIsLogged) {
   EXPECT_EQ(edit({.mtu = 9000, .add_ports = {8883}}).reason, "ports 443 -> 443, 8883; mtu 1500 -> 9000");
   EXPECT_EQ(at_balancer().mtu, 9000);
   EXPECT_EQ(gate(first).status.applied, controller().set()->version.counter);
-  EXPECT_THAT(controller(1).store().log().last_changes(1).at(0).effect.reason, HasSubstr("mtu"));
+  EXPECT_THAT(controller(1).store().log().last_changes(1, 1).at(0).effect.reason, HasSubstr("mtu"));
 
   const Version before = controller().set()->version;
   EXPECT_EQ(edit({.add_ports = {8883}}).reason, "");
@@ -65,10 +65,10 @@ TEST_F(Settings, ChangeConcernsEveryGateAndIsLogged) {
 
 TEST_F(Settings, RequestThatOnlyDatesASettingIsLoggedWithItsVersion) {
   const Version made = commit({.op = Op::settings, .settings = {.mtu = 1500}}).version;
-  const size_t logged = controller().store().log().last_changes(100).size();
-  EXPECT_EQ(controller().store().log().last_changes(1).at(0).counter, made.counter);
+  const size_t logged = controller().store().log().last_changes(100, 1).size();
+  EXPECT_EQ(controller().store().log().last_changes(1, 1).at(0).counter, made.counter);
   EXPECT_EQ(commit({.op = Op::settings, .settings = {.mtu = 1500}}).version, made);
-  EXPECT_EQ(controller().store().log().last_changes(100).size(), logged);
+  EXPECT_EQ(controller().store().log().last_changes(100, 1).size(), logged);
 }
 
 TEST_P(AnySettings, RemovedPortIsStillCarriedButOpensNothing) {

@@ -276,15 +276,32 @@ TEST(Store, AListThatWasShortenedByMistakeCanBePutBack) {
   EXPECT_EQ(plane.numbers(1), (Numbers{1, 2, 3}));
 }
 
-TEST(Store, DroppedControllersThatAreDownAreNotWaitedFor) {
+TEST(Store, DroppedControllersThatAreDownAreWaitedForUntilTheOperatorGivesThemUp) {
   Plane plane;
   ASSERT_TRUE(plane.add(1));
   plane.stop(1);
   plane.stop(2);
   plane.start(0, false, true);
+  plane.run(60s);
+  EXPECT_FALSE(plane.serves(0));
+  plane.start(0, true, true);
   plane.run(1s);
   ASSERT_TRUE(plane.add(0));
   EXPECT_EQ(plane.numbers(0), (Numbers{1, 2}));
+}
+
+TEST(Store, DroppedControllersHandOverAgainIfTheOneThatStaysRestartsAtAnyMoment) {
+  for (Duration lived = 10ms; lived < 400ms; lived += 10ms) {
+    Plane plane;
+    ASSERT_TRUE(plane.add(0));
+    plane.stop(0);
+    ASSERT_TRUE(plane.add(1));
+    plane.start(0, false, true);
+    plane.run(lived);
+    plane.start(0, false, true);
+    plane.run(70s);
+    EXPECT_EQ(plane.numbers(0), (Numbers{1, 2})) << lived / 1ms;
+  }
 }
 
 TEST(Store, OneWrongClockDoesNotMoveTheTime) {
@@ -297,13 +314,36 @@ TEST(Store, OneWrongClockDoesNotMoveTheTime) {
   }
 }
 
-TEST(Store, OfTwoClocksTheEarlierPlausibleOneCounts) {
-  for (const uint64_t wrong : {uint64_t{0}, uint64_t{4'000'000'000'000}}) {
-    Plane plane(2);
-    plane.host(0).clock_ms = wrong;
-    plane.run(1s);
+TEST(Store, TwoClocksThatDifferTellTheTimeOnlyOnceTheThirdHasBeenRead) {
+  for (const int64_t error_ms : {-3'000LL, 60'000LL, -3'600'000LL, 220'000'000'000LL}) {
+    Plane plane;
+    plane.host(0).clock_ms += error_ms;
+    plane.stop(2);
+    plane.start(0);
+    plane.start(1);
+    plane.run(2s);
+    ASSERT_TRUE(plane.serves(0));
+    EXPECT_FALSE(plane.replica(0)->clocks_agree() || plane.replica(1)->clocks_agree());
+    plane.start(2);
+    plane.run(2s);
+    plane.stop(2);
+    plane.run(60s);
+    EXPECT_TRUE(plane.replica(0)->clocks_agree());
     EXPECT_EQ(plane.replica(0)->unix_ms(plane.now), plane.host(1).clock_ms + plane.now.time_since_epoch() / 1ms);
   }
+}
+
+TEST(Clocks, AnAnswerThatWaitedThroughAPauseDoesNotSetTheTimeBack) {
+  constexpr uint64_t right = 1'800'000'000'000;
+  const Instant start;
+  Clocks clocks({1}, 3);
+  clocks.note({1}, right + 7'200'000, start, start);
+  for (const Ipv4 peer : {Ipv4{2}, Ipv4{3}}) {
+    clocks.note(peer, right, start, start);
+    clocks.note(peer, right + 1000, start + 1s, start + 8s);
+  }
+  EXPECT_TRUE(clocks.agree());
+  EXPECT_EQ(clocks.unix_ms(start + 8s), right + 8000);
 }
 
 TEST(Store, ChangeCostsItsOwnSize) {

@@ -8,9 +8,11 @@ namespace hover::replication {
 // changes, and hold the only copies of some. They stop once they see the new list, and then hand over their copies.
 class Leavers {
  public:
-  Leavers(const Charter& last, const std::vector<Ipv4>& controllers);
+  // One that is silent may only be paused or cut off, so it is waited for unless the operator `gives_up` on it.
+  Leavers(const Promise& last, const std::vector<Ipv4>& controllers, bool gives_up);
 
-  // Whether each has handed over its copy or is out of reach. The new list is the operator's word that it has gone.
+  [[nodiscard]] const std::vector<Ipv4>& addresses() const { return addresses_; }
+  // Whether each has handed over its copy or been given up.
   [[nodiscard]] bool have_left() const { return awaited_.empty(); }
   [[nodiscard]] const Reports& last_reports() const { return last_reports_; }
 
@@ -19,7 +21,10 @@ class Leavers {
   void handle_report(Ipv4 from, std::optional<Report> report, Instant now);
 
   // Call this once their copies are part of this controller's own.
-  void forget() { last_reports_.clear(); }
+  void forget() {
+    addresses_.clear();
+    last_reports_.clear();
+  }
 
  private:
   struct Awaited {
@@ -27,6 +32,8 @@ class Leavers {
     Instant ask_at;
   };
 
+  bool gives_up_;
+  std::vector<Ipv4> addresses_;
   std::vector<Awaited> awaited_;
   Reports last_reports_;
 };

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration unhurried_pause = 100ms;
 constexpr Duration disk_patience = 5s;
 constexpr size_t least_room = size_t{1} << 20;
+constexpr size_t most_unjoined = size_t{32} << 20;
 
 }  // namespace
 
@@ -18,7 +19,12 @@ LocalCopy::LocalCopy(SavedCopy saved, const ControlKey& key, Contents& contents)
       synced_(latest_),
       committed_(saved.copy.committed),
       pending_(std::move(saved.copy.pending)),
-      unshown_(std::move(saved.copy.parts)) {}
+      unshown_(std::move(saved.copy.parts)) {
+  // The Contents may have a shorter form, and only a copy of bounded size can be sent to the others.
+  size_t size = 0;
+  for (const Bytes& part : *unshown_) size += part.size();
+  if (size > most_unjoined) unshown_ = CopyParts{contents_.join({&*unshown_, 1}, Doubt::none)};
+}
 
 void LocalCopy::show() {
   const std::optional<CopyParts> parts = std::exchange(unshown_, std::nullopt);

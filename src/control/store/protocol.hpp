@@ -28,13 +28,17 @@ struct Charter {
   // Only these runs of the controllers may enter it. So one that has lost its disk cannot return to a term that it
   // left.
   std::vector<uint64_t> runs;
-  uint32_t controllers = 0;  // How many the fleet had, members or not.
+  uint32_t controllers = 0;   // How many the fleet had, members or not.
+  std::vector<Ipv4> listed;   // Their addresses. Each member fills in this and the next for itself.
+  std::vector<Ipv4> leavers;  // Dropped controllers whose copies are to be part of the origin.
 
   static void fields(auto& self, auto& field) {
     field(1, self.term);
     field(2, self.members);
     field.fixed(3, self.runs);
     field(4, self.controllers);
+    field(5, self.listed);
+    field(6, self.leavers);
   }
 };
 

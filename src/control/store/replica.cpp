@@ -15,7 +15,6 @@ constexpr Duration heard_for = 2s;
 constexpr Duration gathering_patience = 2s;
 constexpr Duration trial_pause = 4s;
 constexpr Duration trial_patience = 60s;
-constexpr uint64_t earliest_unix_ms = 1'767'225'600'000;  // 2026. A clock from before this program is surely wrong.
 constexpr size_t max_asked = 64;
 constexpr size_t trim_bytes = size_t{1} << 20;
 
@@ -34,7 +33,8 @@ Replica::Replica(Options options, SavedCopy saved, Contents& contents)
       random_(options_.seed),
       run_(random_()),
       peers_{{.address = options_.address}},
-      leavers_(copy_.latest().charter, options_.controllers),
+      clocks_(options_.address, options_.controllers.size()),
+      leavers_(copy_.latest(), options_.controllers, options_.bootstrap),
       seated_(copy_.latest().sure && std::ranges::count(copy_.latest().charter.members, options_.address) > 0) {
   std::ranges::sort(options_.controllers, std::less{});
   for (const Ipv4 address : options_.controllers) {
@@ -57,17 +57,6 @@ bool Replica::has_quorum(Instant now) const {
   return seated_ && now < confirmed_until_ && now < sequenced_until_ && copy_.disk_works(now);
 }
 
-uint64_t Replica::unix_ms(Instant now) const {
-  std::vector<uint64_t> clocks;
-  for (const Peer& peer : peers_) {
-    if (peer.unix_ms) clocks.push_back(*peer.unix_ms + std::max(now - peer.heard_at, Duration{}) / 1ms);
-  }
-  std::ranges::sort(clocks);
-  if (clocks.empty()) return 0;
-  const uint64_t earlier = clocks[(clocks.size() - 1) / 2];
-  return earlier >= earliest_unix_ms ? earlier : clocks[clocks.size() / 2];
-}
-
 Bytes Replica::salvage() const {
   if (!held().has_data()) return {};
   Copy copy = copy_.snapshot();
@@ -84,7 +73,10 @@ std::string_view Replica::trouble(Instant now) const {
   if (!copy_.disk_works(now)) return "cannot write to its disk";
   if (unfit_) return "cannot run etcd";
   if (is_dropped()) return "takes no changes, because another controller's fleet.toml leaves it out";
-  if (!leavers_.have_left()) return "waits for the controllers that fleet.toml has dropped to stop taking changes";
+  if (!leavers_.have_left()) {
+    return "waits for the controllers that fleet.toml has dropped to hand over their changes. If they are gone for "
+           "good, restart it with --bootstrap";
+  }
   if (are_enough(reports(now))) return seated_ ? "waits for etcd" : "waits to found a new cluster of etcd";
   if (copy_.latest().sure) return "waits for a majority whose disks are sure, or for every controller to answer";
   return "has no data or may have an old disk, and waits for a majority whose disks are sure, or for every controller "
@@ -92,9 +84,8 @@ std::string_view Replica::trouble(Instant now) const {
 }
 
 Replica::Work Replica::poll(Instant now, uint64_t own_unix_ms) {
-  Peer& self = peers_.front();
-  self.unix_ms = own_unix_ms;
-  self.heard_at = now;
+  own_unix_ms_ = own_unix_ms;
+  clocks_.note(options_.address, own_unix_ms, now, now);
   count_votes(now);
   consider_founding(now);
   if (lacks_origin()) propose_origin(now);
@@ -230,6 +221,8 @@ void Replica::consider_founding(Instant now) {
   heard.front().unix_ms = unix_ms(now);
   std::optional<Charter> charter = founder_.choose(heard, copy_.latest().charter, prospect, random_() | 1, now);
   if (!charter) return;
+  charter->listed = options_.controllers;
+  charter->leavers = leavers_.addresses();
   launch_ = {*charter};
   copy_.enter(std::move(*charter));
   seated_ = true;
@@ -279,7 +272,7 @@ Report Replica::report(Instant now) const {
           .controllers = options_.controllers,
           .bootstrap = options_.bootstrap,
           .serving = has_quorum(now) ? serving : 0,
-          .unix_ms = peers_.front().unix_ms.value_or(0)};
+          .unix_ms = own_unix_ms_};
 }
 
 Reports Replica::reports(Instant now) const {
@@ -329,7 +322,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
   }
   note_claim(peer, report->promise, peer.asked_at);
   peer.heard_at = now;
-  peer.unix_ms = report->unix_ms;
+  clocks_.note(from, report->unix_ms, peer.asked_at, now);
   peer.report = std::move(report);
   count_votes(now);
 }

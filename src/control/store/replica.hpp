@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "control/store/clocks.hpp"
 #include "control/store/leavers.hpp"
 #include "control/store/local_copy.hpp"
 
@@ -20,9 +21,11 @@ class Replica {
   struct Options {
     Ipv4 address;
     std::vector<Ipv4> controllers;
-    bool bootstrap = false;  // With a majority that say so and have no data, do not wait for the others.
-    uint64_t seed = 0;       // Must differ between starts.
-    ControlKey key;          // Signs the records and the copy. It must outlast every rotation.
+    // The operator's word that silent controllers need not be waited for. That holds for those that the list has
+    // dropped, and for any once a majority say so and have no data.
+    bool bootstrap = false;
+    uint64_t seed = 0;  // Must differ between starts.
+    ControlKey key;     // Signs the records and the copy. It must outlast every rotation.
   };
 
   struct Launch {
@@ -52,9 +55,9 @@ class Replica {
   // The contents hold all that was acknowledged before this.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
   [[nodiscard]] bool has_quorum(Instant now) const;
-  // The median of the controllers' clocks. Of two it is the earlier if that is plausible, since a date in the future
-  // cannot be taken back.
-  [[nodiscard]] uint64_t unix_ms(Instant now) const;
+  // The fleet's time, which is only a guess unless the clocks agree.
+  [[nodiscard]] uint64_t unix_ms(Instant now) const { return clocks_.unix_ms(now); }
+  [[nodiscard]] bool clocks_agree() const { return clocks_.agree(); }
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.
   [[nodiscard]] Bytes salvage() const;
@@ -84,8 +87,7 @@ class Replica {
     std::optional<Report> report;    // Its last answer, unless a question has failed since.
     std::optional<Report> gathered;  // Its contribution to this term's origin.
     Instant heard_at;
-    std::optional<uint64_t> unix_ms;  // At `heard_at`.
-    Question question;                // The last.
+    Question question;  // The last.
     Instant asked_at;
     bool asking = false;
     bool omits_us = false;       // From the list of controllers in its last answer.
@@ -127,6 +129,8 @@ class Replica {
   std::vector<Peer> peers_;  // This controller is the first.
   std::vector<Asked> asked_;
 
+  Clocks clocks_;
+  uint64_t own_unix_ms_ = 0;  // As of the last poll.
   Leavers leavers_;
   Founder founder_;
   bool seated_;  // It has a place in term()'s cluster, and has seen nothing wrong with that.

@@ -164,10 +164,13 @@ void Api::status(HttpRequest& request, const Respond& respond) {
   const std::string& listed = request.query.emplace("backends", "true").first->second;
   if (listed != "true" && listed != "false") throw Error("backends: must be true or false");
   read(respond, [this, list = listed == "true"](const Controller& controller, bool stale, Instant time) -> Render {
-    return [this, list, stale, format = controller.format(), view = controller.view(time)]() mutable {
-      if (!view.set) return no_set();
+    return [this, list, stale, format = controller.format(), trouble = controller.store().trouble(time),
+            view = controller.view(time)]() mutable {
+      const std::string why = trouble.empty() ? "" : fmt::format("this controller {}", trouble);
+      if (!view.set) return why.empty() ? no_set() : error_response(503, "no backend set yet: " + why);
       json::object object = status_json(view, stale, options_.address, member_.leader());
       object["format"] = format;
+      object["changes_wait"] = why.empty() ? json::value() : json::value(why);
       add_services_json(object, view);
       if (list) object["backends"] = backends_json(std::move(view.backends));
       return answer(object);
@@ -199,7 +202,7 @@ void Api::log(HttpRequest& request, const Respond& respond) {
                            : default_log_limit;
   read(respond, [limit](const Controller& controller, bool stale, Instant) -> Render {
     if (controller.store().version().epoch == 0) return no_set;
-    return [stale, entries = controller.store().log().last_changes(limit)] {
+    return [stale, entries = controller.store().log().last_changes(limit, controller.format())] {
       json::object object = log_json(entries);
       object["stale"] = stale;
       return answer(object);
@@ -239,6 +242,7 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   change.who = token->name;
   change.only_service = token->service;
   change.expires = request.expires;
+  change.received_at = request.received_at;
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome,
                                                                    const std::vector<Ipv4>& silent) {
     if (outcome.effect.ruling != Ruling::done) return refusal(outcome.effect);

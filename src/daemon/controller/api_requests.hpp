@@ -10,7 +10,7 @@
 
 namespace hover {
 
-inline constexpr size_t max_backup_mib = 64;
+inline constexpr size_t max_backup_mib = 128;  // Enough for Archive::max_bytes in base 64.
 
 [[nodiscard]] Change parse_change(std::string_view body, const FleetConfig& fleet);
 

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "control/archive.hpp"
 #include "os/etcd_gateway.hpp"
 
 namespace hover {
@@ -54,7 +55,7 @@ std::unique_ptr<ChildProcess> EtcdProgram::start(const std::filesystem::path& da
        // A new leader in about 0.6 s, and no election when a member returns from a cut.
        "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
        // Room for a record that holds everything; and few Raft entries kept in memory.
-       "--max-request-bytes=67108864", "--snapshot-count=4096",
+       fmt::format("--max-request-bytes={}", Archive::max_bytes), "--snapshot-count=4096",
        // Only controllers have a certificate, and a host may dial from another of its addresses.
        fmt::format("--{}peer-skip-client-san-verification", before_3_6 ? "experimental-" : ""), "--logger=zap",
        "--log-level=error", "--log-outputs=stderr"});

@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
+#include "daemon/node_loop.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
 #include "os/wait.hpp"
@@ -63,7 +64,7 @@ ReplicaHost::~ReplicaHost() {
 
 void ReplicaHost::serve(Controller& controller, Instant time) {
   Replica& replica = *controller.replica();
-  Replica::Work work = replica.poll(time, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  Replica::Work work = replica.poll(time, (time.time_since_epoch() + wall_clock_offset()) / 1ms);
   if (work.write) post(disk_thread_, [this, next = std::move(*work.write)] { write(next); });
   if (work.launch) post(process_thread_, [this, next = std::move(*work.launch)] { launch(next); });
   if (work.call) post(call_thread_, [this, next = std::move(*work.call)] { call(next); });

@@ -1,5 +1,9 @@
 #include "fleet/records/blocks.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <ranges>
+
 #include "fleet/codec.hpp"
 
 namespace hover {
@@ -27,6 +31,27 @@ bool is_bundle(const Row& row) {
 }
 
 Records lists_in(const Records& records) { return Records(page_at(records.root(), KeyPrefix::starting(all_keys()))); }
+
+// Leaves each prefix only in the latest bundle that names it.
+Records without_overruled(const Records& records, PrefixList list, const Date& date) {
+  RecordsDelta delta;
+  absl::flat_hash_set<Prefix> named_later;
+  const std::vector<Row> rows = bundles_in(records, list);
+  for (const Row& row : std::views::reverse(rows)) {
+    auto bundle = record_in<BundleRecord>(row);
+    std::vector<Prefix> kept = bundle.prefixes();
+    const size_t overruled = std::erase_if(kept, [&](const Prefix& one) { return !named_later.insert(one).second; });
+    if (kept.empty()) {
+      delta.erased.push_back(row.key);
+    } else if (overruled > 0) {
+      bundle.set_prefixes(kept, date);
+      delta.rows.push_back({row.key, tagged::encode(bundle)});
+    }
+  }
+  std::ranges::reverse(delta.erased);
+  std::ranges::reverse(delta.rows);
+  return records.patched(delta).value_or(records);
+}
 
 }  // namespace
 
@@ -102,7 +127,11 @@ Records without_lifted(const Records& joined, const Records& ours, const Records
       delta.rows.push_back({our->key, tagged::encode(bundle)});
     }
   });
-  return joined.patched(delta).value_or(joined);
+  Records records = joined.patched(delta).value_or(joined);
+  if (lists_in(records) == lists_in(ours) || lists_in(records) == lists_in(theirs)) return records;
+  for (const PrefixList list : {PrefixList::blocked, PrefixList::exempt})
+    records = without_overruled(records, list, date);
+  return records;
 }
 
 }  // namespace hover

@@ -1,8 +1,11 @@
 // The prefixes that are blocked, and those that are exempt from the limit on SYNs (journal/blocking.md).
 //
-// A record is a bundle: up to a page of the prefixes that one request listed. It only ever shrinks, and is erased once
-// it is empty or has expired. It leaves no tombstone. Instead each founding of the store has a mark, which dates its
-// last such request. Records whose mark is as late as a bundle, and that lack the bundle, have erased it.
+// A record is a bundle: up to a page of the prefixes that one request listed. It only ever shrinks, as later
+// requests name its prefixes. A removal is a bundle that has ended at once. Those that have ended are kept while there
+// is room, so that they overrule any earlier request that a lost history brings back.
+//
+// An erased bundle leaves no tombstone. Instead each founding of the store has a mark, which dates its last such
+// request. Records whose mark is as late as a bundle, and that lack the bundle, have erased it.
 #pragma once
 
 #include "fleet/prefix.hpp"
@@ -15,8 +18,11 @@ enum class PrefixList : char { blocked = 'b', exempt = 'x' };
 // Both lists together. Such records take 21 MB at most.
 inline constexpr size_t max_prefixes = 1'000'000;
 inline constexpr size_t max_bundles = 50'000;
+// For each list's bundles that have ended. That is about 10,000 requests, or 180,000 IPv4 addresses.
+inline constexpr size_t max_ended_bytes = size_t{1} << 20;
 
 struct BundleRecord {
+  static constexpr uint64_t lifted = 0;
   static constexpr uint64_t for_ever = UINT64_MAX;
 
   Dated<uint64_t> until_s;  // Since 1970, by the controllers' clocks. It keeps the date of the request.
@@ -53,7 +59,7 @@ struct MarkRecord {
 
 // Whether this row, which `records` lack, is a bundle that they have erased.
 [[nodiscard]] bool has_erased_bundle(const Records& records, const Row& row);
-// Takes out of the join of two histories every prefix that either has taken off.
+// Takes out of the join of two histories every prefix that either has taken off, or named again later.
 [[nodiscard]] Records without_lifted(const Records& joined, const Records& ours, const Records& theirs,
                                      const Date& date);
 

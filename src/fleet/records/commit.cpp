@@ -1,5 +1,6 @@
 #include "fleet/records/commit.hpp"
 
+#include "fleet/drain.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/records/view.hpp"
@@ -14,6 +15,28 @@ bool must_hold(const Membership& old, const Membership& now) {
   }
   const bool has_emptied = old.backend.state == BackendState::leaving && now.backend.state == BackendState::removed;
   return old.backend.is_member() && !has_emptied;
+}
+
+// Writes the rows that the last whole lists would have written, had their stores known of every pool and service.
+Records with_lists_applied(const Records& records) {
+  const ListRecord list = list_key(default_name).in(records);
+  std::vector<Row> rows;
+  std::set<std::string> pools;
+  for (const Row& row : records.rows(keys_of(service_document(default_name), RecordKind::member))) {
+    if (record_in<MemberRecord>(row).presence.date >= list.members.date) continue;
+    const Membership member = membership_of(records, row);
+    if (member.backend.state < BackendState::leaving) pools.insert(member.terms.pool);
+  }
+  for (const std::string& pool : pools) rows.push_back(pool_key(default_name, pool).row({.listed = list.members}));
+
+  for (const std::string& name : services_in(records)) {
+    const ServiceRecord service = service_key(name).in(records);
+    if (name == default_name || stage_of(service) != ServiceStage::open || service.exists.date >= list.services.date)
+      continue;
+    const DrainOrder order{drain_counter(list.services.date.clock | 1), max_drain_deadline_s};
+    rows.push_back(service_key(name).row({.removal = {order, list.services.date}}));
+  }
+  return records.with(std::move(rows));
 }
 
 // The findings about one service of a join.
@@ -134,7 +157,7 @@ class Findings {
 Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding) {
   Records records = join(ours, without_forgotten(ours, theirs));
   const Date date = records.latest().next(unix_ms, founding);
-  records = without_lifted(records, ours, theirs, date);
+  records = with_lists_applied(without_lifted(records, ours, theirs, date));
   for (const std::string& service : changed_services(ours, records)) {
     records = Findings(ours, theirs, records, service, date).make();
   }

@@ -7,6 +7,7 @@ namespace hover {
 
 // Joins a copy that has turned up late, from a node or a backup, and makes the result safe to act on:
 //
+// - A member or service that was added before a whole list, which left it out unawares, is removed.
 // - A drain or removal that `ours` did not know of is held, since the request that called it off may have been lost.
 // - Of two members with one id, the one that got it earlier gets another. Its gate keeps the old one while it has
 //   connections (gate/gate.cpp), and its record says so.

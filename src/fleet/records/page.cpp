@@ -45,6 +45,7 @@ std::optional<Bytes> leaf_bytes(std::span<const Row> rows) {
 
 SharedPage make_leaf(std::span<const Row> rows, Bytes bytes) {
   Page leaf{Page::Kind::leaf, true, digest(bytes), std::move(bytes), prefix_of(rows)};
+  leaf.size = leaf.bytes.size();
   for (const Row& row : rows) {
     const std::optional<Date> date = latest_date(row);
     if (!date) return nullptr;
@@ -141,6 +142,7 @@ SharedPage with_children(const Page& branch, const Children& children) {
     if (!child) continue;
     page.is_whole = page.is_whole && child->is_whole;
     page.latest = std::max(page.latest, child->latest);
+    page.size += child->size;
   }
   return std::make_shared<Page>(std::move(page));
 }

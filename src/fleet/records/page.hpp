@@ -52,6 +52,7 @@ struct Page {
   KeyPrefix prefix;  // All that its keys have in common.
   Date latest;       // Of the rows that it holds.
   Children children;
+  size_t size = 0;  // Of the rows that it holds, in bytes.
 };
 
 // The tree of these rows, which are well formed and in the order of their keys.

@@ -28,6 +28,7 @@ class Records {
   [[nodiscard]] const SharedPage& root() const { return root_; }
   [[nodiscard]] Digest digest() const { return root_ ? root_->digest : Digest{}; }
   [[nodiscard]] bool is_whole() const { return !root_ || root_->is_whole; }
+  [[nodiscard]] size_t size() const { return root_ ? root_->size : 0; }  // In bytes.
   [[nodiscard]] Date latest() const { return root_ ? root_->latest : Date{}; }
 
   [[nodiscard]] std::optional<Row> find(std::string_view key) const;

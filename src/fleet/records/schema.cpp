@@ -61,6 +61,10 @@ RecordKey<PoolRecord> pool_key(std::string_view service, std::string_view pool) 
   return {keys_of(service_document(service), RecordKind::pool).append(pool)};
 }
 
+RecordKey<ListRecord> list_key(std::string_view service) {
+  return {keys_of(service_document(service), RecordKind::list)};
+}
+
 RecordKey<MemberRecord> member_key(std::string_view service, Ipv4 address) {
   return {keys_of(service_document(service), RecordKind::member) + spelled(address.value, 4)};
 }

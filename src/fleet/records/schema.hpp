@@ -126,6 +126,18 @@ struct PoolRecord {
   static void fields(auto& self, auto& field) { field(1, self.listed); }
 };
 
+// When an `apply` last gave the whole fleet. It left out even what its store had never heard of, so a join takes out
+// whatever was added earlier.
+struct ListRecord {
+  Dated<bool> members;  // Of every pool.
+  Dated<bool> services;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.members);
+    field(2, self.services);
+  }
+};
+
 // ---- Members ----
 
 enum class Presence : uint8_t {
@@ -206,6 +218,7 @@ enum class RecordKind : char {
   service = 'a',
   listener = 'l',
   pool = 'g',
+  list = 'i',
   member = 'm',
   block = 'b',  // See fleet/records/blocks.hpp.
 };
@@ -224,6 +237,7 @@ enum class RecordKind : char {
 [[nodiscard]] RecordKey<ServiceRecord> service_key(std::string_view service);
 [[nodiscard]] RecordKey<ListenerRecord> listener_key(std::string_view service, Protocol protocol, uint16_t port);
 [[nodiscard]] RecordKey<PoolRecord> pool_key(std::string_view service, std::string_view pool);
+[[nodiscard]] RecordKey<ListRecord> list_key(std::string_view service);
 [[nodiscard]] RecordKey<MemberRecord> member_key(std::string_view service, Ipv4 address);
 
 // The parts of a key.

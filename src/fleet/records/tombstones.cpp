@@ -45,9 +45,12 @@ bool is_forgotten(uint64_t horizon, const Records& theirs, const Row& row) {
 }  // namespace
 
 Records without_old_tombstones(const Records& records, const Date& now, size_t kept) {
-  std::vector<std::pair<uint64_t, std::string>> tombstones;
+  std::vector<std::tuple<uint64_t, std::string, size_t>> tombstones;
+  size_t bytes = 0;
   for (const Row& row : records.rows()) {
-    if (is_tombstone(records, row)) tombstones.emplace_back(clock_of(row), row.key);
+    if (!is_tombstone(records, row)) continue;
+    tombstones.emplace_back(clock_of(row), row.key, row.key.size() + row.cells.size());
+    bytes += row.key.size() + row.cells.size();
   }
   if (tombstones.size() <= kept) return records;
   std::ranges::sort(tombstones);
@@ -56,8 +59,10 @@ Records without_old_tombstones(const Records& records, const Date& now, size_t k
 
   RecordsDelta delta;
   uint64_t horizon = horizon_of(records);
-  for (auto& [clock, key] : tombstones) {
-    if (delta.erased.size() >= excess && clock + tombstone_life_us > now.clock) break;
+  for (auto& [clock, key, size] : tombstones) {
+    const bool have_room = delta.erased.size() >= excess && bytes <= most_tombstone_bytes;
+    if (have_room && clock + tombstone_life_us > now.clock) break;
+    bytes -= size;
     horizon = std::max(horizon, clock + 1);
     delta.erased.push_back(std::move(key));
   }

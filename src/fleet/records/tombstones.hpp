@@ -9,9 +9,10 @@ namespace hover {
 // A tombstone goes only if it is this old and this many are newer, so a wrong clock alone erases none.
 inline constexpr uint64_t tombstone_life_us = uint64_t{30} * 24 * 3600 * 1'000'000;
 inline constexpr size_t tombstones_kept = 16'384;
-// Beyond so many times that number, the oldest go however young they are. A recovery must fit every record in one
-// request to etcd, and these take 17 MB of its 64.
+// Beyond so many times that number, or so many bytes, the oldest go however young they are. They must not fill the
+// store.
 inline constexpr size_t most_tombstones_per_kept = 8;
+inline constexpr size_t most_tombstone_bytes = size_t{24} << 20;
 
 // Erases old tombstones and moves the horizon past them, as a change dated `now`. It reads every record.
 [[nodiscard]] Records without_old_tombstones(const Records& records, const Date& now, size_t kept = tombstones_kept);

@@ -3,10 +3,7 @@ Trigger: the request arrives before the controller's first turn. It has read no 
 counted from 1970. The answer is 200 and the log shows it, but it is in no list and on no balancer. In the control the
 client waits until the controller is ready."""
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Clocks", at="BROKEN")
 
 
 @CASES

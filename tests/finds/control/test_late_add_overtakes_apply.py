@@ -5,10 +5,7 @@ list is applied. The late request gets 200 and undoes the list. In the control i
 import time
 
 import pytest
-from known import known_issue
 from plane_kit import CASES, fleet
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 
 
 @CASES

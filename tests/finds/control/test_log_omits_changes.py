@@ -5,10 +5,7 @@ same requests go one at a time. No fault."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from known import known_issue
 from plane_kit import CASES, fleet
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 COUNT = 24
 
 

@@ -8,10 +8,7 @@ Long names and splits by port get there quickly. So did 3,900 lists of 20 servic
 import time
 
 import pytest
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 PORTS = list(range(1000, 1016))
 
 

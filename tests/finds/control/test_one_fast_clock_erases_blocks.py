@@ -5,10 +5,7 @@ that clock, on all nodes and for good. In the control they send to it only once 
 
 import itertools
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Clocks", at="BROKEN")
 
 
 @CASES

@@ -9,10 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known import known_issue
 from plane_kit import CASES, fleet
-
-pytestmark = known_issue("Clocks", at="BROKEN")
 
 
 @CASES

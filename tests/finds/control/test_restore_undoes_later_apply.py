@@ -5,10 +5,7 @@ backend, service and port that it left out. In the control the backup is restore
 
 import time
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 OLD = """
 [[service]]
 name = "media"

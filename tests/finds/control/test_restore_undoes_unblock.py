@@ -7,10 +7,7 @@ import signal
 import time
 
 import pytest
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 
 
 @CASES

@@ -22,8 +22,8 @@ from operator_kit import Plane
 
 # Each belongs to one client, and has a place in a request and in the answer to a read.
 SETTINGS = [("mtu", range(1400, 1500)), ("drain_deadline_s", range(600, 700)), ("stamps", [True, False])]
-# Of two clocks, the controllers can tell that one is behind only if it is from before they were written.
-YEARS_BEHIND = 2020 - time.gmtime().tm_year
+YEARS_BEHIND = -7
+ERRORS = [0, 5 / 525_600, 3 / 8760, 7]  # In years: none, five minutes, three hours and seven years.
 
 
 class SkewedPlane(Plane):
@@ -34,7 +34,7 @@ class SkewedPlane(Plane):
     def start(self, *nodes, bootstrap=False):
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         for node in nodes:
-            clock = {"LD_PRELOAD": str(library), "FAKETIME": f"{self.years[node]:+}y", "DONT_FAKE_MONOTONIC": "1"}
+            clock = {"LD_PRELOAD": str(library), "FAKETIME": f"{self.years[node]:+.12f}y", "DONT_FAKE_MONOTONIC": "1"}
             with mock.patch.dict(os.environ, clock):
                 super().start(node, bootstrap=bootstrap)
 
@@ -83,6 +83,31 @@ class Writer:
                 self.ask(done)
 
 
+class WideWriter(Writer):
+    """It has a service, a pool and some prefixes too."""
+
+    def next_request(self):
+        kind, wanted = self.draw.choice(["service", "pool", "block", "other"]), self.draw.random() < 0.6
+        if kind == "service":
+            name, ports = f"service-{self.index}", sorted(self.draw.sample(range(2000, 2004), 2))
+            if not wanted:
+                return {"op": "remove_service", "service": name}, name, None
+            return {"op": "add_service", "service": name, "ipv4": f"192.0.2.{100 + self.index}", "ports": ports,
+                    "force": True}, name, tuple(ports)
+        if kind == "pool":
+            name, cap = f"pool-{self.index}", self.draw.choice([None, 100, 200])
+            addresses = sorted(f"127.0.{220 + self.index}.{host}" for host in self.draw.sample(range(1, 10), 3))
+            entries = [{"address": one, "state": "active", **({"max_connections": cap} if cap else {})}
+                       for one in addresses]
+            return ({"op": "apply", "pool": name, "backends": entries, "force": True}, name,
+                    tuple((one, cap) for one in addresses))
+        if kind == "block":
+            prefix = f"198.51.{100 + self.index}.{self.draw.randint(1, 5)}/32"
+            body = {"op": "block", "for_s": 3600} if wanted else {"op": "unblock"}
+            return {**body, "prefixes": [prefix]}, prefix, wanted or None
+        return super().next_request()
+
+
 @contextmanager
 def held(writers):
     with ExitStack() as stack:
@@ -97,6 +122,12 @@ def undone(plane, writers):
         found = {one["address"]: one["weight"] for one in listing["backends"] if one["state"] == "active"}
         found |= {"stamps": listing["stamps"], **listing["settings"]}
         found |= dict.fromkeys(listing["settings"]["ports"], True)
+        for one in sorted(listing["backends"], key=lambda entry: entry["address"]):
+            if one["state"] == "active":
+                found[one["pool"]] = (*found.get(one["pool"], ()), (one["address"], one["max_connections"]))
+        for service in plane.read("/v1/services", [node])["services"]:
+            found[service["name"]] = tuple(sorted(one["port"] for one in service["listeners"] if one["open"])) or None
+        found |= {one["prefix"]: True for one in plane.read("/v1/blocks", [node])["prefixes"]}
         for writer in writers:
             for name, allowed in writer.allowed.items():
                 if found.get(name) not in allowed:
@@ -107,10 +138,6 @@ def lose_and_recover(plane, draw, writers, backups):
     """One round. Returns what it did."""
     balancer, last_disk = draw.choice(["up", "lagging", "silent"]), draw.choice(["current", "lagging", "lost", "apart"])
     survivor, *others = draw.sample(range(3), 3)
-    # Only clocks can order two histories that never heard of each other, so one of the two that go on must be right.
-    # test_fresh_store_with_a_slow_clock.py has the other cases.
-    if last_disk == "apart" and all(plane.years[node] for node in others):
-        survivor, others[0] = others[0], survivor
     if balancer != "up":
         plane.stop("balancer0")
     time.sleep(draw.random() * 2)
@@ -156,18 +183,20 @@ def lose_and_recover(plane, draw, writers, backups):
     return f"balancer {balancer}, last disk {last_disk}, then {again} more"
 
 
-def record_recoveries(folder, seed, seconds):
-    """Returns a line for each change that was undone."""
+def record_recoveries(folder, seed, seconds, wide=False):
+    """Returns a line for each change that was undone. A `wide` record has more kinds of request and of wrong clock."""
     draw, done, backups, rounds, wrong = random.Random(seed), threading.Event(), [], Counter(), []
     with SkewedPlane(folder) as plane, ThreadPoolExecutor() as pool:
         plane.start_balancers()
         plane.years = draw.sample([0, draw.choice([0, 7, 7]), draw.choice([0, YEARS_BEHIND, YEARS_BEHIND])], 3)
+        if wide:
+            plane.years = [draw.choice([-1, 1]) * error for error in draw.choices(ERRORS, k=3)]
         plane.bootstrap()
         plane.kill(0, 1, 2)
         for node in range(3):
             plane.save_disk(node)
         plane.start(0, 1, 2)
-        writers = [Writer(plane, seed, index) for index in range(len(SETTINGS))]
+        writers = [(WideWriter if wide else Writer)(plane, seed, index) for index in range(len(SETTINGS))]
         jobs = [pool.submit(writer.write, done) for writer in writers]
         try:
             until = time.monotonic() + seconds

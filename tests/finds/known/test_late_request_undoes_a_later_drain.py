@@ -5,10 +5,7 @@ import signal
 import time
 
 from control_plane import backend, founded  # noqa: F401
-from known import known_issue
 from stream_kit import TRIGGER
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 
 
 @TRIGGER

@@ -1,5 +1,5 @@
 """B11, P1. Three controllers shrink to one, as operations.md says. The two that leave are paused while the one that
-stays starts. It asks them once, and goes on alone. Once it is ready they are switched off. A change that they
+stays starts. Once it has taken a change they are switched off. If it went on without them, a change that they
 acknowledged during its restart is gone, unless a balancer has it."""
 
 import re
@@ -8,11 +8,8 @@ import time
 
 import pytest
 
-from known import known_issue
 from stream_kit import TRIGGER
 from operator_kit import Plane
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 
 
 @TRIGGER
@@ -30,10 +27,14 @@ def test_shrinking_keeps_every_acknowledged_change(tmp_path, balancer, trigger):
         config.write_text(re.sub(r"(?m)^controllers = .*", f"controllers = {plane.addresses[:1]}", config.read_text()))
         if trigger:
             plane.signal(signal.SIGSTOP, 1, 2)
-        paused = time.monotonic()
         plane.start(0)
-        plane.change("add", [alone], nodes=[0])
-        print(f"the one that stays was ready after {time.monotonic() - paused:.1f} s")
+        until, add = time.monotonic() + 12, {"op": "add", "backends": [alone], "request_id": "alone"}
+        while (status := plane.ask(0, "/v1/changes", add)[0]) != 200 and time.monotonic() < until:
+            time.sleep(0.05)
+        if status != 200:  # It may refuse for as long as the leavers are paused, and no longer.
+            assert trigger and status == 503
+            plane.signal(signal.SIGCONT, 1, 2)
+            plane.insist("/v1/changes", add, [0])
         acknowledged = {before, alone}
         plane.kill(1, 2)
         time.sleep(3)
