@@ -89,7 +89,8 @@ class Subject {
   Mapping memory_ = engine_.map_tables();
   Tables& tables_ = TableLayout(config_).view(memory_.bytes()).tables();
   Directory directory_{tables_};
-  HealthBoard health_{tables_, directory_};
+  FormerChoices former_choices_{tables_};
+  HealthBoard health_{tables_, directory_, former_choices_};
   std::shared_ptr<SignedSet> set_ = std::make_shared<SignedSet>();
   Services services_;
   BuiltTable table_;

@@ -63,7 +63,8 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       router_link_(view.tables(), identity.seed),
       uplink_(identity.address, config.controllers, channel_, peers_),
       directory_(view.tables()),
-      health_(view.tables(), directory_),
+      former_choices_(view.tables()),
+      health_(view.tables(), directory_, former_choices_),
       shares_(view.tables()),
       paths_(view.tables(), peers_, health_, outbox_),
       poller_(view.tables(), channel_, claim_sync_, peers_, health_, shares_, paths_,
@@ -192,6 +193,7 @@ void Balancer::follow_set(Instant now) {
   if (ready() && !is_same) service_changed_at_ = now;
   health_.follow(new_set_);
   view_.tables().stamps.set(new_set_->set.settings.stamps ? 1 : 0);
+  view_.tables().is_in_format_1.set(new_set_->copy ? 0 : 1);
 }
 
 // Any live peer will do as the other way to the controllers.
@@ -200,9 +202,14 @@ void Balancer::offer_kept_copies(Instant now) {
   exchange_.offer(uplink_.controllers(), peer != view_.tables().self ? peer : Ipv4{}, now);
 }
 
+void Balancer::install(const BuiltTable& table) {
+  former_choices_.note_tables(table, directory_.pool_numbering());
+  install_table(view_.tables(), table, directory_.pool_numbering());
+}
+
 void Balancer::handle_table(const BuiltTable& table) {
   if (std::tie(table.version, table.load_serial) <= std::tie(table_version_, table_load_serial_)) return;
-  if (table.version >= stopgap_version_) install_table(view_.tables(), table, directory_.pool_numbering());
+  if (table.version >= stopgap_version_) install(table);
   table_version_ = table.version;
   table_load_serial_ = table.load_serial;
   table_digest_ = table.digest;
@@ -213,7 +220,7 @@ void Balancer::handle_table(const BuiltTable& table) {
 // set's shares.
 void Balancer::stop_gap() {
   if (exchange_.version() <= std::max(table_version_, stopgap_version_)) return;
-  install_table(view_.tables(), build_stopgap(*exchange_.set()), directory_.pool_numbering());
+  install(build_stopgap(*exchange_.set()));
   stopgap_version_ = exchange_.version();
 }
 
@@ -260,7 +267,12 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
     if (exact) consider(gate);
   });
-  for_each_recent_choice(view_, arrival.hash, arrival.to.door, consider);
+  const RecentSyns::Memory last = view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq);
+  for (const BackendId gate : former_choices_.gates_for(view_, arrival)) {
+    if (!last.is_known && gate != placed.label.backend && must_wait_for(view_.tables(), gate))
+      return outbox_.drops.count(Drop::out_of_order);
+    consider(gate);
+  }
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
   const Verdict verdict = offer.next_hop ? offer : note_placed(view_, arrival, placed);
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);
@@ -332,6 +344,9 @@ void Balancer::tick(Instant now) {
 // table, and every gate has told this one of the SYNs that it answered before.
 void Balancer::follow_moves(Instant now) {
   Moves& moves = view_.tables().moves;
+  former_choices_.tick();
+  if (ready() != was_ready_) peers_.note_rehash(now);
+  moves.set_rehashing(peers_.may_be_rehashing(now));
   if (std::exchange(moves_seen_, moves.count()) != moves.count()) moved_at_ = now;
   if (moves.is_spreading() && now > moved_at_ + poller_.interval() && poller_.claims_heard_at() > moved_at_ &&
       !peers_.any_table_before(table_version_.counter)) {

@@ -111,6 +111,7 @@ class Balancer {
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
   void follow_set(Instant now);
+  void install(const BuiltTable& table);
   void offer_kept_copies(Instant now);
   [[nodiscard]] bool must_await_filter(Instant now) const;
   [[nodiscard]] bool has_caught_up(Instant now) const;
@@ -155,6 +156,7 @@ class Balancer {
   Withdrawal withdrawal_{peers_};
   Uplink uplink_;
   Directory directory_;
+  FormerChoices former_choices_;
   HealthBoard health_;
   ShareKeeper shares_;
   PathWatch paths_;

@@ -14,6 +14,7 @@ void Directory::follow(const SignedSet& set, const Services& services) {
 
 Directory::Places Directory::follow_members(const SignedSet& set) {
   Places places{{default_name, 0}};
+  const bool is_first = pools_.empty();
   pools_.assign(1, {});
   for (const Backend& backend : set.set.backends) {
     if (!backend.is_member()) continue;
@@ -22,6 +23,7 @@ Directory::Places Directory::follow_members(const SignedSet& set) {
     if (is_new) pools_.push_back({pool_numbering_.take(name).value_or(empty_pool)});
     Pool& pool = pools_[place->second];
     pool.members.push_back(backend);
+    if (!is_first && !tables_.is_in(pool.number, backend.id)) tables_.moves.note_pool(backend.id);
     tables_.pool_of[index_of(backend.id)].set(pool.number);
   }
   return places;

@@ -25,18 +25,23 @@ Rank rank_at(Door door, const Condition& condition) {
 using DoorRanks = std::array<Rank, DoorIndex::count>;
 
 // Pools are ranked as backends are, so the part of one that is empty or ill goes to the others of the split.
-void install_split(Split& split, std::vector<Directory::Share> shares, std::span<const DoorRanks> ranks) {
+Split split_among(std::vector<Directory::Share> shares, std::span<const DoorRanks> ranks) {
   const auto rank_of = [&](const Directory::Share& share) {
     return std::max(ranks[share.pool].at(share.door.value), Rank::lossy);
   };
-  if (shares.empty()) return split.set(0, {.pool = empty_pool}, Split::whole);
+  Split split{};
+  if (shares.empty()) {
+    split.set(0, {.pool = empty_pool}, Split::whole);
+    return split;
+  }
   const Rank best = rank_of(std::ranges::min(shares, {}, rank_of));
   std::erase_if(shares, [&](const Directory::Share& share) { return rank_of(share) != best; });
   shares.resize(Split::ways, {.door = shares.back().door});
   uint32_t total = 0;
   for (Directory::Share& share : shares) share.parts = total += share.parts;
-  for (uint32_t way = Split::ways; way-- > 0;)
+  for (uint32_t way = 0; way < Split::ways; ++way)
     split.set(way, shares[way].door, uint64_t{shares[way].parts} * Split::whole / shares.back().parts);
+  return split;
 }
 
 }  // namespace
@@ -160,8 +165,11 @@ void HealthBoard::publish() {
     tables_.open_doors[id].set_bits(doors_open[id]);
     changed.push_back(id);
   }
-  for (const Directory::Entrance& entrance : directory_.entrances())
-    install_split(tables_.splits[entrance.number], entrance.shares, ranks);
+  for (const Directory::Entrance& entrance : directory_.entrances()) {
+    const Split split = split_among(entrance.shares, ranks);
+    if (is_informed_) former_.note_split(entrance.number, split);
+    tables_.splits[entrance.number].become(split);
+  }
   for (const uint32_t id : changed) tables_.open_doors[id].set(doors_open[id]);
 }
 

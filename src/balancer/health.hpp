@@ -2,6 +2,7 @@
 
 #include "balancer/budget.hpp"
 #include "balancer/directory.hpp"
+#include "balancer/former_choices.hpp"
 #include "fleet/messages.hpp"
 #include "packet/balancer/tables.hpp"
 
@@ -32,7 +33,8 @@ struct Condition {
 // Steers SYNs, for each pool, port and family by itself, and tells of each change in a backend's health.
 class HealthBoard {
  public:
-  HealthBoard(Tables& tables, const Directory& directory) : tables_(tables), directory_(directory) {}
+  HealthBoard(Tables& tables, const Directory& directory, FormerChoices& former)
+      : tables_(tables), directory_(directory), former_(former) {}
 
   [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
   void set(const Backend& backend, Condition condition);
@@ -66,6 +68,7 @@ class HealthBoard {
 
   Tables& tables_;
   const Directory& directory_;
+  FormerChoices& former_;
   SharedSet set_;
   std::vector<Condition> conditions_{max_backends};
   std::vector<bool> shunned_ = std::vector<bool>(max_backends);

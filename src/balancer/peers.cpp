@@ -10,6 +10,12 @@ constexpr Duration watcher_lifetime = 10min;
 constexpr Duration unlisted_lifetime = 10min;
 constexpr Duration count_lifetime = 1500ms;
 
+// A router gives a balancer up about when its next greeting is this late. A gap that ends is believed less readily.
+constexpr Duration greeting_overdue = 400ms;
+constexpr Duration gap_that_routers_notice = 600ms;
+constexpr Duration rehash_lifetime = 4s;
+constexpr Duration time_to_start_together = 1s;
+
 // As many again as a balancer looks up with nothing to speak for them.
 constexpr double flood_drops_per_second = 1'000;
 constexpr Duration shortest_count = 100ms;
@@ -24,6 +30,7 @@ Peers::Peers(Ipv4 self, const std::vector<Ipv4>& configured) : self_(self) {
 
 void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   Peer& known = peers_[peer];
+  follow_service(known, greeting.ready, now);
   known.known_until = now + unlisted_lifetime;
   known.heard_until = now + greeting_lifetime;
   known.table_counter = greeting.ready ? greeting.table_counter : UINT64_MAX;
@@ -106,6 +113,29 @@ bool Peers::any_table_before(uint64_t counter) const {
 bool Peers::most_are_out(Instant now) const {
   const size_t alive = std::ranges::count_if(peers_, [&](const auto& entry) { return now < entry.second.alive_until; });
   return 2 * alive <= peers_.size();
+}
+
+void Peers::follow_service(Peer& peer, bool is_ready, Instant now) {
+  if (is_ready && peer.heard_until == Instant{}) first_served_at_ = Instant::min();
+  const bool had_gap = peer.ready_at && now > *peer.ready_at + gap_that_routers_notice;
+  if (is_ready != peer.ready_at.has_value() || had_gap) note_rehash(now);
+  peer.ready_at = is_ready ? std::optional(now) : std::nullopt;
+}
+
+// Balancers that start together have no flows to take from each other.
+void Peers::note_rehash(Instant now) {
+  first_served_at_ = std::min(first_served_at_, now);
+  if (first_served_at_ < now - time_to_start_together) rehashing_until_ = now + rehash_lifetime;
+}
+
+bool Peers::may_be_rehashing(Instant now) const {
+  return now < rehashing_until_ ||
+         std::ranges::any_of(
+             peers_,
+             [&](const auto& entry) {
+               const Duration quiet_for = now - entry.second.ready_at.value_or(now);
+               return quiet_for > greeting_overdue && quiet_for < greeting_overdue + rehash_lifetime;
+             });
 }
 
 bool Peers::is_deaf(Ipv4 peer, Instant now) const {

@@ -38,6 +38,11 @@ class Peers {
   // Whether one of them, when last heard, placed SYNs by the table of an earlier set than this.
   [[nodiscard]] bool any_table_before(uint64_t counter) const;
 
+  // Whether a balancer has entered or left service, or may have, within the time that a phone waits for an answer.
+  // Routers may then send a SYN's copies to different balancers.
+  [[nodiscard]] bool may_be_rehashing(Instant now) const;
+  void note_rehash(Instant now);
+
   [[nodiscard]] bool is_deaf(Ipv4 peer, Instant now) const;
 
   [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
@@ -64,6 +69,7 @@ class Peers {
     bool listed = false;
     Instant known_until;
     Instant heard_until;
+    std::optional<Instant> ready_at;  // Of its last greeting, if that asked for traffic.
     Instant deaf_until;
     Instant starved_until;
     Instant alive_until;
@@ -84,6 +90,8 @@ class Peers {
     Instant good_until;
   };
 
+  void follow_service(Peer& peer, bool is_ready, Instant now);
+
   // What a deaf one has said of itself is stale, since only its greetings come by the data port.
   [[nodiscard]] static bool is_in_service(const Peer& peer, Instant now) {
     return now < peer.alive_until && now >= peer.deaf_until;
@@ -93,6 +101,8 @@ class Peers {
   absl::btree_map<Ipv4, Told> better_;
   absl::btree_map<Ipv4, Peer> peers_;
   Instant flooded_until_;
+  Instant rehashing_until_;
+  Instant first_served_at_ = Instant::max();  // By any balancer. One that was ready when first heard has long served.
 };
 
 }  // namespace hover

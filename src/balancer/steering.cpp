@@ -95,9 +95,8 @@ void install_slots(Tables& tables, uint32_t pool, std::span<const BackendId> slo
     tables.maglev[1 - live.buffer][first + slot].set(slots[slot]);
     if (former.size == 0 && pool == 0)
       tables.maglev[live.buffer][slot].set(slots[slot]);  // The table before is read too.
-    if (former.size == 0) continue;
-    const size_t old_slot = former.size == slots.size() ? slot : (2 * slot + 1) * former.size / (2 * slots.size());
-    const BackendId had = tables.maglev[live.buffer][former.first + old_slot].get();
+    if (former.size != slots.size()) continue;            // FormerChoices keeps that table whole.
+    const BackendId had = tables.maglev[live.buffer][former.first + slot].get();
     if (had != slots[slot]) tables.moves.note_slot(Moves::slot_for(pool, slot), had);
   }
   tables.pool_slots[1 - live.buffer][pool].set(Stretch{first, static_cast<uint32_t>(slots.size())}.pack());

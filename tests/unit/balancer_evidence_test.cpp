@@ -266,7 +266,7 @@ TEST_F(ReusedPort, ACopyOfASynFollowsTheFirstForAFewSeconds) {
   EXPECT_NE(send(syn).next_hop, first);
 }
 
-TEST_F(ReusedPort, ACopyOfASilentGatesSynWaitsOnlyIfItsProgramsRun) {
+TEST_F(ReusedPort, ACopyOfASilentGatesSynWaitsWhetherOrNotItsProgramsRun) {
   const Segment syn = segment(0, tcp::syn);
   const size_t first = tables_choice(syn);
   for (const bool programs_run : {true, false}) {
@@ -277,8 +277,8 @@ TEST_F(ReusedPort, ACopyOfASilentGatesSynWaitsOnlyIfItsProgramsRun) {
     ASSERT_EQ(load().silent_backends, 1);
     const Verdict copy = send(syn);
     EXPECT_NE(copy.next_hop, gate_at(first));
-    EXPECT_EQ(bool{copy.next_hop}, !programs_run);
-    EXPECT_EQ(copy.reason, programs_run ? Drop::out_of_order : Drop::none);
+    EXPECT_FALSE(copy.next_hop);
+    EXPECT_EQ(copy.reason, Drop::out_of_order);
     run_for(2100ms);
     const Ipv4 later = send(syn).next_hop;
     EXPECT_TRUE(later && later != gate_at(first));

@@ -158,7 +158,39 @@ TEST_F(HealthTest, InFormat1ADeadBackendsSynsGoWhereTheLastReleaseSendsThem) {
     const size_t second_choice = gate_for(remix(hash.bits + 1) >> 32);
     if (gate_for(hash.high()) == 0 && second_choice != 0 && tables_choice(segment(phone)) != second_choice) ++apart;
   }
-  KNOWN_ISSUE("Handshakes", EXPECT_EQ(apart, 0));
+  EXPECT_EQ(apart, 0);
+}
+
+// The lost balancer may have sent that gate a copy of any of them.
+TEST_F(HealthTest, AGatesSynsWaitIfItFallsSilentAsABalancerIsLostButNotForLong) {
+  run_for(10s);
+  std::vector<Segment> its_syns;
+  std::vector<Segment> other_syns;
+  for (uint32_t phone = 0; its_syns.size() < 10; ++phone)
+    (tables_choice(segment(phone)) == 5 ? its_syns : other_syns).push_back(segment(phone, tcp::syn));
+  gates[5].up = false;
+  network = [](Ipv4 from, Ipv4 /*to*/) { return from == balancer_at(1) ? std::nullopt : std::optional(Duration{}); };
+  run_for(1500ms);
+  for (const Segment& syn : other_syns) ASSERT_TRUE(send(syn).next_hop);
+  for (int copy = 0; copy < 2; ++copy) {
+    for (const Segment& syn : its_syns) EXPECT_EQ(send(syn).reason, Drop::out_of_order);
+    run_for(1500ms);
+  }
+  for (const Segment& syn : its_syns) EXPECT_TRUE(send(syn).next_hop);
+}
+
+TEST_F(HealthTest, ARelayDropsTheCopyOfASynThatItTookToAGateThatIsNowSilent) {
+  const Bytes syn = build_segment(segment(0, tcp::syn));
+  const auto relay = [&] {
+    Arrival arrival;
+    return decide_packet(nodes[0].view, syn.data(), std::to_address(syn.end()), arrival, {backend_id(5), Leg::detour});
+  };
+  ASSERT_EQ(relay().next_hop, gate_at(5));
+  gates[5].up = false;
+  run_for(2s);
+  EXPECT_EQ(relay().reason, Drop::out_of_order);
+  run_for(2s);
+  EXPECT_TRUE(relay().next_hop && relay().next_hop != gate_at(5));
 }
 
 TEST_F(HealthTest, AGateWithABlockedDataPortThatThenCrashesIsSilent) {

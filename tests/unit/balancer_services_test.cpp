@@ -52,6 +52,7 @@ class ManyServices : public ::testing::Test {
   void publish() {
     follow();
     built = build_table(set, built);
+    former.note_tables(built, directory.pool_numbering());
     install_table(tables, built, directory.pool_numbering());
   }
 
@@ -79,7 +80,8 @@ class ManyServices : public ::testing::Test {
   TableView view = TableLayout(config).view(memory.bytes());
   Tables& tables = view.tables();
   Directory directory{tables};
-  HealthBoard health{tables, directory};
+  FormerChoices former{tables};
+  HealthBoard health{tables, directory, former};
   SignedSet set;
   Services services;
   BuiltTable built;
@@ -188,6 +190,58 @@ TEST_F(ManyServices, AThousandWithLopsidedWeightsFitAndOnlyAChangedPoolIsRebuilt
       ASSERT_EQ(pool_of(decide(service.ipv6, listener.port, 1)), service.name);
     }
   }
+}
+
+// The first copy of each SYN came by another balancer.
+struct AfterAChange : ManyServices {
+  // Returns how many of a thousand SYNs have moved. Each must be offered to the gate that it had before.
+  int moved_by(const auto& change) {
+    tables.moves.set_second(second += 20);
+    std::vector<BackendId> gates;
+    for (uint32_t phone = 0; phone < 1'000; ++phone) {
+      decide(vip(1), 443, ++last_phone, tcp::ack);
+      gates.push_back(place_syn(tables, arrival).label.backend);
+    }
+    change();
+    publish();
+    tables.credits_of(Engine::sockets, 1).claimed_syns.set(1'000);
+    int moved = 0;
+    for (uint32_t phone = last_phone - 999; const BackendId gate : gates) {
+      const Verdict verdict = decide(vip(1), 443, phone++);
+      if (place_syn(tables, arrival).label.backend == gate) continue;
+      ++moved;
+      EXPECT_EQ(verdict.errand, Errand::claimed_syn);
+      EXPECT_NE(std::ranges::count(former.gates_for(view, arrival), gate), 0);
+      EXPECT_FALSE(place_new_syn(view, arrival).next_hop);
+    }
+    return moved;
+  }
+  auto& split() { return services[1].listeners[0].split; }
+
+  uint32_t second = 0;
+};
+
+TEST_F(AfterAChange, OfASplitASynIsOfferedToItsFormerPool) {
+  EXPECT_GT(moved_by([&] { split() = {{"stable", 90}, {"canary", 10}}; }), 50);
+  EXPECT_GT(moved_by([&] { health.set(set.set.backends[6], {.heard = true}); }), 50);
+  EXPECT_EQ(moved_by([&] {
+              split() = {{"default", 100}};
+              publish();
+              split() = {{"canary", 100}};
+            }),
+            1'000);
+}
+
+TEST_F(AfterAChange, ThatEmptiesAPoolASynIsOfferedToItsLastBackend) {
+  split() = {{"stable", 50}, {"canary", 50}};
+  publish();
+  EXPECT_GT(moved_by([&] { set.set.backends[6].state = BackendState::draining; }), 400);
+}
+
+TEST_F(AfterAChange, OfABackendsPoolOrATablesSizeASynIsOfferedToItsFormerGate) {
+  EXPECT_GT(moved_by([&] { set.terms[3].pool = "spare"; }), 250);
+  EXPECT_GT(moved_by([&] { set.set.backends[4].weight = 30; }), 400);
+  EXPECT_GT(moved_by([&] { set.set.backends[4].state = BackendState::draining; }), 900);
 }
 
 TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {

@@ -74,17 +74,19 @@ HOVER_INLINE Verdict forward(const Tables& tables, BackendId backend, Route rout
 }
 
 // The flows of an eighth of a patch fall back together. If a dead backend's scattered, each bucket would gain dozens of
-// claimants. In larger groups they would put the shares of 10,000 backends over 10% off.
-HOVER_INLINE uint32_t bits_for_attempt(FlowHash hash, uint32_t attempt) {
-  constexpr uint32_t ignored_bits = 64 - Claim::patch_bits - 3;
-  return attempt == 0 ? hash.high() : remix((hash.bits >> ignored_bits << ignored_bits) + attempt) >> 32;
+// claimants. In larger groups they would put the shares of 10,000 backends over 10% off. In format 1 they do scatter,
+// since every balancer must choose as 0.5.0's do.
+HOVER_INLINE uint32_t bits_for_attempt(const Tables& tables, FlowHash hash, uint32_t attempt) {
+  constexpr uint64_t within_group = ~uint64_t{0} >> (Claim::patch_bits + 3);
+  if (attempt == 0) return hash.high();
+  return remix((hash.bits & ~(within_group * (1 - tables.is_in_format_1.get()))) + attempt) >> 32;
 }
 
 // Under balancing by load many SYNs are passed on. They go to the slots beside their own, so that few gates claim each
 // range of the hash.
 HOVER_INLINE uint32_t first_slot_of_round(const Tables& tables, FlowHash hash, uint32_t round, uint32_t size) {
   if (tables.is_by_load.get() != 0) return (scale(hash.high(), size) ^ round) % size;
-  return scale(bits_for_attempt(hash, round * attempts_per_round), size);
+  return scale(bits_for_attempt(tables, hash, round * attempts_per_round), size);
 }
 
 // A SYN gets `syn_rounds` gates, unless it was promised another. Each round hashes into the table until it finds one
@@ -100,7 +102,7 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex do
   const uint32_t first_slot = first_slot_of_round(tables, hash, round, slots.size);
   for (uint32_t step = 0; step < attempts_per_round; ++step) {
     const uint32_t attempt = round * attempts_per_round + step;
-    const uint32_t bits = bits_for_attempt(hash, attempt);
+    const uint32_t bits = bits_for_attempt(tables, hash, attempt);
     const uint32_t slot = step == 0 ? first_slot : scale(bits, slots.size);
     const bool last = step + 1 == attempts_per_round;
     const BackendId backend = last || round >= first_plain_round ? tables.on_standby(door, bits)
@@ -407,24 +409,34 @@ HOVER_INLINE Verdict note_placed(const View& view, const Arrival& arrival, const
   return mark_surplus(view, arrival, placed);
 }
 
-// Calls `visit(gate)` for those that may have been sent this flow's SYN in the last seconds, when the table or their
-// health was different. Once the change has spread, only those that claim its bucket count, as one that answered it
-// does.
+// For a gate that was lately the choice for this flow's SYN. Once the change has spread, only one that claims its
+// bucket can have answered it. A silent gate has not told of its last claims.
+template <typename View>
+HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, BackendId gate) {
+  return view.tables().moves.is_spreading() || view.tables().route(gate).silent ||
+         filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));
+}
+
+// How many of a SYN's attempts are retraced to find where its first copy went.
+inline constexpr uint32_t recent_attempts = 3;
+
+// Calls `visit(gate)` for those of the door's pool that may have answered this flow's SYN in the last seconds, when the
+// table or their health was different.
 template <typename View, typename Visit>
 HOVER_INLINE void for_each_recent_choice(const View& view, const FlowHash& hash, const DoorIndex& door, Visit visit) {
-  constexpr uint32_t attempts = 3;
   const Tables& tables = view.tables();
   if (!tables.moves.any()) return;
   const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
-    if (!tables.is_in(door.pool, gate)) return;
-    if (tables.moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate))) visit(gate);
+    if (!tables.is_in(door.pool, gate) && !tables.moves.has_changed_pool(gate)) return;
+    if (may_have_answered(view, hash, gate)) visit(gate);
   };
 #pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
+  for (uint32_t attempt = 0; attempt < recent_attempts; ++attempt) {
     // Whatever lasts from one attempt to the next takes up BPF's small stack.
     const LiveTable live = LiveTable::unpack(tables.live_table.get());
     const Stretch slots = tables.slots_of(door.pool, live);
-    const uint32_t slot = scale(bits_for_attempt(hash, attempt), slots.size);
+    if (slots.size == 0) return;
+    const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
     const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
     const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
     const Moves::Former earlier = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 1);
@@ -437,13 +449,25 @@ HOVER_INLINE void for_each_recent_choice(const View& view, const FlowHash& hash,
   }
 }
 
+// Whether a SYN that is new to this balancer must wait, since another may have sent a copy to a gate that has just
+// fallen silent. That gate cannot say what it has answered, and its answers may still be on their way.
+HOVER_INLINE bool must_wait_for(const Tables& tables, BackendId gate) {
+  return tables.moves.is_rehashing() && tables.route(gate).silent && tables.moves.has_just_changed_doors(gate);
+}
+
+// What to do with a SYN before the table places it.
+enum class Precaution : uint8_t { none, offer, wait };
+
 template <typename View>
-HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
-  bool found = false;
+HOVER_INLINE Precaution precaution_for(const View& view, const Arrival& arrival, const Verdict& placed) {
+  const Tables& tables = view.tables();
+  Precaution found = Precaution::none;
   for_each_recent_choice(view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
-    found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+    if (gate == placed.label.backend || found == Precaution::wait) return;
+    if (offer_syn(tables, gate).next_hop) found = Precaution::offer;
+    if (must_wait_for(tables, gate)) found = Precaution::wait;
   });
-  return found;
+  return found == Precaution::none && tables.moves.has_shifted(arrival.to, arrival.hash) ? Precaution::offer : found;
 }
 
 // XDP's view has its own version, which spares the verifier.
@@ -451,7 +475,7 @@ inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { retur
 
 // If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
 // to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
-// before the table places it.
+// before the table places it. A silent gate takes no offer, so the SYN waits (journal/syn-copies.md).
 template <typename View>
 HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label label) {
   Tables& tables = view.tables();
@@ -463,19 +487,19 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (is_fresh && last.is_recent) {
     if (placed.next_hop && last.gate == placed.label.backend) return mark_surplus(view, arrival, placed);
     const Route route = tables.route(last.gate);
-    // A silent gate gets no SYNs, but its programs may have answered this one.
-    if (route.programs_run) return Verdict::drop(Drop::out_of_order);
-    if (route.next_hop && !route.silent) return forward(tables, last.gate, route, Evidence::tracked);
+    if (route.silent) return Verdict::drop(Drop::out_of_order);
+    if (route.next_hop) return forward(tables, last.gate, route, Evidence::tracked);
   }
   const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
   if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
-  if (label.leg != Leg::bounce && !insists &&
-      (is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
-      view.credits(arrival.to.service).claimed_syns.spend()) {
+  if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
+  const Precaution precaution =
+      last.is_known && !last.was_offered ? Precaution::none : precaution_for(view, arrival, placed);
+  if (precaution == Precaution::wait) return Verdict::drop(Drop::out_of_order);
+  if ((is_claimed || precaution == Precaution::offer) && view.credits(arrival.to.service).claimed_syns.spend())
     return {.errand = Errand::claimed_syn};
-  }
   return note_placed(view, arrival, placed);
 }
 
@@ -493,7 +517,8 @@ HOVER_INLINE Verdict place_new_syn(const View& view, const Arrival& arrival) {
   const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
   if (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
       tables.recent_syns.find(arrival.hash, arrival.packet.seq).is_known ||
-      tables.moves.touches(Moves::slot_for(door.pool, slot), gate)) {
+      tables.moves.touches(Moves::slot_for(door.pool, slot), gate) ||
+      tables.moves.has_shifted(arrival.to, arrival.hash)) {
     return {};
   }
   const Route route = tables.route(gate);
@@ -534,8 +559,18 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
       return Verdict::drop(Drop::over_budget);
     return {.errand = label.leg == Leg::fragment ? Errand::gather_fragment : Errand::route_fragment};
   }
-  // A peer that was paused or starved may not know that the gate is silent, so its SYN counts as bounced.
-  if (label.leg == Leg::detour && opens && view.tables().route(label.backend).silent) label.leg = Leg::bounce;
+  if (label.leg == Leg::detour && opens) {
+    RecentSyns& syns = view.tables().recent_syns;
+    const RecentSyns::Memory last = syns.find(arrival.hash, packet.seq);
+    const bool is_copy = last.is_recent && last.gate == label.backend;
+    // A peer that was paused or starved may not know that the gate is silent, so a new SYN counts as bounced.
+    if (view.tables().route(label.backend).silent) {
+      if (is_copy) return Verdict::drop(Drop::out_of_order);
+      label.leg = Leg::bounce;
+    } else if (!is_copy) {
+      syns.add(arrival.hash, packet.seq, label.backend, label.evidence == Evidence::tracked);
+    }
+  }
   if (label.leg == Leg::detour) {
     const Route route = view.tables().route(label.backend);
     if (!route.next_hop || route.detour) return Verdict::drop(Drop::no_backend);  // One hop at most.

@@ -31,21 +31,33 @@ class Split {
 
   [[nodiscard]] HOVER_INLINE bool is_set() const { return ways_[0].get() != 0; }
 
+  struct Way {
+    DoorIndex door;
+    uint32_t end = 0;
+  };
+
   // Every copy of a SYN draws the same.
+  HOVER_INLINE static uint32_t lot_of(FlowHash hash) { return scale(remix(hash.bits), whole); }
   [[nodiscard]] HOVER_INLINE DoorIndex draw(FlowHash hash) const {
-    uint64_t word = ways_[0].get();
-    if (word >> end_shift != whole) [[unlikely]] {
-      const uint32_t drawn = scale(remix(hash.bits), whole);
+    const Way first = unpack(ways_[0].get());
+    if (first.end == whole) [[likely]]
+      return first.door;
+    return way_for(lot_of(hash)).door;
+  }
+  [[nodiscard]] HOVER_INLINE Way way_for(uint32_t lot) const {
+    uint64_t word = 0;
 #pragma GCC unroll 1
-      for (uint32_t way = 1; way < ways; ++way) {
-        if (word >> end_shift > drawn) break;
-        word = ways_[way].get();
-      }
+    for (const Shared<uint64_t>& way : ways_) {
+      word = way.get();
+      if (word >> end_shift > lot) break;
     }
-    const auto door = static_cast<uint32_t>(word);
-    return {door % DoorIndex::count, door / DoorIndex::count};
+    return unpack(word);
   }
 
+  // For a split that is in use.
+  void become(const Split& next) {
+    for (uint32_t way = ways; way-- > 0;) ways_[way].set(next.ways_[way].get());
+  }
   // The way takes those draws under `end` that no earlier one does. The last must end at `whole`.
   void set(uint32_t way, DoorIndex door, uint32_t end) {
     ways_[way].set(uint64_t{end} << end_shift | (door.pool * DoorIndex::count + door.value));
@@ -54,7 +66,19 @@ class Split {
  private:
   static constexpr uint32_t end_shift = 32;
 
+  HOVER_INLINE static Way unpack(uint64_t word) {
+    const auto door = static_cast<uint32_t>(word);
+    return {{door % DoorIndex::count, door / DoorIndex::count}, static_cast<uint32_t>(word >> end_shift)};
+  }
+
   Shared<uint64_t> ways_[ways];
+};
+
+// Whose a flow is, and where its SYN would go now.
+struct Destination {
+  DoorIndex door;
+  uint16_t service = 0;
+  uint16_t entrance = 0;  // The number of the service's door.
 };
 
 // A hash table from an address and port to a door's number. Port 0 stands for the address itself.

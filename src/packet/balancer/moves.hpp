@@ -2,15 +2,20 @@
 // the copy of a SYN can tell where the first may have gone.
 #pragma once
 
-#include "packet/hash.hpp"
-#include "packet/shared.hpp"
+#include "packet/balancer/doors.hpp"
 
 namespace hover {
+
+// The longest round trip that a SYN's copies are kept together for. Clocks count whole seconds, so it lasts up to 4 s.
+// A phone that is still unanswered by then is better off elsewhere.
+inline constexpr uint32_t seconds_to_answer = 3;
 
 // In zeroed memory nothing has changed.
 class Moves {
  public:
   static constexpr uint32_t max_slots = 1U << 20;
+
+  using Mark = uint32_t;  // | the second at which it ends: 18 | backend: 14 |
 
   // The gate that a slot of the Maglev table was taken from.
   struct Former {
@@ -23,6 +28,14 @@ class Moves {
     return ((pool * 0x9e3779b1U >> 12) + slot) % max_slots;
   }
 
+  // A bit for each 32nd part of a split's lots that those from `first` to just before `end` touch.
+  static uint32_t ranges_of(uint32_t first, uint32_t end) {
+    return (uint64_t{2} << (end - 1) / lots_per_range) - (uint64_t{1} << first / lots_per_range);
+  }
+
+  [[nodiscard]] HOVER_INLINE bool is_recent(Mark mark) const {
+    return mark != 0 && seconds_left(mark) <= recent_seconds;
+  }
   [[nodiscard]] HOVER_INLINE bool any() const { return is_recent(latest_.get()); }
   // Whether some balancer may not know of the latest change yet, or this one of the SYNs answered before it.
   [[nodiscard]] HOVER_INLINE bool is_spreading() const { return is_spreading_.get(); }
@@ -34,6 +47,24 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
+  // The same, so lately that a phone may still be waiting for an answer that the gate gave before.
+  [[nodiscard]] HOVER_INLINE bool has_just_changed_doors(BackendId gate) const {
+    const Mark mark = doors_[bounded(index_of(gate), max_backends)].get();
+    return mark != 0 && recent_seconds - seconds_left(mark) <= seconds_to_answer;
+  }
+  [[nodiscard]] HOVER_INLINE bool has_changed_pool(BackendId gate) const {
+    return is_recent(pools_[bounded(index_of(gate), max_backends)].get());
+  }
+  // Whether the flow may have drawn another pool lately, or its pool has had a table of another size. The slots' marks
+  // show neither, so only the control thread can tell where its SYN went.
+  [[nodiscard]] HOVER_INLINE bool has_shifted(const Destination& to, FlowHash hash) const {
+    if (!any()) return false;
+    const uint64_t split = splits_[bounded(to.entrance, DoorTable::numbers)].get();
+    return (is_recent(split) && (split >> 32 >> Split::lot_of(hash) / lots_per_range & 1) != 0) ||
+           is_recent(sizes_[bounded(to.door.pool, pool_numbers)].get());
+  }
+  // Whether routers may be sending flows to other balancers than they did a moment ago.
+  [[nodiscard]] HOVER_INLINE bool is_rehashing() const { return is_rehashing_.get(); }
   // Whether a recent change was to this slot, or to the doors of the gate that has it.
   [[nodiscard]] HOVER_INLINE bool touches(uint32_t slot, BackendId gate) const {
     return any() && (of_slot(slot, 0).is_recent || of_slot(slot, 1).is_recent || has_changed_doors(gate));
@@ -43,6 +74,20 @@ class Moves {
     slots_[slot].set(slots_[slot].get() << 32 | note() | index_of(former));
   }
   void note_doors(BackendId gate) { doors_[index_of(gate)].set(note()); }
+  void note_pool(BackendId gate) {
+    note_doors(gate);
+    pools_[index_of(gate)].set(latest_.get());
+  }
+  Mark note_split(uint32_t entrance, uint32_t ranges) {
+    if (const uint64_t before = splits_[entrance].get(); is_recent(before)) ranges |= before >> 32;
+    splits_[entrance].set(uint64_t{ranges} << 32 | note());
+    return latest_.get();
+  }
+  Mark note_size(uint32_t pool) {
+    sizes_[pool].set(note());
+    return latest_.get();
+  }
+  void set_rehashing(bool is_rehashing) { is_rehashing_.set(is_rehashing); }
 
   // How many changes have been noted.
   [[nodiscard]] uint32_t count() const { return count_; }
@@ -56,12 +101,13 @@ class Moves {
  private:
   // A handshake of 4 s, and the longest round of polls.
   static constexpr uint32_t recent_seconds = 8;
+  static constexpr uint32_t lots_per_range = Split::whole / 32;
 
-  // A mark: | the second at which it ends: 18 | backend: 14 |
-  [[nodiscard]] HOVER_INLINE bool is_recent(uint32_t mark) const {
-    return mark != 0 && (mark - second_.get() * max_backends) / max_backends <= recent_seconds;
+  // It is huge once the mark has ended.
+  [[nodiscard]] HOVER_INLINE uint32_t seconds_left(Mark mark) const {
+    return (mark - second_.get() * max_backends) / max_backends;
   }
-  uint32_t note() {
+  Mark note() {
     ++count_;
     is_spreading_.set(true);
     latest_.set((second_.get() + recent_seconds) * max_backends);
@@ -69,11 +115,15 @@ class Moves {
   }
 
   Shared<uint32_t> second_;
-  Shared<uint32_t> latest_;
+  Shared<Mark> latest_;
   Shared<bool> is_spreading_;
+  Shared<bool> is_rehashing_;
   uint32_t count_;
-  Shared<uint32_t> doors_[max_backends];
-  Shared<uint64_t> slots_[max_slots];  // Two marks, the later in the low half.
+  Shared<Mark> doors_[max_backends];
+  Shared<Mark> pools_[max_backends];
+  Shared<Mark> sizes_[pool_numbers];
+  Shared<uint64_t> splits_[DoorTable::numbers];  // | ranges_of() the lots that changed pool: 32 | mark: 32 |
+  Shared<uint64_t> slots_[max_slots];            // Two marks, the later in the low half.
 };
 
 }  // namespace hover

@@ -1,8 +1,7 @@
 // Where a balancer has lately sent SYNs, so that their copies can follow.
 #pragma once
 
-#include "packet/hash.hpp"
-#include "packet/shared.hpp"
+#include "packet/balancer/moves.hpp"
 
 namespace hover {
 
@@ -24,7 +23,7 @@ class RecentSyns {
     const uint64_t held = cells_[bounded(syn.high() % size, size)].get();
     const auto age = static_cast<uint16_t>(second_.get() - (held >> 16));
     if (held >> 32 != syn.low() || age > known_seconds) return {};
-    return {backend_id(held), true, age <= recent_seconds, (held & offered_bit) != 0};
+    return {backend_id(held), true, age <= seconds_to_answer, (held & offered_bit) != 0};
   }
   HOVER_INLINE void add(FlowHash hash, uint32_t seq, BackendId gate, bool offered = false) {
     const FlowHash syn = name_of(hash, seq);
@@ -36,7 +35,6 @@ class RecentSyns {
 
  private:
   static constexpr uint32_t size = 1U << 20;
-  static constexpr uint32_t recent_seconds = 3;   // A phone that is still unanswered by then is better off elsewhere.
   static constexpr uint32_t known_seconds = 130;  // No phone repeats a SYN for longer.
   static constexpr uint32_t offered_bit = 1U << 15;
 

@@ -66,12 +66,6 @@ struct StandbySlot {
   }
 };
 
-// Whose a flow is, and where its SYN would go now.
-struct Destination {
-  DoorIndex door;
-  uint32_t service = 0;
-};
-
 // Which of the two Maglev buffers is in use. Changing this one word swaps tables.
 struct LiveTable {
   uint32_t counter = 0;  // Of the set that it was built from.
@@ -262,8 +256,9 @@ struct Tables {
   Shared<uint32_t> screens;             // Some source is blocked, or SYNs are limited. See Screen.
   Shared<uint32_t> syns_per_source;
   Shared<uint64_t> live_table;
-  Shared<uint32_t> is_by_load;  // The live table was built with the controllers' weights by load.
-  Credits credits[4];           // By Engine, and again for the services that are spared.
+  Shared<uint32_t> is_by_load;      // The live table was built with the controllers' weights by load.
+  Shared<uint32_t> is_in_format_1;  // So some balancers may be of release 0.5.0.
+  Credits credits[4];               // By Engine, and again for the services that are spared.
   TrustedHosts trusted;
   Shared<uint64_t> routes[max_backends];
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
@@ -364,7 +359,8 @@ struct Tables {
       if (number == DoorTable::absent || number == DoorTable::closed) return {{DoorIndex::count}};
     }
     const uint64_t place = bounded(number, DoorTable::numbers);
-    return {splits[place].is_set() ? splits[place].draw(hash) : DoorIndex{number}, service_at[place].get()};
+    return {splits[place].is_set() ? splits[place].draw(hash) : DoorIndex{number}, service_at[place].get(),
+            static_cast<uint16_t>(number)};
   }
 
   [[nodiscard]] HOVER_INLINE Credits& credits_of(Engine engine, uint32_t service_number) {

@@ -82,3 +82,17 @@ def test_copies_on_both_sides_of_a_partition_get_one_answer(fleet):
     dialling.send(via=1, seconds=1)
     twice = dialling.answered_twice(within_s=3)
     assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
+
+
+@known_issue("Handshakes")
+def test_a_copy_that_only_the_router_has_moved_gets_no_second_answer_while_its_gate_is_cut_off(fleet):
+    """No balancer comes or goes, so none can tell these copies from new SYNs: see journal/syn-copies.md."""
+    fleet.activate(0, 1)
+    dialling = Dialling(fleet)
+    time.sleep(9)  # Until the fleet's start no longer counts as a recent change.
+    dialling.send_until_answered(via=0)
+    fleet.lab.do("partition", "backend:0", "from=balancer:0-2", "for_s=60")
+    eventually(lambda: balancer_metric(fleet, 1, "silent_backends") == 1)
+    dialling.send(via=1, seconds=1)
+    twice = dialling.answered_twice(within_s=4)
+    assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"

@@ -11,10 +11,7 @@ from scapy.layers.inet import IP, TCP
 
 from clients_kit import Radio, begin_dialling, connected, fates
 from conftest import eventually
-from known import known_issue
 from stream_kit import TRIGGER, fleet  # noqa: F401
-
-pytestmark = known_issue("Handshakes", at="BROKEN")
 PHONES = 90
 FAULTS = {
     "cut": [("partition", "backend:0", "from=balancer:0-2", "for_s=3")],

@@ -11,9 +11,6 @@ import pytest
 from clients_kit import Radio, begin_dialling, connected, fates
 from conftest import eventually
 from calls_kit import TRIGGER, fleet, put_in_pool  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Handshakes", at="BROKEN")
 PHONES = 60
 
 

@@ -1,0 +1,78 @@
+#include "balancer/former_choices.hpp"
+
+namespace hover {
+namespace {
+
+constexpr size_t longest_history = 4;
+
+void remember(auto& history, auto replaced) {
+  if (history.size() == longest_history) history.pop_front();
+  history.push_back(std::move(replaced));
+}
+
+}  // namespace
+
+void FormerChoices::note_split(uint32_t entrance, const Split& next) {
+  const Split& former = tables_.splits[entrance];
+  if (!former.is_set()) return;
+  uint32_t ranges = 0;
+  for (uint32_t from = 0; from < Split::whole;) {
+    const Split::Way before = former.way_for(from);
+    const Split::Way after = next.way_for(from);
+    const uint32_t end = std::min(before.end, after.end);
+    if (before.door.pool != after.door.pool && before.door.pool != empty_pool) ranges |= Moves::ranges_of(from, end);
+    from = end;
+  }
+  if (ranges != 0) remember(splits_[entrance], Replaced<Split>{tables_.moves.note_split(entrance, ranges), former});
+}
+
+void FormerChoices::note_tables(const BuiltTable& next, const Numbering<std::string>& pools) {
+  std::vector<size_t> sizes(pool_numbers);
+  sizes[0] = next.slots.size();
+  for (const auto& [name, table] : next.pools) {
+    if (const auto pool = pools.find(name)) sizes[*pool] = table->slots.size();
+  }
+  const LiveTable live = LiveTable::unpack(tables_.live_table.get());
+  for (uint32_t pool = 0; pool < pool_numbers; ++pool) {
+    const auto [first, size] = tables_.slots_of(pool, live);
+    if (size == 0 || size == sizes[pool]) continue;
+    Replaced<std::vector<BackendId>> table{tables_.moves.note_size(pool), std::vector<BackendId>(size)};
+    for (uint32_t slot = 0; slot < size; ++slot) table.thing[slot] = tables_.in_slot(live.buffer, first + slot);
+    remember(slots_[pool], std::move(table));
+  }
+}
+
+void FormerChoices::tick() {
+  const auto is_over = [&](const auto& entry) { return !tables_.moves.is_recent(entry.second.back().mark); };
+  absl::erase_if(splits_, is_over);
+  absl::erase_if(slots_, is_over);
+}
+
+std::vector<DoorIndex> FormerChoices::doors_for(const Arrival& syn) const {
+  std::vector<DoorIndex> doors{syn.to.door};
+  const auto found = splits_.find(syn.to.entrance);
+  if (found == splits_.end()) return doors;
+  for (const auto& [mark, split] : found->second) {
+    if (tables_.moves.is_recent(mark)) doors.push_back(split.draw(syn.hash));
+  }
+  return doors;
+}
+
+std::vector<BackendId> FormerChoices::gates_for(const TableView& view, const Arrival& syn) const {
+  std::vector<BackendId> gates;
+  for (const DoorIndex door : doors_for(syn)) {
+    for_each_recent_choice(view, syn.hash, door, [&](BackendId gate) { gates.push_back(gate); });
+    const auto found = slots_.find(door.pool);
+    if (found == slots_.end()) continue;
+    for (const auto& [mark, slots] : found->second) {
+      for (uint32_t attempt = 0; attempt < recent_attempts && tables_.moves.is_recent(mark); ++attempt) {
+        const BackendId gate = slots[scale(bits_for_attempt(tables_, syn.hash, attempt), slots.size())];
+        if (may_have_answered(view, syn.hash, gate)) gates.push_back(gate);
+        if (tables_.is_open(door, gate) && !tables_.moves.has_changed_doors(gate)) break;
+      }
+    }
+  }
+  return gates;
+}
+
+}  // namespace hover

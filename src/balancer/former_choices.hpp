@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "balancer/steering.hpp"
+#include "packet/balancer/decide.hpp"
+
+namespace hover {
+
+// The splits and the tables that SYNs were placed by in the last seconds, where Moves cannot mark a change slot by
+// slot. It has the packet path refer those SYNs to the control thread, which then looks here.
+class FormerChoices {
+ public:
+  explicit FormerChoices(Tables& tables) : tables_(tables) {}
+
+  // Call these two just before the change is installed.
+  void note_split(uint32_t entrance, const Split& next);
+  void note_tables(const BuiltTable& next, const Numbering<std::string>& pools);
+
+  void tick();
+
+  // Every gate that may have been sent this flow's SYN in the last seconds. One may be listed twice.
+  [[nodiscard]] std::vector<BackendId> gates_for(const TableView& view, const Arrival& syn) const;
+
+ private:
+  template <typename Thing>
+  struct Replaced {
+    Moves::Mark mark = 0;
+    Thing thing;
+  };
+  template <typename Thing>
+  using Histories = absl::flat_hash_map<uint32_t, std::deque<Replaced<Thing>>>;
+
+  [[nodiscard]] std::vector<DoorIndex> doors_for(const Arrival& syn) const;
+
+  Tables& tables_;
+  Histories<Split> splits_;                  // By entrance.
+  Histories<std::vector<BackendId>> slots_;  // By pool.
+};
+
+}  // namespace hover
