@@ -366,14 +366,18 @@ void Poller::note_vouched(Instant time, Instant now) {
 }
 
 // The gate and its balancers each remember a confirmation, so it outlasts a restart of either's process.
+//
+// A boot needs confirming because its disk may lack a drain that the last boot took. If no controller reached the last
+// one when it fell silent, it took none that this balancer lacks, and so the confirmation passes on.
 void Poller::note_life(Watched& gate, const GateStatus& status, Instant now) {
   if (std::exchange(gate.life, status.life) != status.life) {
-    gate.confirmed_after = Instant::max();
+    if (!gate.is_unwatched || !is_confirmed(gate)) gate.confirmed_after = Instant::max();
     gate.life_heard_at = now;
   }
   // The gate's clock may run a little fast.
   const Instant began = status.unconfirmed_ms ? now - *status.unconfirmed_ms * 998us : Instant::min();
   gate.confirmed_after = std::min(gate.confirmed_after, began);
+  gate.is_unwatched = status.is_unwatched;
   gate.lacks_confirmation = status.unconfirmed_ms.has_value();
   wants_vouch_ = wants_vouch_ || (!is_confirmed(gate) && vouched_at_ >= now - out_of_touch_after);
 }

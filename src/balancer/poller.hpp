@@ -165,6 +165,7 @@ class Poller {
     Instant life_heard_at = Instant::min();
     Instant confirmed_after = Instant::max();  // A quorum's word from after this time confirms that life.
     bool lacks_confirmation = false;           // By its own last answer.
+    bool is_unwatched = false;                 // Likewise.
     std::vector<Ailment> ailments;
     bool said_hello = false;      // And the poll in flight follows that.
     bool was_reached = false;     // Ever, by the way of phones' packets.

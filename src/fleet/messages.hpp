@@ -126,6 +126,16 @@ struct GateStatus {
   bool is_booked = false;        // It will be at its cap once the handshakes under way have finished.
   std::vector<uint32_t> served;  // Of `opened`, those that the host and the server took up, by door.
   bool relays_replies = false;   // Its replies go through balancers, since they are lost on the direct way.
+  bool is_unwatched = false;     // No controller is polling it.
+  // If it began to serve under a slow start: how long ago that was.
+  std::optional<uint32_t> warming_ms;
+  uint64_t more_load = 0;  // What does not fit in `load`.
+
+  [[nodiscard]] double whole_load() const { return load + static_cast<double>(more_load); }
+  void set_load(uint64_t whole) {
+    load = std::min<uint64_t>(whole, UINT32_MAX);
+    more_load = whole - load;
+  }
 
   static void fields(auto& self, auto& field) {
     field(1, self.accepting);
@@ -145,6 +155,9 @@ struct GateStatus {
     field(42, self.is_booked);
     field.fixed(20, self.served, 2 * Service::max_ports);
     field(21, self.relays_replies);
+    field(22, self.is_unwatched);
+    field(23, self.warming_ms);
+    field(24, self.more_load);
   }
 };
 
@@ -162,7 +175,8 @@ struct PollAnswer {
   // How many claims fit in the datagram. An ailment takes the room of three, and so do the status's rare fields.
   // An ailment that names the address called takes five.
   [[nodiscard]] size_t room_for_claims() const {
-    const size_t rare = status.is_counting || status.rebalanced != 0 ? 3 : 0;
+    const size_t rare = (status.is_counting || status.rebalanced != 0 ? 3 : 0) +
+                        (status.is_unwatched || status.warming_ms || status.more_load != 0 ? 6 : 0);
     const size_t for_served = status.served.empty() ? 0 : status.served.size() + 2;
     constexpr size_t for_arrivals = path_counters / 4 + 4;
     const auto is_named = [](const Ailment& ailment) { return ailment.door.called != 0; };

@@ -39,6 +39,15 @@ TEST_F(Boots, OneWithoutAQuorumGetsNoSynsUntilTheQuorumIsBack) {
   EXPECT_EQ(served(), all);
 }
 
+TEST_F(Boots, OneWhoseLastBootHeardNoControllerKeepsItsShare) {
+  lose_quorum();
+  reboot({1});
+  gates[0].is_unwatched = gates[1].is_unwatched = true;
+  run_for(1s);
+  reboot({0, 1});
+  EXPECT_EQ(served(), (Gates{0, 2, 3}));
+}
+
 TEST_F(Boots, TheOthersNeverGetMoreThanTwiceTheirShare) {
   lose_quorum();
   reboot({0, 1});

@@ -37,6 +37,7 @@ class BalancerRig {
     std::vector<Ailment> ailments;
     uint64_t life = 0;
     uint64_t confirmed_life = 0;
+    bool is_unwatched = false;
     size_t polls = 0;
     size_t placed = 0;  // SYNs that it was free to answer.
     std::vector<Lookup> asked;
@@ -298,7 +299,8 @@ class BalancerRig {
                     .listening = true,
                     .applied = poll.concerns,
                     .life = gate.life,
-                    .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt};
+                    .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt,
+                    .is_unwatched = gate.is_unwatched};
                 PollAnswer answer{poll.serial, {}, status, {}, Checkup{.ailments = gate.ailments}};
                 if (gate.arrivals) answer.arrivals = ArrivalCounts::of(gate.arrivals->read(received.from, gate.polls));
                 answer.claims = stream_pages(
