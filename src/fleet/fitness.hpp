@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "fleet/backend_set.hpp"
 #include "fleet/time.hpp"
@@ -65,22 +66,36 @@ struct Fitness {
   // As in Losses. None until its host has been tried, or if `unproven` is incomplete.
   std::optional<uint8_t> loss_percent;
   bool is_ready = false;
+  uint16_t more_unproven = 0;    // How many did not fit.
+  uint8_t loss_beside_more = 0;  // Then this stands for `loss_percent`, with which 0.6.0 would take the list for whole.
+
+  // Cuts `unproven` to what a message holds. Call it last.
+  void cut_to_fit() {
+    if (unproven.size() <= Losses::max_gates) return;
+    more_unproven = unproven.size() - Losses::max_gates;
+    unproven.resize(Losses::max_gates);
+    loss_beside_more = std::exchange(loss_percent, std::nullopt).value_or(100);
+    is_sound = false;
+  }
 
   // Whether it gets traffic, and delivers more than the other. A small lead counts only if it reaches all the other's
   // gates and more. A lead is large if it delivers most packets and the other does not, or if all that it loses is
   // under half of what the other loses by its own fault.
   [[nodiscard]] bool does_better_than(const Losses& other) const {
-    if (router == RouterSign::none || (!is_sound && !loss_percent) || version < other.members_since) return false;
+    const std::optional<uint8_t> measured = more_unproven != 0 ? loss_beside_more : loss_percent;
+    if (router == RouterSign::none || (!is_sound && !measured) || version < other.members_since) return false;
     // A sound balancer that does not measure its loss may lose as much as the other.
-    const uint8_t percent = loss_percent.value_or(other.is_sampled ? other.loss_percent : 0);
-    const double delivered = other.delivered_with(unproven.size(), percent);
+    const uint8_t percent = measured.value_or(other.is_sampled ? other.loss_percent : 0);
+    const size_t lost = unproven.size() + more_unproven;
+    const double delivered = other.delivered_with(lost, percent);
     if (delivered <= other.delivered()) return false;
     if (delivered >= 0.5 && other.are_most()) return true;
-    // A gate that both have lost is no excuse for a fault. It may well be the cause of missed polls.
-    const size_t lost_alone = std::ranges::count_if(unproven, [&](BackendId gate) { return !other.may_include(gate); });
-    const double reached = other.delivered_with(other.is_sampled ? unproven.size() : lost_alone, 0);
-    const double percent_in_all = percent + 100 * (1 - reached);
-    return 2 * percent_in_all < other.loss_percent || (lost_alone == 0 && unproven.size() < other.gates.size());
+    // A gate that both have lost counts against neither.
+    const size_t lost_alone =
+        std::ranges::count_if(unproven, [&](BackendId gate) { return !other.may_include(gate); }) +
+        std::max(more_unproven - other.more_gates, 0);
+    const double percent_in_all = percent + 100 * (1 - other.delivered_with(lost_alone, 0));
+    return 2 * percent_in_all < other.loss_percent || (lost_alone == 0 && lost < other.gates.size() + other.more_gates);
   }
 
   static void fields(auto& self, auto& field) {
@@ -91,6 +106,8 @@ struct Fitness {
     field(5, self.unproven);
     field(6, self.loss_percent);
     field(7, self.is_ready);
+    field(8, self.more_unproven);
+    field(9, self.loss_beside_more);
   }
 };
 
