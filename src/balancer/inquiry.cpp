@@ -10,7 +10,7 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   has_timestamp_ = packet.timestamp_at != 0;
   gathered_.reset();
   named_.clear();
-  rebooted_.clear();
+  gone_.clear();
   for_each_cookie_owner(hash_, packet, [&](BackendId id) {
     poller_->for_each_bearer(id, [&](BackendId gate) { named_.push_back(gate); });
   });
@@ -65,9 +65,10 @@ void Inquiry::heed_stamp(const TableView& view) {
 // Such a gate is told and never asked, so no socket opens this way. A phone sends again, and most fakes do not.
 void Inquiry::heed_cookie(const TableView& view, Instant booted_since) {
   for (const BackendId gate : named_) {
-    if (!any([&](const Candidate& one) { return one.gate == gate; }) &&
-        poller_->may_have_booted_since(gate, booted_since) && view.tables().turned_away.comes_again(hash_))
-      rebooted_.push_back(gate);
+    const bool is_gone = poller_->has_departed(gate) || poller_->may_have_booted_since(gate, booted_since);
+    if (is_gone && !any([&](const Candidate& one) { return one.gate == gate; }) &&
+        view.tables().turned_away.comes_again(hash_))
+      gone_.push_back(gate);
   }
 }
 
@@ -181,7 +182,7 @@ bool Inquiry::is_denied(const TableView& view) const {
   });
 }
 
-bool Inquiry::rests_on_cookie() const { return !rebooted_.empty() && !unsure_ && !any(&Candidate::has_evidence); }
+bool Inquiry::rests_on_cookie() const { return !gone_.empty() && !unsure_ && !any(&Candidate::has_evidence); }
 
 bool Inquiry::may_be_orphan() const {
   return expects_reply_ && (rests_on_cookie() || any([&](const Candidate& one) { return is_told_of_orphan(one); }));
@@ -195,7 +196,7 @@ void Inquiry::report_orphan(Poller& poller) const {
     poller.tell(candidate.gate, report);
   }
   if (!rests_on_cookie()) return;
-  for (const BackendId gate : rebooted_) poller.tell(gate, orphan());
+  for (const BackendId gate : gone_) poller.tell(gate, orphan());
 }
 
 }  // namespace hover

@@ -53,7 +53,7 @@ class Inquiry {
   void recall(const TableView& view, BackendId gate);
   // Takes in the gate that the echo names. A socket goes on stamping after stamps are turned off.
   void heed_stamp(const TableView& view);
-  // Notes a gate that only the cookie names, if a reboot may have cut that handshake short.
+  // Notes a gate that only the cookie names, if its reboot or removal may have cut that handshake short.
   void heed_cookie(const TableView& view, Instant booted_since);
 
   // Asks everyone again.
@@ -112,9 +112,9 @@ class Inquiry {
   Lookup question_;
   FlowHash hash_;
   uint32_t echo_ = 0;
-  uint32_t stamp_ = 0;                          // The latest echo that was taken for one.
-  absl::InlinedVector<BackendId, 4> named_;     // By the cookie that the question would answer.
-  absl::InlinedVector<BackendId, 2> rebooted_;  // Those of them that heed_cookie() has noted.
+  uint32_t stamp_ = 0;                       // The latest echo that was taken for one.
+  absl::InlinedVector<BackendId, 4> named_;  // By the cookie that the question would answer.
+  absl::InlinedVector<BackendId, 2> gone_;   // Those of them that heed_cookie() has noted.
   absl::InlinedVector<Candidate, 2> candidates_;
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.
   std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.
