@@ -10,10 +10,11 @@ namespace hover {
 // boot counts only while it is the only one to answer, and only if the server listens where it runs.
 class BootWatch {
  public:
-  void hear(const GateStatus& status, Instant now) {
+  // A gate `is_spare` if no service names its pool, so that it has no port to look for a server at.
+  void hear(const GateStatus& status, Instant now, bool is_spare = false) {
     if (std::exchange(life_, status.life) != status.life) answers_ = 0;
     ++answers_;
-    has_server_ = status.listening;
+    has_server_ = status.listening || is_spare;
     heard_at_ = now;
   }
 

@@ -10,7 +10,6 @@ constexpr Duration resend_interval = 1s;                 // For a part that was 
 }  // namespace
 
 void Weigher::tick(const SignedSet& set, const SigningKey& key, uint64_t unix_ms, Instant now) {
-  // A slow start spares the backends that serve when it is turned on, so it must see at once which those are.
   if (std::exchange(policy_, set.policy) == set.policy && now < observe_at_) return;
   GateWatch& gates = watches_.gates;
   observe_at_ = now + std::max<Duration>(observe_interval, observe_interval_per_member * gates.members());
@@ -44,9 +43,17 @@ bool Weigher::is_speaker(Instant now) const {
 
 void Weigher::send(Instant now) {
   send_at_ = now + resend_interval;
-  for (const auto& [balancer, version] : watches_.balancers.up(now)) {
-    for (const WeightsPart& part : parts_) channel_.send(balancer, Status{.weights = part});
+  const auto controllers = watches_.controllers.up(now);
+  for (const WeightsPart& part : parts_) {
+    pass_on(part, now);
+    for (const auto& [controller, version] : controllers) {
+      if (controller != self_) channel_.send(controller, Status{.weights = part});
+    }
   }
+}
+
+void Weigher::pass_on(const WeightsPart& part, Instant now) {
+  for (const auto& [balancer, version] : watches_.balancers.up(now)) channel_.send(balancer, Status{.weights = part});
 }
 
 }  // namespace hover

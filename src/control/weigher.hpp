@@ -19,6 +19,8 @@ class Weigher {
   Weigher(Ipv4 self, Channel& channel, const Watches& watches) : self_(self), channel_(channel), watches_(watches) {}
 
   void tick(const SignedSet& set, const SigningKey& key, uint64_t unix_ms, Instant now);
+  // Sends the speaker's weights to the balancers, which the speaker itself may not reach.
+  void pass_on(const WeightsPart& part, Instant now);
 
  private:
   [[nodiscard]] bool is_speaker(Instant now) const;

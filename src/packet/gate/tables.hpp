@@ -83,7 +83,7 @@ struct alignas(64) GateTables {
   uint64_t life;      // Names this boot of the backend.
   Sealing sealing;    // As it was when this boot's clock read zero.
   Sealing last_boot;  // The latest that it can have used, if the disk knew. Only the process uses it.
-  uint64_t reserved;  // Keeps the layout of 0.5.0, whose tables a gate takes over. It may hold any value.
+  uint64_t warming;   // See gate/warming.hpp. An earlier release may have left any value here.
   uint64_t epoch;     // These two name the last change of the set that the rest follows.
   uint64_t counter;
   Service service;  // The default one, with only the ports at which this gate takes its phones.
