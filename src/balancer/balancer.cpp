@@ -401,13 +401,12 @@ Fitness Balancer::fitness() const {
               .version = exchange_.version(),
               .unproven = poller_.unproven(last_ran_),
               .is_ready = ready()};
-  if (own.unproven.size() > Losses::max_gates) {
-    own.unproven.clear();
-  } else if (last_ran_ >= started_at_ + time_to_try_host) {
+  if (last_ran_ >= started_at_ + time_to_try_host) {
     const uint8_t percent = handicap().loss_percent;
     own.loss_percent = std::max(percent, router_link_.seen_percent());
     own.is_sound = percent < Losses::least_percent;
   }
+  own.cut_to_fit();
   return own;
 }
 

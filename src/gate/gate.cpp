@@ -259,8 +259,13 @@ Instant Gate::tick(Instant now) {
   end_census(now);
   claims_.tick(host_.clock_ms(), now);
   seals_.tick(host_.clock_ms());
+  // A backend that turns phones away on purpose is behind for that reason. It shows only until room is made again.
+  if (!member_.is_active() || tables_.lacks_room_for({.attempt = Label::pass_on_bit})) {
+    for (const bool ipv6 : {false, true}) health_.forgive(ipv6);
+  }
   keep_room(now);
   reminders_.tick(elapsed, now);
+  testator_.set_forsaken(member_.is_forsaken(now));
   testator_.tick(member_.set(), elapsed, now);
   member_.set_wants_every_change(testator_.wants_newer_set());
   heir_.tick(balancers_, elapsed, now);
@@ -377,7 +382,8 @@ GateStatus Gate::status(Instant now) const {
           .load = stats_.status.load,
           .is_booked = tables_.bookings.is_full(),
           .served = health_.served(),
-          .relays_replies = host_.reply_ways().has_relays()};
+          .relays_replies = host_.reply_ways().has_relays(),
+          .is_unwatched = member_.is_unwatched(now)};
 }
 
 void Gate::watch_replies(Instant now) {
@@ -385,9 +391,7 @@ void Gate::watch_replies(Instant now) {
     ReplyPath& path = reply_paths_.at(ipv6 ? 1 : 0);
     const bool had_relays = path.relays() != 0;
     path.tick(tenancy_.doors(), balancers_, now);
-    // A backend that turns phones away on purpose is behind for that reason, whatever a flood's SYNs suggest.
-    const bool turns_away = !member_.is_active() || tables_.lacks_room_for({.attempt = Label::pass_on_bit});
-    if (turns_away || (!had_relays && path.relays() != 0)) health_.forgive(ipv6);
+    if (!had_relays && path.relays() != 0) health_.forgive(ipv6);
   }
 }
 
