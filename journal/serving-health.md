@@ -1,5 +1,7 @@
 # Healthy means that phones are served
 
+[Later rules](blaming-a-server.md) replace what this says of hang-ups, unfinished SYNs and the end of a trial.
+
 ## The problem
 
 In 0.5.0, Mosquitto at its file limit stayed `up` and hung up on 298 and 381 of 900 clients. Paused 94% of the time, it kept its share. A host with a full conntrack table read as healthy for the 100 s watched.

@@ -47,3 +47,19 @@ Every node that is up has the same disk and gets the same bytes in both, so it a
 
 There are no odds to this: given those four faults at once the backend takes its full share, until one poll or greeting from a node that knows of the drain reaches it. Its phones are served, and are drained again then.
 The second test of `tests/finds/gate/test_old_disk_on_an_island.py` stays marked.
+
+## A boot that follows an unwatched one
+
+The rule above cost promise 5 after two ordinary faults: the controllers are down, and a backend crashes. `lab/scenarios/shares/no-controllers.toml` missed a share by 43% on 0.6.0.
+
+An old disk matters only if the last boot took a drain that the balancer lacks. So a gate now says in each answer whether a controller has polled it in the last 2 s. If a confirmed boot's last answer said no, the next boot is confirmed too.
+
+| Option | Verdict |
+| --- | --- |
+| Trust a boot if the balancer heard the last one while it was itself out of touch | The balancer may be the only node that is cut off. The test of the old disk would fail with a pause of 3 s in it |
+| Have the disk prove its age by a counter that is written every second | A snapshot from just before the cut passes, and every gate would write for ever |
+| Go by the last boot's own word | Chosen |
+
+An old disk now also gets its share in this case: the controllers lose both the gate and the balancer, the gate loses the balancer, it regains the controllers and is drained, it boots from an old disk, and it loses the controllers and regains the balancer.
+
+A backend still gets no share if it fell silent before the controllers did, or within 2 s after, or while a controller without a quorum went on polling it. For the first two, a balancer sees exactly what it sees in the test of the old disk. The third could be mended, if polls said whether their sender has a quorum.
