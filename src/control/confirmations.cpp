@@ -36,10 +36,15 @@ std::vector<Ipv4> timed_by(const Change& change, const Effect& effect) {
   return gates;
 }
 
-// The backends whose connections the change may spare. A repeat waits as the first does, so it goes by the request.
-std::vector<Ipv4> spared_by(const Change& change) {
-  const bool spares = change.op == Op::add || change.op == Op::undrain || change.op == Op::apply || change.deadline_s;
-  return spares ? named_by(change) : std::vector<Ipv4>{};
+// The gates whose closing the answer vouches for: those that the change has stopped, and those that it names, since a
+// repeat vouches for as much as the first. To name a service is to name them all.
+std::vector<Ipv4> vouched_for(const Change& change, uint64_t counter, const BackendSet& set, const GateWatch& watch) {
+  std::vector<Ipv4> gates = named_by(change);
+  for (const Backend& backend : set.backends) {
+    if (backend.is_member() && (change.services || watch.was_narrowed_by(backend.address, counter)))
+      gates.push_back(backend.address);
+  }
+  return gates;
 }
 
 }  // namespace
@@ -49,7 +54,7 @@ void Confirmations::add(Ticket ticket, const std::optional<Change>& change, Outc
   std::vector<Ipv4> closing;
   if (change && !change->dry_run && outcome.effect.ruling == Ruling::done) {
     outcome.unconfirmed = stopped_by(*change, set);
-    closing = spared_by(*change);
+    closing = vouched_for(*change, outcome.version.counter, set, gates_);
     for (const Ipv4 gate : timed_by(*change, outcome.effect)) {
       gates_.backdate(gate, outcome.version.counter, change->deadline_s, now - change->waited);
     }

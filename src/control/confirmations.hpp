@@ -6,7 +6,7 @@
 namespace hover {
 
 // Holds back the answer to a committed change until what it promises is true at the gates: that those which it drains
-// refuse new connections, and that those whose drain it calls off have stopped closing old ones.
+// refuse new connections, and that none still closes old ones by an order that it calls off.
 class Confirmations {
  public:
   struct Answer {

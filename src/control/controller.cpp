@@ -31,10 +31,6 @@ std::vector<Ipv4> addresses_of(const std::vector<std::pair<Ipv4, Version>>& node
   return addresses;
 }
 
-bool needs_survey(const Change& change) {
-  return !change.force && (change.op == Op::drain || change.op == Op::remove || change.op == Op::apply);
-}
-
 // Whether the gate holds a change to its own entry that this set lacks.
 bool knows_better(const AskDrain& ask, const SignedSet& set) {
   return set.copy && ask.drain_date > member_key(default_name, ask.question.gate).in(set.copy->records).drain.date;
@@ -83,6 +79,7 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
 
 void Controller::recall(Recollection recollection, Instant at) {
   balancers_.recall(recollection.balancers, settled_at_);
+  removals_.recall(recollection.removals, at);
   gates_.recall(std::move(recollection), at);
 }
 
@@ -115,11 +112,10 @@ void Controller::pass_on(Arrival arrival, Instant now) {
     }
   }
   if (needs_survey(change)) {
-    HealthSurvey survey = gates_.survey();
+    HealthSurvey survey = gates_.survey(now);
     survey.is_final = now - arrival.at >= survey_patience;
     change.survey = std::make_shared<HealthSurvey>(std::move(survey));
   }
-  change.unix_s = unix_ms(now) / 1000;
   change.file_deadline_s = config_.drain_deadline / 1s;
   if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::block || change.op == Op::settings ||
@@ -350,7 +346,7 @@ bool Controller::is_of_living_boot(const DrainQuestion& question, Instant now) c
 }
 
 void Controller::evict_silent(Instant now) {
-  const Eviction::Outlook outlook{balancers_.known_to_run().size(), gates_.resting_from(now)};
+  const Eviction::Outlook outlook{balancers_.may_be_running(now), gates_.resting_from(now)};
   if (auto change = eviction_.tick(set(), outlook, now); change && has_quorum(now))
     submit(no_answer, std::move(*change), now);
 }
@@ -371,9 +367,8 @@ void Controller::begin_notary_read(Instant now) {
 void Controller::end_notary_read(const Outcome& outcome, Instant now) {
   const bool confirmed =
       outcome.effect.ruling == Ruling::done && !keeper_->behind(notary_needs_) && !keeper_->has_offers();
-  const auto is_spared = [&](const Backend& entry, const AskDrain& ask) {
-    return stored_->held.contains(entry.id) || has_spent_drain(*stored_, entry.address) ||
-           knows_better(ask, *stored_) || is_of_living_boot(ask.question, now);
+  const auto is_spared = [&](const AskDrain& ask) {
+    return knows_better(ask, *stored_) || is_of_living_boot(ask.question, now);
   };
   notary_.end_read(confirmed ? stored_.get() : nullptr, settings_.drain_deadline, is_spared);
 }
@@ -381,7 +376,9 @@ void Controller::end_notary_read(const Outcome& outcome, Instant now) {
 void Controller::collect_finished(Instant now) {
   const BackendSet none;
   for (auto& [ticket, change, outcome, arrived] : keeper_->take_finished(now)) {
-    if (change && outcome.effect.ruling == Ruling::undecided) {
+    if (change && outcome.effect.ruling == Ruling::undecided && change->survey->is_final) {
+      outcome.effect.ruling = Ruling::unavailable;
+    } else if (change && outcome.effect.ruling == Ruling::undecided) {
       gates_.hurry_unknown();
       unsurveyed_.push_back({ticket, std::move(*change), arrived, now + survey_interval});
       continue;

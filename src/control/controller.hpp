@@ -58,7 +58,7 @@ class Controller {
   void recall_signature(Bytes signed_with) { signed_with_ = std::move(signed_with); }
   // Keep this between starts too. Recall it before the first tick, with the time at which it was true.
   [[nodiscard]] Recollection recollect(Instant now) const {
-    return {gates_.recollect(now), balancers_.known_to_run(), gates_.seals()};
+    return {gates_.recollect(now), balancers_.known_to_run(), gates_.seals(), removals_.recollect(now)};
   }
   void recall(Recollection recollection, Instant at);
 

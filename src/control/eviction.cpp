@@ -10,6 +10,16 @@ constexpr Duration report_lifetime = 2s;  // Balancers report each second.
 constexpr Duration longest_counted_tick = 1s;
 // A gate's programs are tried only once its process has missed some polls, and the next report tells of that.
 constexpr Duration least_silence = 5s;
+// A removal that has not reached the store by then is judged afresh, since the backend may have been heard.
+constexpr Duration verdict_lifetime = 500ms;
+
+// With more than a third lost, a partition is likelier than so many crashes.
+struct Toll {
+  size_t all = 0;
+  size_t lost = 0;
+
+  [[nodiscard]] bool is_too_high() const { return 3 * lost > all; }
+};
 
 }  // namespace
 
@@ -32,29 +42,39 @@ std::optional<Change> Eviction::tick(const SharedSet& set, const Outlook& outloo
   const Duration elapsed = std::min(now - std::exchange(last_tick_, now), longest_counted_tick);
   set_ = set && set->policy.evict_silent_after_s != 0 ? set : nullptr;
   absl::erase_if(reported_at_, [&](const auto& one) { return now - one.second > report_lifetime; });
-  const auto before = std::exchange(silent_for_, {});
+  const auto before = std::exchange(silences_, {});
   if (!set_ || 2 * reported_at_.size() <= outlook.balancers) return std::nullopt;
+
+  Toll fleet;
+  absl::flat_hash_map<std::string_view, Toll> pools;
+  for (const Backend& backend : set->set.backends) {
+    bool is_lost = backend.state == BackendState::abandoned && backend.changed_at >= outlook.resting_from;
+    if (!is_lost && !backend.is_member()) continue;
+    if (backend.is_member()) {
+      Silence& silence = silences_[backend.address];
+      if (const auto found = before.find(backend.address); found != before.end())
+        silence = {found->second.whole + elapsed, found->second.counted + elapsed};
+      is_lost = silence.whole > report_lifetime;
+    }
+    for (Toll* toll : {&fleet, &pools[set->terms_of(backend.id).pool]}) {
+      ++toll->all;
+      if (is_lost) ++toll->lost;
+    }
+  }
 
   const Duration allowed = std::max<Duration>(set->policy.evict_silent_after_s * 1s, least_silence);
   Change change{.op = Op::remove, .force = true, .who = "controller"};
-  change.as_of = set->copy->records.latest().clock;
-  size_t all = 0;
-  size_t lost = 0;
   for (const Backend& backend : set->set.backends) {
-    if (backend.state == BackendState::abandoned && backend.changed_at >= outlook.resting_from) {
-      ++all;
-      ++lost;
-    }
     if (!backend.is_member()) continue;
-    ++all;
-    const auto found = before.find(backend.address);
-    const Duration silence = silent_for_[backend.address] = found == before.end() ? 0s : found->second + elapsed;
-    if (silence > report_lifetime) ++lost;
+    // When a partition heals, its backends are heard one by one. The last of them must not be overdue by then.
+    Duration& counted = silences_[backend.address].counted;
+    if (fleet.is_too_high() || pools[set->terms_of(backend.id).pool].is_too_high()) counted = {};
     // One that was drained and then switched off has no phones to tell.
-    if (silence >= allowed && !has_spent_drain(*set, backend.address)) change.targets.push_back({backend.address});
+    if (counted >= allowed && !has_spent_drain(*set, backend.address)) change.targets.push_back({backend.address});
   }
-  // With more than a third lost, the observers may be the ones that are cut off.
-  if (change.targets.empty() || 3 * lost > all) return std::nullopt;
+  if (change.targets.empty()) return std::nullopt;
+  change.expires = now + verdict_lifetime;
+  change.as_of = set->copy->records.latest().clock;
   return change;
 }
 

@@ -33,6 +33,8 @@ constexpr Duration first_survey_time = 1s;
 constexpr Duration word_lapse = word_life + 50ms;  // For a gate's slow clock, and the resets that it is just sending.
 constexpr Duration id_rest = 3h;  // Longer than TCP retransmits, or by default stays silent before its keepalives fail.
 
+std::span<const Door> each_of(const SharedDoors& doors) { return doors ? *doors : std::span<const Door>(); }
+
 }  // namespace
 
 bool GateWatch::Gate::drain_confirmed() const {
@@ -52,6 +54,14 @@ Duration GateWatch::Gate::drain_age(Instant now) const {
 // Silence is counted in polls and not in time, so a pause of this process makes no gate look dead.
 bool GateWatch::Gate::silent() const { return missed > silent_after_turns; }
 
+bool GateWatch::Gate::is_reached(Instant now) const { return now - reached_at < 2 * reach_interval; }
+
+bool GateWatch::Gate::lacks_its_entry() const {
+  return backend.state == BackendState::active && status && !status->accepting && status->applied < backend.changed_at;
+}
+
+bool GateWatch::Gate::has_tried_every_door() const { return each_of(tried).size() == each_of(pool_doors).size(); }
+
 HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   if (gate.silent()) return {GateHealth::silent};
   if (!gate.status) return {GateHealth::unknown};
@@ -59,13 +69,14 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   std::optional<Ill> ill;  // One that the gate cannot know of.
   if (gate.cut_off && reach_is_told_) ill = Ill::cut_off;
   if (blocked_.contains(gate.backend.address)) ill = Ill::data_path;
-  const bool lacks_its_entry = gate.backend.state == BackendState::active && !gate.status->accepting &&
-                               gate.status->applied < gate.backend.changed_at;
-  if (lacks_its_entry && gate.status_at - gate.entry_seen >= behind_until_outdated) ill = Ill::outdated;
-  if (ill) {
+  if (gate.lacks_its_entry() && gate.status_at - gate.entry_seen >= behind_until_outdated) ill = Ill::outdated;
+  const bool has_had_time = gate.status_at - gate.doors_seen >= behind_until_outdated;
+  if (!ill && !has_had_time && gate.pool_doors && each_of(gate.tried).empty()) return {GateHealth::unknown};
+  if (ill || (has_had_time && !gate.has_tried_every_door())) {
     found.health = GateHealth::ailing;
-    for (const Door door : doors_for(gate)) {
-      if (!ails(found.ailments, door)) found.ailments.push_back({door, *ill});
+    for (const Door door : each_of(gate.pool_doors)) {
+      if (!ails(found.ailments, door) && (ill || !includes(gate.tried, door)))
+        found.ailments.push_back({door, ill.value_or(Ill::outdated)});
     }
   }
   if (!gate.status->listening && !is_spare(gate)) found.health = GateHealth::not_listening;
@@ -79,6 +90,7 @@ bool GateWatch::is_serving(const Gate& gate) const {
 
 void GateWatch::tell_news(Gate& gate) {
   const HealthSurvey::Entry found = examine(gate);
+  if (found.health == GateHealth::unknown) return;
   const HealthSurvey::Entry before = std::exchange(gate.logged, found);
   if (found.health == before.health && found.ailments == before.ailments) return;
   if (before.health == GateHealth::unknown && found.health == GateHealth::up) return;
@@ -88,21 +100,33 @@ void GateWatch::tell_news(Gate& gate) {
 
 void GateWatch::follow_services(const SharedServices& services) {
   if (std::exchange(services_, services) == services) return;
-  doors_by_pool_.clear();
-  for (const DoorShare& part : door_shares_of(*services)) doors_by_pool_[part.share->pool].push_back(part.at.door);
+  absl::flat_hash_map<std::string, std::vector<Door>> doors;
+  for (const DoorShare& part : door_shares_of(*services)) doors[part.share->pool].push_back(part.at.door);
+  auto before = std::exchange(doors_by_pool_, {});
+  for (auto& [pool, own] : doors) {
+    const SharedDoors& old = before[pool];
+    doors_by_pool_[pool] = old && *old == own ? old : std::make_shared<std::vector<Door>>(std::move(own));
+  }
 }
 
-std::span<const Door> GateWatch::doors_for(const Gate& gate) const {
+// What a gate has said holds only for the doors that it had then, and its trial begins again with a new one.
+void GateWatch::follow_doors(Gate& gate, Instant now) {
   const auto found = doors_by_pool_.find(set_->terms_of(gate.backend.id).pool);
-  return found != doors_by_pool_.end() ? found->second : std::span<const Door>();
+  const SharedDoors doors = found != doors_by_pool_.end() ? found->second : nullptr;
+  if (std::exchange(gate.pool_doors, doors) == doors) return;
+  std::vector<Door> kept;
+  std::ranges::copy_if(each_of(gate.tried), std::back_inserter(kept), [&](Door door) { return includes(doors, door); });
+  gate.tried = std::make_shared<std::vector<Door>>(std::move(kept));
+  gate.doors_seen = now;
+  if (!doors || !gate.has_tried_every_door()) gate.well_since.reset();
 }
 
 void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now) {
   fleet_deadline_ = settings.drain_deadline;
   doors_ = doors_of(settings.opening);
   follow_services(settings.services);
-  // A version that this controller never saw may have held any drain.
-  const bool skipped = !set_ || set->set.counter != set_->set.counter + 1;
+  const uint64_t last_seen = set_ ? set_->set.counter : 0;
+  const bool skipped = !set_ || set->set.counter != last_seen + 1;
   if (!set_) surveyed_at_ = now + first_survey_time;
   note_version(set->version);
   set_ = std::move(set);
@@ -113,22 +137,33 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
   }
   gates_.resize(backends.size());
   members_ = std::ranges::count_if(backends, &Backend::is_member);
+  const Warrants warrants(*set_, fleet_deadline_);
   for (size_t index = 0; index < backends.size(); ++index) {
-    const Backend& backend = backends[index];
     Gate& gate = gates_[index];
-    if (gate.backend == backend) continue;
-    const bool was_closable = gate.backend.drain != 0 || !gate.backend.is_member();
-    const bool drain_ended = skipped || (was_closable && (gate.backend.drain != backend.drain || backend.drain == 0));
-    if (gate.backend.address != backend.address || !gate.backend.is_member()) start_over(index, backend.address);
-    if (gate.backend.drain != backend.drain) gate.drain_seen = now;
-    if (drain_ended || backend.state != BackendState::active) gate.well_since.reset();
-    if (drain_ended) gate.drain_ended = now;
-    gate.drain_before = skipped ? 0 : gate.backend.drain;
-    gate.backend = backend;
-    gate.entry_seen = now;
-    judge(gate, now);
+    const Warrant warrant = warrants.of(backends[index]);
+    const uint64_t concerns = poll_for(*set_, backends[index]).concerns;
+    const bool has_narrowed = gate.backend.address == backends[index].address && !warrant.covers(gate.warrant);
+    // A version that this controller never saw may have held any order.
+    const bool may_have = skipped && (gate.backend != backends[index] || concerns > last_seen);
+    if (gate.backend != backends[index]) follow_entry(index, skipped, now);
+    follow_doors(gate, now);
+    gate.warrant = warrant;
+    if (has_narrowed || may_have) gate.narrowing = {now, concerns};
+    if (has_narrowed) gate.narrowed_in = set_->set.counter;
   }
   apply_recollection();
+}
+
+void GateWatch::follow_entry(size_t index, bool skipped, Instant now) {
+  const Backend& backend = set_->set.backends[index];
+  Gate& gate = gates_[index];
+  if (gate.backend.address != backend.address || !gate.backend.is_member()) start_over(index, backend.address);
+  if (gate.backend.drain != backend.drain) gate.drain_seen = now;
+  if (skipped || backend.state != BackendState::active) gate.well_since.reset();
+  gate.drain_before = skipped ? 0 : gate.backend.drain;
+  gate.backend = backend;
+  gate.entry_seen = now;
+  judge(gate, now);
 }
 
 void GateWatch::note_version(const Version& version) {
@@ -220,15 +255,15 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   gate->answered = answer.serial;
   gate->missed = 0;
   // A gate that lacks the latest settings, or its new pool, finds nothing wrong with a new door.
-  const bool knows_pool = doors_by_pool_.size() <= 1 || answer.status.applied >= gate->backend.changed_at;
-  const bool informed = knows_pool && answer.status.applied >= set_->set.settings.changed_at;
+  const bool informed = answer.status.applied >= poll_for(*set_, gate->backend).concerns;
+  if (informed) gate->tried = gate->pool_doors;
   if (answer.checkup) gate->sealing = answer.checkup->sealing;
-  if (answer.checkup) gate->doors.hear(*answer.checkup, informed ? doors_for(*gate) : std::span<const Door>(), now);
+  if (answer.checkup) gate->doors.hear(*answer.checkup, each_of(informed ? gate->pool_doors : nullptr), now);
   if (gate->backend.drain == 0) gate->doors.forget_moved_doors(gate->drain_seen, now);
   if (gate->backend.is_member()) tell_news(*gate);
   const bool is_well = gate->backend.state == BackendState::active && gate->logged.health == GateHealth::up &&
-                       (answer.status.accepting || is_spare(*gate)) &&
-                       answer.status.applied >= gate->backend.changed_at;
+                       answer.status.accepting && answer.status.applied >= gate->backend.changed_at &&
+                       gate->has_tried_every_door() && !is_spare(*gate);
   if (is_well) gate->well_at = now;
   gate->well_since = is_well ? gate->well_since.value_or(now) : std::optional<Instant>();
   judge(*gate, now);
@@ -294,11 +329,17 @@ bool GateWatch::unconfirmed(Ipv4 address) const {
   return !was_drained && gate->status->applied < gate->backend.changed_at;
 }
 
+bool GateWatch::was_narrowed_by(Ipv4 address, uint64_t counter) const {
+  const Gate* gate = find(address);
+  return gate != nullptr && gate->narrowed_in >= counter;
+}
+
 // A word answers a question from before the quorum's read, and is good for `word_life` from the asking.
 bool GateWatch::may_be_closing(Ipv4 address, Instant by, Instant now) const {
   const Gate* gate = find(address);
-  if (gate == nullptr || !gate->drain_ended || now >= std::min(by, *gate->drain_ended) + word_lapse) return false;
-  return !gate->status || gate->status->applied < gate->backend.changed_at;
+  if (gate == nullptr || gate->warrant.has_left || !gate->narrowing) return false;
+  if (now >= std::min(by, gate->narrowing->at) + word_lapse) return false;
+  return !gate->status || gate->status->applied < gate->narrowing->concerns;
 }
 
 bool GateWatch::is_boot_over(Ipv4 address, uint64_t life, Instant now) const {
@@ -317,7 +358,8 @@ void GateWatch::hurry(Ipv4 address) {
 
 void GateWatch::hurry_unknown() {
   for (const Gate& gate : gates_) {
-    if (gate.backend.is_member() && !gate.status && !gate.silent()) hurry(gate.backend.address);
+    const bool is_known = gate.status && gate.has_tried_every_door() && !gate.lacks_its_entry();
+    if (gate.backend.is_member() && !is_known && !gate.silent()) hurry(gate.backend.address);
   }
 }
 
@@ -378,20 +420,23 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
   views.reserve(members_);
   for (const Gate& gate : gates_) {
     if (!gate.backend.is_member()) continue;
-    auto [health, ailments] = examine(gate);
+    HealthSurvey::Entry found = examine(gate);
+    const GateHealth health = found.health;
     BackendView& view = views.emplace_back(gate.backend, health, gate.status, std::nullopt, gate.drained());
     view.is_held = set_->held.contains(gate.backend.id);
     view.has_contested_id = gate.status && gate.status->applied >= gate.backend.changed_at &&
                             gate.status->id.value_or(gate.backend.id) != gate.backend.id;
     view.terms = set_->terms_of(gate.backend.id);
     view.release = gate.doors.release();
-    view.ailments = std::move(ailments);
+    view.ailments = std::move(found.ailments);
+    view.is_spare = is_spare(gate);
+    view.tried = gate.tried;
     view.serving = health == GateHealth::up && is_serving(gate);
     const bool is_counting = health == GateHealth::up && gate.status && gate.status->is_counting;
     view.is_in_doubt =
         gate.backend.state == BackendState::active &&
         (is_counting || (!gate.well_since && now - std::max(gate.well_at, gate.entry_seen) < doubt_time));
-    view.is_heard_elsewhere = gate.silent() && now - gate.reached_at < 2 * reach_interval &&
+    view.is_heard_elsewhere = gate.silent() && gate.is_reached(now) &&
                               gate.reached_at - std::max(gate.status_at, gate.entry_seen) > slowest_notice;
     view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
     if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
@@ -425,11 +470,14 @@ uint64_t GateWatch::resting_from(Instant now) const {
   return earliest;
 }
 
-HealthSurvey GateWatch::survey() const {
+HealthSurvey GateWatch::survey(Instant now) const {
   HealthSurvey survey{doors_};
   survey.backends.reserve(members_);
   for (const Gate& gate : gates_) {
-    if (gate.backend.is_member()) survey.backends[gate.backend.address] = examine(gate);
+    if (!gate.backend.is_member()) continue;
+    HealthSurvey::Entry& entry = survey.backends[gate.backend.address] = examine(gate);
+    if (!gate.lacks_its_entry()) entry.tried = gate.tried;
+    entry.is_reached = gate.is_reached(now);
   }
   return survey;
 }

@@ -13,6 +13,7 @@
 #include "control/news.hpp"
 #include "control/rebalancer.hpp"
 #include "control/recollection.hpp"
+#include "control/warrant.hpp"
 #include "fleet/channel.hpp"
 #include "fleet/in_force.hpp"
 
@@ -50,7 +51,9 @@ class GateWatch {
 
   // Whether the gate has yet to say that it refuses new connections, as the set wants.
   [[nodiscard]] bool unconfirmed(Ipv4 address) const;
-  // Whether the gate may still be closing connections on a quorum's word for a drain that had ended by `by`.
+  // Whether the gate's warrant was seen to narrow in the version `counter` or a later one.
+  [[nodiscard]] bool was_narrowed_by(Ipv4 address, uint64_t counter) const;
+  // Whether the gate may still be closing connections on a word that its warrant had ceased to allow by `by`.
   [[nodiscard]] bool may_be_closing(Ipv4 address, Instant by, Instant now) const;
   // Whether the backend has left the set, or has booted again since the boot `life`.
   [[nodiscard]] bool is_boot_over(Ipv4 address, uint64_t life, Instant now) const;
@@ -58,7 +61,7 @@ class GateWatch {
   [[nodiscard]] std::optional<Instant> answered_at(Ipv4 address) const;
   // Polls it ahead of its turn, if it is a gate. All such polls share one budget, and a gate waits for it only once.
   void hurry(Ipv4 address);
-  // The same for every member that has yet to answer.
+  // The same for every member that has yet to report on its doors.
   void hurry_unknown();
 
   // Counts the gate's drain from `requested`, and polls will tell it so. That is, if it began at `counter` and has
@@ -74,7 +77,7 @@ class GateWatch {
   [[nodiscard]] bool has_surveyed(Instant now) const;
   [[nodiscard]] size_t members() const { return members_; }
   [[nodiscard]] bool hears_none() const;
-  [[nodiscard]] HealthSurvey survey() const;
+  [[nodiscard]] HealthSurvey survey(Instant now) const;
   // Whether a gate holds other content under a version of this epoch that the controller has had.
   [[nodiscard]] bool is_forked() const { return is_forked_; }
   // Of the members whose gates have been seen to accept under this set's entry. Their phones carry those ids.
@@ -83,12 +86,23 @@ class GateWatch {
   [[nodiscard]] uint64_t resting_from(Instant now) const;
 
  private:
+  // The last time that a gate's warrant may have narrowed.
+  struct Narrowing {
+    Instant at;
+    uint64_t concerns = 0;  // The gate has stopped once it has applied this.
+  };
+
   struct Gate {
     Backend backend;
     uint64_t drain_before = 0;  // Of the entry that `backend` replaced, if that is known.
     Instant drain_seen;  // When this controller learnt of `backend.drain`, even 0, or knows that it was asked for.
     Instant entry_seen;  // When it learnt of `backend`.
-    std::optional<Instant> drain_ended;  // When it last learnt that a drain or a departure may have been called off.
+    Warrant warrant;
+    std::optional<Narrowing> narrowing;
+    uint64_t narrowed_in = 0;  // The last version in which it certainly did.
+    SharedDoors pool_doors;    // Null if no service names its pool.
+    SharedDoors tried;         // Those of them that `status` speaks of. May be null.
+    Instant doors_seen;        // When it learnt of `pool_doors`.
     std::optional<GateStatus> status;
     Instant status_at;
     std::optional<Instant> well_since;     // Its answers have shown it accepting, with no fault, from then on.
@@ -110,6 +124,9 @@ class GateWatch {
     [[nodiscard]] bool drained() const;
     [[nodiscard]] Duration drain_age(Instant now) const;
     [[nodiscard]] bool silent() const;
+    [[nodiscard]] bool is_reached(Instant now) const;
+    [[nodiscard]] bool lacks_its_entry() const;
+    [[nodiscard]] bool has_tried_every_door() const;
   };
 
   [[nodiscard]] Gate* find(Ipv4 address);
@@ -123,9 +140,10 @@ class GateWatch {
   void judge(const Gate& gate, Instant now);
   void tell_news(Gate& gate);
   void follow_services(const SharedServices& services);
-  [[nodiscard]] std::span<const Door> doors_for(const Gate& gate) const;
+  void follow_entry(size_t index, bool skipped, Instant now);
+  void follow_doors(Gate& gate, Instant now);
   // No service names its pool yet, so it has nothing to listen for.
-  [[nodiscard]] bool is_spare(const Gate& gate) const { return !doors_.empty() && doors_for(gate).empty(); }
+  [[nodiscard]] bool is_spare(const Gate& gate) const { return !doors_.empty() && !gate.pool_doors; }
   [[nodiscard]] bool is_serving(const Gate& gate) const;
   [[nodiscard]] HealthSurvey::Entry examine(const Gate& gate) const;
 
@@ -135,7 +153,7 @@ class GateWatch {
   Duration fleet_deadline_{};
   std::vector<Door> doors_;  // The default service's.
   SharedServices services_;
-  absl::flat_hash_map<std::string, std::vector<Door>> doors_by_pool_;
+  absl::flat_hash_map<std::string, SharedDoors> doors_by_pool_;
   absl::flat_hash_set<Ipv4> blocked_;
   bool reach_is_told_ = false;
   std::vector<uint32_t> bounds_;

@@ -13,97 +13,145 @@ namespace {
 // off.
 enum class Serves : uint8_t { no, perhaps, yes };
 
-Serves serves(const HealthSurvey& survey, Ipv4 address, Door door) {
-  const auto found = survey.backends.find(address);
-  if (found == survey.backends.end() || found->second.health == GateHealth::unknown) return Serves::perhaps;
-  const auto& [health, ailments] = found->second;
-  // A balancer that this controller does not hear may reach one that seems cut off.
-  if (health == GateHealth::silent || std::ranges::count(ailments, Ailment{door, Ill::cut_off}) > 0)
-    return Serves::perhaps;
-  return health == GateHealth::not_listening || ails(ailments, door) ? Serves::no : Serves::yes;
-}
-
-// One that comes with this very change is not polled, so nothing can be learnt of it by waiting.
-bool may_yet_answer(const HealthSurvey& survey, const BackendSet& before, const Backend& backend) {
-  const auto found = survey.backends.find(backend.address);
-  const bool is_unknown = found == survey.backends.end() || found->second.health == GateHealth::unknown;
-  const size_t index = index_of(backend.id);
-  return is_unknown && !survey.is_final && index < before.backends.size() && before.backends[index].is_member();
-}
-
-using Backends = std::vector<const Backend*>;
-
-absl::flat_hash_map<std::string_view, Backends> active_by_pool(const SignedSet& set) {
-  absl::flat_hash_map<std::string_view, Backends> pools;
-  for (const Backend& backend : set.set.backends) {
-    if (backend.state == BackendState::active) pools[set.terms_of(backend.id).pool].push_back(&backend);
-  }
-  return pools;
-}
-
-// A door, and the pools that get its new connections.
+// An open door, and the pools that get its new connections.
 struct Demand {
   Door door;
-  std::string_view service = default_name;
   std::vector<std::string_view> pools;
+  std::vector<std::string_view> ready_pools;  // Those, and the ones that it names with no share.
 };
 
-std::vector<Demand> demands_of(const Services& services, const HealthSurvey& survey) {
-  std::vector<Demand> demands;
-  for (const DoorShare& part : door_shares_of(services)) {
-    if (demands.empty() || demands.back().door != part.at.door) demands.push_back({part.at.door, part.service->name});
-    if (part.share->parts > 0) demands.back().pools.emplace_back(part.share->pool);
-  }
-  if (!demands.empty()) return demands;
-  for (const Door door : survey.doors) demands.push_back({.door = door, .pools = {default_name}});
-  return demands;
-}
-
-class LastServerCheck {
- public:
-  LastServerCheck(const SignedSet& before, const SignedSet& after, const HealthSurvey& survey)
-      : set_(before.set), survey_(survey), before_(active_by_pool(before)), after_(active_by_pool(after)) {}
-
-  void check(const Demand& demand) {
-    Serves staying = Serves::no;
-    Ruling ruling = Ruling::conflict;
-    for (const std::string_view pool : demand.pools) {
-      for (const Backend* backend : after_[pool]) {
-        if (may_yet_answer(survey_, set_, *backend)) ruling = Ruling::undecided;
-        staying = std::max(staying, serves(survey_, backend->address, demand.door));
-        if (staying == Serves::yes) return;
-      }
+// One side of a change.
+struct Layout {
+  Layout(const SignedSet& view, const HealthSurvey& survey) : set(view), services(in_force(&view, {}).services) {
+    for (const Backend& backend : view.set.backends) {
+      if (backend.state == BackendState::active) active[view.terms_of(backend.id).pool].push_back(&backend);
     }
-    for (const std::string_view pool : demand.pools) {
-      for (const Backend* backend : before_[pool]) {
-        if (serves(survey_, backend->address, demand.door) <= staying) continue;
-        const std::string of = demand.service == default_name ? "" : fmt::format(" of {}", demand.service);
-        throw Refusal(ruling, Error("backends: this leaves no backend that serves {}{}, as {} does; add or undrain "
-                                    "another first, or drain with force",
-                                    to_string(demand.door), of, backend->address));
-      }
+    for (const DoorShare& part : door_shares_of(*services)) add(part.service->name, part.at.door, *part.share);
+    if (!demands.empty()) return;
+    for (const Door door : survey.doors) demands[{default_name, door.port, door.ipv6}] = {door, {default_name}};
+  }
+
+  void add(std::string_view service, Door door, const PoolShare& share) {
+    Demand& demand = demands.try_emplace({service, door.port, door.ipv6}, door).first->second;
+    demand.ready_pools.emplace_back(share.pool);
+    if (share.parts > 0) demand.pools.emplace_back(share.pool);
+  }
+
+  [[nodiscard]] std::span<const Backend* const> active_in(std::string_view pool) const {
+    const auto found = active.find(pool);
+    return found != active.end() ? found->second : std::span<const Backend* const>();
+  }
+
+  const SignedSet& set;
+  SharedServices services;
+  absl::flat_hash_map<std::string_view, std::vector<const Backend*>> active;  // By pool.
+  std::map<std::tuple<std::string_view, uint16_t, bool>, Demand> demands;     // By service, port and family.
+};
+
+class DoorCheck {
+ public:
+  DoorCheck(const Change& change, const SignedSet& before, const SignedSet& after, const HealthSurvey& survey)
+      : change_(change), survey_(survey), before_(before, survey), after_(after, survey) {}
+
+  void run() const {
+    for (const auto& [name, demand] : after_.demands) {
+      const auto old = before_.demands.find(name);
+      if (old != before_.demands.end()) check(std::get<0>(name), old->second, demand);
     }
   }
 
  private:
-  const BackendSet& set_;
+  void check(std::string_view service, const Demand& old, const Demand& demand) const {
+    Serves staying = Serves::no;
+    Ruling ruling = Ruling::conflict;
+    for (const std::string_view pool : demand.pools) {
+      const bool is_new_pool = std::ranges::count(old.ready_pools, pool) == 0 && !old.ready_pools.empty();
+      for (const Backend* backend : after_.active_in(pool)) {
+        // A gate cannot try a door until its pool is named, so one that is well is trusted with a new one.
+        const bool is_trusted =
+            is_new_pool && was_active_in(pool, *backend) && entry_of(*backend).health == GateHealth::up;
+        staying = std::max(staying, is_trusted ? Serves::yes : serves(*backend, old.door));
+        if (staying == Serves::yes) return;
+        if (may_yet_answer(pool, *backend, old.door)) ruling = Ruling::undecided;
+      }
+    }
+    for (const std::string_view pool : old.pools) {
+      for (const Backend* backend : before_.active_in(pool)) {
+        if (still_has(demand, *backend)) continue;
+        const HealthSurvey::Entry& entry = entry_of(*backend);
+        const bool is_hidden = entry.health == GateHealth::silent && entry.is_reached && staying != Serves::no;
+        if (!is_hidden && serves(*backend, old.door) <= staying) continue;
+        const std::string door = to_string(old.door) + (service == default_name ? "" : fmt::format(" of {}", service));
+        if (is_hidden) {
+          throw Refusal(Ruling::undecided, Error("this controller does not hear {}, which may be the last to serve {}; "
+                                                 "ask another, or force it",
+                                                 backend->address, door));
+        }
+        throw Refusal(ruling, Error("backends: this leaves no backend that serves {}, as {} does; add or undrain "
+                                    "another first, or {}",
+                                    door, backend->address, change_.targets.empty() ? "force it" : "drain with force"));
+      }
+    }
+  }
+
+  [[nodiscard]] const HealthSurvey::Entry& entry_of(const Backend& backend) const {
+    static const HealthSurvey::Entry unknown;
+    const auto found = survey_.backends.find(backend.address);
+    return found != survey_.backends.end() ? found->second : unknown;
+  }
+
+  [[nodiscard]] Serves serves(const Backend& backend, Door door) const {
+    const HealthSurvey::Entry& entry = entry_of(backend);
+    // A balancer that this controller does not hear may reach one that seems cut off.
+    if (entry.health == GateHealth::silent || std::ranges::count(entry.ailments, Ailment{door, Ill::cut_off}) > 0)
+      return Serves::perhaps;
+    if (ails(entry.ailments, door)) return Serves::no;
+    if (!includes(entry.tried, door)) return Serves::perhaps;
+    return entry.health == GateHealth::not_listening ? Serves::no : Serves::yes;
+  }
+
+  // One that comes to the pool with this very change has not been asked, so nothing can be learnt of it by waiting.
+  [[nodiscard]] bool may_yet_answer(std::string_view pool, const Backend& backend, Door door) const {
+    const HealthSurvey::Entry& entry = entry_of(backend);
+    return !survey_.is_final && entry.health != GateHealth::silent && !includes(entry.tried, door) &&
+           was_active_in(pool, backend);
+  }
+
+  [[nodiscard]] bool was_active_in(std::string_view pool, const Backend& backend) const {
+    const std::vector<Backend>& backends = before_.set.set.backends;
+    return index_of(backend.id) < backends.size() && backends[index_of(backend.id)].state == BackendState::active &&
+           before_.set.terms_of(backend.id).pool == pool;
+  }
+
+  [[nodiscard]] bool still_has(const Demand& demand, const Backend& backend) const {
+    return after_.set.set.backends[index_of(backend.id)].state == BackendState::active &&
+           std::ranges::count(demand.pools, after_.set.terms_of(backend.id).pool) > 0;
+  }
+
+  const Change& change_;
   const HealthSurvey& survey_;
-  absl::flat_hash_map<std::string_view, Backends> before_;
-  absl::flat_hash_map<std::string_view, Backends> after_;
+  Layout before_;
+  Layout after_;
 };
+
+bool names_a_pool(const Change& change) {
+  const auto names_pool = [](const Target& target) { return target.pool.has_value(); };
+  const auto names_split = [](const ServiceEdit& edit) { return !edit.split.empty(); };
+  return change.pool || std::ranges::any_of(change.targets, names_pool) ||
+         (change.services && std::ranges::any_of(*change.services, names_split));
+}
 
 }  // namespace
 
-// A move between pools comes with no survey, and so is refused only if it leaves no active backend at all.
+bool needs_survey(const Change& change) {
+  const bool takes_out = change.op == Op::drain || change.op == Op::remove || change.op == Op::apply;
+  return !change.force && (takes_out || names_a_pool(change));
+}
+
 void check_pools(const Change& change, const SignedSet& before, const SignedSet& after) {
-  const auto names_pool = [](const Target& target) { return target.pool.has_value(); };
-  const bool may_move = change.op == Op::add && (change.pool || std::ranges::any_of(change.targets, names_pool));
-  if (!change.survey && !may_move) return;
+  if (!change.survey && !names_a_pool(change)) return;
   const HealthSurvey blind{.is_final = true};
-  const HealthSurvey& survey = change.survey ? *change.survey : blind;
-  const SharedServices services = in_force(&after, {}).services;
-  LastServerCheck last(before, after, survey);
-  for (const Demand& demand : demands_of(*services, survey)) last.check(demand);
+  DoorCheck(change, before, after, change.survey ? *change.survey : blind).run();
 }
 
 }  // namespace hover

@@ -13,6 +13,8 @@ struct HealthSurvey {
   struct Entry {
     GateHealth health = GateHealth::unknown;
     std::vector<Ailment> ailments;
+    SharedDoors tried;        // Those that its gate has reported on. None if it lacks its entry.
+    bool is_reached = false;  // By a balancer, just now.
   };
 
   std::vector<Door> doors;  // For a set that has no settings yet.
@@ -20,8 +22,12 @@ struct HealthSurvey {
   bool is_final = false;  // The gates that are still unknown have had their time to answer.
 };
 
-// Throws Error if a door's pools have no active backend for it after the change, and had one before. The ruling is
-// `undecided` if that depends on a member whose gate may yet answer.
+// Whether the change can take a door's new connections from a backend, and so should come with a survey.
+[[nodiscard]] bool needs_survey(const Change& change);
+
+// Throws Error if the change leaves an open door worse served than by one backend that it had, whether it takes
+// backends out, moves them or moves the door. The ruling is
+// `undecided` if that depends on a gate that may yet answer, or that only other nodes hear.
 void check_pools(const Change& change, const SignedSet& before, const SignedSet& after);
 
 }  // namespace hover

@@ -69,6 +69,13 @@ std::vector<Ipv4> NodeWatch::known_to_run() const {
   return nodes;
 }
 
+size_t NodeWatch::may_be_running(Instant now) const {
+  return recalled_.size() + std::ranges::count_if(nodes_, [&](const auto& entry) {
+           const Node& node = entry.second;
+           return node.has_run && (node.up(now) || !node.view.greeting || !node.view.greeting->is_stopping);
+         });
+}
+
 void NodeWatch::note_running(std::span<const Ipv4> addresses) {
   for (const Ipv4 address : addresses) {
     if (const auto node = nodes_.find(address); node != nodes_.end()) node->second.has_run = true;

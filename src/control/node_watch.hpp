@@ -24,6 +24,8 @@ class NodeWatch {
   uint64_t note_reach(Ipv4 from, Instant now);
   // The nodes that have been heard. Controllers tell each other of the configured ones, and recall all after a restart.
   [[nodiscard]] std::vector<Ipv4> known_to_run() const;
+  // How many of those have not gone silent after saying that they stop.
+  [[nodiscard]] size_t may_be_running(Instant now) const;
   void note_running(std::span<const Ipv4> addresses);
   void recall(std::span<const Ipv4> addresses, Instant at);
   void handle(Ipv4 from, const Fitness& fitness, Instant now);

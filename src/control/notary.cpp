@@ -1,7 +1,6 @@
 #include "control/notary.hpp"
 
-#include "fleet/closing_services.hpp"
-#include "fleet/drain.hpp"
+#include "control/warrant.hpp"
 
 namespace hover {
 namespace {
@@ -9,15 +8,6 @@ namespace {
 constexpr Duration read_interval = 100ms;
 constexpr size_t most_copies = 10;
 constexpr size_t gates_per_tick = 64;  // A few milliseconds of signing, which is all that a change may wait.
-
-// A backend that has left the set is sent no more packets, so its drain can only be finished.
-bool stands(const Backend& entry, const DrainQuestion& question, Duration fleet_deadline, Duration spread) {
-  if (question.drain == rebalancing) return entry.state == BackendState::active;
-  if (!entry.is_member()) return true;
-  if (question.deadline_s == DrainQuestion::of_boot) return true;  // Only the caller knows, and spares it otherwise.
-  return entry.drain != 0 && entry.drain == question.drain &&
-         deadline_of(entry.drain, fleet_deadline) - spread <= question.deadline_s * 1s;
-}
 
 }  // namespace
 
@@ -36,18 +26,17 @@ bool Notary::begin_read(Instant now) {
 }
 
 void Notary::end_read(const SignedSet* confirmed, Duration fleet_deadline,
-                      const std::function<bool(const Backend&, const AskDrain&)>& is_spared) {
+                      const std::function<bool(const AskDrain&)>& is_spared) {
   reading_ = false;
   Questions asked = std::exchange(round_, {});
   if (confirmed == nullptr) return;
-  const auto closing = confirmed->services ? std::optional(name_of_closing(*confirmed->services)) : std::nullopt;
+  const Warrants warrants(*confirmed, fleet_deadline);
   for (const Backend& entry : confirmed->set.backends) {
     const auto found = asked.find(entry.address);
     if (found == asked.end()) continue;
+    const Warrant warrant = warrants.of(entry);
     std::erase_if(found->second, [&](const Copy& copy) {
-      if (copy.ask.question.deadline_s == of_closing_services) return copy.ask.question.drain != closing;
-      return !stands(entry, copy.ask.question, fleet_deadline, confirmed->terms_of(entry.id).spread_s * 1s) ||
-             (is_spared && is_spared(entry, copy.ask));
+      return !warrant.allows(copy.ask.question) || (is_spared && is_spared(copy.ask));
     });
     round_.insert(asked.extract(found));
   }

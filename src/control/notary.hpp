@@ -20,9 +20,9 @@ class Notary {
 
   [[nodiscard]] bool begin_read(Instant now);
   // `confirmed` holds every change that was acknowledged before the read began. It is null if the read failed.
-  // A backend that `is_spared` gets no word, whatever its entry says.
+  // A question that `is_spared` gets no word, whatever the gate's Warrant allows.
   void end_read(const SignedSet* confirmed, Duration fleet_deadline,
-                const std::function<bool(const Backend&, const AskDrain&)>& is_spared = nullptr);
+                const std::function<bool(const AskDrain&)>& is_spared = nullptr);
 
   // `part_of` gives a gate's part in the rebalance that is running, if it has one.
   void tick(const SigningKey& key, const std::function<std::optional<Shedding>(Ipv4)>& part_of = nullptr);

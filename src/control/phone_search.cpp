@@ -35,7 +35,7 @@ void PhoneSearch::handle(const PhoneFound& found) {
 
 void PhoneSearch::handle(const LookupAnswer& answer) {
   const std::optional<Question> question = take_question(answer.serial);
-  if (!question || !answer.fits()) return;
+  if (!question || !answer.is_live()) return;
   std::vector<Flow>& held = searches_.front().held;
   if (std::ranges::count(held, question->flow) == 0) held.push_back(question->flow);
 }

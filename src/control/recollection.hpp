@@ -1,5 +1,5 @@
 // What a controller knows of the fleet that no node may be able to tell it again after a restart. It keeps this on its
-// own disk. Without it a drain ends late, and a lost port or a balancer that is cut off goes unnoticed.
+// own disk. Without it a drain or a removal ends late, and a lost port or a balancer that is cut off goes unnoticed.
 #pragma once
 
 #include "fleet/messages.hpp"
@@ -19,9 +19,17 @@ struct Recollection {
     Sealing sealing;
   };
 
+  // How long a service's removal has been in its present stage.
+  struct Removal {
+    std::string service;
+    ServiceStage stage = ServiceStage::open;
+    DrainAge age;
+  };
+
   std::vector<Gate> gates;
   std::vector<Ipv4> balancers;  // Those that have run.
   std::vector<Seal> seals;
+  std::vector<Removal> removals;
 };
 
 }  // namespace hover

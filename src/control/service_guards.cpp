@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "control/guards.hpp"
+#include "fleet/pool_doors.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/text.hpp"
 
@@ -105,54 +106,67 @@ void check_room_in_pools(const Services& before, const Services& after) {
   }
 }
 
+uint16_t parts_of(const ServiceListener& listener, std::string_view pool) {
+  const auto found = std::ranges::find(listener.split, pool, &PoolShare::pool);
+  return found != listener.split.end() ? found->parts : 0;
+}
+
+// A port that opens takes after the first, or after itself if its service's removal is called off.
+uint16_t parts_before(const ServiceEntry& old, uint16_t port, std::string_view pool) {
+  const auto same = std::ranges::find(old.listeners, port, &ServiceListener::port);
+  const bool is_its_own = same != old.listeners.end() && (same->is_open || old.stage != ServiceStage::open);
+  return parts_of(is_its_own ? *same : old.listeners.front(), pool);
+}
+
 // A misspelt pool must not take over a service that has clients. A new service may come before its backends.
-void check_pools_are_filled(const Services& before, const SignedSet& after) {
+void check_no_empty_pool_gains(const Services& before, const SignedSet& after) {
   Pools filled;
   for (const Backend& backend : after.set.backends) {
     if (backend.state == BackendState::active) filled.insert(after.terms_of(backend.id).pool);
   }
-  const auto empty_pools_of = [&](const ServiceEntry& service) {
-    std::set<std::string_view> pools;
-    for (const ServiceListener& listener : service.listeners) {
-      for (const auto& [pool, parts] : listener.split) {
-        if (parts > 0 && !filled.contains(pool)) pools.insert(pool);
-      }
-    }
-    return pools;
-  };
-  for (const ServiceEntry& service : *after.services) {
-    for (const std::string_view pool : empty_pools_of(service)) {
-      const auto old = std::ranges::find(before, service.name, &ServiceEntry::name);
-      if (old == before.end() || empty_pools_of(*old).contains(pool)) continue;
-      throw Error("pool: {0} has no active backend; add one with `hover backend add ADDRESS --pool {0}`, or force it",
-                  pool);
-    }
+  for (const DoorShare& part : door_shares_of(*after.services)) {
+    const auto& [pool, parts] = *part.share;
+    if (filled.contains(pool)) continue;
+    const auto old = std::ranges::find(before, part.service->name, &ServiceEntry::name);
+    if (old == before.end() || old->listeners.empty() || parts <= parts_before(*old, part.at.door.port, pool)) continue;
+    throw Error("pool: {0} has no active backend; add one with `hover backend add ADDRESS --pool {0}`, or force it",
+                pool);
   }
 }
 
-// A small service can lose every backend while the fleet loses few.
+Pools pools_that_serve(const ServiceEntry& service) {
+  Pools pools;
+  for (const ServiceListener& listener : service.listeners) {
+    for (const auto& [pool, parts] : listener.split) {
+      if (listener.is_open && parts > 0) pools.insert(pool);
+    }
+  }
+  return pools;
+}
+
+// A small service can lose every backend while the fleet loses few. It loses one that stops being active, or that
+// moves to a pool which does not serve it.
 void check_capacity_of_each(const SignedSet& before, const SignedSet& after) {
-  absl::flat_hash_map<std::string_view, uint64_t> active;
-  absl::flat_hash_map<std::string_view, uint64_t> lost;
+  // By pool, and then by the pool to which the weight goes. That has no name if it goes out of service.
+  absl::flat_hash_map<std::string_view, absl::flat_hash_map<std::string_view, uint64_t>> flows;
   for (const Backend& backend : before.set.backends) {
     if (backend.state != BackendState::active) continue;
-    const std::string_view pool = before.terms_of(backend.id).pool;
-    active[pool] += backend.weight;
-    if (after.set.backends[index_of(backend.id)].state != BackendState::active) lost[pool] += backend.weight;
+    const bool stays_active = after.set.backends[index_of(backend.id)].state == BackendState::active;
+    const std::string_view next = stays_active ? after.terms_of(backend.id).pool : std::string_view();
+    flows[before.terms_of(backend.id).pool][next] += backend.weight;
   }
+  absl::flat_hash_map<std::string_view, Pools> serving;
+  for (const ServiceEntry& service : *after.services) serving[service.name] = pools_that_serve(service);
   for (const ServiceEntry& service : *before.services) {
-    Pools pools;
-    for (const ServiceListener& listener : service.listeners) {
-      for (const auto& [pool, parts] : listener.split) {
-        if (listener.is_open && parts > 0) pools.insert(pool);
+    uint64_t active = 0;
+    uint64_t lost = 0;
+    for (const std::string_view pool : pools_that_serve(service)) {
+      for (const auto& [next, weight] : flows[pool]) {
+        active += weight;
+        if (next != pool && !serving[service.name].contains(next)) lost += weight;
       }
     }
-    const auto total = [&](auto& weights) {
-      uint64_t sum = 0;
-      for (const std::string_view pool : pools) sum += weights[pool];
-      return sum;
-    };
-    check_half_stays(total(lost), total(active), fmt::format("for {}, ", service.name));
+    check_half_stays(lost, active, fmt::format("for {}, ", service.name));
   }
 }
 
@@ -179,7 +193,7 @@ void check_services(const Change& change, const SignedSet& before, const SignedS
   if (change.op == Op::apply && change.services && !change.pool)
     check_none_is_left_out(*change.services, *before.services);
   check_default_addresses(*before.services, *after.services);
-  check_pools_are_filled(*before.services, after);
+  check_no_empty_pool_gains(*before.services, after);
 }
 
 void check_within_service(const Change& change, const SignedSet& before, const SignedSet& after) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/change.hpp"
+#include "control/recollection.hpp"
 
 namespace hover {
 
@@ -12,6 +13,10 @@ class ServiceRemovals {
 
   // Returns the steps that are due, if any. It repeats them until the set shows them.
   [[nodiscard]] std::optional<Change> tick(const SignedSet& set, Instant now);
+
+  [[nodiscard]] std::vector<Recollection::Removal> recollect(Instant now) const;
+  // What an earlier process knew at `at`.
+  void recall(std::span<const Recollection::Removal> removals, Instant at);
 
  private:
   std::map<std::tuple<std::string, uint64_t, ServiceStage>, Instant> seen_at_;  // By name, removal and stage.

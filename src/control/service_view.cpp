@@ -7,6 +7,34 @@
 #include "fleet/records/view.hpp"
 
 namespace hover {
+namespace {
+
+// The pools that have a backend which `shows` a state, and none which `refutes` it.
+std::vector<std::string> pools_where(const FleetView& fleet, const auto& shows, const auto& refutes) {
+  std::set<std::string> pools;
+  for (const BackendView& one : fleet.backends) {
+    if (shows(one)) pools.insert(one.terms.pool);
+  }
+  for (const BackendView& one : fleet.backends) {
+    if (refutes(one)) pools.erase(one.terms.pool);
+  }
+  return {pools.begin(), pools.end()};
+}
+
+bool accepts(const BackendView& one) { return one.status && one.status->accepting && one.health != GateHealth::silent; }
+
+}  // namespace
+
+std::vector<std::string> full_pools(const FleetView& fleet) {
+  return pools_where(fleet, accepts,
+                     [](const BackendView& one) { return accepts(one) && !one.status.value().is_full; });
+}
+
+std::vector<std::string> emptied_pools(const FleetView& fleet) {
+  return pools_where(
+      fleet, [](const BackendView& one) { return one.is_held; },
+      [](const BackendView& one) { return one.backend.state == BackendState::active; });
+}
 
 std::map<std::string, PoolView> pool_views(const FleetView& fleet) {
   std::map<std::string, PoolView> pools;
@@ -35,7 +63,9 @@ std::vector<ServiceView> service_views(const FleetView& fleet, const Services& s
     std::vector<DoorView>& doors = views[part.service - services.data()].doors;
     if (doors.empty() || doors.back().door != door) doors.push_back({door});
     if (part.share->parts == 0) continue;
-    const auto serves = [&](const BackendView* one) { return !ails(one->ailments, door); };
+    const auto serves = [&](const BackendView* one) {
+      return includes(one->tried, door) && !ails(one->ailments, door);
+    };
     doors.back().serving += std::ranges::count_if(listening[part.share->pool], serves);
   }
   return views;

@@ -20,6 +20,10 @@ struct ServiceView {
 };
 
 [[nodiscard]] std::map<std::string, PoolView> pool_views(const FleetView& fleet);
+// Those in which every backend that would take new connections is at its cap.
+[[nodiscard]] std::vector<std::string> full_pools(const FleetView& fleet);
+// Those that drains which turned up late have left with no active backend.
+[[nodiscard]] std::vector<std::string> emptied_pools(const FleetView& fleet);
 // In the order of `services`.
 [[nodiscard]] std::vector<ServiceView> service_views(const FleetView& fleet, const Services& services);
 

@@ -10,6 +10,11 @@ namespace hover {
 
 enum class GateHealth : uint8_t { unknown, up, not_listening, silent, ailing };
 
+using SharedDoors = std::shared_ptr<const std::vector<Door>>;
+[[nodiscard]] inline bool includes(const SharedDoors& doors, Door door) {
+  return doors && std::ranges::count(*doors, door) > 0;
+}
+
 struct BackendView {
   Backend backend;
   GateHealth health = GateHealth::unknown;
@@ -26,6 +31,8 @@ struct BackendView {
   // It is active, but has only just come, or failed, or begun to count its connections. It may serve in a moment.
   bool is_in_doubt = false;
   bool is_heard_elsewhere = false;  // It has long been silent here, and yet balancers reach it.
+  bool is_spare = false;            // No service names its pool, so it has nothing to listen for.
+  SharedDoors tried;                // Of its pool's doors, those that its gate has reported on. May be null.
 
   [[nodiscard]] bool is_unhealthy() const { return health != GateHealth::up && health != GateHealth::unknown; }
 };
@@ -66,23 +73,6 @@ struct FleetView {
     if (set->policy.balance != Balance::load) return 0;
     return std::ranges::count_if(
         backends, [](const BackendView& one) { return one.serving && one.status && one.status->load == 0; });
-  }
-
-  // Whether every backend that would take new connections is at its cap.
-  [[nodiscard]] bool is_full() const {
-    bool any_is_full = false;
-    for (const BackendView& one : backends) {
-      if (!one.status || !one.status->accepting || one.health == GateHealth::silent) continue;
-      if (!one.status->is_full) return false;
-      any_is_full = true;
-    }
-    return any_is_full;
-  }
-
-  // Whether drains that turned up late have left no backend active.
-  [[nodiscard]] bool is_emptied_by_join() const {
-    const auto is_active = [](const BackendView& one) { return one.backend.state == BackendState::active; };
-    return std::ranges::any_of(backends, &BackendView::is_held) && std::ranges::none_of(backends, is_active);
   }
 };
 

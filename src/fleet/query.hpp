@@ -45,14 +45,17 @@ constexpr Ownership stand_in_for(Ownership /*tag*/) { return Ownership::unsure; 
 struct LookupAnswer {
   uint64_t serial = 0;
   Ownership ownership = Ownership::none;
-  bool stamped = false;  // Of an established connection. It is only shown to operators.
+  bool stamped = false;    // Of an established connection. It is only shown to operators.
+  bool has_ended = false;  // So is this: the socket is in TIME_WAIT.
 
   [[nodiscard]] bool fits() const { return ownership != Ownership::none && ownership != Ownership::unsure; }
+  [[nodiscard]] bool is_live() const { return fits() && ownership != Ownership::remnant && !has_ended; }
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.serial);
     field(2, self.ownership);
     field(3, self.stamped);
+    field(4, self.has_ended);
   }
 };
 

@@ -37,6 +37,7 @@ struct Greeting {
   uint64_t table_counter = 0;  // Of the set that the balancer's Maglev table was built from.
   Digest table_digest{};
   BalancerLoad load;
+  bool is_stopping = false;  // A balancer that has been told to stop.
 
   static void fields(auto& self, auto& field) {
     field(1, self.role);
@@ -45,6 +46,7 @@ struct Greeting {
     field(4, self.table_counter);
     field(5, self.table_digest);
     field(6, self.load);
+    field(7, self.is_stopping);
   }
 };
 

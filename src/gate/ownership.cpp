@@ -50,7 +50,7 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
   const bool has_ended = socket.state == SocketState::time_wait && lookup.proof != Proof::none;
   if (socket.owns(numbers) && !has_ended) {
     if (socket.state == SocketState::handshake) return {lookup.serial, Ownership::half_open};
-    return {lookup.serial, Ownership::established, socket.stamped};
+    return {lookup.serial, Ownership::established, socket.stamped, socket.state == SocketState::time_wait};
   }
   // A balancer takes `half_open` only once every gate with better evidence has said no.
   if (finish.valid) return {lookup.serial, finish.is_certain() ? Ownership::established : Ownership::half_open};

@@ -52,6 +52,18 @@ TEST_F(Evicting, ItNeverTakesOverAThirdAtOnceOrByTurns) {
   EXPECT_EQ(due_after(1min, 0b111000), 0);
 }
 
+TEST_F(Evicting, TheLastToBeHeardAfterALargePartitionGetsItsWholeTime) {
+  EXPECT_EQ(due_after(1min, 0b111000), 0);
+  EXPECT_EQ(due_after(9s, 0b111110), 0);
+  EXPECT_EQ(due_after(2s, 0b111110), 1);
+}
+
+TEST_F(Evicting, ItNeverTakesOverAThirdOfAPool) {
+  set->terms.resize(2, {.pool = "media"});
+  EXPECT_EQ(due_after(1min, 0b111100), 0);
+  EXPECT_EQ(due_after(1min, 0b111011), 1);
+}
+
 TEST_F(Evicting, ProgramsThatRunAreNotSilent) {
   report.programs_heard = {backend_id(0)};
   EXPECT_EQ(due_after(1min, 0b111110), 0);

@@ -114,6 +114,49 @@ TEST_F(Doors, ControllerThatHearsNoGateStillKeepsOne) {
   EXPECT_EQ(change(Op::drain, web).ruling, Ruling::conflict);
 }
 
+TEST_F(Doors, ABackendThatOnlyBalancersHearMayBeTheLastServer) {
+  Channel balancer({21}, keys.control, 1);
+  intercept = [&](Ipv4 from, const Datagram& datagram) {
+    if (datagram.to == Ipv4{21}) std::ignore = balancer.receive(from, datagram.bytes);
+    return false;
+  };
+  each_step = [&] {
+    const Greeting greeting{.version = controller().set()->version};
+    balancer.send({1}, Status{.greeting = greeting, .reach = {{backend_id(0), {0b10}}}});
+    for (const Datagram& datagram : balancer.take_outgoing()) deliver({21}, datagram);
+  };
+  gate({103}).status.listening = false;
+  change(Op::add, {103});
+  cut = {web, both};
+  run(2s);
+  EXPECT_EQ(change(Op::drain, both).ruling, Ruling::unavailable);
+  EXPECT_EQ(change(Op::drain, web).ruling, Ruling::done) << "nobody hears that one";
+}
+
+TEST_F(Doors, AGateThatCannotTakeTheSetIsNoSuccessor) {
+  change(Op::remove, web, true);
+  ail(both, {{mqtt, Ill::no_listener}});
+  gate({103}).status.accepting = false;
+  gate({103}).stubborn = true;
+  change(Op::add, {103});
+  EXPECT_EQ(change(Op::drain, both).ruling, Ruling::conflict);
+}
+
+TEST_F(Doors, ASplitOrAMoveMayNotLeaveAPortToAServerThatIsDead) {
+  const auto split = [&](std::vector<PoolShare> shares) {
+    return commit({.op = Op::split, .services = {{{.name = "default", .split = std::move(shares)}}}}).effect;
+  };
+  const auto move = [&](Ipv4 address) {
+    return commit({.op = Op::add, .targets = {{address}}, .pool = "green"}).effect;
+  };
+  EXPECT_THAT(move(both).reason, HasSubstr("no backend that serves IPv4 port 1883"));
+  EXPECT_EQ(move(web).ruling, Ruling::done);
+  EXPECT_EQ(split({{"default", 100}, {"green", 0}}).ruling, Ruling::done);
+  EXPECT_THAT(split({{"green", 100}}).reason, HasSubstr("no backend that serves IPv4 port 1883"));
+  ail(web, {});
+  EXPECT_EQ(split({{"green", 100}}).ruling, Ruling::done);
+}
+
 TEST_F(Doors, BalancersOwnFindingsAreShown) {
   report = {"9.9", "xdp", "", {both}};
   run(1s);

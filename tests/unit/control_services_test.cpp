@@ -116,6 +116,13 @@ TEST_F(ServiceEdits, RemovalDrainsThenClosesThenFreesTheAddress) {
   EXPECT_EQ(media(), (ServiceEntry{"media", {}, *parse_address("2001:db8::2"), {{443}}}));
 }
 
+TEST_F(ServiceEdits, ARemovedPortLendsItsEmptyPoolToNoOther) {
+  must(R"("op":"split", "service":"media", "ports":[80], "split":{"empty":100}, "force":true)");
+  must(R"("op":"add_service", "service":"media", "ports":[443])");
+  EXPECT_THAT(refusal(R"("op":"split", "service":"media", "split":{"stable":50, "empty":50})"),
+              HasSubstr("empty has no active backend"));
+}
+
 TEST_F(ServiceEdits, RemovalThatIsCalledOffClosesNothing) {
   must(R"("op":"remove_service", "service":"media", "deadline_s":1)");
   wait(1s);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "balancer/uplink.hpp"
+#include "control/draft.hpp"
 #include "fleet/closing_services.hpp"
 #include "gate/standing.hpp"
 #include "unit/control_rig.hpp"
@@ -371,6 +372,73 @@ TEST_P(ServicesWord, OnlyAQuorumConfirmsAClosingAndOnlyUntilItIsCalledOff) {
   set_quorum(false);
   EXPECT_FALSE(is_confirmed(closing));
   EXPECT_FALSE(host().closed) << "it is no word about the backend's own drain";
+}
+
+// A way of ending connections, and a way of calling it off.
+struct Countermand {
+  const char* name;
+  Change order;
+  Change reprieve;
+  bool comes_in_a_backup = false;
+};
+
+std::vector<Countermand> countermands() {
+  const std::vector<Target> it = {{backend}};
+  const std::vector<ServiceEdit> media = {{.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}}};
+  const Change drain{.op = Op::drain, .targets = it, .deadline_s = 1, .force = true};
+  const Change spread{.op = Op::drain, .targets = it, .deadline_s = 600, .spread_s = 600, .force = true};
+  const Change remove{.op = Op::remove, .targets = it, .force = true};
+  const Change close{.op = Op::remove_service, .force = true, .services = media};
+  const Change undrain{.op = Op::undrain, .targets = it};
+  const Change list{
+      .op = Op::apply, .targets = {{.address = backend, .state = BackendState::active}}, .services = media};
+  return {{"DrainUndrain", drain, undrain},
+          {"DrainApply", drain, list},
+          {"DrainLater", drain, {.op = Op::drain, .targets = it, .deadline_s = 600}},
+          {"DrainRestore", drain, undrain, true},
+          {"SpreadUndrain", spread, undrain},
+          {"SpreadShorter", spread, {.op = Op::drain, .targets = it, .spread_s = 5}},
+          {"SpreadRemove", spread, {.op = Op::remove, .targets = it, .spread_s = 0}},
+          {"RemovalAdd", remove, {.op = Op::add, .targets = it}},
+          {"ServiceAdd", close, {.op = Op::add_service, .services = media}},
+          {"ServiceApply", close, list}};
+}
+
+class CalledOff : public ServicesWord {
+ protected:
+  bool may_close() {
+    Member& member = host().member;
+    const bool is_closing = member.services()->back().stage == ServiceStage::closing;
+    return member.must_close(now) || now < member.spread_until(now) ||
+           (is_closing && now < member.confirm_closing(name_of_closing(*member.services()), now));
+  }
+
+  // What a history that was lost would have made of the store.
+  Change in_a_backup(const Change& change) {
+    Archive archive = Archive::from(controller().store().back_up(true)());
+    Viewer viewer;
+    const Date later{archive.records.latest().clock + 1000, archive.records.latest().founding};
+    EXPECT_EQ(apply_change(archive.records, change, later, ++archive.counter, viewer, 0).ruling, Ruling::done);
+    return {.op = Op::restore, .backup = archive.whole(), .backup_is_ours = true};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Format, CalledOff, testing::Values(2), testing::PrintToStringParamName());
+
+TEST_P(CalledOff, AGateThatIsCutOffHasNoWordLeftOnceTheAnswerHasCome) {
+  commit({.op = Op::settings, .settings = {.ipv4 = Address::of({0xc0000201}), .add_ports = {443}}});
+  edit(Op::add_service, {.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}});
+  for (const auto& [name, order, reprieve, comes_in_a_backup] : countermands()) {
+    ASSERT_EQ(commit(order).effect.ruling, Ruling::done) << name;
+    for (const Instant end = now + 20s; !may_close(); step()) ASSERT_LT(now, end) << name;
+    separate(backend, controllers);
+    separate(backend, relays);
+    ASSERT_EQ(commit(comes_in_a_backup ? in_a_backup(reprieve) : reprieve).effect.ruling, Ruling::done) << name;
+    EXPECT_FALSE(may_close()) << name;
+    separated.clear();
+    change(Op::add);
+    run(5s);
+  }
 }
 
 }  // namespace

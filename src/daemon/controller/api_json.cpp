@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "control/door_watch.hpp"
+#include "control/service_view.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
@@ -94,6 +95,7 @@ json::object backend_json(const BackendView& view) {
           {"max_connections", known_if(view.terms.max_connections != 0, view.terms.max_connections)},
           {"health", to_string(view.health)},
           {"serving", view.serving},
+          {"spare", view.is_spare},
           {"not_served", list_of(view.ailments, ailment_json)},
           {"why", text_json(describe(view.ailments))},
           {"release", text_json(view.release)},
@@ -164,6 +166,7 @@ json::object totals_json(const std::vector<BackendView>& backends) {
 json::object joined_json(const FleetView& view) {
   json::array held;
   json::array contested;
+  const std::vector<std::string> emptied = emptied_pools(view);
   for (const BackendView& one : view.backends) {
     if (one.is_held) held.push_back(address_json(one.backend.address));
     if (one.has_contested_id) contested.push_back(address_json(one.backend.address));
@@ -171,7 +174,8 @@ json::object joined_json(const FleetView& view) {
   return {{"held", std::move(held)},
           {"contested_ids", std::move(contested)},
           {"clashing_services", view.set->has_clashing_services},
-          {"emptied", view.is_emptied_by_join()},
+          {"emptied", !emptied.empty()},
+          {"emptied_pools", list_of(emptied, text_json)},
           {"refused_copies", list_of(view.refused_copies, text_json)}};
 }
 
@@ -193,7 +197,7 @@ json::object flow_json(const FlowReport& report, const SharedSet& set) {
   json::array silent;
   for (const auto& [gate, answer] : report.gates) {
     if (!answer) silent.push_back(address_json(gate));
-    if (!answer || !answer->fits()) continue;
+    if (!answer || !answer->is_live()) continue;
     const Backend* backend = set ? set->set.find(gate) : nullptr;
     holders.push_back({{"address", address_json(gate)},
                        {"id", backend != nullptr ? json::value(index_of(backend->id)) : json::value()},
@@ -263,7 +267,9 @@ json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv
     described["serving"] = one.serving;
     return described;
   });
-  object["full"] = view.is_full();
+  const std::vector<std::string> full = full_pools(view);
+  object["full"] = !full.empty();
+  object["full_pools"] = list_of(full, text_json);
   object["loads_missing"] = view.loads_missing();
   object["totals"] = totals_json(view.backends);
   object["joined"] = joined_json(view);

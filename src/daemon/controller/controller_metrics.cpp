@@ -43,7 +43,7 @@ void describe_joins(Metrics& metrics, const FleetView& view) {
   metrics.gauge("contested_ids", "Backends that have connections under an id that the set no longer gives them.",
                 std::ranges::count_if(view.backends, &BackendView::has_contested_id));
   metrics.gauge("emptied_pools", "Pools that have no active backend since drains turned up late.",
-                view.is_emptied_by_join());
+                emptied_pools(view).size());
   metrics.gauge("refused_copies",
                 "Copies of the set that nodes have lately offered, and that are too old to be joined in.",
                 view.refused_copies.size());
@@ -113,7 +113,7 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
   metrics.gauge("quorum", "Whether it has just confirmed its backend set with etcd.", controller.has_quorum(now));
   describe_backends(metrics, view.backends);
   metrics.gauge("format", "The format of the store.", controller.format());
-  metrics.gauge("full_pools", "Pools in which every backend is at its cap.", view.is_full());
+  metrics.gauge("full_pools", "Pools in which every backend is at its cap.", full_pools(view).size());
   metrics.gauge("balances_by_load", "Whether shares follow load, and not the weights alone.",
                 view.set && view.set->policy.balance != Balance::weight);
   describe_joins(metrics, view);

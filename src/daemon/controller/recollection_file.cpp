@@ -25,19 +25,23 @@ struct Stored {
   Tail snapshot;
 };
 
-// An empty list of seals is left off the end, which makes it the file of 0.5.0.
+// Empty lists of removals and of seals are left off the end, which makes it the file of 0.6.0 and of 0.5.0.
 constexpr size_t empty_list_size = sizeof(uint16_t);
+constexpr size_t optional_lists = 2;
 
 Bytes encode_snapshot(const Snapshot& snapshot) {
+  const Recollection& known = snapshot.recollection;
+  const size_t left_off = !known.removals.empty() ? 0 : known.seals.empty() ? optional_lists : 1;
   Bytes bytes = encode(snapshot);
-  if (snapshot.recollection.seals.empty()) bytes.resize(bytes.size() - empty_list_size);
+  bytes.resize(bytes.size() - left_off * empty_list_size);
   return bytes;
 }
 
 std::optional<Snapshot> decode_snapshot(Bytes bytes) {
-  if (auto snapshot = decode<Snapshot>(bytes)) return snapshot;
-  bytes.resize(bytes.size() + empty_list_size);
-  return decode<Snapshot>(bytes);
+  for (size_t added = 0; added <= optional_lists; ++added, bytes.resize(bytes.size() + empty_list_size)) {
+    if (auto snapshot = decode<Snapshot>(bytes)) return snapshot;
+  }
+  return std::nullopt;
 }
 
 std::optional<Snapshot> read_snapshot(const std::filesystem::path& path) {

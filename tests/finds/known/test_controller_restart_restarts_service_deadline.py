@@ -5,10 +5,7 @@ import select
 import time
 
 from clients_kit import ready
-from known import known_issue
 from stream_kit import TRIGGER, add_media, fleet, media_phones  # noqa: F401
-
-pytestmark = known_issue("Orders", at="BROKEN")
 DEADLINE_S = 22
 
 

@@ -7,10 +7,7 @@ import pytest
 
 from clients_kit import ready
 from conftest import eventually
-from known import known_issue
 from stream_kit import TRIGGER, add_media, fleet, media, media_phones  # noqa: F401
-
-pytestmark = known_issue("Orders", at="BROKEN")
 PHONES = 3000
 
 

@@ -8,9 +8,6 @@ import time
 
 from conftest import eventually
 from commands_kit import CASES, CHAT_PORT, Services
-from known import known_issue
-
-pytestmark = known_issue("Guards", at="BROKEN")
 
 
 @CASES

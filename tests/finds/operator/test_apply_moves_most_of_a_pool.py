@@ -5,9 +5,6 @@ The rule counts only backends that stop being active, so three quarters of media
 """
 
 from commands_kit import CASES, Services, backend_list
-from known import known_issue
-
-pytestmark = known_issue("Guards", at="BROKEN")
 
 
 @CASES

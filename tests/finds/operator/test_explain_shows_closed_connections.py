@@ -9,9 +9,6 @@ import sys
 
 from conftest import eventually
 from commands_kit import CASES
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 # It hangs up on a phone that says "bye".
 SERVER = """
 import os, socket, threading

@@ -7,9 +7,6 @@ newcomer's last report, from its old pool. That names no fault on media's port, 
 
 from conftest import eventually
 from commands_kit import CASES, CHAT_PORT, MEDIA_PORT, Phones, Services, served
-from known import known_issue
-
-pytestmark = known_issue("Guards", at="BROKEN")
 
 
 @CASES

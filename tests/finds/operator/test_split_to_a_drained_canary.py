@@ -4,9 +4,6 @@ The guard skips a pool that was already empty and had a share, so `split canary=
 """
 
 from commands_kit import CASES, CHAT_PORT, Phones, Services, served
-from known import known_issue
-
-pytestmark = known_issue("Guards", at="BROKEN")
 
 
 @CASES

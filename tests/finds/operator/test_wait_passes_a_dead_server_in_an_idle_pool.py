@@ -5,9 +5,6 @@ server. In the control the service names the pool with 0%.
 """
 
 from commands_kit import CASES, CHAT_PORT, Phones, Services
-from known import known_issue
-
-pytestmark = known_issue("Guards", at="BROKEN")
 
 
 @CASES

@@ -4,10 +4,7 @@ the first of them answered, the others were evicted, and their phones were reset
 import time
 
 import pytest
-from known import known_issue
 from resets_kit import Phones, members, server
-
-pytestmark = known_issue("Orders")
 BACKENDS = 10
 
 

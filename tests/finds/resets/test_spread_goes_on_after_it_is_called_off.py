@@ -5,10 +5,7 @@ import time
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from resets_kit import Phones, address, server
-
-pytestmark = known_issue("Orders")
 
 
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])

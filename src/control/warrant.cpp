@@ -1,0 +1,38 @@
+#include "control/warrant.hpp"
+
+#include "control/edit.hpp"
+#include "fleet/closing_services.hpp"
+#include "fleet/drain.hpp"
+
+namespace hover {
+
+bool Warrant::allows(const DrainQuestion& question) const {
+  if (question.deadline_s == of_closing_services) return question.drain == closing;
+  if (is_withheld) return false;
+  if (question.drain == rebalancing) return is_active;
+  if (has_left || question.deadline_s == DrainQuestion::of_boot) return true;
+  return drain != 0 && drain == question.drain && grace <= question.deadline_s * 1s;
+}
+
+bool Warrant::covers(const Warrant& earlier) const {
+  if (has_left) return true;
+  if (earlier.has_left || (earlier.closing && earlier.closing != closing)) return false;
+  if (earlier.drain == 0 || earlier.is_withheld) return true;
+  return drain == earlier.drain && grace <= earlier.grace && !is_withheld;
+}
+
+Warrants::Warrants(const SignedSet& set, Duration fleet_deadline) : set_(set), fleet_deadline_(fleet_deadline) {
+  if (set.services && std::ranges::count(*set.services, ServiceStage::closing, &ServiceEntry::stage) > 0)
+    closing_ = name_of_closing(*set.services);
+}
+
+Warrant Warrants::of(const Backend& entry) const {
+  return {.is_withheld = entry.drain != 0 && (set_.held.contains(entry.id) || has_spent_drain(set_, entry.address)),
+          .has_left = !entry.is_member(),
+          .is_active = entry.state == BackendState::active,
+          .drain = entry.drain,
+          .grace = deadline_of(entry.drain, fleet_deadline_) - set_.terms_of(entry.id).spread_s * 1s,
+          .closing = closing_};
+}
+
+}  // namespace hover

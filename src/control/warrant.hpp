@@ -1,0 +1,36 @@
+// What a set lets a gate close. The notary signs by it, and a change that narrows it waits for older words to lapse.
+#pragma once
+
+#include "fleet/backend_set.hpp"
+#include "fleet/word.hpp"
+
+namespace hover {
+
+struct Warrant {
+  bool is_withheld = false;  // Its drain turned up late or is spent, so it gets no word about its own connections.
+  bool has_left = false;     // It is sent no more packets, so its connections can only be finished.
+  bool is_active = false;    // It may take part in a rebalance.
+  uint64_t drain = 0;
+  Duration grace{};                 // That drain closes connections from this age on.
+  std::optional<uint64_t> closing;  // The name_of_closing() of the services, if any is closing.
+
+  // Whether a quorum may say yes. A rebalance and the end of a boot need more, which is not in the set.
+  [[nodiscard]] bool allows(const DrainQuestion& question) const;
+  // Whether it allows all that `earlier` did. A rebalance does not count, since no change calls one off.
+  [[nodiscard]] bool covers(const Warrant& earlier) const;
+};
+
+// The warrants of one set's entries. It must not outlast the set.
+class Warrants {
+ public:
+  Warrants(const SignedSet& set, Duration fleet_deadline);
+
+  [[nodiscard]] Warrant of(const Backend& entry) const;
+
+ private:
+  const SignedSet& set_;
+  Duration fleet_deadline_;
+  std::optional<uint64_t> closing_;
+};
+
+}  // namespace hover
