@@ -195,6 +195,15 @@ json::object ApiClient::get(std::string path, std::map<std::string, std::string>
   return call(always({.path = std::move(path), .query = std::move(query)}), read_head_start, quorum_head_start);
 }
 
+std::optional<json::object> ApiClient::get_if_current(std::string path, std::map<std::string, std::string> query) {
+  try {
+    json::object answer = get(std::move(path), std::move(query));
+    return answer.at("stale") == true ? std::nullopt : std::optional(std::move(answer));
+  } catch (const HttpFailure&) {
+    return std::nullopt;
+  }
+}
+
 json::object ApiClient::get_newest(std::string path) {
   return call(always({.path = std::move(path)}), read_head_start, usual_patience);
 }

@@ -42,6 +42,9 @@ class ApiClient {
   explicit ApiClient(ApiAccess access) : access_(std::move(access)) {}
 
   [[nodiscard]] boost::json::object get(std::string path, std::map<std::string, std::string> query = {});
+  // For the wait that follows a change: nothing if nobody answers, or if the answer may be from before the change.
+  [[nodiscard]] std::optional<boost::json::object> get_if_current(std::string path,
+                                                                  std::map<std::string, std::string> query = {});
   // Without a quorum, it waits for every controller and takes the newest answer.
   [[nodiscard]] boost::json::object get_newest(std::string path);
   // May reach several controllers, so the request must be safe to repeat.

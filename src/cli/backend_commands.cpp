@@ -49,11 +49,13 @@ void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, 
     names.erase(std::remove_if(names.begin(), names.end(), is_done), names.end());
   };
   const auto counter = [](const json::value& of) { return of.at("version").at("counter").to_number<uint64_t>(); };
-  const json::object status = api.get("/v1/status", {{"backends", "false"}});
+  const json::value balancers = api.get_if_current("/v1/status", {{"backends", "false"}})
+                                    .value_or(json::object{{"balancers", json::array()}})
+                                    .at("balancers");
   strike("unconfirmed", [&](const json::value& gate) { return !unconfirmed.contains(std::string(gate.as_string())); });
   strike("balancers_behind", [&](const json::value& address) {
     return outcome.at("unconfirmed").as_array().empty() ||
-           std::ranges::any_of(status.at("balancers").as_array(), [&](const json::value& balancer) {
+           std::ranges::any_of(balancers.as_array(), [&](const json::value& balancer) {
              return balancer.at("address") == address && !balancer.at("version").is_null() &&
                     counter(balancer) >= counter(outcome);
            });

@@ -5,6 +5,7 @@
 #include <iostream>
 #include <thread>
 
+#include "cli/json_text.hpp"
 #include "cli/text_table.hpp"
 #include "os/wait.hpp"
 
@@ -13,7 +14,6 @@ namespace {
 
 constexpr Duration poll_interval = 250ms;
 constexpr Duration report_interval = 1s;
-constexpr Duration longest_silence = 60s;
 constexpr size_t most_in_query = 100;
 
 // What the backends that have not finished still hold.
@@ -60,17 +60,12 @@ Remainder remainder_of(const boost::json::object& listing, const std::set<std::s
 std::optional<boost::json::object> list(ApiClient& api, const std::set<std::string>& backends) {
   std::map<std::string, std::string> query;
   if (backends.size() <= most_in_query) query["address"] = fmt::to_string(fmt::join(backends, ","));
-  try {
-    boost::json::object listing = api.get("/v1/backends", query);
-    if (listing.at("stale") == true) return std::nullopt;
-    const auto is_unheard = [&](const boost::json::value& backend) {
-      return backend.at("health") == "silent" && backends.contains(std::string(backend.at("address").as_string()));
-    };
-    if (std::ranges::any_of(listing.at("backends").as_array(), is_unheard)) api.prefer_next_controller();
-    return listing;
-  } catch (const HttpFailure&) {
-    return std::nullopt;
-  }
+  std::optional<boost::json::object> listing = api.get_if_current("/v1/backends", query);
+  const auto is_unheard = [&](const boost::json::value& backend) {
+    return backend.at("health") == "silent" && backends.contains(std::string(backend.at("address").as_string()));
+  };
+  if (listing && std::ranges::any_of(listing->at("backends").as_array(), is_unheard)) api.prefer_next_controller();
+  return listing;
 }
 
 std::optional<Remainder> ask(ApiClient& api, const std::set<std::string>& backends) {
@@ -90,6 +85,7 @@ std::vector<std::string> not_serving(const boost::json::object& listing, std::se
     if (!backend.contains("serving")) throw Error("--wait: upgrade every controller first. The change stands");
     if (backend.at("serving") == true) continue;
     std::string_view why = "it has yet to take connections for 3 s without a fault, in reach of a balancer";
+    if (field(backend, "spare") == true) why = "no service names its pool, so it cannot be tried; give the pool 0%";
     if (backend.at("health") == "silent") why = "its gate does not answer";
     if (backend.at("health") == "not-listening") why = "no server listens";
     if (backend.at("health") != "up" && backend.at("why").is_string()) why = backend.at("why").get_string();

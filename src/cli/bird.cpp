@@ -12,7 +12,9 @@
 #include <sstream>
 #include <vector>
 
+#include "fleet/prefix.hpp"
 #include "fleet/text.hpp"
+#include "os/host_facts.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
@@ -67,6 +69,24 @@ std::vector<std::string> established_sessions(BirdClient& bird) {
   return names;
 }
 
+std::vector<Prefix> announced_to(BirdClient& bird, const std::string& session) {
+  std::vector<Prefix> prefixes;
+  for (const std::string& line : bird.ask(fmt::format("show route export '{}'", session))) {
+    const std::string first = line.substr(0, line.find(' '));
+    if (boost::contains(first, "/")) prefixes.push_back(parse_prefix(first));
+  }
+  return prefixes;
+}
+
+// The first address of the prefix that no service has, if there is one.
+std::optional<Address> unused_in(const Prefix& prefix, const Services& services) {
+  const std::string text = to_string(prefix);
+  Address address = parse_address(text.substr(0, text.find('/'))).value();
+  const auto has_it = [&](const ServiceEntry& service) { return service.ipv4 == address || service.ipv6 == address; };
+  while (std::ranges::any_of(services, has_it)) address.tail = htobe64(be64toh(address.tail) + 1);
+  return prefix.contains(Prefix::of(address)) ? std::optional(address) : std::nullopt;
+}
+
 // The value of each sample of a balancer's metric that has one label.
 std::vector<std::string> labels_of(const std::string& metrics, std::string_view name) {
   std::vector<std::string> values;
@@ -95,9 +115,22 @@ void require_bfd(BirdClient& bird, const std::string& session, const std::vector
   }
 }
 
+void require_announced(const Services& services, const std::vector<Prefix>& announced, const std::string& session) {
+  for (const ServiceEntry& service : services) {
+    for (const Address& address : {service.ipv4, service.ipv6}) {
+      const auto covers = [&](const Prefix& prefix) { return prefix.contains(Prefix::of(address)); };
+      if (!address || service.stage != ServiceStage::open || std::ranges::any_of(announced, covers)) continue;
+      throw Error(
+          "BIRD does not announce {0}/{1} to {2}. Start the balancer and wait until it is ready; if it is, give BIRD "
+          "`route {0}/{1} via WINDHOVER bfd;`",
+          address, address.size() * 8, session);
+    }
+  }
+}
+
 }  // namespace
 
-std::string check_announcement(const Service& service, const std::string& metrics) {
+std::string check_announcement(const Services& services, const std::string& metrics) {
   if (const auto faults = labels_of(metrics, "fault"); !faults.empty())
     throw Error("the balancer cannot carry every packet, and withdraws if its peers can: {}", faults.front());
   const std::vector<std::string> asking = labels_of(metrics, "bfd_session");
@@ -108,21 +141,27 @@ std::string check_announcement(const Service& service, const std::string& metric
   const std::vector<std::string> sessions = established_sessions(bird);
   if (sessions.empty())
     throw Error("no BGP session is up. Run `birdc show protocols all`, and check the router's side");
-  for (const Address& address : {service.ipv4, service.ipv6}) {
-    if (!address) continue;
-    const std::string prefix = fmt::format("{}/{}", address, address.size() * 8);
-    const auto is_the_route = [&](const std::string& line) { return line.starts_with(prefix); };
-    for (const std::string& session : sessions) {
-      if (std::ranges::any_of(bird.ask(fmt::format("show route {} export '{}'", prefix, session)), is_the_route))
-        continue;
+  for (const std::string& session : sessions) require_announced(services, announced_to(bird, session), session);
+  for (const std::string& session : sessions) require_bfd(bird, session, asking);
+  return fmt::format("BIRD announces {} to {}", services.size() == 1 ? "the service" : "every service",
+                     fmt::join(sessions, ", "));
+}
+
+std::string check_unused_addresses(const Services& services) {
+  if (!std::filesystem::exists(socket_path)) return "this host announces none";
+  BirdClient bird;
+  for (const std::string& session : established_sessions(bird)) {
+    for (const Prefix& prefix : announced_to(bird, session)) {
+      if (prefix.length == (prefix.is_ipv6 ? 128 : 32)) continue;  // It may be for a service that is still to come.
+      const std::optional<Address> unused = unused_in(prefix, services);
+      const std::optional<RouteFacts> route = unused ? route_to_address(*unused) : std::nullopt;
+      if (!route || route->local) continue;
       throw Error(
-          "BIRD does not announce {0} to {1}. Start the balancer and wait until it is ready; if it is, give BIRD "
-          "`route {0} via WINDHOVER bfd;`",
-          prefix, session);
+          "packets for the rest of {0} go back to the router, in a loop. Run: ip route add blackhole {0} metric 1000",
+          to_string(prefix));
     }
   }
-  for (const std::string& session : sessions) require_bfd(bird, session, asking);
-  return fmt::format("BIRD announces the service to {}", fmt::join(sessions, ", "));
+  return "none goes back to the router";
 }
 
 }  // namespace hover

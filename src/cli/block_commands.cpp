@@ -48,7 +48,8 @@ struct Edit {
 void let_balancers_catch_up(ApiClient& api) {
   const auto lags = [](const json::value& balancer) { return balancer.at("up") == true && balancer.at("lag") != 0; };
   for (const Instant deadline = now() + balancer_patience; now() < deadline; std::this_thread::sleep_for(20ms)) {
-    if (std::ranges::none_of(api.get("/v1/status", {{"backends", "false"}}).at("balancers").as_array(), lags)) return;
+    const std::optional<json::object> status = api.get_if_current("/v1/status", {{"backends", "false"}});
+    if (status && std::ranges::none_of(status->at("balancers").as_array(), lags)) return;
   }
 }
 

@@ -94,7 +94,8 @@ class Doctor {
     if (plain_ip_as("balancer")) {
       check("forwarding", &Doctor::forwarding);
       findings_.add("announcement",
-                    [&] { return check_announcement(config_.service, scrape(patient_.address).value_or("")); });
+                    [&] { return check_announcement(*services_, scrape(patient_.address).value_or("")); });
+      findings_.add("unused addresses", [&] { return check_unused_addresses(*services_); });
     }
     if (patient_.role == "balancer")
       findings_.add("paths to backends", [&] { return check_paths(scrape(patient_.address).value_or("")); });
@@ -175,8 +176,9 @@ class Doctor {
       exchange.adopt(load_holdings(read_stored(folder / "backend-set"), keys_->set));
       const InForce held = in_force(exchange.set().get(), config_);
       std::tie(config_.service, config_.mtu) = std::pair(held.opening, held.mtu);
+      services_ = held.services;
     }
-    if (services_->size() > 1 || pool_ != default_name) return follow_pool();
+    if (services_->size() > 1 || pool_ != default_name) return patient_.role == "gate" ? follow_pool() : follow_all();
     addresses_ = {config_.service.ipv4, config_.service.ipv6};
     std::erase(addresses_, Address{});
     if (addresses_.empty()) return "it has yet to learn them from the fleet";
@@ -192,6 +194,14 @@ class Doctor {
     }
     if (addresses_.empty()) return fmt::format("no service sends connections to its pool, {}", pool_);
     return fmt::format("its pool, {}, serves {}", pool_, fmt::join(addresses_, ", "));
+  }
+
+  std::string follow_all() {
+    for (const DoorShare& one : door_shares_of(*services_)) {
+      Address& address = one.at.door.ipv6 ? config_.service.ipv6 : config_.service.ipv4;
+      if (!address) address = one.at.address;
+    }
+    return fmt::format("it carries {} services", services_->size());
   }
 
   std::string controller_keys() const {

@@ -4,6 +4,7 @@
 
 #include "cli/api_command.hpp"
 #include "cli/backend_list.hpp"
+#include "cli/backend_wait.hpp"
 #include "cli/service_views.hpp"
 #include "cli/views.hpp"
 #include "fleet/service_settings.hpp"
@@ -46,10 +47,13 @@ void add_ports(const ServiceCommand& command, const char* meaning) {
 
 void wait_until_gone(ApiClient& api, const json::value& name) {
   const auto is_it = [&](const json::value& service) { return service.at("name") == name; };
-  for (;; std::this_thread::sleep_for(removal_poll_interval)) {
-    const json::object listing = api.get("/v1/services");
-    if (listing.at("stale") == true) continue;
-    const json::array& services = listing.at("services").as_array();
+  for (Instant heard = now();; std::this_thread::sleep_for(removal_poll_interval)) {
+    const std::optional<json::object> listing = api.get_if_current("/v1/services");
+    if (!listing && now() - heard > longest_silence)
+      throw Error("the control plane has not answered for {} s. The removal stands", longest_silence / 1s);
+    if (!listing) continue;
+    heard = now();
+    const json::array& services = listing->at("services").as_array();
     const json::value* service = std::ranges::find_if(services, is_it);
     if (service == services.end()) return;
     if (service->at("state") == "open") throw Error("the removal has been called off");

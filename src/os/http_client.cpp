@@ -74,7 +74,7 @@ class HttpClient::Connection {
   }
 
   asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, const HttpRequest& request) {
-    if (!plain_) co_await connect(deadline);
+    if (!plain_) co_await connect(std::min(deadline, request.expires));
     if (request.expires != Instant::max()) {
       message.set(patience_header, std::to_string(std::max(request.expires - now(), Duration{}) / 1ms));
     }

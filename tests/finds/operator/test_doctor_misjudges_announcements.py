@@ -10,9 +10,6 @@ import pytest
 from conftest import eventually
 from hosts import BALANCERS, IPV4, NEW_FLEET, OPERATOR, ROUTER
 from commands_kit import CASES, site, within  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 SENSORS = "192.0.2.11"
 
 

@@ -6,10 +6,7 @@ with a syntax error, and the new service cannot be reached.
 
 from hosts import NEW_FLEET, ROUTER, manual
 from commands_kit import CASES, site, within  # noqa: F401
-from known import known_issue
 from releases import Upgrade
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

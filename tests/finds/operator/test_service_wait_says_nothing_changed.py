@@ -9,9 +9,6 @@ import time
 
 from conftest import eventually
 from commands_kit import CASES, MEDIA_PORT, Phones, Services, served
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES
