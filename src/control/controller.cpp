@@ -197,6 +197,7 @@ void Controller::handle_status(const Received& message, const Status& status, In
   eviction_.hear(from, status, now);
   if (status.roll) balancers_.note_running(status.roll->balancers);
   if (status.rebalance != 0) rebalancer_.hear_of(status.rebalance, now);
+  if (status.weights) weigher_.pass_on(*status.weights, now);
   if (status.served_doors) gates_.handle(*status.served_doors, now);
 
   Status reply;

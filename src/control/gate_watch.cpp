@@ -245,7 +245,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   if (set_->copy && gate->backend.is_member() && answer.status.id && answer.status.id != stamped)
     kept_ids_[from] = {.address = from, .stamped_id = *answer.status.id};
   check_history(*gate, answer, now);
-  gate->boots.hear(answer.status, now);
+  gate->boots.hear(answer.status, now, is_spare(*gate));
   // A restarted gate's last count stands until it has a new one.
   const bool keeps_count = answer.status.is_counting && gate->status && gate->status->life == answer.status.life;
   const uint32_t connections = std::max(answer.status.connections, keeps_count ? gate->status->connections : 0);
