@@ -4,10 +4,7 @@ clients hang. In the control 150 are silent. The silent members' hosts were neve
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Balancers that stay", at="BROKEN")
 
 
 @TRIGGER

@@ -4,10 +4,7 @@ with the advice to check the way of its replies. The control has the flood and n
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes, results
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER

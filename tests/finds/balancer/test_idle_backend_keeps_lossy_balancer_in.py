@@ -4,10 +4,7 @@ nothing. Its clients' uploads hang. In the control the drained backend is still 
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Balancers that stay", at="BROKEN")
 
 
 @TRIGGER

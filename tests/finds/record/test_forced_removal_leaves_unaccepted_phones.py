@@ -6,10 +6,8 @@ import time
 
 from clients_kit import fates
 from calls_kit import TRIGGER, fleet  # noqa: F401
-from known import known_issue
 from record_kit import ALL_BUT_SYNS
 
-pytestmark = known_issue("Phones that are never told", at="BROKEN")
 PHONES = 30
 
 

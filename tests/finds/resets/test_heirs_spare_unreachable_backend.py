@@ -3,10 +3,7 @@ heard its heartbeats, and reset nobody."""
 
 import pytest
 from conftest import eventually
-from known import known_issue
 from resets_kit import Phones, address, addresses, gate_metric, members, server, within
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
