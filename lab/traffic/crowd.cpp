@@ -13,8 +13,8 @@ namespace {
 constexpr Micros least_message_gap = 10 * one_millisecond;
 constexpr Micros final_check_limit = 120 * one_second;
 constexpr double sweeps_per_second = 4;
-// Between machines, phones wait for a router that is further behind. Its queue would grow to seconds, and fill with
-// what TCP sends again.
+// The final check waits for a router that is further behind, and between machines so does all talk. The router's queue
+// would grow to seconds, and fill with what TCP sends again.
 constexpr Duration longest_router_lag = 250ms;
 // Fewer than the answers that a turn reads. So a crowd that is short of CPU sends less, and leaves no answer unread.
 constexpr size_t most_messages_per_turn = Epoll::most_events / 2;
@@ -76,11 +76,12 @@ void Crowd::run() {
     if (const Micros took = began - std::exchange(last_turn, began); took > cues_.longest_turn)
       cues_.longest_turn = took;
     dial_newcomers();
-    const bool has_room = role_.plan.machines == 1 || router_lag_.at(steady_now()) < longest_router_lag;
-    if (phase_ == RunPhase::running && has_room) {
+    const bool has_room = router_lag_.at(steady_now()) < longest_router_lag;
+    if (phase_ == RunPhase::running && (has_room || role_.plan.machines == 1)) {
       talk();
       hang_up_some();
     }
+    if (!has_room) checks_ = {};  // Questions that fall due meanwhile must not all come at once.
     if (phase_ == RunPhase::final_check && !check_done_ && has_room) check_some();
     sweep();
     if (light_) poll_light();
