@@ -1,12 +1,11 @@
-"""I2. `hover balancer --threads` takes up to 256, and each thread opens about 25 sockets. The unit sets no limit on
-open files, so systemd gives it a soft one of 1,024, which the balancer does not raise. With 48 threads it cannot start.
+"""I2. `hover balancer --threads` takes up to 256, and each thread opens about 25 sockets. The unit set no limit on
+open files, so systemd gave it a soft one of 1,024, and with 48 threads it could not start.
 The test sets the limits as systemd would. The control has 16 threads."""
 
 import re
 
 import routed_kit
 from conftest import ROOT, eventually
-from known import known_issue
 from routed_kit import TRIGGER
 
 fleet = routed_kit.fleet
@@ -18,7 +17,6 @@ def units_limit():
     return (re.findall(r"^LimitNOFILE=(\d+)", units, re.M) or [1024])[-1]
 
 
-@known_issue("Unanswered clients", at="BROKEN")
 @TRIGGER
 def test_a_balancer_starts_with_many_threads(fleet, trigger):
     [host] = fleet.start(backends=1).balancers

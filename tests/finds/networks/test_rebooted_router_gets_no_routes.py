@@ -1,6 +1,6 @@
-"""L5, I2. The manual's router loses its power and boots again. The template `windhover_tracking_router` has no hold
-time, so each balancer's BIRD sends nothing, keeps its dead session for good, and refuses the router's new one. The
-router never learns the service's routes again, and `hover doctor` passes. In the control the router is away for as
+"""L5, I2. The manual's router loses its power and boots again. The template `windhover_tracking_router` had no hold
+time, so each balancer's BIRD sent nothing, kept its dead session for good, and refused the router's new one. The
+router never learnt the service's routes again, and `hover doctor` passed. In the control the router is away for as
 long, but keeps its sessions."""
 
 import contextlib
@@ -9,7 +9,6 @@ import time
 import hosts
 from conftest import eventually
 from hosts import BALANCERS, IPV4, NEW_FLEET, ROUTER
-from known import known_issue
 from networks_kit import TRIGGER, await_backends, calls, faults
 
 site = hosts.site
@@ -24,7 +23,6 @@ FORGET = """systemctl stop bird
     ss --kill --tcp state all '( sport = 179 or dport = 179 )'"""
 
 
-@known_issue("Unanswered clients", at="BROKEN")
 @TRIGGER
 def test_a_router_that_has_rebooted_learns_the_routes_again(site, trigger):
     site.follow(*NEW_FLEET[:-1])
