@@ -21,7 +21,7 @@ def dial_again(phone):
 @TRIGGER
 def test_a_later_message_does_not_follow_the_entry_of_a_silent_gate(fleet, trigger):
     fleet.activate(0)
-    phones = [fleet.puppet(timestamps=False) for _ in range(1000)]
+    phones = [fleet.puppet(timestamps=False) for _ in range(2500)]  # None will do in one run of 100 million.
     for phone in phones:
         assert phone.connect(via=0) == "backend:0"
         phone.send(0, "R", ack=0)
