@@ -12,9 +12,10 @@ namespace hover {
 // One socket of the service, in a list of them all.
 struct Sighting {
   Flow flow;
-  bool live = false;       // Or else it is in TIME_WAIT.
-  bool finished = false;   // Its server has no more to send.
-  uint32_t silent_ms = 0;  // Since data last passed either way, if the census asked for that.
+  bool live = false;         // Or else it is in TIME_WAIT.
+  bool finished = false;     // Its server has no more to send.
+  bool half_closed = false;  // But it still reads, so the connection counts.
+  uint32_t silent_ms = 0;    // Since data last passed either way, if the census asked for that.
   // The kernel needs these two to find the same socket again.
   uint32_t bound_device = 0;
   uint32_t cookie[2] = {};

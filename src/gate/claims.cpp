@@ -113,7 +113,7 @@ void Claims::note_unstored(uint64_t hash, uint16_t seconds) {
 }
 
 void Claims::enter(Entry& entry, State state) {
-  open_ += (state == State::open ? 1 : 0) - (entry.state == State::open ? 1 : 0);
+  open_ += (counts(state) ? 1 : 0) - (counts(entry.state) ? 1 : 0);
   entry.state = state;
   most_open_ = std::max(most_open_, open_);
 }
@@ -123,14 +123,33 @@ void Claims::keep_for_phone(uint64_t hash, Entry& entry, Instant until) {
   gone_.push_back({hash, until, entry.heard_in});
 }
 
+Claims::State Claims::state_after(Notice::Kind kind, State before) {
+  switch (kind) {
+    case Notice::Kind::opened:
+      return State::open;
+    case Notice::Kind::half_closed:
+      return counts(before) ? State::half_closed : State::closing;
+    case Notice::Kind::closing:
+      return State::closing;
+    case Notice::Kind::ended:
+      return before == State::half_closed || before == State::closing ? State::closing : State::unheard;
+    default:
+      return State::unheard;
+  }
+}
+
+// One that its server has closed will go with no notice, and its FIN may never reach the phone.
+Claims::State Claims::state_of(const Sighting& socket) {
+  if (!socket.live) return State::closing;
+  return socket.half_closed ? State::half_closed : socket.finished ? State::unheard : State::open;
+}
+
 bool Claims::take(const Notice& notice) {
   Entry& entry = find_or_claim(hash_flow(tables_.key, notice.flow));
   const State before = entry.state;
   entry.heard_in = census_;
   entry.misses = 0;
-  enter(entry, notice.kind == Notice::Kind::opened    ? State::open
-               : notice.kind == Notice::Kind::closing ? State::closing
-                                                      : State::unheard);
+  enter(entry, state_after(notice.kind, before));
   return entry.state == State::open && before != State::open;
 }
 
@@ -138,7 +157,7 @@ void Claims::note_answered(const Flow& flow) { note_unstored(bucket_of(hash_flow
 
 bool Claims::is_open(const Flow& flow) const {
   const auto found = entries_.find(hash_flow(tables_.key, flow).bits);
-  return found != entries_.end() && found->second.state == State::open;
+  return found != entries_.end() && counts(found->second.state);
 }
 
 void Claims::finish_census(const Census& census, Instant now) {
@@ -152,9 +171,7 @@ void Claims::count_some(size_t& budget) {
   for (; budget > 0 && counted_ < listing_->all().size(); --budget) {
     const Sighting& socket = listing_->all()[counted_++];
     Entry& entry = find_or_claim(hash_flow(tables_.key, socket.flow));
-    // One whose server has finished will go with no notice, and its FIN may never reach the phone.
-    if (entry.heard_in != census_)
-      enter(entry, !socket.live ? State::closing : socket.finished ? State::unheard : State::open);
+    if (entry.heard_in != census_) enter(entry, state_of(socket));
     entry.heard_in = census_;
     entry.misses = 0;
   }
@@ -166,7 +183,7 @@ void Claims::count_some(size_t& budget) {
 void Claims::find_missing() {
   for (auto& [hash, entry] : entries_) {
     if (entry.heard_in == census_ || entry.state == State::gone) continue;
-    if (entry.state == State::open) enter(entry, State::unheard);
+    if (counts(entry.state)) enter(entry, State::unheard);
     if (++entry.misses >= misses_until_gone) missing_.push_back(hash);
   }
   std::ranges::make_heap(missing_, std::greater());

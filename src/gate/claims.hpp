@@ -61,9 +61,10 @@ class Claims {
  private:
   enum class State : uint8_t {
     open,
-    closing,  // Its phone knows.
-    unheard,  // Its phone may not know.
-    gone,     // The same, and it is in `gone_`.
+    half_closed,  // It counts as open, and its phone knows that the server has no more to send.
+    closing,      // Its phone knows.
+    unheard,      // Its phone may not know.
+    gone,         // The same, and it is in `gone_`.
   };
   struct Entry {
     uint32_t heard_in = 0;  // The census that was the latest to begin when it was last heard of.
@@ -75,6 +76,10 @@ class Claims {
     Instant until;
     uint32_t heard_in;
   };
+
+  [[nodiscard]] static bool counts(State state) { return state == State::open || state == State::half_closed; }
+  [[nodiscard]] static State state_after(Notice::Kind kind, State before);
+  [[nodiscard]] static State state_of(const Sighting& socket);
 
   // Each of these three handles up to `budget` claims, and takes those from it.
   void load_some(size_t& budget, Instant now);

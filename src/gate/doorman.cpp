@@ -41,6 +41,7 @@ void Doorman::keep_cap(uint32_t cap, uint32_t connections, bool may_be_too_low, 
   } else if (!may_be_too_low) {
     turnstile_.extend_to(limit);
   }
+  if (std::exchange(has_recounted_, false)) turnstile_.cut_to(opened_ + cap - connections);
   bookings_.stop_at(booked_ + turnstile_.room_after(opened_) - awaited - cap / places_per_spare);
 }
 

@@ -21,6 +21,9 @@ class Doorman {
   // Zero is no news, since only one controller tells the bounds.
   void hear_bound(uint32_t bound, Instant now);
 
+  // A census may have found connections that were taken for ended, and whose places were given back.
+  void note_census() { has_recounted_ = true; }
+
   // Call these two in this order at each tick, after taking the notices.
   void keep_cap(uint32_t cap, uint32_t connections, bool may_be_too_low, Instant now);
   void keep_bound(uint32_t connections, Instant now);
@@ -42,6 +45,7 @@ class Doorman {
   uint32_t booked_;
   std::deque<Booking> awaited_;  // Oldest first.
   uint32_t cap_ = 0;
+  bool has_recounted_ = false;
   uint32_t bound_ = 0;
   Instant bound_until_ = Instant::min();
 };

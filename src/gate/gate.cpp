@@ -313,6 +313,7 @@ void Gate::end_census(Instant now) {
   if (!is_listed_ || claims_.is_busy()) return;
   if (!std::exchange(census_ended_, now)) call_every_balancer();
   in_census_ = is_listed_ = false;
+  doorman_.note_census();
 }
 
 void Gate::abandon_census() {

@@ -33,6 +33,12 @@ bool has_finished(const inet_diag_msg& socket) {
   return (states >> socket.idiag_state & 1) != 0;
 }
 
+bool still_reads(const nlmsghdr& answer) {
+  constexpr uint8_t reading_is_shut = 1;  // RCV_SHUTDOWN
+  const nlattr* shut = find_attribute<inet_diag_msg>(answer, INET_DIAG_SHUTDOWN);
+  return shut != nullptr && (mnl_attr_get_u8(shut) & reading_is_shut) == 0;
+}
+
 uint32_t silence_in(const nlmsghdr& answer) {
   const nlattr* attribute = find_attribute<inet_diag_msg>(answer, INET_DIAG_INFO);
   if (attribute == nullptr) return 0;
@@ -94,6 +100,7 @@ Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
         sockets.push_back({flow,
                            is_live(socket),
                            has_finished(socket),
+                           has_finished(socket) && still_reads(answer),
                            with_silences ? silence_in(answer) : 0,
                            socket.id.idiag_if,
                            {socket.id.idiag_cookie[0], socket.id.idiag_cookie[1]}});

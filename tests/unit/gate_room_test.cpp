@@ -35,6 +35,24 @@ TEST_F(Room, ACapHoldsBetweenTicksAndEachCloseMakesRoomForOne) {
   EXPECT_EQ(admit(50), 3);
 }
 
+TEST_F(Room, APlaceThatIsGivenBackIsFreeAtOnceAndOnlyOnce) {
+  doorman.keep_cap(100, 100, false, {});
+  turnstile.give_back();
+  EXPECT_EQ(admit(50), 1);
+  turnstile.give_back();
+  doorman.keep_cap(100, 99, false, {});
+  doorman.keep_cap(100, 99, false, {});
+  EXPECT_EQ(admit(50), 1);
+}
+
+TEST_F(Room, ACensusTakesBackThePlacesOfConnectionsThatHaveNotEnded) {
+  doorman.keep_cap(100, 100, false, {});
+  turnstile.give_back();
+  doorman.note_census();
+  doorman.keep_cap(100, 100, false, {});
+  EXPECT_EQ(admit(50), 0);
+}
+
 TEST_F(Room, ACountThatMayBeTooLowMakesNoRoom) {
   doorman.keep_cap(100, 100, false, {});
   doorman.keep_cap(100, 0, true, {});

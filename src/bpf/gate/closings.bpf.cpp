@@ -12,7 +12,6 @@ struct net {
 
 extern "C" {
 [[gnu::section("license")]] char licence[] = "Dual MIT/GPL";
-[[gnu::section(".maps")]] MappedValue hover_tables_2;
 [[gnu::section(".rodata")]] extern const volatile uint64_t own_namespace = 0;
 }
 
@@ -47,7 +46,7 @@ HOVER_INLINE Address read_flow(const sock* socket, Flow& flow) {
 HOVER_INLINE void note_closing(const sock* socket) {
   const net* host = HOVER_FIELD(reinterpret_cast<const sock_common*>(socket)->skc_net.net);
   if (HOVER_FIELD(host->net_cookie) != own_namespace) return;
-  const auto* tables = only_value<GateTables>(&hover_tables_2);
+  const auto* tables = find_tables();
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tables == nullptr || tcp == nullptr) return;
   Flow flow;
@@ -55,7 +54,7 @@ HOVER_INLINE void note_closing(const sock* socket) {
   if (!is_held(tables->service, own)) return;
   flow.called = called_at(tables->service, own);
   const FlowHash hash = hash_flow(tables->key, flow);
-  if (HOVER_BITS(tcp, repair) == 0) return strike_off(hash);
+  if (HOVER_BITS(tcp, repair) == 0) return notify(end_life(hash) ? Notice::Kind::ended : Notice::Kind::none, flow, {});
   // A listed flow has its splice already, which a socket that has seen no packet may lack.
   if (find_living(hash) == nullptr)
     list_as_living(hash, call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, tcp, 0ULL, 0ULL));

@@ -88,7 +88,12 @@ HOVER_STEP(judge_life) {
   Judgement& judgement = work.judgement;
   if (judgement.action == Action::reset && find_living(work.in.hash) != nullptr) judgement.drop(Drop::no_owner);
   if (judgement.action != Action::deliver) return 0;
-  if (delivers_reset(work) || socket.state == SocketState::time_wait) return strike_off(work.in.hash), 0;
+  if (delivers_reset(work) || socket.state == SocketState::time_wait) {
+    const bool is_sure = socket.state == SocketState::time_wait || packet.seq == socket.receive_next;
+    if (!is_sure) return strike_off(work.in.hash), 0;
+    if (end_life(work.in.hash) && judgement.notice == Notice::Kind::none) judgement.notice = Notice::Kind::ended;
+    return 0;
+  }
   if (!socket.is_held || !may_answer_cookie(packet)) return 0;
   return (socket.may_time_out ? after(packet.ack, socket.send_unacked) : socket.bytes_acked == 0) ? 1 : 0;
 }
@@ -98,6 +103,18 @@ HOVER_INLINE void follow_life(__sk_buff* buffer, bpf_sock* socket, Splice* splic
   if (judge_life(buffer, work) != 1 || socket == nullptr) return;
   list_flow(buffer, work, splice);
   strike_off_if_closed(socket, work.in.hash);
+}
+
+// A socket that is timing out learns of a lower MTU only as it retransmits. If an ACK came first, its next segments
+// would be refused as too long, and Linux would give it up if its server has closed it. So that ACK is dropped, and the
+// retransmission draws another (journal/lower-mtu-ends-orphan.md).
+HOVER_INLINE void await_new_mtu(bpf_sock* socket, Work& work) {
+  if (!work.socket.may_time_out || work.socket.is_held || work.judgement.action != Action::deliver ||
+      work.judgement.replaced || work.in.packet.has(tcp::rst | tcp::syn)) {
+    return;
+  }
+  if (const uint32_t mtu = device(&GateLocal::own_mtu); mtu != 0 && known_mtu_of(socket) > mtu)
+    work.judgement.drop(Drop::out_of_order);
 }
 
 HOVER_STEP(narrow_answer) {
@@ -237,6 +254,7 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   if (packet.opens() && refuses_family_of(packet.source)) work.socket.listener = Listener::none;
   ByStep parts{buffer, work};
   if (judge_splice(buffer, work, splice) == 0) judge_with(work.socket, packet, parts);
+  if (socket != nullptr) await_new_mtu(socket, work);
   if (work.judgement.action == Action::answer) narrow_answer(buffer, work);
   if (packet.opens() && work.socket.state == SocketState::open && work.judgement.action == Action::deliver)
     challenge_syn(buffer, work);

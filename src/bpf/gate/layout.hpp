@@ -23,9 +23,11 @@ struct GateLocal {
   static constexpr uint32_t way_cells = 256;
 
   uint32_t own_device;        // The gate's TUN device. Devices can be made anew while the programs run.
+  uint32_t own_mtu;           // That device's. It is lowered here first.
   uint32_t fleet_device;      // One that takes the balancers' packets.
   Shared<bool> refuses_ipv4;  // The host is not set up to carry that family, so its SYNs are bounced.
   Shared<bool> refuses_ipv6;
+  Shared<bool> shares_host;                 // With a balancer.
   Shared<uint32_t> ways_out[way_cells];     // The devices that the programs have sent by, each at its index's low bits.
   Shared<uint32_t> probe_ways[2];           // Those by which the last IPv4 and IPv6 probes' answers would have left.
   Shared<uint32_t> probe_isns[max_probes];  // Of the latest. The low bits of each are its index.

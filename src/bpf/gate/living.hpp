@@ -12,7 +12,7 @@
 // (daemon/gate/living_flows.hpp). See journal/moved-sockets.md.
 #pragma once
 
-#include "bpf/interface.hpp"
+#include "bpf/gate/notices.hpp"
 #include "packet/gate/splice.hpp"
 
 // By the flow's hash. The value is all zeros if the connection is not spliced. The loader sizes it.
@@ -49,8 +49,19 @@ HOVER_INLINE Splice* find_living(const FlowHash& hash) {
   return call<Splice*>(BPF_FUNC_map_lookup_elem, &hover_living_1, &hash.bits);
 }
 
-HOVER_INLINE void strike_off(const FlowHash& hash) {
-  call<long>(BPF_FUNC_map_delete_elem, &hover_living_1, &hash.bits);
+// Returns whether it was listed.
+HOVER_INLINE bool strike_off(const FlowHash& hash) {
+  return call<long>(BPF_FUNC_map_delete_elem, &hover_living_1, &hash.bits) == 0;
+}
+
+// For a connection that is sure to be over. Of all who see that, one finds it listed. That one frees its place under
+// the cap, and gets true. It must then send a notice, and not before, or the process could free the same place too.
+HOVER_INLINE bool end_life(const FlowHash& hash) {
+  GateTables* tables = find_tables();
+  if (tables == nullptr || !strike_off(hash)) return false;
+  tables->turnstile.give_back();
+  tables->bookings.give_back();
+  return true;
 }
 
 // `splice` may be null. If the list is full, the connection goes on, but cannot be moved.
@@ -60,8 +71,6 @@ HOVER_INLINE void list_as_living(const FlowHash& hash, const Splice* splice) {
   if (const Splice* listed = find_living(hash); listed == nullptr || listed->host_isn != entry.host_isn)
     call<long>(BPF_FUNC_map_update_elem, &hover_living_1, &hash.bits, &entry, uint64_t{BPF_ANY});
 }
-
-HOVER_INLINE bool is_living(const SocketView& socket) { return socket.is_held && !socket.may_time_out; }
 
 // Call it after listing a socket without its lock. Another core may have aborted it, and struck it off, just before.
 HOVER_INLINE void strike_off_if_closed(const volatile bpf_sock* socket, const FlowHash& hash) {

@@ -10,6 +10,17 @@
 
 namespace hover {
 
+// For a RST that comes from no socket. On a balancer's host the kernel meets every backend's packets if they are not
+// diverted, so there it may reset only a connection of which the gate has a record.
+HOVER_STEP(screen_reset) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  if (local == nullptr || !local->shares_host.get() || recent_splice(work.in.hash) != nullptr) return TC_ACT_OK;
+  const auto is_its = [&](const Grave& grave) __attribute__((always_inline)) {
+    return grave.fits({Proof::quoted_seq, work.in.packet.seq});
+  };
+  return gate.graves(work.in.hash).find(work.in.hash, is_its) != nullptr ? TC_ACT_OK : drop(Drop::no_owner);
+}
+
 // Views the socket that sent a segment, if that is open, and puts both into the phone's numbers.
 HOVER_STEP(view_sender) {
   constexpr uint32_t stream = 1;  // The socket by which the kernel answers for others is a raw one.
@@ -19,12 +30,17 @@ HOVER_STEP(view_sender) {
     if (work.in.packet.has(tcp::syn)) weigh_second_answer(buffer, work);
     if (work.in.packet.flags == tcp::ack) follow_proxy(buffer, work);
     if (work.in.packet.has(tcp::rst)) recall_splice(buffer, work);
-    return splice_answer(buffer, work);
+    const int action = splice_answer(buffer, work);
+    return action == TC_ACT_OK && work.in.packet.has(tcp::rst) ? screen_reset(buffer, work) : action;
   }
   view_open_socket(sender, work.socket);
   work.segment_size = segment_size_of(sender);
   Splice* splice = follow_open_splice(sender, work.in.hash, work.socket);
-  if (!is_living(work.socket) || work.in.packet.has(tcp::rst)) {
+  if (!work.socket.is_held || work.in.packet.has(tcp::rst)) {
+    // A FIN or a RST gets its own notice.
+    if (end_life(work.in.hash) && !work.in.packet.has(tcp::fin | tcp::rst))
+      notify(Notice::Kind::ended, work.in.packet.outbound_flow(), {});
+  } else if (!is_living(work.socket)) {
     strike_off(work.in.hash);
   } else if (work.socket.bytes_acked == 0) {
     list_flow(buffer, work, splice);

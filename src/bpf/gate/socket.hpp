@@ -33,7 +33,7 @@ struct sock {
 struct inet_connection_sock {
   request_sock_queue icsk_accept_queue;
   uint8_t icsk_retransmits, icsk_probes_out;
-  uint32_t icsk_probes_tstamp, icsk_user_timeout;
+  uint32_t icsk_probes_tstamp, icsk_user_timeout, icsk_pmtu_cookie;
   struct {
     uint16_t rcv_mss;
   } icsk_ack;
@@ -194,6 +194,13 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
 HOVER_INLINE uint16_t segment_size_of(bpf_sock* socket) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   return tcp != nullptr ? HOVER_FIELD(tcp->inet_conn.icsk_ack.rcv_mss) : 0;
+}
+
+// The MTU to which it cuts the segments that it is retransmitting. Zero if there are none.
+HOVER_INLINE uint32_t known_mtu_of(bpf_sock* socket) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tcp == nullptr || HOVER_FIELD(tcp->inet_conn.icsk_retransmits) == 0) return 0;
+  return HOVER_FIELD(tcp->inet_conn.icsk_pmtu_cookie);
 }
 
 // Whether the socket that sent this is open, and its server has read all that came.

@@ -5,16 +5,14 @@
 
 #include "bpf/gate/buffer.hpp"
 #include "bpf/gate/layout.hpp"
+#include "bpf/gate/notices.hpp"
 #include "bpf/unusual_timestamp.hpp"
 #include "packet/gate/judge.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {
 
-// The next process takes over a map of the same name, so a name changes with its map's layout.
-[[gnu::section(".maps")]] MappedValue hover_tables_2;
-[[gnu::section(".maps")]] MappedValue hover_waiting_1;
-[[gnu::section(".maps")]] RingBuffer hover_notices_1;
+[[gnu::section(".maps")]] MappedValue hover_waiting_1;  // The next process takes it over.
 [[gnu::section(".maps")]] MappedValue local_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".maps")]] PerCpuValue desk_map;
@@ -88,7 +86,7 @@ struct WorkWords {
 
 namespace hover {
 
-HOVER_INLINE GateView find_gate() { return {only_value<GateTables>(&hover_tables_2), {constants.rows}}; }
+HOVER_INLINE GateView find_gate() { return {find_tables(), {constants.rows}}; }
 
 HOVER_INLINE uint32_t device(uint32_t GateLocal::* which) {
   const auto* local = only_value<GateLocal>(&local_map);
@@ -107,19 +105,6 @@ HOVER_INLINE void count(uint64_t GateCounts::* what, uint64_t packets = 1) {
 HOVER_INLINE int drop(Drop reason) {
   if (auto* counts = only_value<GateCounts>(&counts_map)) counts->drops.count(reason);
   return TC_ACT_SHOT;
-}
-
-HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn,
-                         Notice::Ending ending = Notice::Ending::other) {
-  if (kind == Notice::Kind::none) return;
-  auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
-  if (notice == nullptr) {
-    GateTables* tables = find_gate().tables;
-    if (tables != nullptr && kind != Notice::Kind::answered) tables->lost_notice.set(1);
-    return;
-  }
-  *notice = {flow, syn, kind, ending};
-  call<void>(BPF_FUNC_ringbuf_submit, notice, uint64_t{BPF_RB_NO_WAKEUP});
 }
 
 // NOLINTNEXTLINE(misc-definitions-in-headers)

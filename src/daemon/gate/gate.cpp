@@ -14,7 +14,6 @@
 #include "daemon/gate/folder.hpp"
 #include "daemon/gate/former_claims.hpp"
 #include "daemon/gate/inbox.hpp"
-#include "daemon/gate/late_mtu.hpp"
 #include "daemon/gate/linux_host.hpp"
 #include "daemon/gate/living_flows.hpp"
 #include "daemon/gate/mender.hpp"
@@ -214,9 +213,7 @@ class GateDaemon {
 
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
-    Wiring::Plan plan = wiring_.plan();
-    plan.mtu = late_mtu_.follow(plan.mtu, time);
-    gate_.set_wired(mender_->ask(plan));
+    gate_.set_wired(mender_->ask(wiring_.plan()));
     gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(time));
@@ -311,7 +308,6 @@ class GateDaemon {
   SendBatch out_{control_.socket()};
   MetricsServer metrics_;
   Wiring wiring_;
-  LateMtu late_mtu_;
   Merger merger_{programs_};
   DefaultWays default_ways_{programs_};
   BufferFloor buffer_floor_{programs_};

@@ -16,7 +16,7 @@ void LivingFlows::correct(std::span<const Sighting> census, Instant now, const s
     if (stop.stop_requested()) return;
     const bool is_listed = unseen.erase(hash_flow(tables.key, socket.flow).bits) != 0;
     // The census is already out of date, so the programs decide by the socket as it is now.
-    if (is_listed ? !socket.live : socket.live && !socket.finished)
+    if (is_listed ? !socket.live : socket.live && (!socket.finished || socket.half_closed))
       std::ignore = programs_.look(held.address_for(socket.flow), socket.flow);
   }
 

@@ -149,12 +149,15 @@ Wiring::Outcome Wiring::set_up() {
     open_device();
     const OwnCalls calls(programs_.locals_fd(), options_.address, plan_.addresses, plan_.far_doors);
     calls.announce();
+    const bool shares_host = shares_host_with_a_balancer();
+    programs_.local().shares_host.set(shares_host);
     attach_filters(devices);
     overtake_filters(devices);
+    size_device();
     std::ignore = take_stray_replies();
     diverter_.tend(devices);
     attempt(lesser, [&] { carry_own_calls(); });
-    if (shares_host_with_a_balancer()) attempt(lesser, [&] { hear_own_balancer(devices); });
+    if (shares_host) attempt(lesser, [&] { hear_own_balancer(devices); });
     if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
     route_services(calls, faults, lesser);
     if (plan_.ipv4) attempt(lesser, lay_decoy);
@@ -223,7 +226,6 @@ uint32_t Wiring::room() const {
   return room;
 }
 
-// Its MTU leaves room for the tunnel, and holds the server's segments to that.
 void Wiring::open_device() {
   if (!device_ || if_nametoindex(gate_device) != programs_.local().own_device) {
     auto opened = std::make_unique<TunQueue>(gate_device, TunQueue::Lifetime::persistent);
@@ -231,10 +233,18 @@ void Wiring::open_device() {
     const std::scoped_lock lock(device_mutex_);
     device_.swap(opened);  // The old one is closed without the lock, since that too can take long.
   }
-  DeviceRouting(gate_device).bring_up(std::max(room(), least_mtu), 1);
+  DeviceRouting(gate_device).bring_up(std::max(hover::device_mtu(gate_device), least_mtu), 1);
   allow_route_lookups("ipv4");
   // An heir may have to reset the phones of another pool's IPv6 address. A kernel can be built or booted without IPv6.
   if (sysctl_value(fmt::format("net/ipv6/conf/{}/forwarding", gate_device))) allow_route_lookups("ipv6");
+}
+
+// The MTU leaves room for the tunnel, and holds the server's segments to that. The programs must be in place, and know
+// of a lower one, before any socket meets it.
+void Wiring::size_device() const {
+  const uint32_t mtu = std::max(room(), least_mtu);
+  programs_.local().own_mtu = mtu;
+  DeviceRouting(gate_device).bring_up(mtu, 1);
 }
 
 void Wiring::attach(const FilterPlace& place, const char* program) const {

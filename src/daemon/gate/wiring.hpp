@@ -81,6 +81,7 @@ class Wiring {
   [[nodiscard]] uint32_t room() const;
   void check_carriers(HostFaults& faults) const;
   void open_device();
+  void size_device() const;
   [[nodiscard]] bool shares_host_with_a_balancer() const;
   void hear_own_balancer(std::span<const Link> devices) const;
   void carry_own_calls() const;

@@ -118,4 +118,7 @@ struct SocketView {
   }
 };
 
+// Whether it has given no sign of ending. Such a connection counts, even if it is half closed.
+HOVER_INLINE bool is_living(const SocketView& socket) { return socket.is_held && !socket.may_time_out; }
+
 }  // namespace hover

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 // How many more connections a gate may open, and how many it would like to. The programs count each socket before they
-// make it, so both hold on every core at once, and between the ticks of the process. Zeroed memory sets no limit.
+// make it, and give its place back as it ends, so both hold on every core at once, and between the ticks of the
+// process. Zeroed memory sets no limit.
 #pragma once
 
 #include "packet/shared.hpp"
@@ -24,6 +25,13 @@ class Turnstile {
     if (limit_.get() != 0) passed_.increment();
   }
 
+  // Makes room for one more. If other cores keep coming first, the process does that later.
+  HOVER_INLINE void give_back() {
+    for (int tries = 0; tries < 4; ++tries) {
+      if (const uint32_t limit = limit_.get(); limit == 0 || limit_.replace(limit, limit + 2)) return;
+    }
+  }
+
   // The rest is for the process. The count wraps.
   [[nodiscard]] uint32_t passed() const { return passed_.get(); }
   [[nodiscard]] uint32_t room_after(uint32_t count) const {
@@ -32,6 +40,9 @@ class Turnstile {
   void stop_at(uint32_t count) { limit_.set(count << 1 | 1); }
   void extend_to(uint32_t count) {
     if (is_beyond(count, limit_.get())) stop_at(count);
+  }
+  void cut_to(uint32_t count) {
+    if (!is_beyond(count, limit_.get())) stop_at(count);
   }
   void lift_cap() { limit_.set(0); }
 

@@ -9,10 +9,8 @@ import json
 import sys
 import time
 
-from known import known_issue
 from routed_kit import TRIGGER
 
-pytestmark = known_issue("Caps")
 CLIENTS = """
 import collections, json, os, socket, time
 from concurrent.futures import ThreadPoolExecutor

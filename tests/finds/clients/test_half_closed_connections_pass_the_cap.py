@@ -7,10 +7,8 @@ clients and reads from them all, while `backend list` shows no connection. In th
 import contextlib
 import time
 
-from known import known_issue
 from routed_kit import TRIGGER, A, fleet  # noqa: F401
 
-pytestmark = known_issue("Caps")
 SINK = """
 import socket, sys, threading
 def serve(link):

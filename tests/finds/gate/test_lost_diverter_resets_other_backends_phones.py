@@ -7,11 +7,9 @@ import time
 
 import pytest
 
-from known import known_issue
 from site_kit import BALANCER, CONTROLLER, LODGER, TRIGGER, site, talking  # noqa: F401
 from hosts import BACKENDS, IPV4, IPV6, PHONES, manual
 
-pytestmark = known_issue("Service addresses", at="BROKEN")
 STOP = "'kill $(cat /run/gate.pid); sleep 1'"  # These hosts have no units.
 
 
