@@ -142,12 +142,18 @@ def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
     assert "No such file" in doctor(fleet, "backend:0", config)["keys"]
     subprocess.run(["install", "-Dm644", shared.parent / "keys/node.toml", config.parent / "keys/node.toml"],
                    check=True)
-    fleet.sh("backend:0", "ip link set eth0 mtu 1400 && sysctl net.ipv4.tcp_syncookies=0 net.ipv4.conf.all.rp_filter=1"
+    fleet.sh("backend:0", "ip link set eth0 mtu 1400 && sysctl net.ipv4.tcp_syncookies=0"
              " && ip link add side0 type veth peer name side1 && ip link set side0 up && ip link set side1 up"
              f" && ip route add {fleet.address('control:2')} dev side0")
 
     faults = eventually(lambda: "server" in (found := doctor(fleet, "backend:0", config)) and found)
-    assert set(faults) == {"keys", "MTU", "kernel", "server", "reverse-path filter", "other nodes"}
+    assert set(faults) == {"keys", "MTU", "kernel", "server", "other nodes"}
+    fleet.do("stop", "gate:0")  # Or it would loosen the filter.
+    eventually(lambda: not fleet.sh("backend:0", "ss -Huln sport = 6081"))
+    fleet.sh("backend:0", "sysctl net.ipv4.conf.all.rp_filter=1")
+    strict = doctor(fleet, "backend:0", config)
+    fleet.do("start", "gate:0")
+    faults |= {name: strict[name] for name in ("kernel", "reverse-path filter")}
     assert "cannot set up its host" in faults.pop("server")
     assert fleet.address("control:2") in faults.pop("other nodes")
     settings = re.findall(r"; set (net[\w.]+=\d)", faults.pop("kernel"))

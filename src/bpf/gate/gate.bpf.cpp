@@ -45,6 +45,9 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
 // On the loopback, into which the kernel routes the host's own calls to a service's address.
 extern "C" [[gnu::section("tc")]] int hover_gate_call(__sk_buff* buffer) { return hover::route_own_call(buffer); }
 
+// On the other devices that lead to routers, and on bridges.
+extern "C" [[gnu::section("tc")]] int hover_gate_side(__sk_buff* buffer) { return hover::take_from_side(buffer); }
+
 // Where segments come out of the merger. They go back to the fleet's device.
 extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {
   using namespace hover;

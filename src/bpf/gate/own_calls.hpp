@@ -84,4 +84,15 @@ extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
   return call<int>(BPF_FUNC_redirect, loopback_index, uint64_t{BPF_F_INGRESS});
 }
 
+// For a frame that has come in by another device than the fleet's. The kernel would not forward a container's call to
+// one of the host's addresses, so one for another pool's door is dropped before this host's server can take it.
+HOVER_INLINE int take_from_side(__sk_buff* buffer) {
+  detail::PlainSegment segment;
+  if (!detail::read_plain_segment(buffer, segment) || buffer->pkt_type != PACKET_HOST || buffer->vlan_present != 0)
+    return not_ours;
+  if (!segment.opens) return hover_take_reply(buffer);
+  const Served* served = find_served(segment.destination, segment.destination_port);
+  return served != nullptr && *served == Served::elsewhere ? drop(Drop::not_service) : not_ours;
+}
+
 }  // namespace hover

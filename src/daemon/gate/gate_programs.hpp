@@ -24,6 +24,7 @@ class GatePrograms {
   static constexpr const char* own = "hover_gate_own";
   static constexpr const char* merged = "hover_gate_merged";
   static constexpr const char* call = "hover_gate_call";
+  static constexpr const char* side = "hover_gate_side";
   static constexpr const char* locals_map = "hover_locals_1";
   static constexpr const char* living_map = "hover_living_1";
 

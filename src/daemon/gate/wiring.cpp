@@ -113,6 +113,8 @@ Wiring::Plan Wiring::plan() const {
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
   if (gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port) plan.ipv6_capture = Capture::own;
   plan.far_doors = far_doors_;
+  const auto is_given_up = [&](const FarDoor& door) { return std::ranges::count(plan.addresses, door.address) == 0; };
+  if (plan.far_doors) std::erase_if(*plan.far_doors, is_given_up);
   plan.missed_at = missed_at_;
   return plan;
 }
@@ -136,11 +138,12 @@ Wiring::Outcome Wiring::mend(const Plan& plan) {
 }
 
 Wiring::Outcome Wiring::set_up() {
+  std::vector<std::string> lesser;
+  attempt(lesser, loosen_reverse_path_filters);  // Something may have applied the host's own settings again.
   const std::vector<Link> devices = devices_in();
   HostFaults faults = host_faults({plan_.ipv4, plan_.ipv6}, devices);
   if (devices.empty()) faults.general.push_back(no_device_fault(options_.address, options_.interface));
   check_carriers(faults);
-  std::vector<std::string> lesser;
   attempt(faults.general, [&] {
     if (!devices.empty()) {
       programs_.look_through(indexes_of(devices));
@@ -156,7 +159,7 @@ Wiring::Outcome Wiring::set_up() {
     size_device();
     std::ignore = take_stray_replies();
     diverter_.tend(devices);
-    attempt(lesser, [&] { carry_own_calls(); });
+    attempt(lesser, [&] { carry_own_calls(devices); });
     if (shares_host) attempt(lesser, [&] { hear_own_balancer(devices); });
     if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
     route_services(calls, faults, lesser);
@@ -180,9 +183,15 @@ void Wiring::hear_own_balancer(std::span<const Link> devices) const {
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
 }
 
-void Wiring::carry_own_calls() const {
+void Wiring::carry_own_calls(std::span<const Link> devices) const {
   accept_own_sources("lo");
   attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
+  const bool has_shut_door = plan_.far_doors && !std::ranges::all_of(*plan_.far_doors, &FarDoor::is_open_here);
+  for (const Link& link : list_links()) {
+    if (!link.is_ethernet || is_among(devices, link)) continue;
+    if (likely_ways_out_.contains(link.index) || (link.kind == "bridge" && has_shut_door))
+      attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::side);
+  }
 }
 
 // Linux keeps a route whose link has died.

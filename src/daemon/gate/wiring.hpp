@@ -84,7 +84,7 @@ class Wiring {
   void size_device() const;
   [[nodiscard]] bool shares_host_with_a_balancer() const;
   void hear_own_balancer(std::span<const Link> devices) const;
-  void carry_own_calls() const;
+  void carry_own_calls(std::span<const Link> devices) const;
   void attach(const FilterPlace& place, const char* program) const;
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);

@@ -1,5 +1,5 @@
-"""C1. A server writes a long reply and closes its socket, while its phone, which has no timestamps, goes unheard for six
-seconds. The operator lowers the MTU, and one of the phone's ACKs then arrives before the next retransmission. Linux
+"""C1. A server writes a long reply and closes its socket, while its phone, which has no timestamps, goes unheard for
+6 s. The operator lowers the MTU, and one of the phone's ACKs then arrives before the next retransmission. Linux
 sends segments of the old size, and has them refused. Linux 6.18 then gives the socket up, and 7.3 only waits, so the
 test looks for the refusals too. In the control the MTU stays as it is."""
 

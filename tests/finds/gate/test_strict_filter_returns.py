@@ -6,13 +6,11 @@ import time
 
 import routed_kit
 from conftest import eventually
-from known import known_issue
 from routed_kit import TRIGGER, A, ask_again
 
 fleet = routed_kit.fleet
 
 
-@known_issue("Backend hosts", at="BROKEN")
 @TRIGGER
 def test_connections_outlive_the_hosts_own_settings(fleet, trigger):
     fleet.start(backends=1)  # A site's hosts boot with this same setting.

@@ -1,0 +1,122 @@
+"""A backend's host is a phone of a service whose address its gate has given it."""
+
+import socket
+import time
+
+import pytest
+from scapy.layers.inet import IP, TCP
+
+from conftest import eventually
+from gate_kit import fates
+from hosts import BACKENDS, BOOT, IPV4, IPV6, PHONES
+from known import known_issue
+from site_kit import PORT, site  # noqa: F401
+
+CHAT, MEDIA, _ = BACKENDS
+BOTH = [IPV4, IPV6] * 5
+SHARE = f"service add media --ipv4 {IPV4} --ipv6 {IPV6} --ports 8443 --pool media"
+STRICT_FIREWALL = """nft 'table inet strict {
+    chain early { type filter hook prerouting priority 0; meta l4proto tcp fib saddr . iif oif missing drop; }
+    chain in { type filter hook input priority 0; ct state invalid drop; }
+}'"""
+
+
+@pytest.fixture
+def fleet(site):  # noqa: F811
+    """The media host has a server on chat's port too, which no call should reach."""
+    site.start()
+    site.start_gate(CHAT)
+    site.operate(f"backend add {CHAT} --wait")
+    return site
+
+
+def start_media(fleet):
+    fleet.start_gate(MEDIA, ports=[8443, PORT])
+    fleet.operate(f"backend add {MEDIA} --pool media")
+
+
+def await_address(fleet, has):
+    eventually(lambda: fleet.sh(MEDIA, "ip address show hover0").count("/128") == has)
+    time.sleep(1)
+
+
+def reached(calls):
+    return {call.backend for call in calls}
+
+
+@pytest.mark.parametrize("firewall", ["true", STRICT_FIREWALL], ids=["bare", "firewall"])
+def test_calls_reach_the_right_pool_and_outlive_every_change(fleet, firewall):
+    fleet.sh(MEDIA, firewall)
+    calls = fleet.calls(MEDIA, BOTH)
+    fleet.start_gate(MEDIA, ports=[8443, PORT])
+    await_address(fleet, 1)
+    calls += fleet.calls(MEDIA, BOTH)
+    fleet.operate(f"backend add {MEDIA} --pool media")
+    await_address(fleet, 0)
+    calls += fleet.calls(MEDIA, BOTH)
+    for change in "service split default default=100 media=0", SHARE, "service split default default=100":
+        fleet.operate(change)
+        await_address(fleet, 1)
+        calls += fleet.calls(MEDIA, BOTH)
+    fleet.sh(MEDIA, f"kill -9 $(cat /run/gate.pid); sleep 0.5; rm -r /mnt/gate-{MEDIA}")
+    calls += fleet.calls(MEDIA, BOTH)
+    fleet.launch(MEDIA, "gate")
+    for _ in range(20):
+        calls += fleet.calls(MEDIA, BOTH[:2])
+        time.sleep(0.1)
+    assert reached(calls) == {CHAT}
+
+    eventually(lambda: "is up" in fleet.sh(MEDIA, "cat /run/windhover-gate.log"))
+    at_home = fleet.calls(MEDIA, BOTH, 8443)
+    fleet.operate("service split default media=100")
+    eventually(lambda: reached(fleet.calls(MEDIA, BOTH)) == {MEDIA})
+    assert reached(at_home) == {MEDIA}
+    assert fates(calls + at_home) == {"works": len(calls + at_home)}
+
+
+def test_a_packet_from_the_services_address_is_taken_only_for_an_open_call(fleet):
+    start_media(fleet)
+    fleet.operate(SHARE)
+    await_address(fleet, 1)
+    [link] = fleet.sockets(CHAT, [socket.AF_PACKET], socket.SOCK_DGRAM, 0)
+    [seen] = fleet.sockets(MEDIA, [socket.AF_INET], socket.SOCK_RAW, socket.IPPROTO_TCP)
+    seen.settimeout(5)
+    mac = bytes.fromhex(fleet.sh(MEDIA, "ip -brief link show eth0").split()[2].replace(":", ""))
+    fleet.sh(CHAT, "kill -9 $(cat /run/gate.pid); tc qdisc del dev eth0 clsact")  # It would stamp the forgeries.
+    for source, flags in (IPV4, "S"), (IPV4, "A"), (IPV4, "R"), (PHONES, "S"):
+        forged = IP(src=source, dst=MEDIA) / TCP(sport=4242, dport=8443, flags=flags)
+        link.sendto(bytes(forged), ("eth0", 0x800, 0, 0, mac))
+    arrivals = (IP(seen.recv(2000)) for _ in range(10_000))
+    assert next(packet.src for packet in arrivals if packet.sport == 4242) == PHONES
+
+
+def add_container(fleet):
+    fleet.run("unshare", "--mount", "--net", "sh", "-ec", BOOT, "-", "box")
+    fleet.sh(MEDIA, """ip link add boxes up type bridge; ip address add 172.17.0.1/24 dev boxes
+        ip link add box up master boxes type veth peer eth0 netns $(cat /mnt/box/process)
+        sysctl net.ipv4.conf.all.forwarding=1
+        nft 'table ip boxes { chain out { type nat hook postrouting priority 100; iifname boxes masquerade; }; }'""")
+    fleet.sh("box", "ip link set eth0 up; ip address add 172.17.0.2/24 dev eth0; ip route add default via 172.17.0.1")
+    start_media(fleet)
+    await_address(fleet, 0)
+    calls = fleet.calls("box", [IPV4] * 5)
+    assert reached(calls) == {CHAT}
+    fleet.operate(SHARE)
+    await_address(fleet, 1)
+    return calls
+
+
+def test_a_containers_call_meets_no_server_of_the_wrong_pool(fleet):
+    add_container(fleet)
+    assert reached(fleet.calls("box", [IPV4], 8443)) == {MEDIA}
+    try:
+        found = reached(fleet.calls("box", [IPV4]))
+    except TimeoutError:
+        found = set()
+    assert found <= {CHAT}
+
+
+@known_issue("Service addresses", at="BROKEN")
+def test_a_containers_calls_outlive_its_hosts_getting_the_address(fleet):
+    found = fates(add_container(fleet))
+    assert found == {"works": 5}, f"BROKEN: {found}"
