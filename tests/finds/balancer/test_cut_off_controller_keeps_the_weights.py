@@ -4,10 +4,7 @@ The control cuts the third controller off instead."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Shares", at="BROKEN")
 
 
 @TRIGGER
