@@ -354,7 +354,7 @@ bool Wiring::has_address(const Address& address) const {
 }
 
 // The route comes before the address, so that no packet from the service ever leaves by another way.
-void Wiring::route_service(const SourceRule& rule, const OwnCalls& calls) const {
+void Wiring::route_service(const SourceRule& rule, const OwnCalls& calls) {
   const Address& address = rule.source;
   if (!address.is_ipv4()) {
     set_own("ipv6", "disable_ipv6", 0);

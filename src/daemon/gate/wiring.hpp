@@ -91,7 +91,7 @@ class Wiring {
   void tend_other_devices(std::span<const Link> devices) const;
   [[nodiscard]] bool take_stray_replies() const;
   void route_services(const OwnCalls& calls, HostFaults& faults, std::vector<std::string>& lesser);
-  void route_service(const SourceRule& rule, const OwnCalls& calls) const;
+  static void route_service(const SourceRule& rule, const OwnCalls& calls);
 
   const NodeOptions& options_;
   GatePrograms& programs_;
