@@ -1,7 +1,7 @@
-# Backends were evicted while their gates' programs ran
+# Live backends were evicted when many gates' processes stopped
 
 - **Found by:** A model tester.
-- **How it showed:** With eviction on and one balancer, 150 of 160 gates' processes were killed. Their hosts, servers and programs stayed up, yet 9 to 46 backends were removed by force within seconds. With only 37 of them killed, four were evicted in one run of a few. With two balancers and 160 of 170 killed, six were evicted and six phones were reset.
-- **Cause:** A balancer has 100 knocks a second for silent gates, and 20 at once, and `Poller::knock` (`src/balancer/poller.cpp`) counts one that it cannot pay for as lost. It then stops reporting that the gate's programs run. The gates that do get their knocks count as heard, so the rule that spares a fleet with over a third silent does not apply.
+- **How it showed:** The processes of 160 gates of 170 were killed. Their hosts, programs and servers were up, yet six backends were evicted.
+- **Cause:** A balancer had 100 knocks a second with which to try silent gates' programs, and one that it could not pay for counted as lost. The others counted as heard, so the rule of a third did not apply.
+- **Fix:** That budget is gone. A knock goes with one missed poll in several, so the pace of the polls bounds them.
 - **Test:** `tests/finds/record/test_many_stopped_gates_are_evicted.py`.
-- **Status:** Open.

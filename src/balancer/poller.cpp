@@ -115,7 +115,6 @@ void Poller::tick(Duration elapsed, Instant now) {
   calm_.resize(calm_miss_share * turns_per_second, std::max(calm_miss_share * turns_per_second, least_spare_burst));
   calm_.earn(elapsed);
   relayed_.earn(elapsed);
-  knocks_.earn(elapsed);
   laggards_.tick(interval(), now);
   rota_.advance(elapsed, gates_.size(), [&](BackendId id) {
     gates_[index_of(id)].has_turn = true;
@@ -279,12 +278,12 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   gate.rests_until = now + std::max(wait, rota_.step());
 }
 
-// A gate's programs outlive its process, but may never have heard of this balancer. A knock that cannot be paid for
-// counts as lost.
+// A gate's programs outlive its process, but may never have heard of this balancer. A knock goes with one poll in
+// several, so the pace of the polls bounds it. A budget of its own would leave gates untried, and they would seem dead.
 void Poller::knock(Watched& gate) {
   if (gate.knocks_in_hand == 1) routes_stale_ = true;
   if (gate.knocks_in_hand != 0) --gate.knocks_in_hand;
-  if (knocks_.spend()) send_knock(gate.address);
+  send_knock(gate.address);
 }
 
 void Poller::send_knock(Ipv4 gate) {

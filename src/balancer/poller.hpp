@@ -236,7 +236,6 @@ class Poller {
   SharedBudget spare_;
   Budget calm_;                   // Each missed poll draws on it.
   SharedBudget relayed_{10'000};  // Enough for 16 peers that are cut off from all the gates of Kestrel's fleet.
-  Budget knocks_{100};
   PollTally tally_;
   Instant vouched_at_ = Instant::min();
   Version members_since_;

@@ -2,8 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <map>
+#include <regex>
+#include <sstream>
 
 #include "cli/json_text.hpp"
 #include "cli/service_views.hpp"
@@ -90,6 +91,12 @@ std::string balancer_faults(const json::array& balancers) {
   return text;
 }
 
+// The default pool alone needs no name.
+std::string of_pools(const json::value& pools) {
+  if (pools.is_null() || pools == json::array{"default"}) return "";
+  return " of the pool " + some_of(json::value_to<std::vector<std::string>>(pools));
+}
+
 // What a join of two histories has left for an operator to look at.
 std::string joined_text(const json::value& joined) {
   if (joined.is_null()) return "";
@@ -101,7 +108,10 @@ std::string joined_text(const json::value& joined) {
     text += fmt::format("HELD: the drain or removal of {} turned up late, and resets nothing. Repeat it, or undrain.\n",
                         names("held"));
   }
-  if (joined.at("emptied") == true) text += "NO BACKEND IS ACTIVE since those turned up. Undrain one.\n";
+  if (joined.at("emptied") == true) {
+    text += fmt::format("NO BACKEND{} IS ACTIVE since those turned up. Undrain one.\n",
+                        of_pools(field(joined, "emptied_pools")));
+  }
   if (!names("contested_ids").empty()) {
     text +=
         fmt::format("CONTESTED ID: {} has connections under a former id, which lookups place. Drain it to end that.\n",
@@ -166,7 +176,10 @@ std::string status_view(const json::object& status) {
   text += unhealthy_backends(status.at("backends").as_array());
   text += relaying_backends(status.at("backends").as_array()) + ports_text(field(status, "ports"));
   text += services_summary(status);
-  if (field(status, "full") == true) text += "FULL: every backend is at its cap, so new connections are refused.\n";
+  if (field(status, "full") == true) {
+    text += fmt::format("FULL: every backend{} is at its cap, and takes no new connections.\n",
+                        of_pools(field(status, "full_pools")));
+  }
   if (const json::value missing = field(status, "loads_missing"); !missing.is_null() && missing != 0)
     text += fmt::format("Backends that report no load, and so are balanced by connections: {}.\n", cell(missing));
   if (const json::value why = field(status, "changes_wait"); why.is_string())
@@ -240,13 +253,16 @@ std::string change_view(const json::object& outcome) {
     rows.push_back({"stamps", on_or_off(stamps.at("before")), "->", on_or_off(stamps.at("after"))});
   }
   std::string text = text_table(rows);
-  const std::string settings = settings_change(outcome);
-  if (!settings.empty()) text += boost::replace_all_copy(settings, "; service ", "\nservice ") + "\n";
-  if (const size_t unlisted = outcome.at("count").to_number<size_t>() - outcome.at("changed").as_array().size()) {
-    text += fmt::format("and {} more\n", unlisted);
+  const size_t count = outcome.at("count").to_number<size_t>();
+  const size_t unlisted = count - outcome.at("changed").as_array().size();
+  if (unlisted != 0) text += fmt::format("and {} more\n", unlisted);
+  // Each service gets a line. So do the backends' terms, which begin with an address and are counted already.
+  size_t changes = rows.size() + unlisted;
+  std::istringstream lines(std::regex_replace(settings_change(outcome), std::regex("; (service |[0-9])"), "\n$1"));
+  for (std::string line; std::getline(lines, line); text += line + "\n") {
+    if (!parse_ipv4(line.substr(0, line.find(' ')))) ++changes;
   }
-  if (outcome.at("dry_run").as_bool())
-    return text + fmt::format("Dry run: {} would change.\n", std::ranges::count(text, '\n'));
+  if (outcome.at("dry_run").as_bool()) return text + fmt::format("Dry run: {} would change.\n", changes);
   text += fmt::format("{} version {}.\n", text.empty() ? "Already so, at" : "Committed as",
                       version_text(outcome.at("version")));
   if (const auto silent = json::value_to<std::vector<std::string>>(outcome.at("unconfirmed")); !silent.empty()) {
@@ -262,10 +278,14 @@ std::string log_view(const json::object& log) {
     for (const json::value& change : entry.at("changed").as_array()) {
       names.push_back(fmt::format("{} ({})", cell(change.at("address")), member_text(change.at("after"))));
     }
-    const std::string backends = some_of(names, entry.at("count").to_number<std::size_t>());
+    const json::value& stamps = entry.at("stamps");
+    std::vector parts = {some_of(names, entry.at("count").to_number<std::size_t>()),
+                         stamps.at("before") != stamps.at("after") ? "stamps " + on_or_off(stamps.at("after")) : "",
+                         settings_change(entry)};
+    std::erase(parts, "");
     rows.push_back({cell(entry.at("time")), version_text(entry), cell(entry.at("who")),
                     cell(entry.at("op")) + (entry.at("force").as_bool() ? " --force" : ""),
-                    names.empty() ? settings_change(entry) : backends});
+                    fmt::to_string(fmt::join(parts, "; "))});
   }
   return staleness(log) + text_table(rows);
 }

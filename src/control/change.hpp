@@ -104,6 +104,7 @@ struct Change {
   std::optional<uint32_t> spread_s;    // For the same two.
   bool force = false;
   bool dry_run = false;
+  bool is_eviction = false;                    // A controller's own `remove`, by the setting that stood at `as_of`.
   Bytes backup;                                // For `restore`: a whole store, which is known to be readable.
   std::shared_ptr<const HealthSurvey> survey;  // The controller adds it to a change that can take backends out.
   uint32_t file_deadline_s =
@@ -134,7 +135,6 @@ struct Change {
   // For `block` and the three after it.
   std::vector<Prefix> prefixes;  // In order, and each once.
   std::optional<uint32_t> for_s;
-  uint64_t unix_s = 0;  // The controller adds the time.
 };
 
 // A backend's state and weight, before or after a change.

@@ -230,6 +230,8 @@ Date left_out_at(const Records& before, const Records& after, const Row& row) {
 // A request may be held up on its way until its sender has given up and asked for the opposite. So it may not alter
 // what was asked for after the sender last looked. A sender that is still there looks again, and retries.
 void check_not_overtaken(const Change& change, const Records& before, const Records& after) {
+  if (change.is_eviction && service_key(change.service).in(before).evict_silent_after_s.date.clock > change.as_of)
+    throw Refusal(Ruling::overtaken, Error("evict_silent_after_s: it has been set again since"));
   for_each_difference(before, after, [&](const Row* old, const Row* now) {
     const Date asked = old != nullptr ? latest_date(*old).value_or(Date{}) : Date{};
     if (std::max(asked, left_out_at(before, after, *now)).clock <= change.as_of) return;
@@ -239,18 +241,43 @@ void check_not_overtaken(const Change& change, const Records& before, const Reco
   });
 }
 
-// Names the members whose terms have changed. A spread that comes or goes with its drain is not mentioned.
-std::string changed_terms(const SignedSet& before, const SignedSet& after) {
-  if (before.terms == after.terms) return "";
+// Adds the members whose terms have changed to the effect, and describes the first few. A spread that comes or goes
+// with its drain is not mentioned.
+std::string add_changed_terms(Effect& effect, const SignedSet& before, const SignedSet& after) {
+  if (before.terms.empty() && after.terms.empty()) return "";
+  absl::flat_hash_set<Ipv4> listed;
+  for (const Difference& difference : effect.changed) listed.insert(difference.address);
   std::vector<std::string> changes;
-  for (const Backend& old : before.set.backends) {
-    if (!old.is_member() || index_of(old.id) >= after.set.backends.size()) continue;
-    const Backend& member = after.set.backends[index_of(old.id)];
-    if (member.address != old.address) continue;
-    MemberTerms terms = before.terms_of(old.id);
-    if (member.drain != old.drain) terms.spread_s = after.terms_of(old.id).spread_s;
-    const std::string text = describe_difference(terms, after.terms_of(old.id));
-    if (!text.empty()) changes.push_back(fmt::format("{} {}", old.address, text));
+  for (const Backend& member : after.set.backends) {
+    const size_t index = index_of(member.id);
+    const Backend old = index < before.set.backends.size() ? before.set.backends[index] : Backend{};
+    const bool stays = old.is_member() && old.address == member.address;
+    if (!member.is_member() ||
+        (stays ? before.terms_of(old.id) == after.terms_of(old.id) : !listed.contains(member.address)))
+      continue;
+    MemberTerms terms = stays ? before.terms_of(old.id) : MemberTerms{};
+    if (member.drain != old.drain) terms.spread_s = after.terms_of(member.id).spread_s;
+    const std::string text = describe_difference(terms, after.terms_of(member.id));
+    if (text.empty()) continue;
+    changes.push_back(fmt::format("{} {}", member.address, text));
+    const Posting posting{member.state, member.weight};
+    if (!listed.contains(member.address)) effect.changed.push_back({member.address, posting, posting});
+  }
+  effect.count = effect.changed.size();
+  return some_of(changes);
+}
+
+// Names the services that were being removed already, and whose deadline now counts afresh.
+std::string changed_deadlines(const SignedSet& before, const SignedSet& after) {
+  if (!after.services) return "";
+  std::vector<std::string> changes;
+  for (const ServiceEntry& service : *after.services) {
+    if (service.stage != ServiceStage::draining) continue;
+    const ServiceRecord old = service_key(service.name).in(before.copy->records);
+    const DrainOrder order = service_key(service.name).in(after.copy->records).removal.value;
+    if (stage_of(old) != ServiceStage::draining || old.removal.value == order) continue;
+    changes.push_back(fmt::format("service {}: deadline_s {} -> {} from now", service.name,
+                                  old.removal.value.deadline_s, order.deadline_s));
   }
   return some_of(changes);
 }
@@ -301,7 +328,8 @@ Effect compare_views(const SignedSet& before, const SignedSet& after, bool in_fu
   const ServiceSettings none;
   std::vector parts = {describe_difference(before.service.value_or(none), after.service.value_or(none)),
                        describe_difference(before.policy, after.policy),
-                       describe_difference(before.services, after.services, in_full), changed_terms(before, after)};
+                       describe_difference(before.services, after.services, in_full), changed_deadlines(before, after),
+                       add_changed_terms(effect, before, after)};
   std::erase(parts, "");
   effect.reason = fmt::to_string(fmt::join(parts, "; "));
   return effect;

@@ -75,6 +75,7 @@ std::optional<Change> Eviction::tick(const SharedSet& set, const Outlook& outloo
   if (change.targets.empty()) return std::nullopt;
   change.expires = now + verdict_lifetime;
   change.as_of = set->copy->records.latest().clock;
+  change.is_eviction = true;
   return change;
 }
 

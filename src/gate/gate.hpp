@@ -102,7 +102,9 @@ class Gate {
   void set_ready(bool ready) { ready_ = ready; }
   void set_load(uint32_t load) { stats_.status.load = load; }
   // For telling the server. Call it at each tick, or never.
-  [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(Instant now) { return member_.confirm_drain(now); }
+  [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(uint64_t told, Instant now) {
+    return member_.confirm_drain(told, now);
+  }
   void set_keys(const NodeKeys& keys);
   [[nodiscard]] GateStats stats(Instant now) const;
   [[nodiscard]] TapServer& taps() { return taps_; }

@@ -43,6 +43,17 @@ Date latest_drain_date(const std::vector<SharedCopy>& copies, Ipv4 member) {
   return latest;
 }
 
+// Whether another copy has a later request about the removal of a service that the set has as closing.
+bool disputes_closing(const std::vector<SharedCopy>& copies, const SignedSet& set) {
+  return set.services && std::ranges::any_of(*set.services, [&](const ServiceEntry& service) {
+           const auto asked = [&](const SharedCopy& copy) {
+             return service_key(service.name).in(copy->records).removal.date;
+           };
+           return service.stage == ServiceStage::closing &&
+                  std::ranges::any_of(copies, [&](const SharedCopy& copy) { return asked(copy) > asked(set.copy); });
+         });
+}
+
 }  // namespace
 
 Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Channel& channel, ByteView stored,
@@ -126,6 +137,7 @@ void Member::follow_set(Instant now) {
   if (entry.drain != standing_.entry.drain) drain_began_ = now;
   standing_ = {set.version, entry, set.set.settings.stamps, poll_for(set, entry).concerns};
   seeker_.set_drain_date(latest_drain_date(exchange_.copies(), self_));
+  is_closing_disputed_ = disputes_closing(exchange_.copies(), set);
   in_force_ = in_force(&set, config_);
   if (found != nullptr && found->is_member()) pool_ = set.terms_of(entry.id).pool;
   spread_ = std::min<Duration>(found != nullptr ? set.terms_of(entry.id).spread_s * 1s : 0s, drain_deadline());
@@ -183,8 +195,7 @@ bool Member::is_spreading(Instant now) const {
 bool Member::wants_early_word(Instant now, bool has_connections) const {
   const bool asks_to_close = due_drain(now) != 0 && (has_cause(now) || must_close(now) || now >= wonder_at_);
   if (!is_draining() || is_disputed_ || (has_connections && asks_to_close)) return false;
-  return (has_connections && is_spreading(now)) ||
-         (confirms_drains_ && seeker_.last_vouched() != standing_.entry.drain);
+  return (has_connections && is_spreading(now)) || (told_drain_ && *told_drain_ != standing_.entry.drain);
 }
 
 Instant Member::spread_until(Instant now) const {
@@ -192,14 +203,16 @@ Instant Member::spread_until(Instant now) const {
 }
 
 Instant Member::confirm_closing(uint64_t services, Instant now) {
+  if (is_closing_disputed_) return Instant::min();
   services_seeker_.seek(services, of_closing_services * 1s, now);
   return services_seeker_.has_word(services, now) ? services_seeker_.good_until() : Instant::min();
 }
 
-std::optional<ConfirmedDrain> Member::confirm_drain(Instant now) {
-  confirms_drains_ = true;
-  if (!is_draining() || is_disputed_ || seeker_.last_vouched() != standing_.entry.drain) return std::nullopt;
-  return ConfirmedDrain{standing_.entry.drain, std::max(time_to_deadline(now), Duration{}), spread_};
+std::optional<ConfirmedDrain> Member::confirm_drain(uint64_t told, Instant now) {
+  told_drain_ = told;
+  if (!is_draining() || is_disputed_ || !seeker_.has_word(standing_.entry.drain, now)) return std::nullopt;
+  return ConfirmedDrain{standing_.entry.drain, std::max(time_to_deadline(now), Duration{}), spread_,
+                        seeker_.good_until()};
 }
 
 bool Member::is_unwatched(Instant now) const { return now - watched_at_ > longest_watch_interval; }

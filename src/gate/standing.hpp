@@ -15,11 +15,12 @@ struct Enrolment {
   uint64_t changed_at = 0;  // The counter of the last change to the entry or to the settings.
 };
 
-// A drain that a quorum has vouched for since this process started.
+// A drain that a quorum has just vouched for.
 struct ConfirmedDrain {
   uint64_t id = 0;
   Duration left{};  // Until its deadline.
   Duration spread{};
+  Instant until;  // When that word lapses.
 };
 
 // Follows this gate's entry in the backend set, and times its drain on the host's own monotonic clock.
@@ -87,8 +88,8 @@ class Member {
   // The same for the services with that name_of_closing(). It asks for the word, so call it while that is wanted.
   [[nodiscard]] Instant confirm_closing(uint64_t services, Instant now);
   [[nodiscard]] Duration time_to_deadline(Instant now) const { return drain_began_ + drain_deadline() - now; }
-  // After the first call, it asks a quorum about each drain as soon as that begins.
-  [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(Instant now);
+  // After the first call, it keeps a fresh word for any drain but `told`, from when that drain begins.
+  [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(uint64_t told, Instant now);
   // The entry's drain. A backend that has left the set without one is drained too, while a quorum says that it has.
   [[nodiscard]] uint64_t drain(Instant now) const;
   [[nodiscard]] DrainAge drain_age(Instant now) const;
@@ -135,13 +136,14 @@ class Member {
   News overdue_;              // Every balancer should have it by now.
   Ipv4 last_balancer_;        // To poll it, or else the node that gave it a set.
   bool is_disputed_ = false;  // A copy that it offers has another state or drain for it.
+  bool is_closing_disputed_ = false;
   bool wants_every_change_ = false;
   bool unstored_ = false;
   bool storing_ = false;
-  bool confirms_drains_ = false;
   bool is_confirmed_ = false;
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.
   uint64_t earlier_drain_ = 0;  // On disk before that.
+  std::optional<uint64_t> told_drain_;
   WordSeeker seeker_;
   WordSeeker services_seeker_;
 };

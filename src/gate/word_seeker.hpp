@@ -30,7 +30,6 @@ class WordSeeker {
 
   [[nodiscard]] bool has_word(uint64_t drain, Instant now) const { return drain == vouched_ && now < good_until_; }
   [[nodiscard]] Instant good_until() const { return good_until_; }
-  [[nodiscard]] uint64_t last_vouched() const { return vouched_; }
   [[nodiscard]] const Shedding& shedding() const { return shedding_; }
 
  private:

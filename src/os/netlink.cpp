@@ -2,6 +2,9 @@
 
 #include <sys/socket.h>
 
+#include "os/fuse.hpp"
+#include "os/wait.hpp"
+
 namespace hover {
 
 const nlattr* find_attribute(const void* attributes, size_t size, uint16_t type) {
@@ -40,6 +43,13 @@ int Netlink::finish(const Visitor& visit) {
     status = mnl_cb_run(buffer_.data(), size, serial_, 0, visit ? call : nullptr, const_cast<Visitor*>(&visit));
   } while (status == MNL_CB_OK && many_answers);
   return status == MNL_CB_ERROR ? errno : 0;
+}
+
+bool Netlink::send_before(iovec bytes, Instant until) {
+  const Fuse fuse(bytes, until);
+  if (now() >= until) return false;
+  const ssize_t sent = writev(mnl_socket_get_fd(socket_.get()), &bytes, 1);
+  return checked(sent, "send to netlink") != 0;
 }
 
 std::vector<int> Netlink::read_errors(size_t requests) {

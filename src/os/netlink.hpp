@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "fleet/time.hpp"
 #include "os/fd.hpp"
 
 namespace hover {
@@ -46,14 +47,16 @@ class Netlink {
   [[nodiscard]] int finish(const Visitor& visit = {});
 
   // Sends requests that are numbered from zero, in one system call. Only the last may ask for an acknowledgement, and
-  // it must. Returns 0 or the kernel's error number for each.
+  // it must. Returns 0 or the kernel's error number for each. None is sent from `until` on, however long this thread is
+  // paused, and then the list is empty.
   template <typename Request>
-  [[nodiscard]] std::vector<int> send_all(const std::vector<Request>& requests) {
-    checked(mnl_socket_sendto(socket_.get(), requests.data(), requests.size() * sizeof(Request)), "send to netlink");
-    return read_errors(requests.size());
+  [[nodiscard]] std::vector<int> send_all(std::vector<Request>& requests, Instant until) {
+    const bool is_sent = send_before({requests.data(), requests.size() * sizeof(Request)}, until);
+    return is_sent ? read_errors(requests.size()) : std::vector<int>();
   }
 
  private:
+  [[nodiscard]] bool send_before(iovec bytes, Instant until);
   [[nodiscard]] std::vector<int> read_errors(size_t requests);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;

@@ -134,12 +134,11 @@ std::vector<Flow> TcpSockets::destroy(const HeldAddresses& held, std::span<const
   requests.reserve(sockets.size());
   for (const Sighting& socket : sockets)
     requests.push_back(request_to_destroy(held.address_for(socket.flow), socket, requests.size()));
-  // The clock is read last, since the process may have been paused at any point.
-  if (requests.empty() || now() >= until) return {};
+  if (requests.empty()) return {};
   requests.back().header.nlmsg_flags |= NLM_F_ACK;
-  const std::vector<int> errors = netlink_.send_all(requests);
+  const std::vector<int> errors = netlink_.send_all(requests, until);
   std::vector<Flow> destroyed;
-  for (size_t i = 0; i < sockets.size(); ++i) {
+  for (size_t i = 0; i < errors.size(); ++i) {
     if (errors[i] == 0) destroyed.push_back(sockets[i].flow);
     if (errors[i] != 0 && errors[i] != ENOENT && errors[i] != ESTALE) fail("close a connection", errors[i]);
   }

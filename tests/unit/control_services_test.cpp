@@ -1,4 +1,7 @@
+#include <random>
+
 #include "cli/backend_list.hpp"
+#include "control/last_server.hpp"
 #include "control/service_removals.hpp"
 #include "daemon/controller/api_requests.hpp"
 #include "fleet/records/tombstones.hpp"
@@ -217,6 +220,95 @@ TEST_F(ServiceEdits, CarelessListCostsNoServiceItsClients) {
   EXPECT_THAT(refusal(others + R"({"address":"10.9.9.9", "pool":"stable"}])"), HasSubstr("for media, this takes 1"));
   EXPECT_EQ(must(R"("op":"apply", "pool":"stable", "backends":[{"address":"10.0.1.1"}], )" + only_media), "")
       << "one pool's list removes no service, and media keeps its pool";
+}
+
+TEST_F(ServiceEdits, AnEvictionYieldsToALaterSetting) {
+  must(R"("op":"settings", "evict_silent_after_s":5)");
+  Change eviction{.op = Op::remove, .targets = {{*parse_ipv4("10.0.0.1")}}, .force = true, .is_eviction = true};
+  eviction.as_of = archive.records.latest().clock;
+  must(R"("op":"settings", "evict_silent_after_s":0)");
+  EXPECT_EQ(ask(eviction).ruling, Ruling::overtaken);
+}
+
+std::string any_request(std::mt19937& random) {
+  const auto one_of = [&](std::vector<std::string> choices) { return choices[random() % choices.size()]; };
+  const auto pool = [&] { return one_of({"default", "stable", "canary", "empty"}); };
+  const auto entry = [&](const std::string& address) {
+    return fmt::format(R"({{"address":"{}", "pool":"{}", "max_connections":{}}})", address, pool(), random() % 2);
+  };
+  const std::string address = one_of({"10.0.0.1", "10.0.0.2", "10.0.1.1", "10.0.2.1", "10.0.3.1"});
+  const std::string service = one_of({"default", "media"});
+  return one_of(
+      {fmt::format(R"("op":"{}", "backends":["{}"])", one_of({"add", "drain", "undrain", "remove"}), address),
+       fmt::format(R"("op":"drain", "backends":["{}"], "spread_s":{})", address, random() % 2),
+       fmt::format(R"("op":"weight", "backends":["{}"], "weight":{})", address, 1 + random() % 2),
+       fmt::format(R"("op":"add", "backends":[{}])", entry(address)),
+       fmt::format(R"("op":"apply", "backends":[{}, {}, {}])", entry("10.0.0.1"), entry("10.0.1.1"), entry("10.0.2.1")),
+       fmt::format(R"("op":"split", "service":"{}", "split":{{"{}":100}})", service, pool()),
+       fmt::format(R"("op":"split", "service":"{}", "split":{{"{}":95, "canary":5}})", service,
+                   one_of({"default", "stable"})),
+       fmt::format(R"("op":"add_service", "service":"media", "ports":[{}])", one_of({"80", "443", "80, 443"})),
+       fmt::format(R"("op":"remove_service", "service":"media", "deadline_s":{})", 1 + random() % 2)});
+}
+
+// Whether each open port has an active backend.
+std::map<std::pair<std::string, uint16_t>, bool> served_ports(const SignedSet& view) {
+  std::map<std::pair<std::string, uint16_t>, bool> ports;
+  for (const ServiceEntry& service : *view.services) {
+    for (const ServiceListener& listener : service.listeners) {
+      const auto serves = [&](const Backend& backend) {
+        const auto share = std::ranges::find(listener.split, view.terms_of(backend.id).pool, &PoolShare::pool);
+        return backend.state == BackendState::active && share != listener.split.end() && share->parts > 0;
+      };
+      if (listener.is_open) ports[{service.name, listener.port}] = std::ranges::any_of(view.set.backends, serves);
+    }
+  }
+  return ports;
+}
+
+size_t backends_that_differ(const SignedSet& before, const SignedSet& after) {
+  return std::ranges::count_if(after.set.backends, [&](const Backend& now) {
+    const Backend* old = before.set.find(now.address);
+    return old == nullptr ||
+           std::tie(old->state, old->weight, old->drain) != std::tie(now.state, now.weight, now.drain) ||
+           before.terms_of(old->id) != after.terms_of(now.id);
+  });
+}
+
+TEST_F(ServiceEdits, NoUnforcedChangeLeavesAPortUnservedAndEachIsReportedAsItWas) {
+  const Archive first = archive;
+  const auto survey = std::make_shared<HealthSurvey>(HealthSurvey{.is_final = true});
+  const auto removal = [](const SignedSet& view) { return service_key("media").in(view.copy->records).removal.value; };
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    archive = first;
+    std::mt19937 random(seed);
+    for (int step = 0; step < 100; ++step) {
+      const std::string request = any_request(random);
+      SCOPED_TRACE(fmt::format("seed {}, step {}: {}", seed, step, request));
+      Change change = parse_change("{" + request + "}", {});
+      if (needs_survey(change)) change.survey = survey;
+      const SharedSet before = set();
+      change.dry_run = true;
+      const Effect rehearsed = ask(change);
+      change.dry_run = false;
+      const Effect effect = ask(change);
+      const SharedSet after = set();
+      ASSERT_EQ(encode(rehearsed), encode(effect));
+      if (effect.ruling != Ruling::done) continue;
+
+      auto had_server = served_ports(*before);
+      for (const auto& [port, has_server] : served_ports(*after)) ASSERT_TRUE(has_server || !had_server[port]);
+      ASSERT_EQ(effect.count, backends_that_differ(*before, *after));
+      const bool service_differs =
+          served_ports(*before).size() != served_ports(*after).size() || removal(*before) != removal(*after);
+      if (service_differs) {
+        ASSERT_THAT(effect.reason, HasSubstr("service media"));
+      }
+      if (effect.count > 0 || !effect.reason.empty()) {
+        ASSERT_EQ(encode(archive.log.entries().back().effect), encode(effect));
+      }
+    }
+  }
 }
 
 TEST(ServiceList, NamesTheLineOfEachMistake) {

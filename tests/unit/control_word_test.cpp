@@ -374,6 +374,29 @@ TEST_P(ServicesWord, OnlyAQuorumConfirmsAClosingAndOnlyUntilItIsCalledOff) {
   EXPECT_FALSE(host().closed) << "it is no word about the backend's own drain";
 }
 
+TEST_P(ServicesWord, AGateThatKnowsOfAReprieveWhichTheStoreHasLostClosesNothing) {
+  commit({.op = Op::settings, .settings = {.ipv4 = Address::of({0xc0000201}), .add_ports = {443}}});
+  edit(Op::add_service, {.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}});
+  commit({.op = Op::remove_service, .deadline_s = 20, .services = {{{.name = "media"}}}});
+  run(1s);
+  const auto earlier = replicas.hosts;
+  edit(Op::add_service, {.name = "media"});
+
+  // The store never gets the gate's copy.
+  intercept = [&, carry = intercept](Ipv4 from, const Datagram& datagram) {
+    const auto seen = peek(datagram.bytes);
+    return (seen && std::holds_alternative<CopyPart>(seen->message) && from == backend) || carry(from, datagram);
+  };
+  cut = {balancer_address};
+  for (auto& [address, one] : replicas.hosts) one.disk = {earlier.at(address).disk.file};
+  restart_all();
+  run(30s);
+  commit({.op = Op::stamps});
+  run(5s);
+  ASSERT_EQ(host().member.services()->back().stage, ServiceStage::closing);
+  EXPECT_FALSE(is_confirmed(name_of_closing(*host().member.services())));
+}
+
 // A way of ending connections, and a way of calling it off.
 struct Countermand {
   const char* name;

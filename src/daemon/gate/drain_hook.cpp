@@ -2,6 +2,7 @@
 
 #include "daemon/alarm.hpp"
 #include "fleet/text.hpp"
+#include "os/wait.hpp"
 
 namespace hover {
 namespace {
@@ -26,15 +27,21 @@ void DrainHook::follow(const std::optional<ConfirmedDrain>& drain) {
   if (drain) changed_.notify_one();
 }
 
+uint64_t DrainHook::told() {
+  const std::scoped_lock lock(mutex_);
+  return told_;
+}
+
 void DrainHook::run(const std::stop_token& stop) {
   Alarm alarm("the drain hook answers again");
   std::unique_lock lock(mutex_);
-  for (uint64_t told = 0; changed_.wait(lock, stop, [&] { return drain_ && drain_->id != told; });) {
+  while (changed_.wait(lock, stop, [&] { return drain_ && drain_->id != told_ && now() < drain_->until; })) {
     const ConfirmedDrain drain = drain_.value();
     lock.unlock();
-    if (alarm.attempt([&] { post(drain); })) told = drain.id;
+    const bool has_agreed = alarm.attempt([&] { post(drain); });
     lock.lock();
-    if (told != drain.id) changed_.wait_for(lock, stop, retry_interval, [] { return false; });
+    if (has_agreed) told_ = drain.id;
+    if (!has_agreed) changed_.wait_for(lock, stop, retry_interval, [] { return false; });
     if (stop.stop_requested()) return;
   }
 }
@@ -43,6 +50,7 @@ void DrainHook::post(const ConfirmedDrain& drain) const {
   HttpRequest request = target_.request;
   request.method = "POST";
   request.wants_body = false;
+  request.expires = drain.until;
   request.body = fmt::format(R"({{"backend":"{}","deadline_in_s":{},"spread_s":{}}})", backend_, drain.left / 1s,
                              drain.spread / 1s);
   try {

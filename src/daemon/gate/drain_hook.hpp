@@ -9,7 +9,8 @@
 namespace hover {
 
 // Tells the server that its backend is draining, so that it can say goodbye to its phones. It posts once for each
-// drain, on a thread of its own, and tries again until the server agrees or the drain is over.
+// drain, on a thread of its own, and tries again until the server agrees or the drain is over. A goodbye
+// ends connections, so each try needs a quorum's fresh word.
 class DrainHook {
  public:
   // Throws Error unless the text is an http URL with an IP address.
@@ -19,6 +20,8 @@ class DrainHook {
 
   // Call it at each tick.
   void follow(const std::optional<ConfirmedDrain>& drain);
+  // The last drain that the server has agreed to.
+  [[nodiscard]] uint64_t told();
 
  private:
   void run(const std::stop_token& stop);
@@ -29,6 +32,7 @@ class DrainHook {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<ConfirmedDrain> drain_;
+  uint64_t told_ = 0;
   std::jthread thread_;
 };
 

@@ -216,7 +216,7 @@ class GateDaemon {
     gate_.set_wired(mender_->ask(wiring_.plan()));
     gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
-    if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(time));
+    if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(drain_hook_->told(), time));
     tick_at_ = std::min(gate_.tick(time), gate_.taps().tick(time, wall_clock_offset()));
     const std::vector<Ailment> ailments = gate_.ailments();
     health_alarm_.set(fmt::to_string(fmt::join(describe_each(ailments, gate_.services()), ". ")));

@@ -5,11 +5,8 @@ no such cut."""
 
 import time
 
-from known import known_issue
 from plane_kit import CASES
 from control_kit import LabPlane
-
-pytestmark = known_issue("Orders", at="BROKEN")
 
 
 @CASES

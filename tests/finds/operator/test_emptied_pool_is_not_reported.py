@@ -2,10 +2,7 @@
 and `WindhoverPoolEmptied` pages on it. Trigger: another pool has an active backend, which hides the emptied one.
 """
 
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

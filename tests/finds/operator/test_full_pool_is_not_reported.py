@@ -6,9 +6,6 @@ that the service takes no client.
 
 from conftest import eventually
 from commands_kit import CASES, CHAT_PORT, Phones, Services, served, within
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

@@ -3,11 +3,8 @@ Trigger: an `apply --force` removes a service and also changes one weight. In th
 The line shows the backends or the rest, never both, so nothing in the log says that the service was removed.
 """
 
-from known import known_issue
 from operator_kit import CASES, Plane
 from commands_kit import backend_list
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

@@ -6,11 +6,8 @@ The answer has `count` 0 and no `changed`, and the dry run says "1 would change"
 
 import json
 
-from known import known_issue
 from operator_kit import CASES, Plane
 from commands_kit import backend_list
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

@@ -6,9 +6,6 @@ In the control the same is done to a backend's drain, which is reported as a cha
 
 from conftest import eventually
 from commands_kit import CASES, MEDIA_PORT, Phones, Services, served
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

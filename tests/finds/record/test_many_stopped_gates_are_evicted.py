@@ -4,10 +4,7 @@ too few knocks to try them all, so some of those backends were evicted, and thei
 import time
 
 import pytest
-from known import known_issue
 from resets_kit import Phones, members, server, within
-
-pytestmark = known_issue("Orders", at="BROKEN")
 BACKENDS = 160
 
 

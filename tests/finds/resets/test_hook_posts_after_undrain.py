@@ -6,10 +6,7 @@ import time
 
 import pytest
 from conftest import BIN, eventually
-from known import known_issue
 from resets_kit import Phones, address, members, server
-
-pytestmark = known_issue("Orders")
 # It answers 503 until the first file exists. It notes each status in the second.
 HOOK = """
 import http.server, os, sys
