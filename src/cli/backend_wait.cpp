@@ -84,8 +84,13 @@ std::vector<std::string> not_serving(const boost::json::object& listing, std::se
     if (backend.at("state") != "active") throw Error("{} has been taken out again; see `hover log`", address);
     if (!backend.contains("serving")) throw Error("--wait: upgrade every controller first. The change stands");
     if (backend.at("serving") == true) continue;
+    if (field(entry, "spare") == true) {
+      throw Error(
+          "--wait: no service names the pool of {}, so its server cannot be tried. The change stands. Add the service, "
+          "or give the pool 0% of one, and run this again",
+          address);
+    }
     std::string_view why = "it has yet to take connections for 3 s without a fault, in reach of a balancer";
-    if (field(backend, "spare") == true) why = "no service names its pool, so it cannot be tried; give the pool 0%";
     if (backend.at("health") == "silent") why = "its gate does not answer";
     if (backend.at("health") == "not-listening") why = "no server listens";
     if (backend.at("health") != "up" && backend.at("why").is_string()) why = backend.at("why").get_string();

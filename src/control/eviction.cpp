@@ -13,12 +13,14 @@ constexpr Duration least_silence = 5s;
 // A removal that has not reached the store by then is judged afresh, since the backend may have been heard.
 constexpr Duration verdict_lifetime = 500ms;
 
-// With more than a third lost, a partition is likelier than so many crashes.
 struct Toll {
   size_t all = 0;
   size_t lost = 0;
 
-  [[nodiscard]] bool is_too_high() const { return 3 * lost > all; }
+  void add(bool is_lost) {
+    ++all;
+    if (is_lost) ++lost;
+  }
 };
 
 }  // namespace
@@ -48,27 +50,24 @@ std::optional<Change> Eviction::tick(const SharedSet& set, const Outlook& outloo
   Toll fleet;
   absl::flat_hash_map<std::string_view, Toll> pools;
   for (const Backend& backend : set->set.backends) {
-    bool is_lost = backend.state == BackendState::abandoned && backend.changed_at >= outlook.resting_from;
-    if (!is_lost && !backend.is_member()) continue;
-    if (backend.is_member()) {
-      Silence& silence = silences_[backend.address];
-      if (const auto found = before.find(backend.address); found != before.end())
-        silence = {found->second.whole + elapsed, found->second.counted + elapsed};
-      is_lost = silence.whole > report_lifetime;
-    }
-    for (Toll* toll : {&fleet, &pools[set->terms_of(backend.id).pool]}) {
-      ++toll->all;
-      if (is_lost) ++toll->lost;
-    }
+    if (backend.state == BackendState::abandoned && backend.changed_at >= outlook.resting_from) fleet.add(true);
+    if (!backend.is_member()) continue;
+    Silence& silence = silences_[backend.address];
+    if (const auto found = before.find(backend.address); found != before.end())
+      silence = {found->second.whole + elapsed, found->second.counted + elapsed};
+    fleet.add(silence.whole > report_lifetime);
+    pools[set->terms_of(backend.id).pool].add(silence.whole > report_lifetime);
   }
 
   const Duration allowed = std::max<Duration>(set->policy.evict_silent_after_s * 1s, least_silence);
   Change change{.op = Op::remove, .force = true, .who = "controller"};
   for (const Backend& backend : set->set.backends) {
     if (!backend.is_member()) continue;
-    // When a partition heals, its backends are heard one by one. The last of them must not be overdue by then.
+    // A partition is likelier than the loss of over a third, or of a whole pool of several. When it heals, its backends
+    // are heard one by one, and the last of them must not be overdue by then.
+    const Toll& pool = pools[set->terms_of(backend.id).pool];
     Duration& counted = silences_[backend.address].counted;
-    if (fleet.is_too_high() || pools[set->terms_of(backend.id).pool].is_too_high()) counted = {};
+    if (3 * fleet.lost > fleet.all || (pool.lost == pool.all && pool.all > 1)) counted = {};
     // One that was drained and then switched off has no phones to tell.
     if (counted >= allowed && !has_spent_drain(*set, backend.address)) change.targets.push_back({backend.address});
   }

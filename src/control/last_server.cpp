@@ -68,8 +68,8 @@ class DoorCheck {
       const bool is_new_pool = std::ranges::count(old.ready_pools, pool) == 0 && !old.ready_pools.empty();
       for (const Backend* backend : after_.active_in(pool)) {
         // A gate cannot try a door until its pool is named, so one that is well is trusted with a new one.
-        const bool is_trusted =
-            is_new_pool && was_active_in(pool, *backend) && entry_of(*backend).health == GateHealth::up;
+        const HealthSurvey::Entry& entry = entry_of(*backend);
+        const bool is_trusted = is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door);
         staying = std::max(staying, is_trusted ? Serves::yes : serves(*backend, old.door));
         if (staying == Serves::yes) return;
         if (may_yet_answer(pool, *backend, old.door)) ruling = Ruling::undecided;

@@ -58,10 +58,10 @@ TEST_F(Evicting, TheLastToBeHeardAfterALargePartitionGetsItsWholeTime) {
   EXPECT_EQ(due_after(2s, 0b111110), 1);
 }
 
-TEST_F(Evicting, ItNeverTakesOverAThirdOfAPool) {
+TEST_F(Evicting, ItNeverTakesAWholePoolOfSeveralAtOnce) {
   set->terms.resize(2, {.pool = "media"});
   EXPECT_EQ(due_after(1min, 0b111100), 0);
-  EXPECT_EQ(due_after(1min, 0b111011), 1);
+  EXPECT_EQ(due_after(1min, 0b111110), 1);
 }
 
 TEST_F(Evicting, ProgramsThatRunAreNotSilent) {
