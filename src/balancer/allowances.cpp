@@ -71,6 +71,13 @@ void Allowances::choose_spared(Duration elapsed) {
     tables_.loads.spared[service].set(loads[service] < spared_under);
 }
 
+void Allowances::invite_no_bounces() {
+  for (Credits& credits : tables_.credits) {
+    credits.surplus_syns.set(0);
+    credits.roaming_syns.set(0);
+  }
+}
+
 void Allowances::tick(Duration elapsed, Engine first) {
   for (const bool of_spared : {false, true}) {
     const std::span<Credits> set = set_of(tables_, of_spared);

@@ -15,6 +15,8 @@ class Allowances {
   explicit Allowances(Tables& tables);
 
   void tick(Duration elapsed, Engine first = Engine::sockets);  // The engine that sees packets first.
+  // Only threads take the SYNs that gates pass on. So a balancer that is starved of CPU calls this after each tick.
+  void invite_no_bounces();
 
  private:
   [[nodiscard]] uint32_t best_effort_rate(bool of_spared, Duration elapsed);

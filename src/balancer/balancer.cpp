@@ -302,6 +302,7 @@ void Balancer::tick(Instant now) {
   const Duration paid = std::min(elapsed, longest_paid_tick);
   if (elapsed > starved_after) stop_gap();
   allowances_.tick(elapsed, engine_.starts_with("xdp") ? Engine::xdp : Engine::sockets);
+  if (self_check_.is_starved()) allowances_.invite_no_bounces();
   syn_throttle_.tick(elapsed, poller_.tally(), engine_counts_);
   view_.tables().recent_syns.set_second(now.time_since_epoch() / 1s);
   view_.tables().moves.set_second(now.time_since_epoch() / 1s);

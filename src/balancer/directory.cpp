@@ -4,12 +4,28 @@
 
 namespace hover {
 
+namespace {
+
+// Calls `visit(service, key, listener)` for all that the table of doors holds. An address itself has no listener.
+void for_each_key(const Services& services, auto visit) {
+  for (const ServiceEntry& service : services | std::views::drop(1)) {
+    for (const Address& address : {service.ipv4, service.ipv6}) {
+      if (!address) continue;
+      visit(service, DoorTable::key_of(address, 0), nullptr);
+      for (const ServiceListener& listener : service.listeners)
+        visit(service, DoorTable::key_of(address, listener.port), &listener);
+    }
+  }
+}
+
+}  // namespace
+
 void Directory::follow(const SignedSet& set, const Services& services) {
+  unlist_former_doors(services);
   follow_doors(services, follow_members(set));
+  list_doors(services);
   pool_numbering_.sweep();
   service_numbering_.sweep();
-  door_numbering_.sweep();
-  list_doors(services);
 }
 
 Directory::Places Directory::follow_members(const SignedSet& set) {
@@ -37,10 +53,7 @@ void Directory::follow_doors(const Services& services, const Places& places) {
                                                ? tables_.door_at(at.door.port, at.door.ipv6).value
                                                : door_numbering_.take(DoorTable::key_of(at.address, at.door.port));
     if (!number) continue;
-    if (entrances_.empty() || entrances_.back().number != *number) {
-      entrances_.push_back({*number});
-      tables_.service_at[*number].set(is_default ? 0 : service_numbering_.take(service->name).value_or(0));
-    }
+    if (entrances_.empty() || entrances_.back().number != *number) entrances_.push_back({*number});
     const auto place = places.find(share->pool);
     if (place == places.end()) continue;
     Pool& pool = pools_[place->second];
@@ -49,24 +62,34 @@ void Directory::follow_doors(const Services& services, const Places& places) {
   }
 }
 
-// A new door leads nowhere until HealthBoard has given it a split, whatever its number last stood for.
+// One change may replace every door, so the old ones give up their room first.
+void Directory::unlist_former_doors(const Services& services) {
+  absl::flat_hash_set<uint64_t> staying;
+  for_each_key(services, [&](const ServiceEntry& /*service*/, uint64_t key, const ServiceListener* /*listener*/) {
+    staying.insert(key);
+  });
+  for (const uint64_t key : std::exchange(listed_, std::move(staying))) {
+    if (listed_.contains(key)) continue;
+    tables_.doors.erase(key);
+    door_numbering_.release(key);
+  }
+}
+
+// A new door leads nowhere until HealthBoard has given it a split, whatever its number last stood for. A closed one has
+// a number too, so that its packets are charged to its own service.
 void Directory::list_doors(const Services& services) {
-  absl::flat_hash_set<uint64_t> listed;
-  const auto list = [&](uint64_t key) {
-    const uint32_t number = door_numbering_.find(key).value_or(DoorTable::closed);
-    if (tables_.doors.find(key) != number) tables_.splits[number].set(0, {.pool = empty_pool}, Split::whole);
-    if (tables_.doors.put(key, number)) listed.insert(key);
-  };
-  for (const ServiceEntry& service : services | std::views::drop(1)) {
-    for (const Address& address : {service.ipv4, service.ipv6}) {
-      if (!address) continue;
-      list(DoorTable::key_of(address, 0));
-      for (const ServiceListener& listener : service.listeners) list(DoorTable::key_of(address, listener.port));
+  absl::flat_hash_set<uint32_t> open;
+  for (const Entrance& entrance : entrances_) open.insert(entrance.number);
+  for_each_key(services, [&](const ServiceEntry& service, uint64_t key, const ServiceListener* listener) {
+    const std::optional<uint32_t> number = listener != nullptr ? door_numbering_.take(key) : std::nullopt;
+    if (number) {
+      if (tables_.doors.find(key) != *number || !open.contains(*number))
+        tables_.splits[*number].set(0, {.pool = empty_pool}, Split::whole);
+      tables_.service_at[*number].set(service_numbering_.take(service.name).value_or(0));
+      tables_.is_closed[*number].set(!open.contains(*number));
     }
-  }
-  for (const uint64_t key : std::exchange(listed_, std::move(listed))) {
-    if (!listed_.contains(key)) tables_.doors.erase(key);
-  }
+    std::ignore = tables_.doors.put(key, number.value_or(DoorTable::unnumbered));
+  });
 }
 
 }  // namespace hover

@@ -45,13 +45,15 @@ class Directory {
   [[nodiscard]] Places follow_members(const SignedSet& set);
   void follow_doors(const Services& services, const Places& places);
   void list_doors(const Services& services);
+  void unlist_former_doors(const Services& services);
 
   Tables& tables_;
   std::vector<Pool> pools_;
   std::vector<Entrance> entrances_;
   Numbering<std::string> pool_numbering_{1, empty_pool};
   Numbering<std::string> service_numbering_{1, service_numbers};
-  Numbering<uint64_t> door_numbering_{DoorIndex::count, DoorTable::closed};
+  static_assert(max_services * DoorIndex::count <= DoorTable::numbers);
+  Numbering<uint64_t> door_numbering_{DoorIndex::count, DoorTable::numbers};
   absl::flat_hash_set<uint64_t> listed_;
 };
 

@@ -25,17 +25,30 @@ Rank rank_at(Door door, const Condition& condition) {
 using DoorRanks = std::array<Rank, DoorIndex::count>;
 
 // Pools are ranked as backends are, so the part of one that is empty or ill goes to the others of the split.
-Split split_among(std::vector<Directory::Share> shares, std::span<const DoorRanks> ranks) {
+std::vector<Directory::Share> best_of(std::vector<Directory::Share> shares, std::span<const DoorRanks> ranks) {
   const auto rank_of = [&](const Directory::Share& share) {
     return std::max(ranks[share.pool].at(share.door.value), Rank::lossy);
   };
+  Rank best = Rank::absent;
+  for (const Directory::Share& share : shares) best = std::min(best, rank_of(share));
+  std::erase_if(shares, [&](const Directory::Share& share) { return rank_of(share) != best; });
+  return shares;
+}
+
+// Those that have room, or all if none has.
+template <typename Thing>
+std::vector<Thing> roomiest(const std::vector<Thing>& things, auto is_full) {
+  std::vector<Thing> roomy = things;
+  std::erase_if(roomy, is_full);
+  return roomy.empty() ? things : roomy;
+}
+
+Split split_among(std::vector<Directory::Share> shares) {
   Split split{};
   if (shares.empty()) {
     split.set(0, {.pool = empty_pool}, Split::whole);
     return split;
   }
-  const Rank best = rank_of(std::ranges::min(shares, {}, rank_of));
-  std::erase_if(shares, [&](const Directory::Share& share) { return rank_of(share) != best; });
   shares.resize(Split::ways, {.door = shares.back().door});
   uint32_t total = 0;
   for (Directory::Share& share : shares) share.parts = total += share.parts;
@@ -103,12 +116,21 @@ std::vector<Ipv4> HealthBoard::out_of_reach(size_t most) const {
   return gates;
 }
 
-// A backend that has booted from an old disk may lack the same drain as this balancer. But it has more likely only
-// rebooted, so it is left out only if that at most doubles the others' shares (journal/unconfirmed-boots.md).
+bool HealthBoard::is_mostly_confirmed(std::span<const Backend> backends) const {
+  int64_t lead = 0;
+  for (const Backend& backend : backends) {
+    const Condition& condition = of(backend.id);
+    if (backend.state == BackendState::active && condition.contact == Condition::Contact::answers)
+      lead += condition.unconfirmed ? -backend.weight : backend.weight;
+  }
+  return lead >= 0;
+}
+
+// A backend that has booted from an old disk may lack the same drain as this balancer. But if most of its pool and most
+// of the fleet have booted too, the power has more likely been cut (journal/unconfirmed-boots.md).
 void HealthBoard::leave_out_unconfirmed(std::vector<Backend>& backends) const {
-  std::vector<Backend> confirmed = backends;
-  std::erase_if(confirmed, [&](const Backend& backend) { return of(backend.id).unconfirmed; });
-  if (2 * total_weight(confirmed) >= total_weight(backends)) backends = std::move(confirmed);
+  if (is_fleet_confirmed_ || is_mostly_confirmed(backends))
+    std::erase_if(backends, [&](const Backend& backend) { return of(backend.id).unconfirmed; });
 }
 
 struct HealthBoard::Best {
@@ -131,17 +153,10 @@ HealthBoard::Best HealthBoard::best_at(Door door, std::span<const Backend> pool)
   return {best, best.empty() ? Rank::absent : best_rank};
 }
 
-// A gate at its cap fills and empties many times a second. It keeps its slots, so that every copy of a SYN meets it,
-// and is left out only of the standby list, where a SYN ends that has found no room.
-std::vector<Backend> HealthBoard::those_with_room(const std::vector<Backend>& backends) const {
-  std::vector<Backend> roomy = backends;
-  std::erase_if(roomy, [&](const Backend& backend) { return of(backend.id).is_booked; });
-  return roomy.empty() ? backends : roomy;
-}
-
 // A door may have a new index. So doors are opened before the splits name them, and closed only afterwards.
 void HealthBoard::publish() {
   stale_ = false;
+  is_fleet_confirmed_ = is_mostly_confirmed(set_->set.backends);
   std::vector<uint32_t> doors_open(max_backends);
   std::vector<DoorRanks> ranks;
   Stretch standby{Tables::standby_slots};
@@ -150,13 +165,21 @@ void HealthBoard::publish() {
     standby = {standby.first + standby.size, slots};
     tables_.pool_standby[pool.number].set(standby.pack());
     ranks.emplace_back();
+    uint32_t full_doors = 0;
     for (const PoolDoor& at : pool.doors) {
       const Best best = best_at(at.door, pool.members);
       const DoorIndex index{at.index, pool.number};
       for (const Backend& backend : best.backends) doors_open[index_of(backend.id)] |= index.bit();
-      install_standby(tables_, index, those_with_room(best.backends));
+      // A gate at its cap fills and empties many times a second. It keeps its slots, so that every copy of a SYN meets
+      // it, and is left out only of the standby list, where a SYN ends that has found no room.
+      const auto is_booked = [&](const Backend& backend) { return of(backend.id).is_booked; };
+      install_standby(tables_, index, roomiest(best.backends, is_booked));
+      if (!best.backends.empty() && std::ranges::all_of(best.backends, is_booked)) full_doors |= index.bit();
       ranks.back().at(at.index) = best.rank;
     }
+    tables_.full_doors[pool.number].set(full_doors);
+    for (const Backend& member : pool.members)
+      tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
   }
   std::vector<uint32_t> changed;
   for (uint32_t id = 0; id < max_backends; ++id) {
@@ -166,7 +189,10 @@ void HealthBoard::publish() {
     changed.push_back(id);
   }
   for (const Directory::Entrance& entrance : directory_.entrances()) {
-    const Split split = split_among(entrance.shares, ranks);
+    const std::vector<Directory::Share> shares = best_of(entrance.shares, ranks);
+    const auto is_full = [&](const Directory::Share& share) { return tables_.is_full(share.door); };
+    tables_.overflows[entrance.number].become(split_among(roomiest(shares, is_full)));
+    const Split split = split_among(shares);
     if (is_informed_) former_.note_split(entrance.number, split);
     tables_.splits[entrance.number].become(split);
   }

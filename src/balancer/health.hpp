@@ -61,9 +61,9 @@ class HealthBoard {
  private:
   struct Best;
 
+  [[nodiscard]] bool is_mostly_confirmed(std::span<const Backend> backends) const;
   void leave_out_unconfirmed(std::vector<Backend>& backends) const;
   [[nodiscard]] Best best_at(Door door, std::span<const Backend> pool) const;
-  [[nodiscard]] std::vector<Backend> those_with_room(const std::vector<Backend>& backends) const;
   void publish();
 
   Tables& tables_;
@@ -77,6 +77,7 @@ class HealthBoard {
   uint64_t untold_ = 0;
   bool stale_ = false;
   bool is_informed_ = false;
+  bool is_fleet_confirmed_ = true;
   bool is_out_of_touch_ = true;
 };
 

@@ -33,6 +33,10 @@ class Numbering {
     return found != entries_.end() ? std::optional(first_ + found->second.place) : std::nullopt;
   }
 
+  void release(const Key& key) {
+    if (const auto entry = entries_.extract(key)) is_taken_[entry.mapped().place] = false;
+  }
+
   void sweep() {
     absl::erase_if(entries_, [&](auto& entry) {
       is_taken_[entry.second.place] = entry.second.is_wanted;

@@ -53,7 +53,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       health_(host),
       testator_(view, host, channel_, remix(identity.seed + 3), identity.machine),
       heir_(config, view, host, channel_, remix(identity.secret_seed + 3)),
-      reply_paths_{{{tables_, host, false, identity.seed + 4}, {tables_, host, true, identity.seed + 6}}},
+      reply_paths_{{{view, host, false, identity.seed + 4}, {view, host, true, identity.seed + 6}}},
       balancers_(config.balancers.begin(), config.balancers.end()),
       caught_up_at_(now + catch_up_time),
       last_tick_(now),
@@ -391,7 +391,7 @@ void Gate::watch_replies(Instant now) {
   for (const bool ipv6 : {false, true}) {
     ReplyPath& path = reply_paths_.at(ipv6 ? 1 : 0);
     const bool had_relays = path.relays() != 0;
-    path.tick(tenancy_.doors(), balancers_, now);
+    path.tick(balancers_, now);
     if (!had_relays && path.relays() != 0) health_.forgive(ipv6);
   }
 }

@@ -289,7 +289,7 @@ void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
   budget_ -= 1;
   ++sent_;
   if (due.seat != nullptr) ++due.seat->repeats;
-  host_.reply_ways().relays_to(due.flow.phone).note_repeat();
+  host_.reply_ways().relays_to(due.flow.phone).note_repeat(due.flow.called, due.flow.service_port);
   asked_.emplace(due.flow, syn.isn);
   due.at = now + due.next_wait;
   due.next_wait *= 2;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gate/held_addresses.hpp"
 #include "packet/stamp.hpp"
 
 namespace hover {
@@ -41,8 +42,9 @@ constexpr Duration longest_hold = 96s;
 }  // namespace
 
 // It carries on with an earlier process's relays.
-ReplyPath::ReplyPath(const GateTables& tables, Host& host, bool ipv6, uint64_t seed)
-    : tables_(tables),
+ReplyPath::ReplyPath(const GateView& gate, Host& host, bool ipv6, uint64_t seed)
+    : gate_(gate),
+      tables_(*gate.tables),
       host_(host),
       ipv6_(ipv6),
       relays_(host.reply_ways().relays[ipv6 ? 1 : 0]),
@@ -53,9 +55,18 @@ ReplyPath::ReplyPath(const GateTables& tables, Host& host, bool ipv6, uint64_t s
   for (uint32_t place = 0; place < relays(); ++place) candidates_.push_back({{relays_.addresses[place].get()}});
 }
 
-void ReplyPath::tick(std::span<const PoolDoor> doors, const absl::btree_set<Ipv4>& balancers, Instant now) {
-  const auto door = std::ranges::find_if(doors, [&](const PoolDoor& one) { return one.door.ipv6 == ipv6_; });
-  if (door != doors.end()) door_ = *door;  // Or else the last one serves for the connections that are left.
+// Relays that an earlier release has left name no door until a reply is repeated, so the default service's is tried.
+void ReplyPath::follow_latest_repeat() {
+  Flow flow{.phone = ipv6_ ? Address{1, 1} : Address::of({1}),
+            .service_port = static_cast<uint16_t>(relays_.repeat_port.get()),
+            .called = relays_.repeat_called.get()};
+  if (flow.service_port == 0 && is_relaying_) flow.service_port = tables_.service.ports[0];
+  if (flow.service_port == 0) return;
+  if (const Address address = address_for(gate_, flow)) door_ = {{flow.service_port, ipv6_, flow.called}, address};
+}
+
+void ReplyPath::tick(const absl::btree_set<Ipv4>& balancers, Instant now) {
+  if (!door_.address) follow_latest_repeat();
   if (!door_.address || !tables_.has_id) return;
   take_late_probes(now);
   if (is_relaying_) relays_.checked_until_ms.set(host_.clock_ms() + lease_ms);
@@ -77,6 +88,7 @@ void ReplyPath::tick(std::span<const PoolDoor> doors, const absl::btree_set<Ipv4
     choose_candidates(balancers);
     send_pairs(is_promising ? pairs_in_trial : afford(2 * pairs_per_relay * candidates_.size(), 2 * least_pairs) / 2);
   } else if (in_doubt) {
+    if (evidence_ == 0 && !has_lost_scout) follow_latest_repeat();
     send_scouts(afford(std::min(turns, most_scouts), least_scouts));
   } else {
     return;

@@ -17,11 +17,10 @@ namespace hover {
 class ReplyPath {
  public:
   // `seed` differs between gates, and between starts.
-  ReplyPath(const GateTables& tables, Host& host, bool ipv6, uint64_t seed);
+  ReplyPath(const GateView& gate, Host& host, bool ipv6, uint64_t seed);
 
   // Call it every 100 ms, and every 10 ms while it is busy.
-  // Its probes are from the first of `doors` that is in its family.
-  void tick(std::span<const PoolDoor> doors, const absl::btree_set<Ipv4>& balancers, Instant now);
+  void tick(const absl::btree_set<Ipv4>& balancers, Instant now);
 
   [[nodiscard]] bool is_busy() const { return !is_relaying_ && (lost_scout() != nullptr || !pairs_.empty()); }
   [[nodiscard]] uint32_t relays() const { return relays_.count.get(); }
@@ -55,6 +54,7 @@ class ReplyPath {
     bool is_direct;
   };
 
+  void follow_latest_repeat();
   void note_overdue(uint32_t seq, bool is_direct);
   void take_late_probes(Instant now);
   [[nodiscard]] const Scout* lost_scout() const;
@@ -71,9 +71,10 @@ class ReplyPath {
   uint32_t send_probe(uint16_t port, Ipv4 relay);
   uint16_t next_port() { return static_cast<uint16_t>(first_port | ++turn_); }
 
+  GateView gate_;
   const GateTables& tables_;
   Host& host_;
-  PoolDoor door_;
+  PoolDoor door_;  // That of a reply which was repeated, so that the probes meet the same filters.
   bool ipv6_;
   Relays& relays_;
   std::vector<Candidate> candidates_;

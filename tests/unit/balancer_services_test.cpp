@@ -133,6 +133,22 @@ TEST_F(ManyServices, ASilentOrEmptyPoolLosesItsPartToTheOthersOfItsSplit) {
   EXPECT_EQ(pools_at(vip(1)), (Counts{{"none", 100}}));
 }
 
+TEST_F(ManyServices, AFullPoolGetsItsSynsFirstAndWhatItBouncesGoesToTheOthersOfItsSplit) {
+  services[1].listeners[0].split = {{"canary", 99}, {"stable", 1}};
+  health.set(set.set.backends.back(), {.heard = true, .accepting = true, .is_booked = true});
+  publish();
+  EXPECT_GT(pools_at(vip(1))["canary"], 90);
+  for (uint32_t phone = 0; phone < 100; ++phone)
+    EXPECT_EQ(pool_of(decide(vip(1), 443, phone, tcp::syn, {set.set.backends.back().id, Leg::bounce})), "stable");
+}
+
+TEST_F(ManyServices, OneUnconfirmedBootIsNoPowerCutHoweverSmallItsPool) {
+  services[1].listeners[0].split = {{"canary", 50}, {"stable", 50}};
+  health.set(set.set.backends.back(), {.heard = true, .accepting = true, .unconfirmed = true});
+  publish();
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
+}
+
 TEST_F(ManyServices, BouncedSynsStayInTheirPool) {
   for (uint32_t phone = 0; phone < 100; ++phone) {
     Label label;

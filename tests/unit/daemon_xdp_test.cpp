@@ -141,7 +141,7 @@ TEST_F(Xdp, BothEnginesPlaceOtherServicesSynsAlike) {
     both->splits[100].set(0, {.pool = 1}, Split::whole / 2);
     both->splits[100].set(1, {.pool = 0}, Split::whole);
     for (const Address& address : {test_service.ipv4, test_service.ipv6}) {
-      ASSERT_TRUE(both->doors.put(DoorTable::key_of(next_to(address, 1), 0), DoorTable::closed));
+      ASSERT_TRUE(both->doors.put(DoorTable::key_of(next_to(address, 1), 0), DoorTable::unnumbered));
       for (const int step : {0, 1}) ASSERT_TRUE(both->doors.put(DoorTable::key_of(next_to(address, step), 80), 100));
     }
   }

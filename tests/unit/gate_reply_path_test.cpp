@@ -14,6 +14,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   ReplyPaths() {
     tables->has_id = true;
     tables->mtu = 1460;
+    tables->service.ipv4 = Address::of({0xc000020a});
   }
 
   uint64_t clock_ms() override { return now.time_since_epoch() / 1ms; }
@@ -48,8 +49,8 @@ struct ReplyPaths : ::testing::Test, PromptHost {
     for (const Instant end = now + time; now < end; now += path.is_busy() ? 10ms : 100ms) {
       return_due_probes();
       const bool relayed = path.relays() != 0;
-      if (repeats_replies) reply_ways().relays[0].note_repeat();
-      path.tick(doors, balancers, now);
+      if (repeats_replies) reply_ways().relays[0].note_repeat(0, 443);
+      path.tick(balancers, now);
       changes += relayed != (path.relays() != 0) ? 1 : 0;
     }
     return changes;
@@ -69,8 +70,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   std::mt19937 dice{balancers.size()};
   Instant now{1h};
   std::unique_ptr<GateTables> tables = std::make_unique<GateTables>();
-  std::vector<PoolDoor> doors{{{443}, Address::of({0xc000020a})}};
-  ReplyPath path{*tables, *this, false, 1};
+  ReplyPath path{{tables.get()}, *this, false, 1};
 };
 
 TEST_F(ReplyPaths, NothingIsProbedWhileRepliesAreAcknowledged) {
@@ -90,7 +90,7 @@ TEST_F(ReplyPaths, LossOnBothWaysMovesNothingAndCostsFewProbes) {
 TEST_F(ReplyPaths, AQuietGateSendsFewerProbesThanRepliesAndStillFindsACut) {
   replies_per_second = 8;
   for (int repeat = 0; repeat < 60; ++repeat) {
-    reply_ways().relays[0].note_repeat();
+    reply_ways().relays[0].note_repeat(0, 443);
     run(2s, false);
   }
   EXPECT_LE(path.probes_sent(), replies_sent() / 4);
@@ -118,17 +118,17 @@ TEST_F(ReplyPaths, OneDeadLinkOfSixteenIsFoundAndStaysAvoided) {
 
 TEST_F(ReplyPaths, ANarrowWayIsLeftOnlyIfTheRepeatedRepliesDoNotFitIt) {
   direct_mtu = 1200;
-  reply_ways().relays[0].note_repeat(1200);
+  reply_ways().relays[0].note_repeat(0, 443, 1200);
   EXPECT_EQ(run(5s, false), 0);
-  reply_ways().relays[0].note_repeat(1201);
+  reply_ways().relays[0].note_repeat(0, 443, 1201);
   EXPECT_EQ(run(1min, false), 1);
 }
 
 TEST_F(ReplyPaths, AProbeMayReturnBetweenAnyTwoReadsOfTheTable) {
   for (uint32_t way = 0; way <= 4; ++way) loss[{way}] = 1;
   for (int reads = 1; reads <= 8; ++reads) {
-    reply_ways().relays[0].note_repeat();
-    path.tick(doors, balancers, now);
+    reply_ways().relays[0].note_repeat(0, 443);
+    path.tick(balancers, now);
     now += 50ms;
     reads_until_all_return = reads;
     EXPECT_EQ(run(1s, false), 0);

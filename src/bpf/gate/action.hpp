@@ -5,6 +5,7 @@
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/splice.hpp"
 #include "packet/gate/upload.hpp"
+#include "packet/paths.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the kernel's name
 struct bpf_tcp_req_attrs {
@@ -17,7 +18,18 @@ extern "C" [[gnu::section(".ksyms")]] int bpf_sk_assign_tcp_reqsk(__sk_buff*, so
 
 namespace hover {
 
-// Changes the label, in a datagram that may have a checksum.
+// Changes one word of a datagram that may have a checksum.
+HOVER_INLINE bool change_word(__sk_buff* buffer, uint32_t at, uint32_t before, uint32_t after) {
+  // A checksum makes up for the change in the sum of the whole frame. With none, that sum must change.
+  uint16_t sum = 0;
+  if (read_bytes(buffer, datagram_at - 2, &sum, sizeof sum) && sum == 0)
+    return overwrite(buffer, at, &after, sizeof after);
+  return call<long>(BPF_FUNC_skb_store_bytes, buffer, at, &after, sizeof after, 0ULL) == 0 &&
+         call<long>(BPF_FUNC_l4_csum_replace, buffer, datagram_at - 2, uint64_t{before}, uint64_t{after},
+                    4ULL | BPF_F_MARK_MANGLED_0) == 0;
+}
+
+// Only the label's second word may change.
 HOVER_INLINE bool relabel(__sk_buff* buffer, auto change) {
   alignas(4) uint8_t bytes[label_size];
   Label label;
@@ -25,16 +37,20 @@ HOVER_INLINE bool relabel(__sk_buff* buffer, auto change) {
       read_label(bytes, bytes + label_size, label) != Drop::none || !change(label)) {
     return false;
   }
-  const uint64_t before = load<uint32_t>(bytes + 4);
+  const auto before = load<uint32_t>(bytes + 4);
   write_label(bytes, label, bytes[1] == protocol::ipv4);
-  const uint64_t after = load<uint32_t>(bytes + 4);
-  // A checksum makes up for the change in the sum of the whole frame. With none, that sum must change.
-  uint16_t sum = 0;
-  if (read_bytes(buffer, datagram_at - 2, &sum, sizeof sum) && sum == 0) {
-    return overwrite(buffer, datagram_at, bytes, label_size);
-  }
-  return call<long>(BPF_FUNC_skb_store_bytes, buffer, datagram_at, bytes, label_size, 0ULL) == 0 &&
-         call<long>(BPF_FUNC_l4_csum_replace, buffer, datagram_at - 2, before, after, 4ULL | BPF_F_MARK_MANGLED_0) == 0;
+  return change_word(buffer, datagram_at + 4, before, load<uint32_t>(bytes + 4));
+}
+
+// Nobody measures the way back, so each of a phone's tries takes another path.
+HOVER_STEP(vary_path) {
+  constexpr uint64_t turn_us = 200'000;
+  constexpr uint32_t ports_at = datagram_at - 8;
+  alignas(4) uint8_t ports[4];
+  if (!read_bytes(buffer, ports_at, ports, sizeof ports)) return 0;
+  const auto before = load<uint32_t>(ports);
+  store16(ports, first_path_port + (work.in.hash.low() + work.now_us / turn_us) % path_count);
+  return change_word(buffer, ports_at, before, load<uint32_t>(ports)) ? 1 : 0;
 }
 
 // Swapping the addresses leaves both checksums as they are.
@@ -47,7 +63,8 @@ HOVER_STEP(bounce) {
   uint32_t addresses[2];
   if (!may_bounce || !read_bytes(buffer, ethernet_size + 12, addresses, sizeof addresses)) return drop(Drop::no_owner);
   const uint32_t swapped[] = {addresses[1], addresses[0]};
-  if (!overwrite(buffer, ethernet_size + 12, swapped, sizeof swapped)) return drop(Drop::send_failed);
+  if (!overwrite(buffer, ethernet_size + 12, swapped, sizeof swapped) || vary_path(buffer, work) == 0)
+    return drop(Drop::send_failed);
   count(&GateCounts::bounced);
   alignas(8) bpf_fib_lookup route{};
   route.ipv4_src = addresses[1];

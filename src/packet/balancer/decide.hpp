@@ -50,6 +50,7 @@ struct Arrival {
   uint32_t packet_at = 0;      // Where the phone's packet starts in the datagram.
   uint16_t next_claimant = 0;  // A SYN has been offered to the claimants below this id.
   bool bounced = false;
+  bool was_turned_away = false;  // It is a SYN that a gate could have answered, and bounced.
 
   // Once `packet` is parsed, call these three in turn. The first returns whether it is for any service.
   [[nodiscard]] HOVER_INLINE bool recognise(const Tables& tables) {
@@ -60,9 +61,14 @@ struct Arrival {
   HOVER_INLINE void complete(const FlowKey& key, const Label& label) {
     hash = hash_flow(key, packet.inbound_flow());
     bounced = label.leg == Leg::bounce;
+    was_turned_away = bounced && label.evidence == Evidence::table;
     next_claimant = label.leg == Leg::bounce || label.leg == Leg::detour ? index_of(label.backend) + 1 : 0;
   }
-  HOVER_INLINE void direct(const Tables& tables) { to = tables.destination_of(packet.inbound_flow(), hash); }
+  HOVER_INLINE void direct(const Tables& tables) {
+    to = tables.destination_of(packet.inbound_flow(), hash);
+    if (was_turned_away && to.door && tables.is_full(to.door))
+      to.door = tables.overflows[bounded(to.entrance, DoorTable::numbers)].draw(hash);
+  }
 };
 
 HOVER_INLINE Verdict forward(LiveTable live, BackendId backend, Route route, Evidence evidence) {
@@ -487,7 +493,8 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (is_fresh && last.is_recent) {
     if (placed.next_hop && last.gate == placed.label.backend) return mark_surplus(view, arrival, placed);
     const Route route = tables.route(last.gate);
-    if (route.silent) return Verdict::drop(Drop::out_of_order);
+    if (route.silent || (!last.was_offered && tables.ignores_drain[index_of(last.gate)].get()))
+      return Verdict::drop(Drop::out_of_order);
     if (route.next_hop) return forward(tables, last.gate, route, Evidence::tracked);
   }
   const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
@@ -547,6 +554,24 @@ HOVER_INLINE void hand_to_deputy(const Tables& tables, FlowHash hash, const Labe
   verdict.errand = Errand::none;
 }
 
+// For a SYN that a peer sends by a detour. A gate bounces it to this balancer, which places it from then on. So only
+// this one knows where a copy must go. Unless the verdict forwards or drops it, the SYN goes on by the changed `label`.
+HOVER_INLINE Verdict relay_syn(Tables& tables, const Arrival& arrival, Label& label) {
+  const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
+  if (last.is_recent && tables.route(last.gate).silent) return Verdict::drop(Drop::out_of_order);
+  // A peer that was paused or starved may not know that the gate is silent, so a new SYN counts as bounced.
+  if (tables.route(label.backend).silent) return label.leg = Leg::bounce, Verdict{};
+  if (!last.is_recent) {
+    tables.recent_syns.add(arrival.hash, arrival.packet.seq, label.backend, label.evidence == Evidence::tracked);
+  } else if (const Route route = tables.route(last.gate); last.gate != label.backend && !route.detour) {
+    return forward(tables, last.gate, route, Evidence::tracked);
+  }
+  // The gates that have passed it on for the peer would drop it now, so this one is not invited to.
+  label.attempt %= Label::pass_on_bit;
+  if (label.evidence == Evidence::surplus) label.evidence = Evidence::table;
+  return {};
+}
+
 // Decides a parsed packet that came by `label`'s leg. One from a router has the default label.
 template <typename View>
 HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, Label label) {
@@ -560,16 +585,7 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
     return {.errand = label.leg == Leg::fragment ? Errand::gather_fragment : Errand::route_fragment};
   }
   if (label.leg == Leg::detour && opens) {
-    RecentSyns& syns = view.tables().recent_syns;
-    const RecentSyns::Memory last = syns.find(arrival.hash, packet.seq);
-    const bool is_copy = last.is_recent && last.gate == label.backend;
-    // A peer that was paused or starved may not know that the gate is silent, so a new SYN counts as bounced.
-    if (view.tables().route(label.backend).silent) {
-      if (is_copy) return Verdict::drop(Drop::out_of_order);
-      label.leg = Leg::bounce;
-    } else if (!is_copy) {
-      syns.add(arrival.hash, packet.seq, label.backend, label.evidence == Evidence::tracked);
-    }
+    if (const Verdict verdict = relay_syn(view.tables(), arrival, label); verdict.fate() != Fate::held) return verdict;
   }
   if (label.leg == Leg::detour) {
     const Route route = view.tables().route(label.backend);

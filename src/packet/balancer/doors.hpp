@@ -86,8 +86,8 @@ class DoorTable {
  public:
   // The first DoorIndex::count numbers are the default service's, whose doors are not in the table.
   static constexpr uint32_t numbers = 1U << 15;
-  static constexpr uint32_t closed = numbers - 1;  // Its connections are carried, but it takes no SYNs.
   static constexpr uint32_t absent = 0;
+  static constexpr uint32_t unnumbered = 1;  // An address, or a closed door for which no number is left.
 
   HOVER_INLINE static uint64_t key_of(uint32_t name, bool ipv6, uint16_t port) {
     return uint64_t{name} << 17 | uint64_t{ipv6} << 16 | port;

@@ -263,6 +263,7 @@ struct Tables {
   Shared<uint64_t> routes[max_backends];
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
   Shared<uint8_t> surplus[max_backends];      // How many of every 256 SYNs a backend is to pass on. See ShareKeeper.
+  Shared<bool> ignores_drain[max_backends];   // It is draining, but by its last answer it still takes connections.
   // The open backends by weight, for when most of the table is not among them. Each is a StandbySlot.
   Shared<uint64_t> standby[DoorIndex::count][all_standby_slots];
   Shared<BackendId> maglev[2][all_slots];
@@ -271,7 +272,12 @@ struct Tables {
   Shared<uint64_t> pool_standby[pool_numbers];
   DoorTable doors;
   Split splits[DoorTable::numbers];
+  // A SYN that a full pool turns away goes to the split's other pools. It is sent to the full one first all the same,
+  // so that every copy meets the same gate.
+  Split overflows[DoorTable::numbers];
+  Shared<uint32_t> full_doors[pool_numbers];
   Shared<uint16_t> service_at[DoorTable::numbers];
+  Shared<bool> is_closed[DoorTable::numbers];  // Its connections are carried, but it takes no SYNs.
   ServiceLoads loads;
   Shared<uint64_t> lives[max_backends];  // With the next, the Sealing that each gate last told of.
   Shared<uint16_t> periods[max_backends];
@@ -327,6 +333,10 @@ struct Tables {
     return (open_doors[index_of(id)].get() & door.bit()) != 0 && is_in(door.pool, id);
   }
 
+  [[nodiscard]] HOVER_INLINE bool is_full(DoorIndex door) const {
+    return (full_doors[bounded(door.pool, pool_numbers)].get() & door.bit()) != 0;
+  }
+
   // Whether any service has the address, or the address and the port.
   [[nodiscard]] HOVER_INLINE bool serves(const Address& address) const {
     return service.has_address(address) || doors.find(DoorTable::key_of(address, 0)) != DoorTable::absent;
@@ -356,9 +366,10 @@ struct Tables {
     if (number >= DoorIndex::count) {
       const uint32_t name = flow.called != 0 ? flow.called : called_name(ipv6 ? service.ipv6 : service.ipv4);
       number = doors.find(DoorTable::key_of(name, ipv6, flow.service_port));
-      if (number == DoorTable::absent || number == DoorTable::closed) return {{DoorIndex::count}};
+      if (number == DoorTable::absent || number == DoorTable::unnumbered) return {{DoorIndex::count}};
     }
     const uint64_t place = bounded(number, DoorTable::numbers);
+    if (is_closed[place].get()) return {{DoorIndex::count}, service_at[place].get()};
     return {splits[place].is_set() ? splits[place].draw(hash) : DoorIndex{number}, service_at[place].get(),
             static_cast<uint16_t>(number)};
   }

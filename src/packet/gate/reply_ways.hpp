@@ -16,11 +16,15 @@ struct Relays {
 
   Shared<uint32_t> count;
   Shared<uint32_t> addresses[most];
+  Shared<uint32_t> repeat_called;     // With `repeat_port`, the door of the latest reply that went unacknowledged.
   Shared<uint64_t> heard_ms[most];    // When each last brought a packet.
   Shared<uint64_t> checked_until_ms;  // The process renews this while it runs.
   Shared<uint32_t> longest_repeat;    // The size of a reply that went unacknowledged. The process clears it.
+  Shared<uint32_t> repeat_port;
 
-  HOVER_INLINE void note_repeat(uint32_t size = 1) {
+  HOVER_INLINE void note_repeat(uint32_t called, uint16_t port, uint32_t size = 1) {
+    repeat_called.set(called);
+    repeat_port.set(port);
     if (size > longest_repeat.get()) longest_repeat.set(size);
   }
 
@@ -55,6 +59,8 @@ struct Relays {
   }
 };
 
+static_assert(sizeof(Relays) == 120, "Other releases take this table over as it is.");
+
 struct ReplyWays {
   static constexpr uint32_t probe_cells = 512;
 
@@ -77,7 +83,7 @@ struct ReplyWays {
   HOVER_INLINE void note_reply(const SocketView& sender, const Packet& reply, uint32_t size) {
     const bool takes_room = reply.payload_size() != 0 || reply.has(tcp::fin);
     if (sender.state == SocketState::open && takes_room && after(sender.send_next, reply.seq))
-      relays_to(reply.destination).note_repeat(size);
+      relays_to(reply.destination).note_repeat(reply.called, reply.source_port, size);
   }
   HOVER_INLINE void note_return(uint32_t seq) { returned[bounded(seq % probe_cells, probe_cells)].set(seq); }
   [[nodiscard]] bool has_returned(uint32_t seq) const { return returned[seq % probe_cells].get() == seq; }

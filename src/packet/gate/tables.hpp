@@ -134,8 +134,12 @@ struct GateLayout {
 
   uint32_t rows = 0;  // Of each.
 
-  // For every 16 connections there is room for 11 handshakes, 4 graves and 31 spent cookies.
-  static constexpr GateLayout for_connections(uint32_t connections) { return {connections / 16 + 1024}; }
+  // For every 16 connections there is room for 11 handshakes, 4 graves and 31 spent cookies. A small gate may open
+  // connections as fast as a large one, so it has up to four times as much.
+  static constexpr GateLayout for_connections(uint32_t connections) {
+    const uint32_t of_small_gate = connections / 4 < 4096 ? connections / 4 : 4096;
+    return {1024 + (connections / 16 > of_small_gate ? connections / 16 : of_small_gate)};
+  }
   static constexpr GateLayout of_size(uint64_t size) { return {static_cast<uint32_t>((size - fixed_size) / row_size)}; }
   [[nodiscard]] constexpr uint64_t size() const { return fixed_size + uint64_t{rows} * row_size; }
 };

@@ -5,10 +5,7 @@ cap is not reached."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes
-
-pytestmark = known_issue("Unanswered clients", at="BROKEN")
 
 
 @TRIGGER

@@ -5,10 +5,7 @@ connect. The control has no cut."""
 import collections
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Unanswered clients", at="BROKEN")
 
 
 @TRIGGER

@@ -4,12 +4,9 @@ then loses its packet. In the control the flooded service stays open."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER
 from balancer_kit import own_fleet  # noqa: F401
 from puppet import data_of
-
-pytestmark = known_issue("Floods", at="BROKEN")
 MOVES = 30
 
 

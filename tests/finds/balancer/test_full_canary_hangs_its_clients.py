@@ -4,10 +4,7 @@ new clients get no answer at all, however often they repeat their SYNs. In the c
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes
-
-pytestmark = known_issue("Unanswered clients", at="BROKEN")
 
 
 @TRIGGER

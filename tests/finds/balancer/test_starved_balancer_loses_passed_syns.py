@@ -5,10 +5,7 @@ XDP and no flood. The control balances by weight, on the same 1% of a core."""
 import collections
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Unanswered clients", at="BROKEN")
 
 
 @TRIGGER

@@ -78,6 +78,7 @@ def test_copies_on_both_sides_of_a_partition_get_one_answer(fleet):
     fleet.lab.do("partition", "balancer:1", "from=balancer:0,balancer:2,backend:0", "for_s=60")
     fleet.lab.do("partition", "backend:1", "from=balancer:0,balancer:2", "for_s=60")
     eventually(lambda: all(balancer_metric(fleet, index, "silent_backends") == 1 for index in (0, 1)))
+    time.sleep(5)  # Until both sides have stopped holding the silent gates' SYNs back.
     dialling.send_until_answered(via=0)
     dialling.send(via=1, seconds=1)
     twice = dialling.answered_twice(within_s=3)

@@ -7,13 +7,10 @@ import time
 from scapy.layers.inet import TCP
 from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 
-from known import known_issue
 from pools_kit import TRIGGER
 from balancer_kit import own_fleet  # noqa: F401
 from puppet import data_of
 from test_real_packets import SMALL_MTU, request_a_blob
-
-pytestmark = known_issue("Paths", at="BROKEN")
 
 
 @TRIGGER

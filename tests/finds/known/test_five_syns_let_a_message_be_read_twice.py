@@ -1,6 +1,6 @@
 """C1. One phone that cannot hear dials five times from one port. That stops its gate's seals for 35 minutes,
 as a flood does. So once enough connections have followed, late copies of another phone's SYN and first segment open
-its closed connection again, and the server reads the message twice. This gate has room for 40,000 spent cookies, where
+its closed connection again, and the server reads the message twice. This gate has room for 63,000 spent cookies, where
 the default has room for 2 million. In the control the phone dials four times."""
 
 import sys

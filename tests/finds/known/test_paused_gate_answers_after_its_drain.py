@@ -7,10 +7,7 @@ import select
 import time
 
 from clients_kit import Radio, begin_dialling, connected, ready
-from known import known_issue
 from stream_kit import TRIGGER, fleet  # noqa: F401
-
-pytestmark = known_issue("Drains", at="BROKEN")
 PHONES = 200
 
 

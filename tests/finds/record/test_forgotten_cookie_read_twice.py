@@ -1,6 +1,6 @@
 """C1 (W4). A connection closes, and so many others follow that its gate forgets that its cookie is spent. Late copies
 of its SYN and first segment must not open it again, whether or not a flood has come. This gate has
-room for 40,000 cookies, where the default has room for 2 million. In the control they all fit."""
+room for 63,000 cookies, where the default has room for 2 million. In the control they all fit."""
 
 import sys
 

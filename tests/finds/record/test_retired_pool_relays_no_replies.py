@@ -6,9 +6,6 @@ import time
 
 from conftest import eventually
 from calls_kit import TRIGGER, fleet, put_in_pool, unanswered  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Paths", at="BROKEN")
 
 
 @TRIGGER

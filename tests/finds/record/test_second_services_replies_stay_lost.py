@@ -4,9 +4,6 @@ through the balancers. If it is the second's, the gate probes only from the firs
 nothing. The second service's phones hang for as long as the filter stays."""
 
 from calls_kit import MEDIA, TRIGGER, add_media, dial_media, fleet, unanswered  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Paths", at="BROKEN")
 PHONES = 40
 
 

@@ -11,10 +11,7 @@ import time
 import pytest
 
 from conftest import eventually
-from known import known_issue
 from limits_kit import TRIGGER, Fleet, addresses, backend
-
-pytestmark = known_issue("Unanswered clients", at="BROKEN")
 PORTS = list(range(6000, 6016))
 
 
