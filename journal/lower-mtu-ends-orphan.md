@@ -18,6 +18,10 @@ brought the two together: the held ACKs arrived 0.11 s after the cut had ended, 
 | --- | --- |
 | Lower `hover0`'s MTU at once | With ten such sockets and their ACKs 0.6 s after the change, all ten streams were cut short in three runs, and none in a fourth |
 | Never lower it | Not tried. Old connections would then depend for good on errors that a firewall may drop |
-| Lower it a second late | Chosen. None of ten was cut short in four runs. A balancer's last question about a held packet comes after 0.42 s |
+| Lower it a second late | Used in 0.6.0. None of ten was cut short in four runs. A balancer's last question about a held packet comes after 0.42 s |
+| Lower it only while no closed socket has backed off | Not built. A busy backend always has one |
+| **Drop the ACK until the socket has retransmitted** | Chosen. The programs compare the socket's own idea of the MTU with the device's, so there is no race left |
 
-It can still happen if such a socket's ACK is on its way at the very moment when the MTU falls. The unit test `LateMtus` holds only the delay.
+The delay only moved the race. With an ACK replayed just after the MTU fell, 0.6.0 had 11 segments refused, and the new programs none.
+On Linux 7.3 the socket of 0.6.0 then survived, and sent the rest at its probe timer, 6.5 s later. So the loss itself was not seen again, and
+[the test](bugs/lower_mtu_cuts_reply_short.md) looks for the refusals as well as for the bytes.

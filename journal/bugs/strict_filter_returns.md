@@ -1,8 +1,8 @@
-# A strict reverse-path filter that returns hangs a backend's connections
+# A strict reverse-path filter comes back under a running gate
 
-- **Found by:** A model tester, on 0.6.0.
-- **How it showed:** A backend's own `rp_filter=1` was applied again under a running gate, as `sysctl --system` does. All 20 IPv4 connections hung. The gate logged the fault and did not mend it.
-- **Cause:** Only `Wiring`'s constructor calls `loosen_reverse_path_filters`.
-- **What helps:** Restarting the gate, and setting `rp_filter=2` in the host's own files.
+- **Found by:** A model tester, while 0.6.1 was being made.
+- **Promise:** C1, L11.
+- **How it showed:** The host's own sysctl files were applied again, and 20 of 20 IPv4 connections hung until the gate was restarted.
+- **Cause:** The gate loosened the filter only as it started.
+- **Fix:** It does so at each mending.
 - **Test:** `tests/finds/gate/test_strict_filter_returns.py`.
-- **Status:** Open.

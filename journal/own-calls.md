@@ -1,0 +1,43 @@
+# A host that calls a service whose address it has
+
+A gate makes a service's address local, so that servers can bind it and the kernel takes phones' packets. Linux then also keeps
+the host's own calls to that address, on every port. With one service that was harmless. With pools, testers saw
+[a write committed on the wrong server](bugs/shared_address_call_meets_wrong_pool.md), and
+[20 of 20 open calls reset](bugs/new_address_resets_hosts_own_calls.md) by the split that the manual recommends.
+
+Only the chosen option was built. The others were judged by what we know of Linux's routing.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse to share an address between pools | It breaks a documented use, and does nothing for open calls |
+| A routing rule ahead of the local table | With two rules at priority 0, Linux puts each later rule that names no priority at 0 too, in reverse order. That would break tools such as `wg-quick`. IPv6 would still pick the service's address as the source, and replies would need `accept_local` on the uplink |
+| Keep the address out of the local table | An IPv4 server could no longer bind it |
+| Translate the source in a filter on the loopback | No routes to keep. But a translated port can collide with an older call's, ICMP errors need translating, and every such call breaks when the address goes |
+| **A filter on the loopback, and a local route that names the source** | Chosen. No packet is changed, so a call outlasts the address's coming and going |
+
+## How it works
+
+`Tenancy` lists the *far doors*: the ports, at the host's addresses, to which the fleet sends this backend no phones. That
+includes a pool with 0%, and every door of a gate that is no member. An address with a far door gets a local route whose source is the host's own address.
+
+The filter (`src/bpf/gate/own_calls.hpp`) sends a SYN for a far door out by the main table. It does the same with any other
+segment whose far end is not on the host. So calls that were open before the address came need no list.
+
+A reply has one of the host's own addresses as its source, which IPv4 and a firewall's reverse-path check both refuse.
+The gate hands it to the loopback instead, and only if a socket has that very 4-tuple. So only `lo` gets `accept_local`.
+
+## What went wrong on the way
+
+- IPv6 calls hung at first. Linux gives each IPv6 address a route in the main table too, and the filter's lookup found that. The gate now removes it.
+- Only the kernel's own IPv6 route can have metric 0, so ours counts only once that is deleted. The kernel adds it late, and a call that starts in between has the service's address as its source. It is dropped, or for a pool with 0% stays on the host.
+- The far doors of an address that had gone stayed in the map, and stopped a container's calls. A new test showed that.
+
+## What is left
+
+The kernel will not forward a container's packet to one of the host's addresses, and NAT happens only on the way out. So a
+container's new call to another pool's port is dropped, and its open ones are reset when the host gets the address. For a
+pool with 0%, its new calls reach the host's own server. `tests/finds/gate/test_own_calls.py` has a marked test.
+
+## What it costs
+
+One hash lookup for each TCP segment on the loopback, and for each that reaches the fleet's device outside a tunnel. That was not timed.
