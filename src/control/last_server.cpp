@@ -61,37 +61,52 @@ class DoorCheck {
   }
 
  private:
+  // The best of the backends that a door has after the change.
+  struct Staying {
+    Serves serves = Serves::no;
+    bool may_improve = false;  // With an answer that has yet to come.
+  };
+
   void check(std::string_view service, const Demand& old, const Demand& demand) const {
-    Serves staying = Serves::no;
-    Ruling ruling = Ruling::conflict;
+    const Staying staying = best_staying(old, demand);
+    if (staying.serves == Serves::yes) return;
+    for (const std::string_view pool : old.pools) {
+      for (const Backend* backend : before_.active_in(pool)) {
+        if (!still_has(demand, *backend)) check_going(service, old.door, *backend, staying);
+      }
+    }
+  }
+
+  [[nodiscard]] Staying best_staying(const Demand& old, const Demand& demand) const {
+    Staying staying;
     for (const std::string_view pool : demand.pools) {
       const bool is_new_pool = std::ranges::count(old.ready_pools, pool) == 0 && !old.ready_pools.empty();
       for (const Backend* backend : after_.active_in(pool)) {
         // A gate cannot try a door until its pool is named, so one that is well is trusted with a new one.
         const HealthSurvey::Entry& entry = entry_of(*backend);
         const bool is_trusted = is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door);
-        staying = std::max(staying, is_trusted ? Serves::yes : serves(*backend, old.door));
-        if (staying == Serves::yes) return;
-        if (may_yet_answer(pool, *backend, old.door)) ruling = Ruling::undecided;
+        staying.serves = std::max(staying.serves, is_trusted ? Serves::yes : serves(*backend, old.door));
+        if (staying.serves == Serves::yes) return staying;
+        if (may_yet_answer(pool, *backend, old.door)) staying.may_improve = true;
       }
     }
-    for (const std::string_view pool : old.pools) {
-      for (const Backend* backend : before_.active_in(pool)) {
-        if (still_has(demand, *backend)) continue;
-        const HealthSurvey::Entry& entry = entry_of(*backend);
-        const bool is_hidden = entry.health == GateHealth::silent && entry.is_reached && staying != Serves::no;
-        if (!is_hidden && serves(*backend, old.door) <= staying) continue;
-        const std::string door = to_string(old.door) + (service == default_name ? "" : fmt::format(" of {}", service));
-        if (is_hidden) {
-          throw Refusal(Ruling::undecided, Error("this controller does not hear {}, which may be the last to serve {}; "
-                                                 "ask another, or force it",
-                                                 backend->address, door));
-        }
-        throw Refusal(ruling, Error("backends: this leaves no backend that serves {}, as {} does; add or undrain "
-                                    "another first, or {}",
-                                    door, backend->address, change_.targets.empty() ? "force it" : "drain with force"));
-      }
+    return staying;
+  }
+
+  void check_going(std::string_view service, Door door, const Backend& backend, const Staying& staying) const {
+    const auto name = [&] { return to_string(door) + (service == default_name ? "" : fmt::format(" of {}", service)); };
+    if (serves(backend, door) > staying.serves) {
+      throw Refusal(staying.may_improve ? Ruling::undecided : Ruling::conflict,
+                    Error("backends: this leaves no backend that serves {}, as {} does; add or undrain another first, "
+                          "or {}",
+                          name(), backend.address,
+                          change_.op == Op::drain || change_.op == Op::remove ? "drain with force" : "force it"));
     }
+    const HealthSurvey::Entry& entry = entry_of(backend);
+    if (entry.health != GateHealth::silent || !entry.is_reached) return;
+    throw Refusal(Ruling::undecided,
+                  Error("this controller does not hear {}, which may be the last to serve {}; ask another, or force it",
+                        backend.address, name()));
   }
 
   [[nodiscard]] const HealthSurvey::Entry& entry_of(const Backend& backend) const {

@@ -90,15 +90,14 @@ RebalanceProgress Rebalancer::renew(const RebalanceRequest& request, std::span<c
     const std::set<std::string_view> destinations = destinations_of(name, services);
     if (!destinations.contains(name)) continue;  // It would get back none of the phones that it closed.
 
-    // Phones that it has closed count until they are back in some pool. Otherwise the shares would sink with every
-    // close, and phones that are slow to dial again would all be closed.
     int64_t gained = 0;
     for (const std::string_view destination : destinations) gained += counts[destination].gained;
+    // Phones that it has closed count until they are back in some pool. Otherwise the shares would sink with every
+    // close, and phones that are slow to dial again would all be closed.
     pool.total = own.open + std::clamp(-std::max(gained, own.gained), int64_t{0}, static_cast<int64_t>(pool.closed));
     if (has_lapsed) pool.best = {};
     if (own.is_in_doubt) run_.unsettled_at = now;
-    if (!own.backends.empty()) plan(pool, own.backends);
-    if (own.is_in_doubt || pool.is_futile) pool.parts.clear();
+    plan(pool, own);
     note_best(pool, own, now);
     is_futile = is_futile || pool.is_futile;
   }
@@ -134,10 +133,11 @@ Rebalancer::Counts Rebalancer::count(std::span<const BackendView> backends) {
   return counts;
 }
 
-void Rebalancer::plan(Pool& pool, std::span<const BackendView* const> backends) {
-  const double unit = share_per_weight(backends, pool.total);
+void Rebalancer::plan(Pool& pool, const Count& count) {
+  if (count.backends.empty()) return;
+  const double unit = share_per_weight(count.backends, pool.total);
   bool is_even = true;
-  for (const BackendView* one : backends) {
+  for (const BackendView* one : count.backends) {
     const uint32_t open = one->status.value().connections;
     const double share = unit * one->backend.weight;
     if (open > share) run_.progress.fullest = std::max(run_.progress.fullest, open / share);
@@ -148,7 +148,7 @@ void Rebalancer::plan(Pool& pool, std::span<const BackendView* const> backends) 
     pool.parts[one->backend.address] = {open - keep, keep};
   }
   run_.progress.excess += pool.excess;
-  if (is_even) pool.parts.clear();
+  if (is_even || count.is_in_doubt || pool.is_futile) pool.parts.clear();
 }
 
 // An excess says how well closing works only beside one of the same backends. Time without closing does not count.

@@ -91,8 +91,8 @@ class Rebalancer {
   };
 
   [[nodiscard]] Counts count(std::span<const BackendView> backends);
-  // Adds the pool to the progress, and gives its gates their parts unless it is even.
-  void plan(Pool& pool, std::span<const BackendView* const> backends);
+  // Adds the pool to the progress, and gives its gates their parts if closing is to go on there.
+  void plan(Pool& pool, const Count& count);
   static void note_best(Pool& pool, const Count& count, Instant now);
   // Returns whether any pool still has connections to close.
   bool share_out(uint32_t rate, Instant now);

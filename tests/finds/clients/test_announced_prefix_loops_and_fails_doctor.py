@@ -9,11 +9,10 @@ import json
 import socket
 import time
 
-from known import known_issue
 from routed_kit import IPV4, PHONES, ROOT, ROUTER, TRIGGER, A, eventually, fleet  # noqa: F401
 
-pytestmark = known_issue("Wrong reports")
 BALANCER = "10.0.1.1"
+BLACKHOLE = "ip route add blackhole 192.0.2.0/24 metric 1000"  # The manual's step for a prefix.
 
 
 def announce(fleet, prefix):  # noqa: F811
@@ -38,7 +37,15 @@ def announce(fleet, prefix):  # noqa: F811
 
 @TRIGGER
 def test_a_packet_for_an_unused_address_crosses_the_balancers_link_once_at_most(fleet, trigger):  # noqa: F811
+    def doctor():
+        return fleet.sh(BALANCER, "hover doctor", check=False)
+
     announce(fleet, "192.0.2.0/24" if trigger else f"{IPV4}/32")
+    eventually(lambda: (BLACKHOLE in doctor()) == trigger)
+    if trigger:
+        fleet.sh(BALANCER, BLACKHOLE)
+    assert "blackhole" not in doctor()
+    fleet.await_service([A])
     fleet.say(f"block add {PHONES} --for-s 600")
     fleet.sh(ROUTER, "nft 'table ip t { counter sent {}; chain out { type filter hook forward priority 0; "
                      "ip daddr 192.0.2.77 counter name sent; }; }'")

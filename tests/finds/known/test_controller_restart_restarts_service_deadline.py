@@ -6,6 +6,7 @@ import time
 
 from clients_kit import ready
 from stream_kit import TRIGGER, add_media, fleet, media_phones  # noqa: F401
+
 DEADLINE_S = 22
 
 

@@ -8,6 +8,7 @@ import pytest
 from clients_kit import ready
 from conftest import eventually
 from stream_kit import TRIGGER, add_media, fleet, media, media_phones  # noqa: F401
+
 PHONES = 3000
 
 

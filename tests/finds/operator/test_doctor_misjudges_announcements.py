@@ -10,6 +10,7 @@ import pytest
 from conftest import eventually
 from hosts import BALANCERS, IPV4, NEW_FLEET, OPERATOR, ROUTER
 from commands_kit import CASES, site, within  # noqa: F401
+
 SENSORS = "192.0.2.11"
 
 

@@ -5,6 +5,7 @@ import time
 
 import pytest
 from resets_kit import Phones, members, server
+
 BACKENDS = 10
 
 
