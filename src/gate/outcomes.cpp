@@ -18,9 +18,10 @@ constexpr uint32_t ticks_of_a_stand = 2;
 constexpr double stands_until_slow = 20;
 constexpr double kept_of_stands = 0.98;
 
-// Chance makes a lull this many times the usual one in about one try of ten million.
-constexpr double usual_lulls_until_mute = 16;
-constexpr double longest_round_trip = 20;  // In ticks.
+// A door is one-way while nearly all its connections end without a word from the server. That lapses in 20 s.
+constexpr double weight_of_an_ending = 1.0 / 16;
+constexpr double wordless_until_one_way = 0.9;
+constexpr double kept_of_wordless = 0.9995;
 
 constexpr uint32_t shortest_spell = 50;
 constexpr uint32_t longest_spell = 600;
@@ -32,18 +33,11 @@ void Outcomes::Recent::fade(double kept) {
   for (double* count : {&opened, &dropped, &hung_up, &kept_waiting}) *count *= kept;
 }
 
-void Outcomes::Lull::end() { *this = {.usual_ticks = std::lerp(usual_ticks, ticks, 1 / usual_lulls_until_mute)}; }
-
-bool Outcomes::Lull::is_mute() const {
-  return answered >= least_failures && ticks_since_answer >= longest_round_trip &&
-         ticks >= usual_lulls_until_mute * usual_ticks;
-}
-
-void Outcomes::note_answered() { ++lull_.answered; }
+void Outcomes::note_answered() { mute_.note_answered(); }
 
 void Outcomes::note_opened(const Flow& flow) {
   ++recent_.opened;
-  lull_.end();
+  mute_.note_finished();
   young_.at(newest_).insert(flow);
 }
 
@@ -55,7 +49,12 @@ void Outcomes::note_queue_stands(uint32_t ticks) {
 
 void Outcomes::note_dropped(const Flow& flow) { recent_.dropped += forget(flow) ? 1 : 0; }
 
-void Outcomes::note_hung_up(const Flow& flow) { recent_.hung_up += forget(flow) ? 1 : 0; }
+void Outcomes::note_spoke() { wordless_ = std::lerp(wordless_, 0, weight_of_an_ending); }
+
+void Outcomes::note_hung_up(const Flow& flow) {
+  wordless_ = std::lerp(wordless_, 1, weight_of_an_ending);
+  recent_.hung_up += forget(flow) ? 1 : 0;
+}
 
 void Outcomes::note_unused(const Flow& flow) {
   if (forget(flow)) recent_.opened = std::max(recent_.opened - 1, 0.0);
@@ -71,7 +70,7 @@ void Outcomes::note_behind() {
       {{recent_.dropped, Ill::dropping}, {recent_.hung_up, Ill::hanging_up}, {recent_.kept_waiting, Ill::slow}}};
   if (recent_.failed() >= least_failures && recent_.failed() > recent_.opened / 2) {
     shut(std::ranges::max(causes).second);
-  } else if (lull_.is_mute()) {
+  } else if (mute_.is_mute()) {
     shut(Ill::unanswered);
   }
 }
@@ -89,22 +88,25 @@ void Outcomes::forgive() {
 
 void Outcomes::start_afresh() {
   recent_ = {};
-  lull_ = {.usual_ticks = lull_.usual_ticks};
+  mute_.restart();
+  wordless_ = 0;
   served_at_return_ = served_;
 }
 
 void Outcomes::tick() {
-  // A connection that lasts only because nobody accepts it has not been served.
+  // A connection that lasts only because nobody accepts it has not been served. Nor has one at a one-way door, where
+  // only a stall makes it last. So in a pool of such doors none counts any, and none is ever behind.
   if (!std::exchange(is_standing_, false)) {
     newest_ = (newest_ + 1) % ticks_until_served;
-    served_ += std::exchange(young_.at(newest_), {}).size();
+    const size_t lasted = std::exchange(young_.at(newest_), {}).size();
+    if (wordless_ < wordless_until_one_way) served_ += lasted;
   }
   if (shut_for_ != 0) {
     --shut_for_;
     return start_afresh();
   }
-  ++lull_.ticks;
-  if (lull_.answered != 0) ++lull_.ticks_since_answer;
+  mute_.tick(last_spell_ == 0);
+  wordless_ *= kept_of_wordless;
   stands_ *= kept_of_stands;
   if (served_ - served_at_return_ >= served_until_trusted) last_spell_ = 0;
   recent_.fade(recent_.opened > many ? kept_of_many : kept_of_few);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "fleet/checkup.hpp"
+#include "gate/mute_watch.hpp"
 
 namespace hover {
 
@@ -21,6 +22,8 @@ class Outcomes {
  public:
   void note_answered();
   void note_opened(const Flow& flow);
+  // The server has ended a connection on which it had spoken.
+  void note_spoke();
   // The rest count only for connections that have just opened.
   void note_dropped(const Flow& flow);
   void note_hung_up(const Flow& flow);
@@ -53,18 +56,6 @@ class Outcomes {
     [[nodiscard]] double failed() const { return dropped + hung_up + kept_waiting; }
   };
 
-  // Anyone can leave SYNs unfinished, but cannot stop other phones from finishing theirs. So a door counts as mute only
-  // if no handshake at all has finished, for far longer than is usual there.
-  struct Lull {
-    double ticks = 0;  // Since the last handshake finished.
-    double usual_ticks = 0;
-    double answered = 0;            // SYNs, in that time.
-    double ticks_since_answer = 0;  // To the first of those.
-
-    void end();
-    [[nodiscard]] bool is_mute() const;
-  };
-
   [[nodiscard]] bool forget(const Flow& flow);
   void shut(Ill ill);
   void start_afresh();
@@ -73,8 +64,9 @@ class Outcomes {
   size_t newest_ = 0;
   uint32_t served_ = 0;
   Recent recent_;
-  Lull lull_;
-  double stands_ = 0;  // Recent ticks at which the queue stood.
+  MuteWatch mute_;
+  double wordless_ = 0;  // Of the latest connections to end, the share on which the server sent nothing.
+  double stands_ = 0;    // Recent ticks at which the queue stood.
   bool is_standing_ = false;
 
   Ill ill_ = Ill::unanswered;

@@ -123,6 +123,36 @@ TEST(Outcomes, ADoorAtWhichNoHandshakeFinishesIsShutAfterTwoSeconds) {
   EXPECT_EQ(door.outcomes.ill(), Ill::unanswered);
 }
 
+TEST(Outcomes, AFewHandshakesHideNoDoorWhoseRepliesAreLost) {
+  Outcomes outcomes;
+  uint16_t tick = 0;
+  for (; tick < 200 && !outcomes.ill(); ++tick) {
+    for (uint16_t phone = 0; phone < 4; ++phone) {
+      outcomes.note_answered();
+      if (tick < 100 || (phone == 0 && tick % 2 == 0))
+        outcomes.note_opened({.phone_port = tick, .service_port = phone});
+    }
+    outcomes.tick();
+    outcomes.note_behind();
+  }
+  EXPECT_GT(tick, 100);
+  EXPECT_LT(tick, 120);
+  EXPECT_EQ(outcomes.ill(), Ill::unanswered);
+}
+
+TEST(Outcomes, AOneWayServerThatStallsServesNoMoreThanItsPeers) {
+  Outcomes outcomes;
+  for (uint16_t port = 0; port < 150; ++port) {
+    outcomes.note_opened({.phone_port = port});
+    if (port < 100) outcomes.note_hung_up({.phone_port = port});
+    outcomes.tick();
+  }
+  EXPECT_EQ(outcomes.served(), 0);
+  for (int endings = 0; endings < 2; ++endings) outcomes.note_spoke();
+  outcomes.tick();
+  EXPECT_EQ(outcomes.served(), 1);
+}
+
 TEST(Outcomes, HealthChecksNeitherCountAsServedNorHideAServerThatHangsUp) {
   Outcomes outcomes;
   for (uint16_t port = 0; port < 100; ++port) {

@@ -44,14 +44,11 @@ struct Release {
   Notice::Ending ending = Notice::Ending::other;  // For the notice.
 };
 
-// For a segment of a socket that may end. A server that closes after its phone has only followed it, unless it resets
-// the connection, as the kernel does when bytes were left unread.
+// For a segment of a socket that may end.
 HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& packet) {
-  const bool said_nothing = packet.seq + packet.payload_size() == socket.own_isn() + 1;
-  if (!said_nothing) return Notice::Ending::other;
-  if (socket.finished) return Notice::Ending::hung_up;
-  if (socket.bytes_received == 1) return Notice::Ending::unused;  // That is the phone's FIN.
-  return packet.has(tcp::rst) ? Notice::Ending::hung_up : Notice::Ending::other;
+  if (packet.seq + packet.payload_size() != socket.own_isn() + 1) return Notice::Ending::spoke;
+  const bool had_only_a_fin = !socket.finished && socket.bytes_received == 1;
+  return had_only_a_fin ? Notice::Ending::unused : Notice::Ending::hung_up;
 }
 
 // `socket` is the one that sent the segment, if that is open. The kernel answers for the others.

@@ -53,11 +53,12 @@ struct Notice {
     half_closed,  // The server has no more to send, but still reads.
     ended,        // The server holds it no longer.
   };
-  // What became of a connection on which the server never sent a byte.
+  // How the server ended the connection.
   enum class Ending : uint8_t {
     other,
-    hung_up,  // The server closed it first, or reset it.
-    unused,   // The phone closed it first, and had sent no byte either.
+    hung_up,  // Without having sent a byte.
+    unused,   // Likewise, but the phone had closed first, and had sent none either.
+    spoke,
   };
 
   Flow flow;

@@ -5,10 +5,8 @@ counts as served, so the backend stays `up`. In the control the clients keep the
 import collections
 import sys
 
-from known import known_issue
 from pools_kit import TRIGGER
 
-pytestmark = known_issue("Health", at="BROKEN")
 
 SERVER = """
 import asyncio, os

@@ -5,10 +5,7 @@ cannot connect. The control has the same fault and no monitor."""
 import ipaddress
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER

@@ -4,11 +4,8 @@ control every gate is of 0.6.0."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes
 from releases import LabReleases
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER
