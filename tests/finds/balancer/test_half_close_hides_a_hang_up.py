@@ -1,6 +1,6 @@
 """N4, H3. Clients send a request, close their half of the connection and wait for the answer, as `nc -N` does. One
-server of three reads each request and closes without a word 20 ms later, as a proxy does when its upstream is down. That
-counts as served, so the backend stays `up`. In the control the clients keep their half open."""
+server of three reads each request and closes without a word 20 ms later, as a proxy does when its upstream is down.
+That counts as served, so the backend stays `up`. In the control the clients keep their half open."""
 
 import collections
 import sys
