@@ -303,8 +303,11 @@ std::string format_backup(ByteView whole, const Service& service, const std::str
   for (const std::string& name : services_in(saved.records)) {
     members += std::ranges::count_if(backends_of(saved.records, name).backends, &Backend::is_member);
   }
+  // A controller without a quorum may know only fleet.toml's address.
+  const ServiceSettings named =
+      settings_of(saved.records, default_name).value_or(ServiceSettings{service.ipv4, service.ipv6});
   json::object backup{{"format", is_format_1(whole) ? 1 : 2},
-                      {"service", service_name(service)},
+                      {"service", to_string(named.ipv4 ? named.ipv4 : named.ipv6)},
                       {"version", {{"epoch", saved.epoch}, {"counter", saved.counter}, {"fleet", fleet}}},
                       {"backends", members},
                       {"checksum", to_base64(digest(whole))},

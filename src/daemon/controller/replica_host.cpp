@@ -112,7 +112,8 @@ void ReplicaHost::launch(const Replica::Launch& launch) {
   const std::filesystem::path data = launch.is_trial ? folder_.etcd_trial() : folder_.etcd_data();
   try {
     if (!launch.resumes) {
-      std::filesystem::remove_all(data);
+      // Neither may keep the room that the other needs.
+      for (const auto& unused : {folder_.etcd_trial(), folder_.etcd_data()}) std::filesystem::remove_all(unused);
       const std::vector<Ipv4>& members = launch.charter.members;
       std::this_thread::sleep_for((std::ranges::find(members, options_.address) - members.begin()) * launch_stagger);
     }

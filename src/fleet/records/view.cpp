@@ -45,6 +45,10 @@ void read_members(SignedSet& view, const Records& records, std::string_view serv
 // Returns false if more may have changed than the entries of the rows that differ.
 bool update_members(SignedSet& view, const Records& before, const Records& after, std::string_view service) {
   const KeyPrefix document = KeyPrefix::starting(service_document(service));
+  const auto is_shown = [&](const Row& row) {
+    const size_t index = index_of(record_in<MemberRecord>(row).id.value);
+    return index < view.set.backends.size() && view.set.backends[index].address == member_in(row.key);
+  };
   const auto update = [&](const Row* old, const Row* now) {
     const RecordKind kind = kind_in((now != nullptr ? now : old)->key);
     if (kind != RecordKind::member) return kind != RecordKind::pool;
@@ -55,8 +59,11 @@ bool update_members(SignedSet& view, const Records& before, const Records& after
     const bool keeps_id = old != nullptr && index < view.set.backends.size() &&
                           view.set.backends[index].address == member.backend.address &&
                           record_in<MemberRecord>(*old).id == record_in<MemberRecord>(*now).id;
+    // A member outranks every former holder of its id. But an id that it leaves may have another former holder.
+    const bool takes_spare_id = index < view.set.backends.size() && !view.set.backends[index].is_member() &&
+                                member.backend.is_member() && (old == nullptr || !is_shown(*old));
     put(view, member);
-    return is_new_id || keeps_id;
+    return is_new_id || keeps_id || takes_spare_id;
   };
   bool is_enough = true;
   for_each_difference(Records(page_at(before.root(), document)), Records(page_at(after.root(), document)),

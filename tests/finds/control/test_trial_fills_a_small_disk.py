@@ -8,10 +8,7 @@ import os
 import subprocess
 
 from control_kit import own_mounts
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 MB = 1 << 20
 

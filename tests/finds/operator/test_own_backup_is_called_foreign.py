@@ -5,10 +5,7 @@ The control sets another MTU instead.
 """
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane, within
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 
 
 @CASES
