@@ -55,6 +55,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       view_(view),
       channel_(identity.address, keys.control, identity.seed),
       exchange_(channel_, keys.set),
+      fleet_clock_(identity.secret_seed),
       outbox_{&view.tables()},
       allowances_(view.tables()),
       syn_throttle_(view.tables().syn_sieve),
@@ -138,7 +139,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
   if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
-  if (status.unix_ms != 0) fleet_clock_ = status.unix_ms * 1ms - now.time_since_epoch();
+  if (status.time) fleet_clock_.hear(*status.time, exchange_.keys(), now);
   if (status.roll) peers_.hear(*status.roll, now);
   if (status.probes_data_port) self_check_.expect_at(data_port);
   if (status.weights) weights_.take(*status.weights, exchange_.keys(), now);
@@ -146,7 +147,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
 
 void Balancer::answer_query(const Received& message, const Query& query) {
   for (const Lookup& question : query.recalls) lookups_.answer_recall(message, question);
-  if (query.tap) taps_.handle(message, *query.tap);
+  if (query.tap) taps_.handle(message, *query.tap, exchange_.keys());
   if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
   if (query.find_phone && exchange_.set()) {
     const PhoneFound found = search_claims(*query.find_phone, view_.tables().key, claims_, exchange_.set()->set);
@@ -505,7 +506,8 @@ void Balancer::greet(Instant now) {
   if (now >= greet_routers_at_) {
     greet_routers_at_ = now + router_greeting_interval - tick_interval / 2;
     for (const Ipv4 router : config_.routers) channel_.send(router, Status{.greeting = greeting});
-    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, Status{.greeting = greeting});
+    const Status status{.greeting = greeting, .wants_time = fleet_clock_.question(now)};
+    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
   }
   if (now >= greet_peers_at_) {
     greet_peers_at_ = now + peer_greeting_interval;

@@ -2,6 +2,7 @@
 
 #include "balancer/allowances.hpp"
 #include "balancer/catch_up.hpp"
+#include "balancer/fleet_clock.hpp"
 #include "balancer/fragments.hpp"
 #include "balancer/lookups.hpp"
 #include "balancer/router_link.hpp"
@@ -42,8 +43,9 @@ class Balancer {
 
   struct Identity {
     Ipv4 address;
-    uint64_t seed = 0;       // Differs between starts.
-    Duration least_round{};  // As for Rota.
+    uint64_t seed = 0;         // Differs between starts.
+    Duration least_round{};    // As for Rota.
+    uint64_t secret_seed = 0;  // Nothing that it sends gives this one away.
   };
 
   // `stored` is what was last on disk. TableLayout makes the view.
@@ -97,7 +99,7 @@ class Balancer {
   [[nodiscard]] const SharedServices& services() const { return services_; }
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
   // The controllers' time since 1970, less this host's Instant. Nothing until one has told it.
-  [[nodiscard]] std::optional<Duration> fleet_clock() const { return fleet_clock_; }
+  [[nodiscard]] std::optional<Duration> fleet_clock() const { return fleet_clock_.offset(); }
   [[nodiscard]] TapServer& taps() { return taps_; }
   [[nodiscard]] const PathWatch& paths() const { return paths_; }
   [[nodiscard]] const RouterLink& router_link() const { return router_link_; }
@@ -144,7 +146,7 @@ class Balancer {
   Channel channel_;
   SetExchange exchange_;
   TapServer taps_{channel_};
-  std::optional<Duration> fleet_clock_;
+  FleetClock fleet_clock_;
   Outbox outbox_;
   Allowances allowances_;
   SynThrottle syn_throttle_;

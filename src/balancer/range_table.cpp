@@ -62,6 +62,7 @@ void add_set(std::vector<uint64_t>& words, SourceRanges::Set set, std::vector<Pr
 }  // namespace
 
 RangeTable build_ranges(const Records& records, uint64_t unix_s) {
+  unix_s = std::max(unix_s, last_request_s(records));
   RangeTable table;
   std::vector<Prefix> exempt = in_force(records, PrefixList::exempt, unix_s, max_prefixes, table);
   std::vector<Prefix> blocked = in_force(records, PrefixList::blocked, unix_s, max_prefixes - exempt.size(), table);

@@ -138,7 +138,8 @@ Effect edit_prefixes(Records& records, const SignedSet& view, const Change& chan
     std::ranges::sort(sweep.taken);
     effect.reason = (sweep.taken.empty() ? "none, since none was listed" : some_prefixes(sweep.taken)) + sweep.wider;
   }
-  rows.push_back(mark_key(date.founding).row({.asked = {true, date}, .removed = {!adds, adds ? Date{} : date}}));
+  rows.push_back(mark_key(date.founding)
+                     .row({.asked = {true, date}, .removed = {!adds, adds ? Date{} : date}, .unix_s = {unix_s, date}}));
   records = records.patched(sweep.delta).value().with(std::move(rows));
   return effect;
 }

@@ -57,7 +57,7 @@ Controller::Controller(const Options& options, Instant now, std::optional<Store>
       controllers_(options.fleet.controllers),
       explainer_(channel_),
       phone_search_(channel_),
-      traffic_(channel_, remix(options.seed)),
+      traffic_(channel_, signing_, remix(options.seed)),
       notary_(channel_) {
   if (!store) {
     keeper_ = std::make_unique<Committer>(options.bootstrap, settings_in(config_), options.seed);
@@ -203,7 +203,10 @@ void Controller::handle_status(const Received& message, const Status& status, In
   Status reply;
   if (status.losses) reply.better_balancers = balancers_.better_than(from, *status.losses, now);
   if (status.wants_roll) reply.roll = balancers_.roll_for(from, now);
-  if (reply.better_balancers || reply.roll) channel_.reply(message, reply);
+  if (status.wants_time && knows_time(now)) {
+    reply.time = Signed<FleetTime>::by(signing_, {*status.wants_time, unix_ms(now)});
+  }
+  if (reply.better_balancers || reply.roll || reply.time) channel_.reply(message, reply);
 }
 
 void Controller::handle_quorum(const Received& message, const Quorum& quorum, Instant now) {
@@ -229,7 +232,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
   if (theirs.role == Role::controller) {
     controllers_.handle(message.from, theirs, now);
   } else {
-    channel_.reply(message, Status{.greeting = greeting(now), .unix_ms = has_quorum(now) ? unix_ms(now) : 0});
+    channel_.reply(message, Status{.greeting = greeting(now), .unix_ms = knows_time(now) ? unix_ms(now) : 0});
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
     if (theirs.role == Role::gate) exchange_.heard_stranger(message, theirs.version);
   }
@@ -394,6 +397,10 @@ void Controller::collect_finished(Instant now) {
     if (ticket == no_answer || ticket == notary_ticket || ticket == rekey_ticket) continue;
     confirmations_.add(ticket, change, std::move(outcome), stored_ ? stored_->set : none, exchange_.version(), now);
   }
+}
+
+bool Controller::knows_time(Instant now) const {
+  return replica_ != nullptr && has_quorum(now) && replica_->clocks_agree();
 }
 
 Greeting Controller::greeting(Instant now) const {

@@ -134,6 +134,7 @@ class Controller {
   void begin_notary_read(Instant now);
   void end_notary_read(const Outcome& outcome, Instant now);
   void collect_finished(Instant now);
+  [[nodiscard]] bool knows_time(Instant now) const;
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
   [[nodiscard]] bool settled(Instant now) const { return now >= settled_at_ || balancers_.all_heard(); }

@@ -57,6 +57,9 @@ void TapReader::tick(Instant now) {
 }
 
 void TapReader::ask(Ipv4 address, Node& node, uint8_t reports, Instant now) {
+  if (!node.permit)
+    node.permit = Signed<TapPermit>::by(key_, {address, channel_.address(), order_.stream, order_.flow});
+  order_.permit = node.permit;
   order_.received = node.received;
   order_.reports = reports;
   channel_.send(address, Query{.tap = order_});

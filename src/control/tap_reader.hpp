@@ -19,12 +19,14 @@ class TapReader {
     Instant ask_at;
     int unanswered = 0;
     bool is_queued = false;
+    std::optional<Signed<TapPermit>> permit;
 
     [[nodiscard]] bool is_silent() const { return unanswered > tries_until_silent; }
     [[nodiscard]] bool has_ended() const { return state > TapReport::State::open && received >= size; }
   };
 
-  TapReader(Channel& channel, uint64_t stream, const Flow& flow) : channel_(channel), order_{stream, flow} {}
+  TapReader(Channel& channel, const SigningKey& key, uint64_t stream, const Flow& flow)
+      : channel_(channel), key_(key), order_{stream, flow} {}
 
   void include(std::span<const Ipv4> nodes);
   void stop();
@@ -43,6 +45,7 @@ class TapReader {
   void ask(Ipv4 address, Node& node, uint8_t reports, Instant now);
 
   Channel& channel_;
+  const SigningKey& key_;
   TapOrder order_;
   absl::flat_hash_map<Ipv4, Node> nodes_;
   std::deque<Ipv4> queue_;  // Those that have bytes to send, or to be told that theirs have come.

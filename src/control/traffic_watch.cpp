@@ -17,7 +17,7 @@ constexpr size_t max_waiting = size_t{8} << 20;
 }  // namespace
 
 void TrafficWatch::survey(std::span<const Ipv4> balancers, Surveyed done) {
-  if (!survey_) survey_.emplace(channel_, ++next_stream_, Flow{}).include(balancers);
+  if (!survey_) survey_.emplace(channel_, key_, ++next_stream_, Flow{}).include(balancers);
   surveyors_.push_back(std::move(done));
 }
 
@@ -35,7 +35,7 @@ CaptureProgress TrafficWatch::capture(const CaptureRequest& request, std::span<c
   if (!capture_ || capture_->id != request.id) {
     if (request.received) throw Error("the capture has lapsed, or its controller has failed");
     if (capture_ && !capture_->reader.have_all_ended()) refuse_as_busy();
-    capture_.emplace(Capture{request.id, {channel_, ++next_stream_, request.flow}});
+    capture_.emplace(Capture{request.id, {channel_, key_, ++next_stream_, request.flow}});
   }
   Capture& capture = *capture_;
   capture.asked_at = now;

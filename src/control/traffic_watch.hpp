@@ -34,7 +34,9 @@ class TrafficWatch {
  public:
   using Surveyed = std::function<void(const std::shared_ptr<const FleetTraffic>&)>;
 
-  TrafficWatch(Channel& channel, uint64_t seed) : channel_(channel), next_stream_(seed) {}
+  // `key` is read whenever an order is signed, so that it can be rotated.
+  TrafficWatch(Channel& channel, const SigningKey& key, uint64_t seed)
+      : channel_(channel), key_(key), next_stream_(seed) {}
 
   // A later tick calls `done`. Those who ask at about the same time share one survey.
   void survey(std::span<const Ipv4> balancers, Surveyed done);
@@ -58,6 +60,7 @@ class TrafficWatch {
   void collect_packets(Bytes& from_node);
 
   Channel& channel_;
+  const SigningKey& key_;
   uint64_t next_stream_;
   std::optional<TapReader> survey_;
   std::vector<Surveyed> surveyors_;

@@ -75,6 +75,7 @@ class Channel {
   // The first key signs and all are accepted, so that keys can be rotated. `seed` must differ between starts.
   Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed);
 
+  [[nodiscard]] Ipv4 address() const { return self_; }
   void set_keys(std::vector<ControlKey> keys) { keys_ = std::move(keys); }
 
   // Says whether a datagram for another node is relayed. Without one, all are.

@@ -3,6 +3,7 @@
 
 #include "fleet/checkup.hpp"
 #include "fleet/fitness.hpp"
+#include "fleet/fleet_time.hpp"
 #include "fleet/path_messages.hpp"
 #include "fleet/records/load_weights.hpp"
 #include "fleet/role.hpp"
@@ -143,9 +144,11 @@ struct Status {
   std::vector<BackendId> programs_heard;  // Silent gates whose programs answer the sender's knocks.
   std::optional<SickPaths> sick_paths;    // Sent again and again while there are any.
   std::optional<WeightsPart> weights;
-  bool is_starved = false;  // The sender's process is short of CPU. It says so with each greeting.
-  uint64_t unix_ms = 0;     // By the controllers' clocks, which blocks expire by.
-  uint64_t rebalance = 0;   // Between controllers: names one that the sender runs.
+  bool is_starved = false;           // The sender's process is short of CPU. It says so with each greeting.
+  uint64_t unix_ms = 0;              // Only 0.6.0 heeds it.
+  std::optional<Digest> wants_time;  // A nonce. A controller answers with `time`.
+  std::optional<Signed<FleetTime>> time;
+  uint64_t rebalance = 0;  // Between controllers: names one that the sender runs.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -166,6 +169,8 @@ struct Status {
     field(26, self.is_starved);
     field(40, self.weights);
     field(70, self.unix_ms);
+    field(71, self.wants_time);
+    field(72, self.time);
     field.fixed(31, self.rebalance);
   }
 };

@@ -1,10 +1,28 @@
 // How a controller reads a stream of bytes from a node: one phone's packets, or a summary of a balancer's traffic.
 #pragma once
 
-#include "fleet/tagged.hpp"
+#include "fleet/records/signed.hpp"
 #include "fleet/time.hpp"
 
 namespace hover {
+
+// A controller's leave for one node to send one stream. Every node has the control key, so an order needs this too.
+struct TapPermit {
+  static constexpr std::string_view purpose = "Windhover: leave to read a stream from one node\n";
+
+  Ipv4 node;
+  Ipv4 reader;
+  uint64_t stream = 0;
+  Flow flow;
+
+  friend bool operator==(const TapPermit&, const TapPermit&) = default;
+  static void fields(auto& self, auto& field) {
+    field(1, self.node);
+    field(2, self.reader);
+    field.fixed(3, self.stream);
+    field(4, self.flow);
+  }
+};
 
 // Starts a stream, keeps it going and asks for more of it.
 struct TapOrder {
@@ -16,6 +34,7 @@ struct TapOrder {
   uint64_t received = 0;  // So many bytes have come.
   uint8_t reports = 1;    // It may be answered with so many.
   bool stops = false;
+  std::optional<Signed<TapPermit>> permit;
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.stream);
@@ -23,6 +42,7 @@ struct TapOrder {
     field(3, self.received);
     field(4, self.reports);
     field(5, self.stops);
+    field(6, self.permit);
   }
 };
 

@@ -17,9 +17,10 @@ void TapServer::connect(Tap& tap, Summarise summarise) {
   summarise_ = std::move(summarise);
 }
 
-void TapServer::handle(const Received& message, const TapOrder& order) {
-  if (tap_ == nullptr) return;
+void TapServer::handle(const Received& message, const TapOrder& order, std::span<const VerifyingKey> keys) {
+  if (tap_ == nullptr || !order.permit) return;
   if (!streams_.contains(order.stream)) {
+    if (order.permit->open(keys) != TapPermit{channel_.address(), message.from, order.stream, order.flow}) return;
     if (order.flow.phone && is_capturing())
       return channel_.reply(message, Answers{.tap = TapReport{order.stream, TapReport::State::busy}});
     if (order.received != 0)
@@ -29,9 +30,10 @@ void TapServer::handle(const Received& message, const TapOrder& order) {
         return &one.second == capturing_ ? Instant::max() : one.second.ordered_at;
       }));
     }
-    open(streams_[order.stream] = {.reader = message.from, .flow = order.flow});
+    open(streams_[order.stream] = {.reader = message.from, .flow = order.flow, .permit = *order.permit});
   }
   Stream& stream = streams_[order.stream];
+  if (order.permit != stream.permit) return;
   stream.ordered_at = ticked_at_;
   if (order.stops && &stream == capturing_) shut_tap();
   if (order.received > stream.received && order.received <= stream.received + stream.waiting.size()) {

@@ -18,7 +18,8 @@ class TapServer {
   // Until this is called, orders are ignored. Only a balancer has a summary.
   void connect(Tap& tap, Summarise summarise = [] { return Bytes(); });
 
-  void handle(const Received& message, const TapOrder& order);
+  // It ignores an order unless one of `keys` has signed its permit.
+  void handle(const Received& message, const TapOrder& order, std::span<const VerifyingKey> keys);
   // Empties the tap. `wall_clock_offset` turns an Instant into the time since 1970. Returns when to call it next, at
   // the latest.
   Instant tick(Instant now, Duration wall_clock_offset);
@@ -27,6 +28,7 @@ class TapServer {
   struct Stream {
     Ipv4 reader;
     Flow flow;
+    Signed<TapPermit> permit;
     TapReport::State state = TapReport::State::open;
     uint64_t lost = 0;
     uint64_t received = 0;

@@ -155,7 +155,7 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 }
 
 void Gate::answer_query(const Received& message, const Query& query) {
-  if (query.tap) taps_.handle(message, *query.tap);
+  if (query.tap) taps_.handle(message, *query.tap, member_.keys());
   Answers answers;
   stats_.lookups += query.lookups.size();
   for (const Lookup& lookup : query.lookups) answers.lookups.push_back(answer_lookup(view_, host_, lookup));

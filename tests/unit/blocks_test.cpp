@@ -161,6 +161,16 @@ TEST(Blocks, TheLatestRequestWinsOverABlockThatItsStoreNeverSaw) {
   }
 }
 
+TEST(Blocks, AClockThatIsBehindBringsBackNoneThatHadEndedByTheLastRequest) {
+  Store store;
+  store.change(Op::block, "192.0.2.1", 1);
+  store.unix_ms += 5000;
+  store.change(Op::block, "192.0.2.2");
+  store.unix_ms = 0;
+  EXPECT_FALSE(store.blocks("192.0.2.1"));
+  EXPECT_TRUE(store.blocks("192.0.2.2"));
+}
+
 TEST(Blocks, ThoseThatHaveEndedTakeBoundedRoom) {
   Store store;
   for (uint32_t request = 0; request < 8; ++request) {

@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "balancer/fleet_clock.hpp"
 #include "balancer/traffic_meter.hpp"
 #include "control/traffic_watch.hpp"
 #include "fleet/build_packet.hpp"
@@ -95,7 +96,10 @@ struct Captures : ::testing::Test {
       server->tick(now, {});
       watch.tick(now);
       carry(controllers_end, controller, nodes_end, [&](const Received& received) {
-        if (const auto* order = part_of(received.message, &Query::tap)) server->handle(received, *order);
+        if (const auto* order = part_of(received.message, &Query::tap)) {
+          last_order = *order;
+          server->handle(received, *order, keys);
+        }
       });
       carry(nodes_end, nodes[0], controllers_end, [&](const Received& received) {
         if (const auto* report = part_of(received.message, &Answers::tap)) watch.handle(received.from, *report);
@@ -118,7 +122,10 @@ struct Captures : ::testing::Test {
   Channel nodes_end{nodes[0], {{}}, 2};
   Observer node;
   std::optional<TapServer> server{nodes_end};
-  TrafficWatch watch{controllers_end, 3};
+  SigningKey key{{9}};
+  std::vector<VerifyingKey> keys = {verifying_key(key)};
+  TapOrder last_order;
+  TrafficWatch watch{controllers_end, key, 3};
   CaptureRequest request{"first", {Address::of(phone)}};
 };
 
@@ -160,6 +167,47 @@ TEST_F(Captures, AFloodIsCountedAsLostAndASecondCaptureIsRefused) {
   EXPECT_EQ(progress.packets.size() / (sizeof(CapturedPacket) + 1000) + progress.lost, 1000);
   request.id = "second";
   EXPECT_THROW(poll(), Error);
+}
+
+TEST_F(Captures, OnlyAControllersPermitForThisNodeOpensTheTap) {
+  constexpr Ipv4 other_node{3};
+  const auto opens = [&](Ipv4 sender, const std::optional<Signed<TapPermit>>& permit) {
+    server->handle({.from = sender}, {.stream = 7, .flow = request.flow, .permit = permit}, keys);
+    return node.tap->is_open.get() != 0;
+  };
+  using Permit = Signed<TapPermit>;
+  EXPECT_FALSE(opens(controller, std::nullopt));
+  EXPECT_FALSE(opens(controller, Permit::by({{8}}, {nodes[0], controller, 7, request.flow})));
+  EXPECT_FALSE(opens(controller, Permit::by(key, {other_node, controller, 7, request.flow})));
+  EXPECT_FALSE(opens(controller, Permit::by(key, {nodes[0], controller, 7, {Address::of({77})}})));
+  EXPECT_FALSE(opens(other_node, Permit::by(key, {nodes[0], controller, 7, request.flow})));
+  EXPECT_TRUE(opens(controller, Permit::by(key, {nodes[0], controller, 7, request.flow})));
+}
+
+TEST(FleetClock, BelievesOnlyAControllersAnswerToItsPresentQuestion) {
+  const SigningKey key{{9}};
+  const std::vector keys = {verifying_key(key)};
+  const Instant start;
+  FleetClock clock(1);
+  const Digest first = clock.question(start).value_or(Digest{});
+  const auto answer = Signed<FleetTime>::by(key, {first, 5000});
+  clock.hear(Signed<FleetTime>::by({{8}}, {first, 5000}), keys, start);
+  clock.hear(answer, keys, start + 7s);
+  const Digest second = clock.question(start + 7s).value_or(Digest{});
+  clock.hear(answer, keys, start + 7s);
+  EXPECT_EQ(clock.offset(), std::nullopt);
+  clock.hear(Signed<FleetTime>::by(key, {second, 12'000}), keys, start + 7s);
+  EXPECT_EQ(clock.offset(), 5s);
+}
+
+TEST_F(Captures, AnotherNodeCannotStopOne) {
+  poll();
+  run_for(1s);
+  TapOrder order = last_order;
+  order.stops = true;
+  order.permit = Signed<TapPermit>::by(key, {{3}, controller, order.stream, order.flow});
+  server->handle({.from = controller}, order, keys);
+  EXPECT_EQ(node.tap->is_open.get(), 1);
 }
 
 TEST_F(Captures, TheTapShutsWhenTheCommandOrTheControllerHasGone) {

@@ -25,6 +25,7 @@ json::object entry_json(const Prefix& prefix, uint64_t until_s, uint64_t unix_s)
 
 // The latest request's come first.
 json::object list_json(const Records& records, const Listing& wanted, uint64_t unix_s) {
+  unix_s = std::max(unix_s, last_request_s(records));
   json::array listed;
   size_t count = 0;
   const std::vector<Row> rows = bundles_in(records, wanted.list);

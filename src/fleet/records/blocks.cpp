@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <ranges>
-
 #include "fleet/codec.hpp"
 
 namespace hover {
@@ -36,20 +34,21 @@ Records lists_in(const Records& records) { return Records(page_at(records.root()
 Records without_overruled(const Records& records, PrefixList list, const Date& date) {
   RecordsDelta delta;
   absl::flat_hash_set<Prefix> named_later;
-  const std::vector<Row> rows = bundles_in(records, list);
-  for (const Row& row : std::views::reverse(rows)) {
-    auto bundle = record_in<BundleRecord>(row);
+  std::vector<std::pair<std::string, BundleRecord>> bundles;
+  for (const Row& row : bundles_in(records, list)) bundles.emplace_back(row.key, record_in<BundleRecord>(row));
+  std::ranges::stable_sort(bundles, std::greater{}, [](const auto& one) { return one.second.until_s.date; });
+  for (auto& [key, bundle] : bundles) {
     std::vector<Prefix> kept = bundle.prefixes();
     const size_t overruled = std::erase_if(kept, [&](const Prefix& one) { return !named_later.insert(one).second; });
     if (kept.empty()) {
-      delta.erased.push_back(row.key);
+      delta.erased.push_back(key);
     } else if (overruled > 0) {
       bundle.set_prefixes(kept, date);
-      delta.rows.push_back({row.key, tagged::encode(bundle)});
+      delta.rows.push_back({key, tagged::encode(bundle)});
     }
   }
-  std::ranges::reverse(delta.erased);
-  std::ranges::reverse(delta.rows);
+  std::ranges::sort(delta.erased);
+  std::ranges::sort(delta.rows, {}, &Row::key);
   return records.patched(delta).value_or(records);
 }
 
@@ -83,6 +82,14 @@ void BundleRecord::set_prefixes(std::span<const Prefix> sorted, const Date& date
 RecordKey<MarkRecord> mark_key(uint64_t founding) { return {key_of(mark_letter, founding)}; }
 
 std::vector<Row> marks_in(const Records& records) { return records.rows(all_keys() + mark_letter); }
+
+uint64_t last_request_s(const Records& records) {
+  Dated<uint64_t> last;
+  for (const Row& row : marks_in(records)) {
+    if (const Dated<uint64_t> time = record_in<MarkRecord>(row).unix_s; time.date > last.date) last = time;
+  }
+  return last.value;
+}
 
 std::vector<Row> bundles_in(const Records& records, PrefixList list) {
   return records.rows(all_keys() + static_cast<char>(list));

@@ -38,17 +38,21 @@ struct BundleRecord {
 };
 
 struct MarkRecord {
-  Dated<bool> asked;    // The last request about either list.
-  Dated<bool> removed;  // The last of those that took prefixes off.
+  Dated<bool> asked;       // The last request about either list.
+  Dated<bool> removed;     // The last of those that took prefixes off.
+  Dated<uint64_t> unix_s;  // The time of the last request.
 
   static void fields(auto& self, auto& field) {
     field(1, self.asked);
     field(2, self.removed);
+    field(3, self.unix_s);
   }
 };
 
 [[nodiscard]] RecordKey<MarkRecord> mark_key(uint64_t founding);
 [[nodiscard]] std::vector<Row> marks_in(const Records& records);
+// The time of the last request about the lists. No clock that is behind it may bring back what had ended by then.
+[[nodiscard]] uint64_t last_request_s(const Records& records);
 // The oldest first.
 [[nodiscard]] std::vector<Row> bundles_in(const Records& records, PrefixList list);
 [[nodiscard]] std::vector<Row> make_bundles(PrefixList list, std::span<const Prefix> sorted, uint64_t until_s,

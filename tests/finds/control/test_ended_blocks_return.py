@@ -4,10 +4,7 @@ every block that has ended is in force again. In the control they are not restar
 
 import time
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Clocks", at="BROKEN")
 
 
 @CASES

@@ -1,0 +1,43 @@
+# The fleet's time, and the order of two histories
+
+## The problem
+
+Clocks decide two things: when a block ends, and which of two requests was the later if their stores never heard of each other.
+0.6.0 took the median of whichever clocks it had read so far. That was 1970 before the first turn, the host's own clock before the first answer,
+and behind by the length of any pause. Of two clocks it took the earlier. Blocks were lost by each of the first three, and
+[the record of recoveries](record-recoveries.md) lost changes in 4 of 10 seeds by the last.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Pass over a clock from before 2026 | Built for 0.6.0. It passed the record only because that used such a clock. An hour was still enough to lose a change. Deleted |
+| Of two clocks, take the later | Not built. It orders this loss rightly, and leaves dates in the future that beat the next fresh store |
+| Refuse until a backup is restored | Not built. An older backup says nothing of the dates in a newer one, and the record restores them in any order |
+| Require a majority of clocks to agree | Not built. With clocks at -7, 0 and +7 years no two agree, yet their median is right and never jumps |
+| The median of all the clocks, known within bounds | Built (`control/store/clocks.cpp`) |
+| Date a store's own requests anew at a join | Built for clocks that agree and are wrong, and taken out: see below |
+
+## The median within bounds
+
+A reading is an interval as wide as its round trip, and an unread clock can be anything. So the median lies between two of the readings.
+If those are within 2 s, the controller uses its own clock, moved into that interval. Otherwise it takes no request but a restore, and `hover status` says why.
+
+A controller remembers a dead peer's clock. So a wrong clock stops changes only if a controller is down and both others have restarted since.
+The remedy is to set the clock, which is why there is no flag.
+
+## Dating anew, which failed
+
+The median is no help if most clocks move between two histories. But a store that has had a sure majority since some moment knows that
+no other store has taken a request since. So when a copy turned up with later dates, and knew none of those requests, they were all delayed
+by one amount, to just after the copy's last date. With right clocks that never happened.
+
+It passed the case of two clocks that are equally behind, and the model of joined histories with right clocks. With clocks that are wrong by years, that model
+failed at seed 393. A request was saved in a copy, and delayed afterwards. A store that was recovered from the copy changed the same field, and the delayed
+request then beat one that had known of it. The guess had been that only the live store's requests move, but its copies keep the old dates.
+That a request beats all it knew of, whatever the clocks say, is the stronger promise, so the change was taken out.
+
+## What is left
+
+If most clocks move between two histories, the earlier request can win. Two things have not been tried. A field could keep its first date beside the
+delayed one. Or a join could hold such conflicts, and show them to the operator.

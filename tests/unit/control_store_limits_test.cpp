@@ -1,0 +1,59 @@
+// What the store does when it is full, and when a retry comes late.
+#include "fleet/text.hpp"
+#include "unit/edits.hpp"
+
+namespace hover {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Ipv4 first{0x0a800001};
+constexpr Ipv4 second{0x0a800002};
+
+struct StoreLimits : Edits {
+  Effect weigh(uint16_t weight) { return ask({.op = Op::add, .targets = {{first, weight}}}); }
+  Effect list(Op op) {
+    return ask({.op = op, .prefixes = {Prefix::of(*parse_address("198.51.100.1"))}, .for_s = 86'400});
+  }
+};
+
+TEST_F(StoreLimits, ARetryThatIsOlderThanTheLogIsRefused) {
+  const Change retried{.op = Op::add, .targets = {{first, 7}}, .request_id = "retried"};
+  ask(retried);
+  unix_ms += 1000;
+  for (size_t request = 0; request < RequestLog::max_size; ++request) weigh(1);
+  unix_ms += 500'000;
+  Change retry = retried;
+  retry.waited = 501s;
+  EXPECT_THAT(ask(retry).reason, HasSubstr("waited_ms"));
+  EXPECT_EQ(member(first).backend.weight, 1);
+  retry.waited = 400s;
+  EXPECT_EQ(ask(retry).ruling, Ruling::done) << "the log would still hold an attempt that recent";
+}
+
+TEST_F(StoreLimits, AFullStoreTakesDrainsAndRemovalsButNothingNew) {
+  ask({.op = Op::add, .targets = {{first}, {second}}});
+  std::vector<Row> rows;
+  const Dated<std::string> filler{std::string(700, 'x'), archive.records.latest()};
+  for (uint32_t node = 1; node <= Archive::full_records / 700; ++node)
+    rows.push_back(node_key({node}).row({.zone = filler}));
+  archive.records = archive.records.with(std::move(rows));
+
+  EXPECT_THAT(ask(Op::add, {0x0a800003}).reason, HasSubstr("as large as can be recovered"));
+  EXPECT_EQ(list(Op::block).ruling, Ruling::conflict);
+  EXPECT_EQ(ask({.op = Op::drain, .targets = {{first}}, .force = true}).ruling, Ruling::done);
+  EXPECT_EQ(ask({.op = Op::remove, .targets = {{second}}, .force = true}).ruling, Ruling::done);
+}
+
+TEST_F(StoreLimits, ALongLogIsCutShortAsItIsRead) {
+  std::string reason;
+  while (reason.size() < 300'000) reason += "€";
+  const LogEntry entry{.request = digest(encode(reason.size())), .effect = {.reason = reason}};
+  const Archive read = Archive::from(write_commit({.epoch = 1, .log = {entry}}));
+  const std::string& kept = read.log.entries().at(0).effect.reason;
+  EXPECT_LE(kept.size(), LogEntry::max_reason);
+  EXPECT_THAT(kept, testing::EndsWith("€ ..."));
+}
+
+}  // namespace
+}  // namespace hover
