@@ -31,10 +31,20 @@ With the rules below, the two scenarios gave 3.2% and 7.4%, and no backend was s
 
 ## The rules
 
-- **A hang-up is the server's act.** It sent its FIN first, or a RST, and no byte. A client that sent bytes and closed first was served. One that sent none counts neither way, or health checks would hide a server that does hang up.
+- **A health check counts neither way.** That is a connection which its client closes first, with no byte in either direction. If it counted as served, it would hide a server that does hang up.
+- **A one-way door serves nobody, and so do all of its pool.** A message that gets no reply looks like a hang-up, so only the comparison can tell them apart. While nine endings in ten have no word from the server, a connection that lasts does not count as served either. No stall can then put the others behind.
 - **A stalled queue serves nobody.** Connections do not age while the oldest in the accept queue stays the same.
-- **A door is mute only if no handshake finishes.** That must last 2 s from an answered SYN, and 16 times the door's usual gap between handshakes. A flood cannot stop real clients from finishing theirs.
+- **A door is mute only by its own past** (`gate/mute_watch.hpp`), which a flood cannot change. Either under half of its usual handshakes finish, while it answers fewer than four SYNs for each of those. Or none finishes, for 2 s from an answered SYN and for 16 times its usual gap.
 - **Only a balancer's word ends a trial.**
+
+## What failed
+
+A model tester broke the first version three times.
+
+| First rule | What it missed |
+| --- | --- |
+| A client that sent bytes and closed first was served | [A server that answers no half-closed request](bugs/half_close_hides_a_hang_up.md) failed 510 of 1,500 clients. And [gates of 0.6.0 fell behind](bugs/upgrade_leaves_quiet_servers_out.md), since they count otherwise |
+| A door is mute only if no handshake finishes | [A monitor hid a mute backend](bugs/one_finished_handshake_hides_a_mute_backend.md), and 467 of 1,330 clients hung |
 
 ## Rejected, by reasoning alone
 
@@ -48,8 +58,9 @@ With the rules below, the two scenarios gave 3.2% and 7.4%, and no backend was s
 ## Costs, and what is left
 
 - A failed trial of a server that hangs up lasts about 2 s, where four clients could end it.
-- A backend that loses most of its replies, but not all, is no longer left out as `unanswered`. Relays are its only remedy.
-- A door with no real clients can still be shut by an outsider who finishes handshakes elsewhere and floods it. So can one whose usual gap the outsider has first shortened. It returns after 5 s.
+  In the tester's 12 runs, a server that hung up cost 62 to 86 clients of 1,500, and 58 to 94 on 0.6.0. Two runs on starved cores cost over 300.
+- A backend that loses most of its replies, but not all, is not left out during a flood, or if it has never served better. 0.6.0 found both.
+- A door with no real clients can still be shut by an outsider who finishes handshakes elsewhere and floods it. So can one whose usual rate the outsider has first raised. It returns after 5 s.
 - An outsider who makes servers hang up, as by sending garbage, and who favours half of the backends with real connections, can have the rest left out.
 - A health check that ends with a RST counts as served, and so can hide a server that hangs up.
 
