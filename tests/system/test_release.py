@@ -1,9 +1,12 @@
 """What each release's controllers stored is still read whole."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
+from control_kit import CLONE_NEWNET, LIBC
 from control_plane import ControlPlane, backend
 from releases import GOLDEN, become_fleet, golden, upgrade_from_store
 
@@ -20,6 +23,17 @@ CHANGES = [
     {"op": "stamps", "enabled": False},
     {"op": "apply", "backends": [backend(0), backend(1), backend(2), backend(5)], "force": True},
 ]
+
+
+@pytest.fixture(autouse=True)
+def own_network():
+    """The stores name backends and controllers of other fleets, so these tests get a namespace with no way out."""
+    home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+    assert LIBC.unshare(CLONE_NEWNET) == 0
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    yield
+    assert LIBC.setns(home, CLONE_NEWNET) == 0
+    os.close(home)
 
 
 def make_changes(fleet):
@@ -106,12 +120,12 @@ def test_its_backup_is_restored_whole(tmp_path, release):
 
 
 def start_on_copy(plane, folder):
-    """Starts a plane whose controllers have rebooted, each with the store in a golden folder on its disk."""
+    """Each controller has a golden folder's store on its disk. The addresses that the store names are given up."""
     become_fleet(plane, folder)
     for node in range(3):
         plane.disk(node).mkdir()
         shutil.copy(GOLDEN / folder / "copy", plane.disk(node))
-    plane.start(0, 1, 2)
+    plane.start(0, 1, 2, bootstrap=True)
 
 
 @IN_FORMAT_2
