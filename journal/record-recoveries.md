@@ -1,6 +1,6 @@
 # The control plane's record through recoveries
 
-`RECORD_RECOVERIES=1 RECORD_SEED=SEED RECORD_SECONDS=60 pytest tests/finds/control/test_control_record.py -k recoveries` loses two or three disks again and again while three clients write.
+`RECORD_SEED=SEED RECORD_SECONDS=60 pytest tests/finds/control/test_control_record.py -k recoveries` loses two or three disks again and again while three clients write.
 The balancer is up, lagging or silent, and the last disk is current, lagging, lost or out of reach. A backup is taken just before each loss, and restored among older ones.
 Each request sets all of what it names, so the check does not meet [one_date_per_backend](bugs/one_date_per_backend.md).
 
@@ -131,3 +131,9 @@ These are all the runs since.
 | 328 | 7, -7, 0 | 7 | 188 | nothing |
 | 329 | -7, 7, 0 | 9 | 205 | nothing |
 | 330 | 0, 7, 0 | 5 | 210 | nothing |
+
+## The first record again
+
+Both changes above were undone in 0.6.1, once the controllers [waited for a time that they know](fleet-time.md). The record again lets any two clocks go on alone,
+and `make test` runs the four seeds that had failed. A *wide* record adds services, lists and blocks, and makes each clock wrong by nothing, five minutes,
+three hours or seven years, either way.

@@ -5,4 +5,4 @@
 - **How it showed:** Three controllers shrank to one, and both leavers answered throughout. The one that stayed had an empty disk, or had last been in a cluster of two, which the others had replaced while it was down. It became `READY` without their copies, and their lines of the log were lost. Its set came from their greetings, which made a running drain `HELD`. In one run they stopped before that, and an acknowledged `add` was lost; no balancer ran.
 - **Cause:** `Leavers` knows the old list only from the members of the last charter, and waits for nobody if those that were dropped are under a majority. A charter names only the controllers that were heard, and an empty disk has none.
 - **Test:** `tests/finds/control/test_leavers_are_not_asked.py`.
-- **Status:** Open. A charter could keep the whole list. A controller with no data could wait for the operator's word.
+- **Status:** A charter now keeps the whole list, which mends the cluster of two. Open for an empty disk: such a controller could wait for the operator's word.

@@ -15,11 +15,10 @@ from conftest import eventually
 from known import known_issue
 from operator_kit import CASES, Plane
 
-pytestmark = known_issue("Lost changes", at="BROKEN")
-
 
 @CASES
-@pytest.mark.parametrize("stayer", ["cluster_of_two", "empty_disk"])
+@pytest.mark.parametrize("stayer", [
+    "cluster_of_two", pytest.param("empty_disk", marks=known_issue("Lost changes", at="BROKEN"))])
 def test_the_controller_that_stays_takes_the_leavers_copies(tmp_path, stayer, trigger):
     def is_ready(node):
         return "hover_controller_quorum 1" in plane.metrics(plane.addresses[node])
