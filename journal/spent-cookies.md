@@ -116,3 +116,34 @@ A copy of its SYN gets another cookie after one turn. The gate writes the reprie
 These are calculated. While a row has lost a handshake, that one's cookie is unknown, so the seals stand still and the first proof applies. For one round of polls after a turn, a handshake without timestamps needs a lookup.
 At first only the process held the list of reprieves, and a model tester had a phone reset by restarting it. The list is now in the file of seals too, and a new process also reads the cache.
 A pending handshake is still refused if it waits through two turns, a flood comes, the gate then loses both its process and its folder, and over a million more connections open, all within 35 minutes.
+
+## Seals that never stop
+
+In 0.6.0 the seals stood still while any row had lost a handshake. We took that for a flood, but [five SYNs of one port](bugs/five_syns_let_a_message_be_read_twice.md) did it too.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore a flow's loss of its own handshake | Twelve SYNs in one row still stop the gate, and some row overflows by chance at 40 unanswered SYNs a second |
+| Stand still only while many rows have lost one | Anybody can send a flood, and a message is then read twice |
+| Evict nothing from the cache | One host could shut a backend |
+| **Always turn** | A message that is read twice is worse than a refused phone, who knows of it |
+
+So a handshake that the cache has lost is good for one whole turn at least, which is four connections for each row. These figures are calculated:
+
+| `sizes.backend_connections` | Connections in a turn | A second, over 35 minutes |
+| --- | --- | --- |
+| 4,000 | 8,000 | 4 |
+| 1,000,000, the default | 254,000 | 121 |
+| 4,000,000 | 1,004,000 | 478 |
+
+Kestrel's storm of 150,000 connections a second is 83 for each backend, so the default holds one that lasts the whole 35 minutes. [Past that rate a phone can be refused](bugs/turning_seals_reset_a_silent_phone.md).
+
+Turning in a flood needed two more changes, since reprieves live among the spent cookies:
+
+- A full cache would have put 11 reprieves into each row at each turn, and pushed out cookies that were still good. There is now one for every two rows at most, and those that exist come first.
+- A reprieve is renewed for 35 minutes, so it would have outlived the record that its cookie was spent. Each turn now erases those of spent cookies.
+
+We first thought that the lab's small gates would not notice. `lab/scenarios/shares/reuse.toml` broke 9 phones, with gates that opened 400 connections a second and turned after about 6,000.
+More spent rows alone would be the cheap cure, but a gate of an earlier release works out the rows from the size of the tables that it takes over, and the manual lets an operator go back. So small gates have more rows of every kind.
+
+Not tried: turning only when some row is about to forget. By calculation a turn would last about 1.5 times as long, and the process would have to keep two counts for each row across its restarts.

@@ -39,9 +39,51 @@ In that case it must answer, since a cut-off balancer goes on serving new phones
 
 Bounded memory and time leave these, each of which also needs the SYN's place to change between the copies:
 
-- the former gate is silent, and so witnesses nothing, or its process has just restarted, or it runs 0.5.0;
+- the former gate's process has just restarted, or it runs 0.5.0;
 - the copy comes over 4 s after the first, or a balancer lacks a change for over 8 s, or the slot has moved three times in 8 s;
 - a flood has used up the 2,000 offers a second, or pushed the mark out. The gate has 32,768 cells, so at 2,000 bounces a second a mark is lost within a second once in 17, and at Kestrel's few a second once in 10,000.
 
 A copy matters only if the first answer reaches the phone, so that answer must take longer than the phone's timeout of 1 s, or the network must duplicate the SYN. Suppose that 1% of handshakes do.
 At 150,000 a second, a rehash of one balancer in 96 then splits the copies of 16 SYNs. If the two balancers disagree about a third of the backends just then, 5 are answered twice, and about half of those that are behind such a NAT hang.
+
+## A gate that falls silent
+
+We had listed a silent gate among the cases that cannot be fixed. But nothing obliges a balancer to place a SYN at once: it can drop it, and the phone sends it again.
+[One cut of 3 s](bugs/short_cut_lets_two_backends_answer.md) broke a third of the slow phones that were dialling.
+
+| Option | Verdict |
+| --- | --- |
+| Drop only the copies of SYNs that this balancer sent there | Needed, but misses a copy that comes by another balancer. That broke 25 of 90 when a balancer crashed too |
+| Drop all of that gate's SYNs for 4 s, on every balancer | Complete. But every crash would keep that backend's share of new phones waiting, where the manual has them served elsewhere within 2 s, and tests hold it to that |
+| Wait until a quorum has removed the gate | A crashed backend would swallow its share while the controllers are down |
+| **Drop known copies, and all of its SYNs only while routers may be moving flows** | Chosen |
+
+A balancer takes routers to be moving flows for 4 s after any balancer has entered or left service, or a peer's greeting is 0.15 s late. Balancers that start within a second of each other do not count.
+The wait ends 3 to 4 s after the gate lost its share, which covers round trips of up to 3 s.
+
+We killed one backend of three under 300 calls a second, 2,400 in all, with Linux's phones. Each figure is from one run:
+
+| Calls that took | under 0.5 s | 1 s | 2 s | 3 s | 4 s |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 2,325 | 75 | | | |
+| Now | 2,338 | | | | 62 |
+| 0.6.0, and a balancer crashes too | 2,312 | 88 | | | |
+| Now | 2,003 | 119 | 88 | 111 | 79 |
+
+These phones repeat a SYN every second. One that doubles its timeout from the start would wait 7 s where these wait 4.
+
+## Splits, pools and sizes
+
+A slot's mark says who had it before. That says nothing when [a door's split changes](bugs/split_lets_two_backends_answer.md), and too little when a table changes size: a small pool's table shrinks fourfold at a drain, and one mark then stood for four former slots.
+A pool whose last backend was drained had no slots to mark at all.
+
+More marks would have cost the BPF program stack, and still missed a second change. So the packet path only learns that a part of a door's draws, or a pool's size, has changed, and refers those SYNs to the control thread.
+That keeps the last four splits and tables whole for 8 s (`src/balancer/former_choices.cpp`). A backend that has changed pool is offered its former slots' SYNs too.
+
+## What is left
+
+Each of these has a marked test:
+
+- The two sides of a partition, as above.
+- A router moves a flow although no balancer has come or gone, as when it changes its seed or hashes IPv6's flow label, and the gate falls silent between the copies. The second option above would end this, at its price.
+- A balancer starts after a change, and gets a copy within the phone's round trip of it. It has no former table. It could wait 4 s before it takes traffic if its peers have seen a change, which we have not tried.

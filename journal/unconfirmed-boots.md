@@ -63,3 +63,8 @@ An old disk matters only if the last boot took a drain that the balancer lacks. 
 An old disk now also gets its share in this case: the controllers lose both the gate and the balancer, the gate loses the balancer, it regains the controllers and is drained, it boots from an old disk, and it loses the controllers and regains the balancer.
 
 A backend still gets no share if it fell silent before the controllers did, or within 2 s after, or while a controller without a quorum went on polling it. For the first two, a balancer sees exactly what it sees in the test of the old disk. The third could be mended, if polls said whether their sender has a quorum.
+
+## Small pools
+
+"More than half" was counted within each pool, so [one boot was enough in a pool of one](bugs/one_boot_passes_for_a_power_cut.md). It must now hold for the fleet too.
+A small service can therefore be without backends until the controllers return. That is a lesser harm than a drained backend that takes clients.

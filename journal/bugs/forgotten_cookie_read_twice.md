@@ -5,4 +5,4 @@
 - **Cause:** The table of spent cookies is bounded. At the default size it has forgotten under one in a billion after 500,000 later connections, and one in 2,000 after a million.
 - **Test:** `tests/finds/record/test_forgotten_cookie_read_twice.py`.
 - **Fix:** [The seals turn](../spent-cookies.md#seals-that-turn) before a spent cookie is forgotten.
-- **Status:** Fixed where there is no flood. Within 35 minutes of one, [bounded memory must accept some copies or refuse some phones](../spent-cookies.md#what-cannot-be-done), at the odds above. That is the test's case `flood`.
+- **Status:** Fixed. In 0.6.0 a flood stopped the seals, which is the test's case `flood`. Now [they never stop](../spent-cookies.md#seals-that-never-stop).

@@ -5,4 +5,4 @@
 - **Cause:** Only the balancer that placed the first copy knew where it went, and a slot remembered one former owner.
 - **Fix:** A gate that has bounced a SYN drops a copy from another balancer, and a slot remembers two former owners. See [Copies of a SYN](../syn-copies.md).
 - **Test:** `tests/finds/balancer/test_syn_copies_meet_two_tables.py`.
-- **Status:** Open for copies that come on the two sides of a partition, which no fix can end.
+- **Status:** Open for copies that come on the two sides of a partition, which no fix can end, and for [two more cases](../syn-copies.md#what-is-left).

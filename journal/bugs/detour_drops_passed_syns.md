@@ -1,0 +1,8 @@
+# Gates dropped SYNs that were passed on through a detour
+
+- **Found by:** A model tester, on 0.6.0.
+- **How it showed:** Under `--balance connections`, with one cut, about 190 of 1,000 clients took 4 s or more to connect.
+- **Cause:** The gate behind the detour bounced to the relay, and a gate that had bounced the SYN for the first balancer took the relay's for a rival's copy.
+- **Fix:** A relay does not invite the gate to pass a SYN on. It also remembers where each relayed SYN ended, so that copies follow.
+- **Test:** `tests/finds/balancer/test_detour_drops_passed_syns.py`.
+- **Cost:** A gate behind a detour can go over its bound. One that is at its cap or has a full queue still bounces, and that client can wait 4 s.
