@@ -16,8 +16,8 @@ std::unique_ptr<Tables> make_tables() {
   tables->service = config.service;
   for (const Address& address : {config.service.ipv4, config.service.ipv6}) {
     const Address next{address.head, address.tail ^ uint64_t{1} << 56};
-    require(tables->doors.put(DoorTable::key_of(next, config.service.ports[0]), DoorTable::closed));
-    require(tables->doors.put(DoorTable::key_of(address, config.service.ports[0] ^ 1), DoorTable::closed));
+    require(tables->doors.put(DoorTable::key_of(next, config.service.ports[0]), DoorTable::unnumbered));
+    require(tables->doors.put(DoorTable::key_of(address, config.service.ports[0] ^ 1), DoorTable::unnumbered));
   }
   return tables;
 }
