@@ -67,4 +67,4 @@ A backend still gets no share if it fell silent before the controllers did, or w
 ## Small pools
 
 "More than half" was counted within each pool, so [one boot was enough in a pool of one](bugs/one_boot_passes_for_a_power_cut.md). It must now hold for the fleet too.
-A small service can therefore be without backends until the controllers return. That is a lesser harm than a drained backend that takes clients.
+At first that could [leave a small service without backends](bugs/rebooted_pool_gets_no_clients.md) after two ordinary faults, and forwarding may not wait for the controllers. So a port that has no other backend still uses an unconfirmed one.

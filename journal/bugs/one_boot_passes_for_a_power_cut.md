@@ -5,4 +5,5 @@
 - **Cause:** Unconfirmed backends were let in if they were over half of their own pool.
 - **Fix:** They must be over half of the fleet too.
 - **Test:** `ManyServices.OneUnconfirmedBootIsNoPowerCutHoweverSmallItsPool`.
-- **Cost:** A service whose every backend has an unconfirmed boot takes no client until the controllers are back, if most of the fleet has not booted.
+- **Cost:** In a small pool, the backends that have not booted may carry more than twice their shares until the controllers are back.
+- **Status:** A port that has [no other backend](rebooted_pool_gets_no_clients.md) still uses an unconfirmed one.

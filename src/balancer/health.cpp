@@ -126,17 +126,23 @@ bool HealthBoard::is_mostly_confirmed(std::span<const Backend> backends) const {
   return lead >= 0;
 }
 
-// A backend that has booted from an old disk may lack the same drain as this balancer. But if most of its pool and most
-// of the fleet have booted too, the power has more likely been cut (journal/unconfirmed-boots.md).
-void HealthBoard::leave_out_unconfirmed(std::vector<Backend>& backends) const {
-  if (is_fleet_confirmed_ || is_mostly_confirmed(backends))
-    std::erase_if(backends, [&](const Backend& backend) { return of(backend.id).unconfirmed; });
-}
-
 struct HealthBoard::Best {
   std::vector<Backend> backends;
   Rank rank = Rank::absent;
 };
+
+// A backend that has booted from an old disk may lack the same drain as this balancer. But if most of its pool and most
+// of the fleet have booted too, the power has more likely been cut (journal/unconfirmed-boots.md). A pool that would be
+// left empty only ranks lower, so it still serves a port that has no other.
+void HealthBoard::leave_out_unconfirmed(Best& best) const {
+  if (!is_fleet_confirmed_ && !is_mostly_confirmed(best.backends)) return;
+  const auto is_unconfirmed = [&](const Backend& backend) { return of(backend.id).unconfirmed; };
+  if (std::ranges::all_of(best.backends, is_unconfirmed)) {
+    best.rank = std::max(best.rank, Rank::answers);
+  } else {
+    std::erase_if(best.backends, is_unconfirmed);
+  }
+}
 
 HealthBoard::Best HealthBoard::best_at(Door door, std::span<const Backend> pool) const {
   std::vector<Backend> best;
@@ -149,8 +155,10 @@ HealthBoard::Best HealthBoard::best_at(Door door, std::span<const Backend> pool)
     best_rank = std::min(best_rank, rank);
     if (rank == best_rank) best.push_back(backend);
   }
-  if (is_out_of_touch_) leave_out_unconfirmed(best);
-  return {best, best.empty() ? Rank::absent : best_rank};
+  if (best.empty()) return {};
+  Best found{std::move(best), best_rank};
+  if (is_out_of_touch_) leave_out_unconfirmed(found);
+  return found;
 }
 
 // A door may have a new index. So doors are opened before the splits name them, and closed only afterwards.

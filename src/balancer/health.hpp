@@ -62,7 +62,7 @@ class HealthBoard {
   struct Best;
 
   [[nodiscard]] bool is_mostly_confirmed(std::span<const Backend> backends) const;
-  void leave_out_unconfirmed(std::vector<Backend>& backends) const;
+  void leave_out_unconfirmed(Best& best) const;
   [[nodiscard]] Best best_at(Door door, std::span<const Backend> pool) const;
   void publish();
 

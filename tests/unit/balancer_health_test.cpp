@@ -179,6 +179,20 @@ TEST_F(HealthTest, AGatesSynsWaitIfItFallsSilentAsABalancerIsLostButNotForLong) 
   for (const Segment& syn : its_syns) EXPECT_TRUE(send(syn).next_hop);
 }
 
+TEST_F(HealthTest, ABalancerThatStartsJustAfterADrainOffersASynToTheGateThatHadItsSlot) {
+  const Segment syn = segment(0, tcp::syn);
+  const size_t first = tables_choice(syn);
+  gates[first].claims.hold(claim_of(syn).whole_bucket());
+  set_state(first, BackendState::draining);
+  rebuild_table();
+  start_balancer(0);
+  run_for(1s);
+  ASSERT_TRUE(nodes[0].machine->ready());
+  ASSERT_NE(tables_choice(syn), first);
+  send(syn);
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(gates[first].packets.size(), 1));
+}
+
 TEST_F(HealthTest, ARelayDropsTheCopyOfASynThatItTookToAGateThatIsNowSilent) {
   const Bytes syn = build_segment(segment(0, tcp::syn));
   const auto relay = [&] {

@@ -89,6 +89,9 @@ class BalancerRig {
     ASSERT_TRUE(exchange_.adopt(set_));
   }
 
+  // For the balancers that start from now on.
+  void rebuild_table() { table_ = build_table(*set_); }
+
   // A mid-stream segment of the numbered phone's, with no timestamp.
   [[nodiscard]] Segment segment(uint32_t phone, uint8_t flags = tcp::ack) const {
     const Flow flow{{0xb80d0120, phone + 1ULL}, 40'000, config_.service.ports[0]};

@@ -147,6 +147,9 @@ TEST_F(ManyServices, OneUnconfirmedBootIsNoPowerCutHoweverSmallItsPool) {
   health.set(set.set.backends.back(), {.heard = true, .accepting = true, .unconfirmed = true});
   publish();
   EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
+  services[1].listeners[0].split = {{"canary", 100}};
+  publish();
+  EXPECT_EQ(pools_at(vip(1)), (Counts{{"canary", 100}})) << "the port has no other backend";
 }
 
 TEST_F(ManyServices, BouncedSynsStayInTheirPool) {

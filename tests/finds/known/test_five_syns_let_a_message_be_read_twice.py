@@ -21,7 +21,7 @@ def test_a_late_copy_is_not_read_again_without_a_flood(small_fleet, tmp_path, tr
             answer["TCP"].flags == "SA" and answer["TCP"].ack == phone.syn_seq + 1
             for answer in phone.receive(0.5)), 30)
     print("pending:", fleet.lab.hover("backend", "list")["backends"][0].get("handshakes"))
-    for _ in range(10):
+    for _ in range(16):
         fleet.lab.exec("phone", sys.executable, "-Sc", COME_AND_GO, 6000)
     with fleet.losing(received=EVERYTHING):  # The phone has gone, or is a round trip away.
         deliver(fleet, syn, first)

@@ -18,7 +18,7 @@ def test_a_late_copy_is_not_read_again_after_many_connections(small_fleet, tmp_p
     _, syn, first = noted_call(fleet, tmp_path / "notes")
     if syns == "flood":
         syn_flood(fleet, 0, 100_000)
-    for _ in range(10 if trigger else 1):
+    for _ in range(16 if trigger else 1):
         fleet.lab.exec("phone", sys.executable, "-Sc", COME_AND_GO, 6000)
     with fleet.losing(received=EVERYTHING):  # The phone has gone, or is a round trip away.
         deliver(fleet, syn, first)

@@ -17,7 +17,7 @@ def test_a_silent_phones_cookie_outlasts_the_turning_of_the_seals(small_fleet, t
         if trigger:
             fleet.restart("gate", 0)
         syn_flood(fleet, 0, 100_000)
-        for _ in range(10):
+        for _ in range(16):
             fleet.lab.exec("phone", sys.executable, "-Sc", COME_AND_GO, 6000)
     answer = ask(phone, "hello")
     assert answer == "backend:0 hello", f"BROKEN: a connected phone got {answer}"
