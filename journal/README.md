@@ -27,6 +27,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [shares-and-reuse](shares-and-reuse.md) | Why reused 5-tuples skew the shares, and how gates make up for it |
 | [starved-gates](starved-gates.md) | Why a gate that is behind skips lookups, and a regression that was noise |
 | [ten-times](ten-times.md) | What grows with the fleet |
+| [pools-and-shares](pools-and-shares.md) | Each pool's table is sized by its own weights |
 
 ## The balancer
 
@@ -85,6 +86,9 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [whole-path](whole-path.md) | What a backend pays for each kind of work, and what made it less |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What correctness cost a packet, a SYN and a connection |
 | [gate-uploads](gate-uploads.md) | Merge an upload's segments after judging them |
+| [own-calls](own-calls.md) | A host's calls to a service go to a backend that serves it, even if the host has that address |
+| [still-connected](still-connected.md) | One census says who is still connected, for drains, caps and addresses |
+| [blaming-a-server](blaming-a-server.md) | A server is blamed only for what it did |
 
 ## The control plane
 
@@ -112,6 +116,9 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [keys](keys.md) | Changing keys under traffic |
 | [commands](commands.md) | A command overtakes a silent controller |
 | [metrics](metrics.md) | Metrics are gathered on demand |
+| [fleet-time](fleet-time.md) | Which clock the fleet believes, and how it orders two histories |
+| [warrants](warrants.md) | One function says what a gate may close |
+| [guards-by-effect](guards-by-effect.md) | A change is guarded and reported by its effect, not its kind |
 
 ## Checking
 
@@ -138,7 +145,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [verifier-time](verifier-time.md) | Shape the few loops that the verifier follows many times, so that gates and balancers start sooner |
 | [network-lock](network-lock.md) | No thread that has begun to serve waits for the kernel's network lock, and the tests keep XDP from holding it |
 | [lone-lost-packets](lone-lost-packets.md) | A first routing rule can lose a packet, and another loss in no fault is still unexplained |
-| [lower-mtu-ends-orphan](lower-mtu-ends-orphan.md) | A gate lowers the MTU of its device a second late |
+| [lower-mtu-ends-orphan](lower-mtu-ends-orphan.md) | Why lowering the MTU of a gate's device cut replies short, and what replaced it |
 
 ## Replaced
 
