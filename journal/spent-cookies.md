@@ -145,5 +145,6 @@ Turning in a flood needed two more changes, since reprieves live among the spent
 
 We first thought that the lab's small gates would not notice. `lab/scenarios/shares/reuse.toml` broke 9 phones, with gates that opened 400 connections a second and turned after about 6,000.
 More spent rows alone would be the cheap cure, but a gate of an earlier release works out the rows from the size of the tables that it takes over, and the manual lets an operator go back. So small gates have more rows of every kind.
+The lab also sizes the gates of a scenario with a SYN flood by the connections that they will open, as the manual tells an operator to. Fewer rows overflow in its floods as a result.
 
 Not tried: turning only when some row is about to forget. By calculation a turn would last about 1.5 times as long, and the process would have to keep two counts for each row across its restarts.

@@ -24,6 +24,7 @@ constexpr int most_routers_per_machine = 48;
 constexpr int most_balancer_threads = 4;
 constexpr int least_backend_connections = 4000;
 constexpr int most_backend_connections = 1'000'000;
+constexpr double longest_silence_s = 35 * 60;
 constexpr int most_socket_buckets = 1 << 20;
 
 int enough_for(double need, int most) { return std::clamp(static_cast<int>(std::ceil(std::min(need, 1e6))), 1, most); }
@@ -40,6 +41,19 @@ double worst_flood_per_s(const Scenario& scenario) {
     worst = std::max(worst, rate);
   }
   return worst;
+}
+
+// A gate holds four times an even share of the connections. In a SYN flood it must also be four times as large as what
+// it opens while a phone is unheard (docs/limits.md), and a busy one opens twice the mean.
+int gate_size_for(const Scenario& scenario, double connections) {
+  const auto floods_syns = [](const Event& event) {
+    return event.action == Action::flood && event.kind == FloodKind::syn;
+  };
+  const double lifetime_s = scenario.traffic.mean_lifetime_s;
+  double need = 4 * connections;
+  if (lifetime_s > 0 && std::ranges::any_of(scenario.events, floods_syns))
+    need = std::max(need, 8 * connections * std::min(scenario.duration_s, longest_silence_s) / lifetime_s);
+  return std::max(least_backend_connections, enough_for(need / scenario.fleet.backends, most_backend_connections));
 }
 
 void check_machines(const LabOptions& options, const Scenario& scenario) {
@@ -94,17 +108,15 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
 
   const double threads = (traffic.packets_per_s + flood) / daemon_packets_per_s;
   const double polls_per_s = 2.5 * scenario.fleet.balancers * scenario.fleet.backends;
-  return {
-      .folder = {std::filesystem::absolute(options.dir)},
-      .plan = plan,
-      .serve = options.serve,
-      .balancer_threads = options.balancer_threads > 0
-                              ? options.balancer_threads
-                              : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
-      .fleet_connections = std::max(Programs{}.fleet_connections, static_cast<std::uint64_t>(connections)),
-      .backend_connections = std::max(least_backend_connections,
-                                      enough_for(4 * connections / scenario.fleet.backends, most_backend_connections)),
-      .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores()};
+  return {.folder = {std::filesystem::absolute(options.dir)},
+          .plan = plan,
+          .serve = options.serve,
+          .balancer_threads = options.balancer_threads > 0
+                                  ? options.balancer_threads
+                                  : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
+          .fleet_connections = std::max(Programs{}.fleet_connections, static_cast<std::uint64_t>(connections)),
+          .backend_connections = gate_size_for(scenario, connections),
+          .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores()};
 }
 
 }  // namespace hover::lab
