@@ -257,6 +257,7 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
 
 // The gates that may know it have their turns by id, as each bounces it. The table's choice comes last in any case.
 void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
+  if (former_choices_.must_wait(arrival)) return outbox_.drops.count(Drop::out_of_order);
   const Verdict placed = place_syn(view_.tables(), arrival);
   Verdict offer;
   const auto consider = [&](BackendId gate) {
@@ -268,12 +269,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
     if (exact) consider(gate);
   });
-  const RecentSyns::Memory last = view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq);
-  for (const BackendId gate : former_choices_.gates_for(view_, arrival)) {
-    if (!last.is_known && gate != placed.label.backend && must_wait_for(view_.tables(), gate))
-      return outbox_.drops.count(Drop::out_of_order);
-    consider(gate);
-  }
+  std::ranges::for_each(former_choices_.gates_for(view_, arrival), consider);
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
   const Verdict verdict = offer.next_hop ? offer : note_placed(view_, arrival, placed);
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);

@@ -174,8 +174,9 @@ TEST_F(HealthTest, AGatesSynsWaitIfItFallsSilentAsABalancerIsLostButNotForLong) 
   for (const Segment& syn : other_syns) ASSERT_TRUE(send(syn).next_hop);
   for (int copy = 0; copy < 2; ++copy) {
     for (const Segment& syn : its_syns) EXPECT_EQ(send(syn).reason, Drop::out_of_order);
-    run_for(1500ms);
+    run_for(1s);
   }
+  run_for(500ms);
   for (const Segment& syn : its_syns) EXPECT_TRUE(send(syn).next_hop);
 }
 

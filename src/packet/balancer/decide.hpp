@@ -416,11 +416,10 @@ HOVER_INLINE Verdict note_placed(const View& view, const Arrival& arrival, const
 }
 
 // For a gate that was lately the choice for this flow's SYN. Once the change has spread, only one that claims its
-// bucket can have answered it. A silent gate has not told of its last claims.
+// bucket can have answered it.
 template <typename View>
 HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, BackendId gate) {
-  return view.tables().moves.is_spreading() || view.tables().route(gate).silent ||
-         filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));
+  return view.tables().moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));
 }
 
 // How many of a SYN's attempts are retraced to find where its first copy went.
@@ -455,25 +454,29 @@ HOVER_INLINE void for_each_recent_choice(const View& view, const FlowHash& hash,
   }
 }
 
-// Whether a SYN that is new to this balancer must wait, since another may have sent a copy to a gate that has just
-// fallen silent. That gate cannot say what it has answered, and its answers may still be on their way.
-HOVER_INLINE bool must_wait_for(const Tables& tables, BackendId gate) {
-  return tables.moves.is_rehashing() && tables.route(gate).silent && tables.moves.has_just_changed_doors(gate);
+template <typename View>
+HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
+  bool found = view.tables().moves.has_shifted(arrival.to, arrival.hash);
+  for_each_recent_choice(view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
+    found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+  });
+  return found;
 }
 
-// What to do with a SYN before the table places it.
-enum class Precaution : uint8_t { none, offer, wait };
-
-template <typename View>
-HOVER_INLINE Precaution precaution_for(const View& view, const Arrival& arrival, const Verdict& placed) {
-  const Tables& tables = view.tables();
-  Precaution found = Precaution::none;
-  for_each_recent_choice(view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
-    if (gate == placed.label.backend || found == Precaution::wait) return;
-    if (offer_syn(tables, gate).next_hop) found = Precaution::offer;
-    if (must_wait_for(tables, gate)) found = Precaution::wait;
-  });
-  return found == Precaution::none && tables.moves.has_shifted(arrival.to, arrival.hash) ? Precaution::offer : found;
+// Whether a SYN that is new to this balancer must wait: its gate has just fallen silent, and may have answered a copy
+// that came by another balancer. No other former choice is waited for, or the waits of a bad minute would add up.
+HOVER_INLINE bool must_wait(const Tables& tables, const FlowHash& hash, const DoorIndex& door) {
+  if (!tables.moves.is_rehashing()) return false;
+#pragma GCC unroll 1
+  for (uint32_t attempt = 0; attempt < recent_attempts; ++attempt) {
+    const LiveTable live = LiveTable::unpack(tables.live_table.get());
+    const Stretch slots = tables.slots_of(door.pool, live);
+    const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
+    const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
+    if (slots.size == 0 || tables.is_open(door, gate)) return false;
+    if (tables.route(gate).silent && tables.moves.has_just_changed_doors(gate)) return true;
+  }
+  return false;
 }
 
 // XDP's view has its own version, which spares the verifier.
@@ -502,10 +505,9 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
   if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
-  const Precaution precaution =
-      last.is_known && !last.was_offered ? Precaution::none : precaution_for(view, arrival, placed);
-  if (precaution == Precaution::wait) return Verdict::drop(Drop::out_of_order);
-  if ((is_claimed || precaution == Precaution::offer) && view.credits(arrival.to.service).claimed_syns.spend())
+  if (!last.is_known && must_wait(tables, arrival.hash, arrival.to.door)) return Verdict::drop(Drop::out_of_order);
+  if ((is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
+      view.credits(arrival.to.service).claimed_syns.spend())
     return {.errand = Errand::claimed_syn};
   return note_placed(view, arrival, placed);
 }

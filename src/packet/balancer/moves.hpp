@@ -47,10 +47,11 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
-  // The same, so lately that a phone may still be waiting for an answer that the gate gave before.
+  // The same, so lately that a phone may still be waiting for an answer that the gate gave before. Finding a fault
+  // has used up most of that answer's first second.
   [[nodiscard]] HOVER_INLINE bool has_just_changed_doors(BackendId gate) const {
     const Mark mark = doors_[bounded(index_of(gate), max_backends)].get();
-    return mark != 0 && recent_seconds - seconds_left(mark) <= seconds_to_answer;
+    return mark != 0 && recent_seconds - seconds_left(mark) < seconds_to_answer;
   }
   [[nodiscard]] HOVER_INLINE bool has_changed_pool(BackendId gate) const {
     return is_recent(pools_[bounded(index_of(gate), max_backends)].get());
