@@ -59,9 +59,12 @@ We had listed a silent gate among the cases that cannot be fixed. But nothing ob
 | **Drop known copies, and all of its SYNs only while routers may be moving flows** | Chosen |
 
 A balancer takes routers to be moving flows for 4 s after any balancer has entered or left service, or a peer's greeting is 0.15 s late. Balancers that start within a second of each other do not count.
-The wait ends 3 to 4 s after the gate lost its share, which covers round trips of up to 3 s.
+A known copy waits until 3 to 4 s after the first, which covers round trips of up to 3 s. The others wait until 2 to 3 s after the gate lost its share, which is at least 0.6 s after its fault.
 
-We killed one backend of three under 300 calls a second, 2,400 in all, with Linux's phones. Each figure is from one run:
+At first the others waited a second longer, and for any of a SYN's recent choices that had fallen silent. In the independent check's storm of faults those waits added up: 48 of 36,378 phones took over 10 s, where 36 may.
+A SYN now waits only for the gate that would have had it.
+
+We killed one backend of three under 300 calls a second, 2,400 in all, with Linux's phones. Each figure is from one run, before that change:
 
 | Calls that took | under 0.5 s | 1 s | 2 s | 3 s | 4 s |
 | --- | --- | --- | --- | --- | --- |
