@@ -5,4 +5,5 @@
 - **How it showed:** The keys were rotated by the manual while the controllers had no quorum, and every node took each step. A balancer that restarted refused its stored set and the controllers', and all 20 connections hung. With the balancer left running, the manual's recovery for a controller that cannot be replaced failed: each `hover restore` got "the store is behind the balancers".
 - **Cause:** A set is signed only when its version changes (`Controller::follow_store`), and `rekey` needs a quorum. Nothing checks for the new signature before `retire`: the metrics show only control keys. A running balancer goes on greeting with a version that nobody can fetch, so `RecordKeeper::lost_` stays true and `plan` takes no request, not even a restore.
 - **Test:** `tests/finds/operator/test_rotation_without_a_quorum.py`.
-- **Status:** Open. A node could keep the key that signs the set it holds, or a controller could sign its committed version again. A copy that was refused should not hold up a restore.
+- **Fix:** A controller that takes new keys signs its committed version again, which needs no quorum, and serves that once the old key is retired. A restore waits only 5 s for a copy that does not come.
+- **What is left:** A controller that has restarted since the quorum was lost has no committed version to sign.

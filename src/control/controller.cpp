@@ -72,6 +72,7 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
   channel_.set_keys(keys.control);
   exchange_.set_keys(keys.set);
   signing_ = signing;
+  stored_version_ = {};  // A new version needs a quorum, so the present one is signed again meanwhile.
   const Bytes before = std::exchange(set_keys_, fingerprint(keys, signing));
   retiring_ = retiring_ || set_keys_.size() < before.size();
   ask_for_signature(now);

@@ -8,6 +8,8 @@ namespace {
 // A commit takes no more requests once they have named this many backends, which bounds its size.
 constexpr size_t max_targets = 2048;
 
+// A copy that has not come in this time may have a retired key, and never come. A restore is then the only way on.
+constexpr Duration fetch_patience = 5s;
 // A sender may give up on a request that waits this long, and ask another controller for the opposite.
 constexpr Duration least_patience = 500ms;
 
@@ -102,6 +104,7 @@ void RecordKeeper::tick(const FleetWitness& fleet, Instant now) {
   unix_ms_ = replica_.unix_ms(now);
   failing_since_ = current(now) ? std::optional<Instant>() : failing_since_.value_or(now);
   lost_ = behind(fleet.newest);
+  if (!lost_ || !current(now)) level_at_ = now;
   review_offers(fleet.copies, now);
   if (replica_.can_propose()) plan(fleet, now);
 
@@ -122,13 +125,14 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
   if (!fleet.settled) return;
 
   Draft draft(archive_, viewer_, unix_ms_, replica_.token());
-  const bool is_caught_up = !catch_up(draft, fleet) && !lost_;
+  const bool is_joining = catch_up(draft, fleet);
   size_t taken = 0;
   size_t targets = 0;
   for (Request& request : waiting_) {
-    if (!is_caught_up || taken == max_batch || targets >= max_targets) break;
+    if (is_joining || taken == max_batch || targets >= max_targets) break;
     if (!request.change || now >= request.deadline) continue;
     const bool is_restore = request.change->op == Op::restore;
+    if (lost_ && (!is_restore || now < level_at_ + fetch_patience)) continue;
     if (!is_restore && (archive_.is_empty() || !replica_.clocks_agree())) continue;
     request.outcome = add_unless_late(draft, *request.change, unix_ms_, now);
     targets += is_restore ? max_targets : request.change->targets.size();

@@ -51,6 +51,7 @@ class RecordKeeper : public Keeper, private Contents {
   Archive archive_;
   Viewer viewer_;
   std::vector<Offer> offers_;
+  Instant level_at_;      // When the store was last not behind the fleet.
   uint64_t unix_ms_ = 0;  // As of the last tick.
   Replica replica_;       // It fills the archive as it is made, so it comes last.
 };

@@ -30,7 +30,9 @@ void SetExchange::set_keys(std::vector<VerifyingKey> keys) {
 }
 
 bool SetExchange::adopt(const Holdings& holdings) {
+  const SharedCopy before = shelf_.newest();
   for (const SharedCopy& copy : holdings.copies) shelf_.add(copy);
+  if (before && shelf_.newest() != before && shelf_.version() == before->version) server_.follow();  // Signed anew.
   former_.adopt(holdings.former);
   return follow();
 }

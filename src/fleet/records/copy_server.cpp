@@ -78,7 +78,8 @@ void CopyServer::send(Ipv4 to, Ipv4 via, std::vector<Bytes> pages, CopyPart last
 }
 
 void CopyServer::note_recent(const SharedCopy& copy) {
-  std::erase(recent_, copy);
+  std::erase_if(recent_,
+                [&](const SharedCopy& one) { return one->version == copy->version && one->scope == copy->scope; });
   recent_.push_back(copy);
   if (recent_.size() > max_recent) recent_.pop_front();
 }

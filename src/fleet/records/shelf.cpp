@@ -19,7 +19,8 @@ bool stands_for(const SignedCopy& newer, const SignedCopy& older) {
 
 void Shelf::add(SharedCopy copy) {
   const bool is_usable = (copy->records.is_whole() || !needs_whole_) && !is_beyond_horizon(records(), copy->records);
-  if (copy->version <= version() || !is_usable) return keep_if_needed(std::move(copy));
+  const bool is_signed_anew = is_key_retired_ && copy->version == version();
+  if ((copy->version <= version() && !is_signed_anew) || !is_usable) return keep_if_needed(std::move(copy));
   std::vector<SharedCopy> others = std::exchange(kept_, {});
   if (std::exchange(is_key_retired_, false)) {
     if (!supersedes(*copy, *newest_)) give_up(*newest_);

@@ -7,10 +7,7 @@ The control rotates just before the quorum is lost.
 import time
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Fleet, Phones, Plane, served, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 STEPS = "add", "use", "retire"
 PHONES = 20
