@@ -20,7 +20,7 @@ and behind by the length of any pause. Of two clocks it took the earlier. Blocks
 
 ## The median within bounds
 
-A reading is an interval as wide as its round trip, and an unread clock can be anything. So the median lies between two of the readings.
+A reading is an interval as wide as its round trip, and an unread clock can be anything. So the median lies between two of the readings, as it does for an even number of controllers.
 If those are within 2 s, the controller uses its own clock, moved into that interval. Otherwise it takes no request but a restore, and `hover status` says why.
 
 A controller remembers a dead peer's clock. So a wrong clock stops changes only if a controller is down and both others have restarted since.

@@ -18,7 +18,7 @@ std::vector<Prefix> in_force(const Records& records, PrefixList list, uint64_t u
   const std::vector<Row> rows = bundles_in(records, list);
   for (const Row& row : std::views::reverse(rows)) {
     const auto bundle = record_in<BundleRecord>(row);
-    if (bundle.until_s.value <= unix_s) continue;
+    if (!bundle.is_in_force(unix_s)) continue;
     table.next_expiry_s = std::min(table.next_expiry_s, bundle.until_s.value);
     std::ranges::copy(bundle.prefixes(), std::back_inserter(prefixes));
   }
@@ -62,7 +62,6 @@ void add_set(std::vector<uint64_t>& words, SourceRanges::Set set, std::vector<Pr
 }  // namespace
 
 RangeTable build_ranges(const Records& records, uint64_t unix_s) {
-  unix_s = std::max(unix_s, last_request_s(records));
   RangeTable table;
   std::vector<Prefix> exempt = in_force(records, PrefixList::exempt, unix_s, max_prefixes, table);
   std::vector<Prefix> blocked = in_force(records, PrefixList::blocked, unix_s, max_prefixes - exempt.size(), table);

@@ -72,7 +72,7 @@ class Sweep {
  private:
   void visit(const Row& row, bool is_edited) {
     auto bundle = record_in<BundleRecord>(row);
-    const bool is_in_force = bundle.until_s.value > unix_s_;
+    const bool is_in_force = bundle.is_in_force(unix_s_);
     if (!is_in_force) ended_bytes_ += row.key.size() + row.cells.size();
     std::vector<Prefix> kept = bundle.prefixes();
     const auto is_taken = [&](const Prefix& prefix) { return is_in_force ? take(prefix) : named_.contains(prefix); };
@@ -83,8 +83,10 @@ class Sweep {
       prefixes_left += kept.size();
       ++bundles_left;
     }
-    if (!shrinks) return;
-    bundle.set_prefixes(kept, date_);
+    const bool ends = !is_in_force && bundle.is_in_force(0);
+    if (!shrinks && !ends) return;
+    if (shrinks) bundle.set_prefixes(kept, date_);
+    if (ends) bundle.has_ended = {true, date_};
     delta.rows.push_back({row.key, tagged::encode(bundle)});
   }
 
@@ -138,8 +140,7 @@ Effect edit_prefixes(Records& records, const SignedSet& view, const Change& chan
     std::ranges::sort(sweep.taken);
     effect.reason = (sweep.taken.empty() ? "none, since none was listed" : some_prefixes(sweep.taken)) + sweep.wider;
   }
-  rows.push_back(mark_key(date.founding)
-                     .row({.asked = {true, date}, .removed = {!adds, adds ? Date{} : date}, .unix_s = {unix_s, date}}));
+  rows.push_back(mark_key(date.founding).row({.asked = {true, date}, .removed = {!adds, adds ? Date{} : date}}));
   records = records.patched(sweep.delta).value().with(std::move(rows));
   return effect;
 }

@@ -171,6 +171,18 @@ TEST(Blocks, AClockThatIsBehindBringsBackNoneThatHadEndedByTheLastRequest) {
   EXPECT_TRUE(store.blocks("192.0.2.2"));
 }
 
+TEST(Blocks, AHistoryWithAFastClockEndsOnlyThoseThatItSaw) {
+  Store store;
+  store.change(Op::block, "192.0.2.1");
+  Store fast{store.recovered(7'200'000)};
+  fast.change(Op::block, "192.0.2.2");
+  store.change(Op::block, "192.0.2.3");
+  store.absorb(fast.records);
+  EXPECT_TRUE(covers(store.records, fast.records));
+  EXPECT_FALSE(store.blocks("192.0.2.1"));
+  EXPECT_TRUE(store.blocks("192.0.2.2") && store.blocks("192.0.2.3"));
+}
+
 TEST(Blocks, ThoseThatHaveEndedTakeBoundedRoom) {
   Store store;
   for (uint32_t request = 0; request < 8; ++request) {

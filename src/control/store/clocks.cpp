@@ -11,7 +11,8 @@ void Clocks::note(Ipv4 controller, uint64_t unix_ms, Instant asked_at, Instant h
   if (was_set || fresh.width() <= std::max(known.width(), tolerance / 4)) known = fresh;
 }
 
-// The unread clocks may all be behind the others, or all ahead.
+// The unread clocks may all be behind the others, or all ahead. An even number has two in the middle, and either may be
+// right.
 std::optional<Clocks::Bounds> Clocks::median() const {
   const size_t middle = (controllers_ - 1) / 2;
   const size_t unread = controllers_ - read_.size();
@@ -24,7 +25,7 @@ std::optional<Clocks::Bounds> Clocks::median() const {
   }
   std::ranges::sort(least);
   std::ranges::sort(most);
-  return Bounds{least[middle - unread], most[middle]};
+  return Bounds{least[middle - unread], most[controllers_ / 2]};
 }
 
 bool Clocks::agree() const {

@@ -25,13 +25,12 @@ json::object entry_json(const Prefix& prefix, uint64_t until_s, uint64_t unix_s)
 
 // The latest request's come first.
 json::object list_json(const Records& records, const Listing& wanted, uint64_t unix_s) {
-  unix_s = std::max(unix_s, last_request_s(records));
   json::array listed;
   size_t count = 0;
   const std::vector<Row> rows = bundles_in(records, wanted.list);
   for (const Row& row : std::views::reverse(rows)) {
     const auto bundle = record_in<BundleRecord>(row);
-    if (bundle.until_s.value <= unix_s) continue;
+    if (!bundle.is_in_force(unix_s)) continue;
     for (const Prefix& prefix : bundle.prefixes()) {
       const std::optional<Prefix>& other = wanted.overlapping;
       if (other && !other->contains(prefix) && !prefix.contains(*other)) continue;

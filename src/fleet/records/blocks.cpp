@@ -83,14 +83,6 @@ RecordKey<MarkRecord> mark_key(uint64_t founding) { return {key_of(mark_letter, 
 
 std::vector<Row> marks_in(const Records& records) { return records.rows(all_keys() + mark_letter); }
 
-uint64_t last_request_s(const Records& records) {
-  Dated<uint64_t> last;
-  for (const Row& row : marks_in(records)) {
-    if (const Dated<uint64_t> time = record_in<MarkRecord>(row).unix_s; time.date > last.date) last = time;
-  }
-  return last.value;
-}
-
 std::vector<Row> bundles_in(const Records& records, PrefixList list) {
   return records.rows(all_keys() + static_cast<char>(list));
 }
@@ -131,7 +123,7 @@ Records without_lifted(const Records& joined, const Records& ours, const Records
       std::ranges::set_intersection(bundle.prefixes(), record_in<BundleRecord>(*their).prefixes(),
                                     std::back_inserter(kept));
       bundle.set_prefixes(kept, date);
-      delta.rows.push_back({our->key, tagged::encode(bundle)});
+      delta.rows.push_back(join({our->key, tagged::encode(bundle)}, {their->key, their->cells}));
     }
   });
   Records records = joined.patched(delta).value_or(joined);

@@ -27,32 +27,31 @@ struct BundleRecord {
 
   Dated<uint64_t> until_s;  // Since 1970, by the controllers' clocks. It keeps the date of the request.
   Dated<Bytes> packed;
+  Dated<bool> has_ended;  // A later request found it expired, so no clock that is behind brings it back.
 
+  [[nodiscard]] bool is_in_force(uint64_t unix_s) const { return until_s.value > unix_s && !has_ended.value; }
   [[nodiscard]] std::vector<Prefix> prefixes() const;  // In order.
   void set_prefixes(std::span<const Prefix> sorted, const Date& date);
 
   static void fields(auto& self, auto& field) {
     field(1, self.until_s);
     field(2, self.packed);
+    field(3, self.has_ended);
   }
 };
 
 struct MarkRecord {
-  Dated<bool> asked;       // The last request about either list.
-  Dated<bool> removed;     // The last of those that took prefixes off.
-  Dated<uint64_t> unix_s;  // The time of the last request.
+  Dated<bool> asked;    // The last request about either list.
+  Dated<bool> removed;  // The last of those that took prefixes off.
 
   static void fields(auto& self, auto& field) {
     field(1, self.asked);
     field(2, self.removed);
-    field(3, self.unix_s);
   }
 };
 
 [[nodiscard]] RecordKey<MarkRecord> mark_key(uint64_t founding);
 [[nodiscard]] std::vector<Row> marks_in(const Records& records);
-// The time of the last request about the lists. No clock that is behind it may bring back what had ended by then.
-[[nodiscard]] uint64_t last_request_s(const Records& records);
 // The oldest first.
 [[nodiscard]] std::vector<Row> bundles_in(const Records& records, PrefixList list);
 [[nodiscard]] std::vector<Row> make_bundles(PrefixList list, std::span<const Prefix> sorted, uint64_t until_s,
