@@ -49,7 +49,7 @@ std::string Keeper::why_unavailable(Instant now) const {
   if (current(now) && version().epoch == 0 && !may_found_) {
     return "the store is empty and no balancer has a set; restore a backup, or start a new fleet with --bootstrap";
   }
-  const std::string why = trouble(now).empty() ? "" : fmt::format("this controller {}", trouble(now));
+  std::string why = trouble(now).empty() ? "" : fmt::format("this controller {}", trouble(now));
   if (current(now) && !why.empty()) return why;
   return fmt::format("no quorum of controllers answered in time; send the request again with the same request_id{}",
                      why.empty() ? "" : " (" + why + ")");

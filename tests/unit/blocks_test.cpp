@@ -187,6 +187,7 @@ TEST(Blocks, ThoseThatHaveEndedTakeBoundedRoom) {
   Store store;
   for (uint32_t request = 0; request < 8; ++request) {
     std::vector<Prefix> prefixes;
+    prefixes.reserve(40'000);
     for (uint32_t host = 0; host < 40'000; ++host) prefixes.push_back(Prefix::of(Address::of({request << 24 | host})));
     store.change(Op::unblock, prefixes);
   }

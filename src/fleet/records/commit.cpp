@@ -27,6 +27,7 @@ Records with_lists_applied(const Records& records) {
     const Membership member = membership_of(records, row);
     if (member.backend.state < BackendState::leaving) pools.insert(member.terms.pool);
   }
+  rows.reserve(pools.size());
   for (const std::string& pool : pools) rows.push_back(pool_key(default_name, pool).row({.listed = list.members}));
 
   for (const std::string& name : services_in(records)) {
