@@ -37,11 +37,18 @@ std::vector<Ipv4> timed_by(const Change& change, const Effect& effect) {
 }
 
 // The gates whose closing the answer vouches for: those that the change has stopped, and those that it names, since a
-// repeat vouches for as much as the first. To name a service is to name them all.
-std::vector<Ipv4> vouched_for(const Change& change, uint64_t counter, const BackendSet& set, const GateWatch& watch) {
+// repeat vouches for as much as the first. To name a service is to name them all. A change to a backend that was active
+// has called nothing off.
+std::vector<Ipv4> vouched_for(const Change& change, const Outcome& outcome, const BackendSet& set,
+                              const GateWatch& watch) {
+  absl::flat_hash_set<Ipv4> were_active;
+  for (const auto& [address, before, after] : outcome.effect.changed) {
+    if (before.state == BackendState::active) were_active.insert(address);
+  }
   std::vector<Ipv4> gates = named_by(change);
+  std::erase_if(gates, [&](Ipv4 gate) { return were_active.contains(gate); });
   for (const Backend& backend : set.backends) {
-    if (backend.is_member() && (change.services || watch.was_narrowed_by(backend.address, counter)))
+    if (backend.is_member() && (change.services || watch.was_narrowed_by(backend.address, outcome.version.counter)))
       gates.push_back(backend.address);
   }
   return gates;
@@ -54,7 +61,7 @@ void Confirmations::add(Ticket ticket, const std::optional<Change>& change, Outc
   std::vector<Ipv4> closing;
   if (change && !change->dry_run && outcome.effect.ruling == Ruling::done) {
     outcome.unconfirmed = stopped_by(*change, set);
-    closing = vouched_for(*change, outcome.version.counter, set, gates_);
+    closing = vouched_for(*change, outcome, set, gates_);
     for (const Ipv4 gate : timed_by(*change, outcome.effect)) {
       gates_.backdate(gate, outcome.version.counter, change->deadline_s, now - change->waited);
     }

@@ -157,6 +157,15 @@ TEST_F(Doors, ASplitOrAMoveMayNotLeaveAPortToAServerThatIsDead) {
   EXPECT_EQ(split({{"green", 100}}).ruling, Ruling::done);
 }
 
+TEST_F(Doors, ADrainDoesNotWaitOutAWordThatItHasNotCalledOff) {
+  cut = {web};
+  restart(0);
+  run(500ms);
+  const Instant asked = now;
+  EXPECT_EQ(change(Op::drain, web, true).ruling, Ruling::done);
+  EXPECT_LT(now - asked, 2s);
+}
+
 TEST_F(Doors, BalancersOwnFindingsAreShown) {
   report = {"9.9", "xdp", "", {both}};
   run(1s);
