@@ -1,7 +1,7 @@
-# A capture hides a gap
+# `capture` hid the gap that a gate's restart left
 
-- **Found by:** A model tester, on 0.6.0.
-- **How it showed:** A gate restarted during a capture, and the file lacked its replies for a while. The command did not say so.
-- **Cause,** by reading: The controller learns that the gate had forgotten the order, and renews it in silence.
+- **Found by:** A model tester.
+- **How it showed:** The file had 240 to 265 of 400 replies, and no loss was reported.
+- **Cause:** The controller started that node's stream again, and kept no note. If it had received nothing yet, it did not even learn of the restart.
+- **Fix:** An order says that the stream had begun, so a node that has forgotten it always says so. Such a node, and one that answered late, is named at the end.
 - **Test:** `tests/finds/operator/test_capture_hides_a_gap.py`.
-- **Status:** Open. No fix has been tried.

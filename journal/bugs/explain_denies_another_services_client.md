@@ -1,7 +1,7 @@
-# `explain` denies another service's client
+# `explain` denied another service's client
 
-- **Found by:** A model tester, on 0.6.0.
-- **How it showed:** `hover explain` said "No backend holds a connection of this phone" of a client of a second service.
-- **Cause,** by reading: Only the default service is searched, and the answer does not say so.
+- **Found by:** A model tester.
+- **How it showed:** It said that no backend held a connection of a client that had three, to a service other than the default.
+- **Cause:** It searches one service, and did not say so.
+- **Fix:** If there are others, it names the one that it searched. To search them all would take 65,536 hashes for each port of up to 1,024 services.
 - **Test:** `tests/finds/operator/test_explain_denies_another_services_client.py`.
-- **Status:** Open. No fix has been tried.

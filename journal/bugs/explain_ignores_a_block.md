@@ -1,7 +1,7 @@
-# `explain` ignores a block
+# `explain` said that every balancer forwards a blocked client
 
-- **Found by:** A model tester, on 0.6.0.
-- **How it showed:** Every balancer dropped a blocked client's packets, while `hover explain` said that each sends them to its backend.
-- **Cause,** by reading: The explanation does not consult the blocks.
+- **Found by:** A model tester.
+- **How it showed:** The client got no answer, and `explain` named the backend that its packets would go to.
+- **Cause:** Blocks are applied before the decision that `explain` shows.
+- **Fix:** The answer begins with any block that holds the address.
 - **Test:** `tests/finds/operator/test_explain_ignores_a_block.py`.
-- **Status:** Open. No fix has been tried.

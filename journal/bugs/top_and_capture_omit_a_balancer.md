@@ -1,7 +1,8 @@
-# `top` and `capture` omit a balancer in silence
+# `top` and `capture` left out a balancer, and said that nothing was missing
 
-- **Found by:** A model tester, on 0.6.0.
-- **How it showed:** With one of two balancers cut off from the controllers, half of the traffic was missing, and neither command said so.
-- **Cause,** by reading: Both ask only the balancers that are up, and name none of the others.
+- **Found by:** A model tester.
+- **How it showed:** One balancer of two was cut off from the controllers. Both commands showed about half of 60 calls, and named no silent node.
+- **Cause:** They asked only the balancers that were up, and named only those that had been asked.
+- **Fix:** They ask every balancer that the controller knows of.
+- **Cost:** While one is down, each waits about 0.5 s for it.
 - **Test:** `tests/finds/operator/test_top_and_capture_omit_a_balancer.py`.
-- **Status:** Open. No fix has been tried.

@@ -627,6 +627,7 @@ void Balancer::set_keys(const NodeKeys& keys) {
 
 BalancerStats Balancer::stats() const {
   BalancerStats stats{{Role::balancer, ready(), exchange_.version(), table_version_.counter, table_digest_}};
+  stats.greeting.is_stopping = withdrawn_;
   stats.drops += engine_counts_.drops;
   stats.drops += outbox_.drops;
   stats.drops += channel_.drops();

@@ -99,7 +99,7 @@ std::string capture_view(const json::object& answer) {
   if (answer.at("lost") != 0)
     text += fmt::format("{} more came too fast to be kept.\n", json::serialize(answer.at("lost")));
   if (const auto silent = json::value_to<std::vector<std::string>>(answer.at("silent_nodes")); !silent.empty())
-    text += fmt::format("Packets may be missing from {}, which gave no answer.\n", some_of(silent));
+    text += fmt::format("Packets may be missing from {}, which gave no answer or restarted.\n", some_of(silent));
   return text;
 }
 

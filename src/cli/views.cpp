@@ -292,8 +292,15 @@ std::string log_view(const json::object& log) {
 
 std::string explain_view(const json::object& explanation) {
   const json::array& flows = explanation.at("flows").as_array();
-  if (flows.empty()) return "No backend holds a connection of this phone.\n";
   std::string text;
+  if (const json::value blocks = field(explanation, "blocks"); blocks.is_array() && !blocks.get_array().empty()) {
+    text += fmt::format("BLOCKED: balancers drop every packet from {}. What follows holds once the block ends.\n",
+                        cell(blocks.get_array().front().at("prefix")));
+  }
+  if (const json::value others = field(explanation, "other_services"); !others.is_null() && others != 0)
+    text +=
+        fmt::format("Only the service {} was searched; --service names another.\n", cell(explanation.at("service")));
+  if (flows.empty()) return text + "No backend holds a connection of this phone.\n";
   for (const json::value& flow : flows) text += flow_view(flow);
   if (flows.size() == PhoneSearch::max_flows)
     return text + "The search stops at so many; give the phone's port to find another.\n";

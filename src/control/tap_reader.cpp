@@ -25,9 +25,10 @@ void TapReader::handle(Ipv4 from, const TapReport& report) {
   if (report.stream != order_.stream || found == nodes_.end()) return;
   Node& node = found->second;
   if (report.state == TapReport::State::forgotten) {
-    node = {.lost = node.lost, .is_queued = node.is_queued};
+    node = {.lost = node.lost, .is_queued = node.is_queued, .has_gap = true};
     return;
   }
+  if (!node.state && node.is_silent()) node.has_gap = true;
   node.unanswered = 0;
   if (node.state != TapReport::State::ended) node.state = report.state;
   node.size = std::max(node.size, report.size);
@@ -62,6 +63,7 @@ void TapReader::ask(Ipv4 address, Node& node, uint8_t reports, Instant now) {
   order_.permit = node.permit;
   order_.received = node.received;
   order_.reports = reports;
+  order_.has_begun = node.state == TapReport::State::open;
   channel_.send(address, Query{.tap = order_});
   ++node.unanswered;
   node.ask_at = now + (node.is_silent() ? renewal_interval : retry_interval);
@@ -70,7 +72,7 @@ void TapReader::ask(Ipv4 address, Node& node, uint8_t reports, Instant now) {
 std::vector<Ipv4> TapReader::silent_nodes() const {
   std::vector<Ipv4> silent;
   for (const auto& [address, node] : nodes_) {
-    if (node.is_silent()) silent.push_back(address);
+    if (node.is_silent() || (node.has_gap && order_.flow.phone)) silent.push_back(address);
   }
   std::ranges::sort(silent, std::less{});
   return silent;

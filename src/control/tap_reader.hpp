@@ -20,6 +20,7 @@ class TapReader {
     int unanswered = 0;
     bool is_queued = false;
     std::optional<Signed<TapPermit>> permit;
+    bool has_gap = false;  // Its stream began late, or began again.
 
     [[nodiscard]] bool is_silent() const { return unanswered > tries_until_silent; }
     [[nodiscard]] bool has_ended() const { return state > TapReport::State::open && received >= size; }
@@ -34,6 +35,7 @@ class TapReader {
   void tick(Instant now);
 
   [[nodiscard]] absl::flat_hash_map<Ipv4, Node>& nodes() { return nodes_; }
+  // For a capture, these include the nodes that were silent for a part of it.
   [[nodiscard]] std::vector<Ipv4> silent_nodes() const;
   // These two leave out the silent.
   [[nodiscard]] bool have_all_answered() const;

@@ -1,4 +1,3 @@
-#include <numeric>
 
 #include "balancer/balancer.hpp"
 #include "daemon/role_metrics.hpp"
@@ -62,7 +61,7 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);
   metrics.counter("served_connections_total", "Of those, the ones that its server took up without delay.",
-                  std::accumulate(status.served.begin(), status.served.end(), uint64_t{0}));
+                  stats.served);
   for (const bool ipv6 : {false, true}) {
     metrics.gauge("reply_relays", "Balancers that its replies go through, since they are lost on the direct way.",
                   stats.reply_relays.at(ipv6 ? 1 : 0), {{"family", ipv6 ? "ipv6" : "ipv4"}});

@@ -35,6 +35,7 @@ struct TapOrder {
   uint8_t reports = 1;    // It may be answered with so many.
   bool stops = false;
   std::optional<Signed<TapPermit>> permit;
+  bool has_begun = false;  // The node has said that the stream is open.
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.stream);
@@ -43,6 +44,7 @@ struct TapOrder {
     field(4, self.reports);
     field(5, self.stops);
     field(6, self.permit);
+    field(7, self.has_begun);
   }
 };
 

@@ -23,7 +23,7 @@ void TapServer::handle(const Received& message, const TapOrder& order, std::span
     if (order.permit->open(keys) != TapPermit{channel_.address(), message.from, order.stream, order.flow}) return;
     if (order.flow.phone && is_capturing())
       return channel_.reply(message, Answers{.tap = TapReport{order.stream, TapReport::State::busy}});
-    if (order.received != 0)
+    if (order.received != 0 || order.has_begun)
       return channel_.reply(message, Answers{.tap = TapReport{order.stream, TapReport::State::forgotten}});
     if (streams_.size() == max_streams) {
       streams_.erase(std::ranges::min_element(streams_, {}, [&](const auto& one) {

@@ -344,6 +344,7 @@ GateStats Gate::stats(Instant now) const {
   GateStats stats = stats_;
   stats.status = status(now);
   stats.ailments = health_.ailments();
+  stats.served = health_.ever_served();
   stats.services = member_.services();
   stats.standing = member_.standing();
   stats.drain_deadline = member_.drain_deadline();

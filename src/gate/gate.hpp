@@ -31,6 +31,7 @@ struct GateStats {
   Duration drain_deadline{};
   uint64_t polls = 0;
   uint64_t lookups = 0;
+  uint64_t served = 0;
   uint64_t closed_at_deadline = 0;
   uint64_t closed_before_deadline = 0;
   uint64_t repeated_syn_acks = 0;

@@ -45,7 +45,9 @@ void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
     watched.outcomes.note_queue_stands(watched.waited);
     // A look shows the end of a fault that it can see, at once and at no phone's cost.
     if (watched.ill()) watched.outcomes.forgive();
+    const uint32_t served = watched.outcomes.served();
     watched.outcomes.tick();
+    ever_served_ += watched.outcomes.served() - served;
   }
 }
 

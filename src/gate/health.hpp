@@ -36,6 +36,8 @@ class Health {
   [[nodiscard]] bool listens() const;
   // Running counts of the phones that were served: for each port, those of IPv4 and then those of IPv6.
   [[nodiscard]] std::vector<uint32_t> served() const;
+  // At all the doors that it has ever had.
+  [[nodiscard]] uint64_t ever_served() const { return ever_served_; }
   // Whether these are the doors that it last examined.
   [[nodiscard]] bool watches(std::span<const PoolDoor> doors) const;
 
@@ -68,6 +70,7 @@ class Health {
 
   Host& host_;
   std::vector<Watched> doors_;
+  uint64_t ever_served_ = 0;
   std::array<std::optional<Ill>, 2> general_;
 };
 

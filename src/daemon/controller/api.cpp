@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
+#include "daemon/controller/api_blocks.hpp"
 #include "daemon/controller/api_json.hpp"
 #include "daemon/controller/api_requests.hpp"
 #include "daemon/controller/api_services.hpp"
@@ -225,14 +226,24 @@ void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
 }
 
 void Api::explain(HttpRequest& request, const Respond& respond) {
-  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], *loop_.services(),
-                                              request.query.emplace("service", default_name).first->second);
+  const SharedServices services = loop_.services();
+  const std::string service = request.query.emplace("service", default_name).first->second;
+  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], *services, service);
+  const auto describe = [service, others = services->size() - 1, phone = flows.front().phone](
+                            std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s) {
+    boost::json::object object = explain_json(reports, set);
+    object["service"] = service;
+    object["other_services"] = others;
+    object["blocks"] = blocks_of(phone, set, unix_s);
+    return answer(object);
+  };
   const auto inquire = flows.front().phone_port == 0 ? &Controller::explain_phone : &Controller::explain;
   loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
-            [this, respond](const Controller& controller, Controller::Answer found, Instant) {
+            [this, respond, describe](const Controller& controller, Controller::Answer found, Instant time) {
               if (const auto* failed = std::get_if<Outcome>(&found.result)) return respond(refusal(failed->effect));
-              render(respond, [reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
-                               set = controller.set()] { return answer(explain_json(reports, set)); });
+              render(respond, [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
+                               set = controller.set(),
+                               unix_s = controller.unix_ms(time) / 1000] { return describe(reports, set, unix_s); });
             });
 }
 

@@ -1,4 +1,5 @@
-#include <boost/json.hpp>
+#include "daemon/controller/api_blocks.hpp"
+
 #include <ranges>
 
 #include "daemon/controller/api.hpp"
@@ -43,6 +44,11 @@ json::object list_json(const Records& records, const Listing& wanted, uint64_t u
 }
 
 }  // namespace
+
+json::value blocks_of(const Address& address, const SharedSet& set, uint64_t unix_s) {
+  if (!set || !set->copy) return json::array();
+  return list_json(set->copy->records, {PrefixList::blocked, Prefix::of(address)}, unix_s).at("prefixes");
+}
 
 void Api::prefixes(HttpRequest& request, const Respond& respond) {
   Listing wanted{request.path == "/v1/blocks" ? PrefixList::blocked : PrefixList::exempt};

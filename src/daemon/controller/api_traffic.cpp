@@ -53,11 +53,10 @@ json::object top_json(const FleetTraffic& traffic, const Connections& connection
           {"silent_balancers", addresses_json(traffic.silent)}};
 }
 
-std::vector<Ipv4> balancers_up(const FleetView& view) {
-  std::vector<Ipv4> addresses;
-  for (const NodeView& balancer : view.balancers) {
-    if (balancer.up) addresses.push_back(balancer.address);
-  }
+// One that this controller does not hear may be forwarding all the same, so it is asked too, and named if it is silent.
+std::vector<Ipv4> all_balancers(const FleetView& view) {
+  std::vector<Ipv4> addresses(view.balancers.size());
+  std::ranges::transform(view.balancers, addresses.begin(), &NodeView::address);
   return addresses;
 }
 
@@ -81,7 +80,7 @@ void Api::top(HttpRequest& request, const Respond& respond) {
     for (const BackendView& one : view.backends) {
       if (one.status && one.health != GateHealth::silent) (*connections)[one.backend.address] = one.status->connections;
     }
-    controller.traffic().survey(balancers_up(view), [=, this](const std::shared_ptr<const FleetTraffic>& traffic) {
+    controller.traffic().survey(all_balancers(view), [=, this](const std::shared_ptr<const FleetTraffic>& traffic) {
       render(respond, [=] { return answer(top_json(*traffic, *connections, limit)); });
     });
   });
@@ -93,8 +92,8 @@ void Api::capture(HttpRequest& request, const Respond& respond) {
   loop_.post([this, respond, asked = parse_capture(request.body), who = token->name](Controller& controller,
                                                                                      Instant time) {
     const FleetView view = controller.view(time);
-    std::vector<Ipv4> nodes = balancers_up(view);
-    if (!asked.received && (nodes.empty() || !view.set))
+    std::vector<Ipv4> nodes = all_balancers(view);
+    if (!asked.received && (std::ranges::none_of(view.balancers, &NodeView::up) || !view.set))
       return respond(error_response(503, "this controller hears no balancer"));
     for (const BackendView& one : view.backends) nodes.push_back(one.backend.address);
     try {

@@ -6,10 +6,7 @@ counts all that the other doors have ever served a second time. In the control, 
 
 import time
 
-from known import known_issue
 from routed_kit import SECOND4, TRIGGER, A, fleet  # noqa: F401
-
-pytestmark = known_issue("Wrong reports")
 
 
 @TRIGGER

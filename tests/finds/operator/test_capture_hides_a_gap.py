@@ -9,9 +9,6 @@ import subprocess
 import time
 
 from commands_kit import CASES, CHAT_PORT, Phones, Services, segments_with_data, served
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

@@ -5,9 +5,6 @@ Trigger: the phone is connected to `media`. Only the default service is searched
 """
 
 from commands_kit import CASES, CHAT_PORT, MEDIA_PORT, Phones, Services, served, within
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

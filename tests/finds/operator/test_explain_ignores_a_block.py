@@ -5,9 +5,6 @@ the backend, and does not mention the block.
 
 from conftest import eventually
 from commands_kit import CASES, CHAT_PORT, Phones, Services, served
-from known import known_issue
-
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 
 
 @CASES

@@ -10,9 +10,7 @@ import subprocess
 import pytest
 from conftest import eventually
 from commands_kit import CASES, CHAT_PORT, Phones, Services, segments_with_data, served
-from known import known_issue
 
-pytestmark = known_issue("Wrong reports", at="BROKEN")
 COUNT = 60
 
 

@@ -1,10 +1,7 @@
 """N7. With half of the balancers down, such as one of two, a dead backend was never evicted, and nothing said why."""
 
 import pytest
-from known import known_issue
 from resets_kit import address, members, server, within
-
-pytestmark = known_issue("Orders")
 
 
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
