@@ -106,16 +106,19 @@ void check_room_in_pools(const Services& before, const Services& after) {
   }
 }
 
-uint16_t parts_of(const ServiceListener& listener, std::string_view pool) {
-  const auto found = std::ranges::find(listener.split, pool, &PoolShare::pool);
-  return found != listener.split.end() ? found->parts : 0;
-}
-
 // A port that opens takes after the first, or after itself if its service's removal is called off.
-uint16_t parts_before(const ServiceEntry& old, uint16_t port, std::string_view pool) {
+const std::vector<PoolShare>& split_before(const ServiceEntry& old, uint16_t port) {
   const auto same = std::ranges::find(old.listeners, port, &ServiceListener::port);
   const bool is_its_own = same != old.listeners.end() && (same->is_open || old.stage != ServiceStage::open);
-  return parts_of(is_its_own ? *same : old.listeners.front(), pool);
+  return (is_its_own ? *same : old.listeners.front()).split;
+}
+
+// The most that an empty pool may get. A port that has only empty pools has no clients to lose by a move between them.
+uint16_t most_for_empty(std::string_view pool, const std::vector<PoolShare>& old, const Pools& filled) {
+  const auto own = std::ranges::find(old, pool, &PoolShare::pool);
+  if (own == old.end() || own->parts == 0) return 0;
+  const auto serves = [&](const PoolShare& share) { return share.parts > 0 && filled.contains(share.pool); };
+  return std::ranges::any_of(old, serves) ? own->parts : 100;
 }
 
 // A misspelt pool must not take over a service that has clients. A new service may come before its backends.
@@ -128,7 +131,8 @@ void check_no_empty_pool_gains(const Services& before, const SignedSet& after) {
     const auto& [pool, parts] = *part.share;
     if (filled.contains(pool)) continue;
     const auto old = std::ranges::find(before, part.service->name, &ServiceEntry::name);
-    if (old == before.end() || old->listeners.empty() || parts <= parts_before(*old, part.at.door.port, pool)) continue;
+    if (old == before.end() || old->listeners.empty()) continue;
+    if (parts <= most_for_empty(pool, split_before(*old, part.at.door.port), filled)) continue;
     throw Error("pool: {0} has no active backend; add one with `hover backend add ADDRESS --pool {0}`, or force it",
                 pool);
   }

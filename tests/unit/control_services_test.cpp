@@ -119,6 +119,12 @@ TEST_F(ServiceEdits, RemovalDrainsThenClosesThenFreesTheAddress) {
   EXPECT_EQ(media(), (ServiceEntry{"media", {}, *parse_address("2001:db8::2"), {{443}}}));
 }
 
+TEST_F(ServiceEdits, AServiceThatHasNoBackendsYetMayBeSplitBetweenItsPools) {
+  must(R"("op":"add_service", "service":"new", "ipv4":"192.0.2.3", "ports":[443], "split":{"a":90, "b":10})");
+  must(R"("op":"split", "service":"new", "split":{"a":10, "b":90})");
+  EXPECT_THAT(refusal(R"("op":"split", "service":"new", "split":{"c":100})"), HasSubstr("c has no active backend"));
+}
+
 TEST_F(ServiceEdits, ARemovedPortLendsItsEmptyPoolToNoOther) {
   must(R"("op":"split", "service":"media", "ports":[80], "split":{"empty":100}, "force":true)");
   must(R"("op":"add_service", "service":"media", "ports":[443])");
