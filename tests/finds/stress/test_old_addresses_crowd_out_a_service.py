@@ -18,7 +18,7 @@ def test_a_pool_that_has_had_many_services_serves_the_next(lab, trigger):
                      "pool": "canary" if number in chosen else f"p{number}"} for number in range(1, 66)]
         fleet.must("apply", backends=[backend(0), backend(1), {"address": backend(2), "pool": "canary"}] +
                    [{"address": f"10.200.1.{number}", "pool": f"p{number}"} for number in range(1, 66)],
-                   services=services)
+                   services=services, force=True)  # The other pools have no servers.
 
     for chosen in (range(1, 17), range(17, 33), range(33, 49), range(49, 64 if trigger else 63)):
         give_canary_to(chosen)
