@@ -103,6 +103,9 @@ class HttpClient {
   HttpClient(HttpClient&& other) noexcept;
   HttpClient& operator=(HttpClient&& other) noexcept;
 
+  // Makes its connections from this address of the host's. `host` must then be an address too.
+  void call_from(std::string source);
+
   // Returns a response of any status. Throws HttpFailure if none has come within `timeout`.
   HttpResponse send(const HttpRequest& request, Duration timeout);
 

@@ -37,6 +37,8 @@ class HttpClient::Connection {
   Connection(std::string host, uint16_t port, const std::optional<TlsFiles>& tls)
       : host_(std::move(host)), port_(std::to_string(port)), tls_(tls ? load_tls(*tls) : nullptr) {}
 
+  void call_from(std::string source) { source_ = std::move(source); }
+
   HttpResponse send(const HttpRequest& request, Duration timeout) {
     WireRequest message = compose(request, authority());
     const Instant deadline = Instant::clock::now() + timeout;
@@ -86,7 +88,12 @@ class HttpClient::Connection {
   asio::awaitable<void> connect(Instant deadline) {
     const auto endpoints = Tcp::resolver(io_).resolve(host_, port_);
     plain_.emplace(io_).expires_at(deadline);
-    co_await plain_->async_connect(endpoints, use_awaitable);
+    if (source_.empty()) {
+      co_await plain_->async_connect(endpoints, use_awaitable);
+    } else {
+      plain_->socket() = Tcp::socket(io_, {asio::ip::make_address(source_), 0});
+      co_await plain_->async_connect(endpoints.begin()->endpoint(), use_awaitable);
+    }
     plain_->socket().set_option(Tcp::no_delay(true));
     if (!tls_) co_return;
     secure_.emplace(*plain_, *tls_).set_verify_mode(asio::ssl::verify_peer);
@@ -123,6 +130,7 @@ class HttpClient::Connection {
 
   std::string host_;
   std::string port_;
+  std::string source_;
   std::shared_ptr<asio::ssl::context> tls_;
   asio::io_context io_{1};
   std::optional<beast::tcp_stream> plain_;
@@ -134,6 +142,8 @@ HttpClient::HttpClient(std::string host, uint16_t port, const std::optional<TlsF
 HttpClient::~HttpClient() = default;
 HttpClient::HttpClient(HttpClient&&) noexcept = default;
 HttpClient& HttpClient::operator=(HttpClient&&) noexcept = default;
+
+void HttpClient::call_from(std::string source) { connection_->call_from(std::move(source)); }
 
 HttpResponse HttpClient::send(const HttpRequest& request, Duration timeout) {
   return connection_->send(request, timeout);

@@ -93,6 +93,18 @@ unsigned device_index(const std::string& device) {
   return index;
 }
 
+std::vector<Address> host_addresses(std::optional<unsigned> device) {
+  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}); };
+  return list_whole<Address>("list the host's addresses", ask, [&](const nlmsghdr& answer, auto& addresses) {
+    const auto& header = header_of<ifaddrmsg>(answer);
+    const nlattr* own_end = find_attribute<ifaddrmsg>(answer, IFA_LOCAL);  // If so, the other may be the peer's.
+    const nlattr* address = own_end != nullptr ? own_end : find_attribute<ifaddrmsg>(answer, IFA_ADDRESS);
+    if (header.ifa_index == device.value_or(header.ifa_index) && header.ifa_scope != RT_SCOPE_LINK &&
+        is_ip(header.ifa_family) && address != nullptr)
+      addresses.push_back(address_in(address));
+  });
+}
+
 std::set<unsigned> devices_to_routers() {
   const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
   const auto devices = list_whole<unsigned>("list the host's routes", ask, [](const nlmsghdr& answer, auto& found) {
@@ -163,17 +175,6 @@ void DeviceRouting::outrank_ipv4_default(uint32_t table) {
   }
 }
 
-std::vector<Address> DeviceRouting::addresses() const {
-  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}); };
-  return list_whole<Address>("list the host's addresses", ask, [&](const nlmsghdr& answer, auto& addresses) {
-    const auto& header = header_of<ifaddrmsg>(answer);
-    const nlattr* address = find_attribute<ifaddrmsg>(answer, IFA_ADDRESS);
-    if (header.ifa_index == index_ && header.ifa_scope != RT_SCOPE_LINK && is_ip(header.ifa_family) &&
-        address != nullptr)
-      addresses.push_back(address_in(address));
-  });
-}
-
 void DeviceRouting::add_address(const Address& address) { edit_address(Edit::add, address); }
 
 void DeviceRouting::edit_address(Edit edit, const Address& address) {
@@ -213,6 +214,13 @@ void DeviceRouting::edit_local_route(Edit edit, const CallSource& route, uint8_t
   mnl_attr_put(request, RTA_DST, called.size(), called.data());
   mnl_attr_put_u32(request, RTA_OIF, index_);
   if (source) mnl_attr_put(request, RTA_PREFSRC, source.size(), source.data());
+  if (adds && protocol == of_source) {
+    // TCP would size its segments for the loopback, and learns of no narrower way by a local route.
+    constexpr uint32_t fits_any_way = 1280;
+    nlattr* metrics = mnl_attr_nest_start(request, RTA_METRICS);
+    mnl_attr_put_u32(request, RTAX_MTU, fits_any_way);
+    mnl_attr_nest_end(request, metrics);
+  }
   if (protocol == of_source && !called.is_ipv4()) mnl_attr_put_u32(request, RTA_PRIORITY, 1);
   finish(adds ? "add a local route on" : "remove a local route from", edit);
 }
@@ -276,7 +284,7 @@ void DeviceRouting::capture_from(const SourceRule& rule, uint32_t table) {
 // A rule goes after its address, and an older rule only once its successor is there.
 void DeviceRouting::keep_only(std::span<const SourceRule> kept, uint32_t table) {
   const auto kept_for = [&](const Address& address) { return std::ranges::find(kept, address, &SourceRule::source); };
-  for (const Address& address : addresses()) {
+  for (const Address& address : host_addresses(index_)) {
     if (kept_for(address) == kept.end()) edit_address(Edit::remove, address);
   }
   const std::vector<ListedRule> rules = list_rules();

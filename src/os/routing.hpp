@@ -13,6 +13,9 @@ namespace hover {
 // Throws Error if there is no such device.
 [[nodiscard]] unsigned device_index(const std::string& device);
 
+// Those of one device, or of all, but for those of the link.
+[[nodiscard]] std::vector<Address> host_addresses(std::optional<unsigned> device = std::nullopt);
+
 // The devices by which a single-path route of the host's leads to a router.
 [[nodiscard]] std::set<unsigned> devices_to_routers();
 
@@ -59,9 +62,6 @@ class DeviceRouting {
 
   // Makes `address` one of this host's own.
   void add_address(const Address& address);
-
-  // But for those of the link.
-  [[nodiscard]] std::vector<Address> addresses() const;
 
   // Adds a local route with that source. For IPv6 it counts only after prefer_only(), since the kernel's own is better.
   void prefer_source(const CallSource& preferred);

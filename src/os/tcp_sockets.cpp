@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "os/fd.hpp"
+#include "os/routing.hpp"
 #include "os/wait.hpp"
 #include "packet/gate/examination.hpp"
 
@@ -18,6 +19,11 @@ namespace {
 
 const inet_diag_msg& socket_in(const nlmsghdr& answer) {
   return *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&answer));
+}
+
+Address address_in(uint8_t family, const uint32_t* words) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(words);
+  return family == AF_INET ? Address::from_ipv4(bytes) : Address::from_ipv6(bytes);
 }
 
 // sock_diag also gives the name of FIN_WAIT2 to the remnant of a socket that its server has closed. It has nothing left
@@ -78,11 +84,8 @@ Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
   const uint8_t extras = with_silences ? 1 << (INET_DIAG_INFO - 1) : 0;
   std::vector<Sighting> sockets;
   std::vector<Address> self_called;
+  const std::vector<Address> hosts_own = host_addresses();
   for (const uint8_t family : {AF_INET, AF_INET6}) {
-    const auto address_of = [&](const uint32_t* words) {
-      const auto* bytes = reinterpret_cast<const uint8_t*>(words);
-      return family == AF_INET ? Address::from_ipv4(bytes) : Address::from_ipv6(bytes);
-    };
     constexpr uint32_t states = ((1U << BPF_TCP_NEW_SYN_RECV) - 1) & ~(1U << BPF_TCP_LISTEN | 1U << BPF_TCP_CLOSE);
     netlink_.begin(
         SOCK_DIAG_BY_FAMILY, NLM_F_DUMP,
@@ -90,11 +93,11 @@ Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
             .sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_ext = extras, .idiag_states = states});
     const int error = netlink_.finish([&](const nlmsghdr& answer) {
       const inet_diag_msg& socket = socket_in(answer);
-      const Address own = address_of(socket.id.idiag_src);
-      const Flow flow{address_of(socket.id.idiag_dst), ntohs(socket.id.idiag_dport), ntohs(socket.id.idiag_sport),
-                      held.called_at(own)};
+      const Address own = address_in(family, socket.id.idiag_src);
+      const Flow flow{address_in(family, socket.id.idiag_dst), ntohs(socket.id.idiag_dport),
+                      ntohs(socket.id.idiag_sport), held.called_at(own)};
       if (!held.contains(own) || is_probe(flow)) return;
-      if (held.contains(flow.phone)) {
+      if (held.contains(flow.phone) || std::ranges::find(hosts_own, flow.phone) != hosts_own.end()) {
         if (is_live(socket) && std::ranges::count(self_called, own) == 0) self_called.push_back(own);
       } else {
         sockets.push_back({flow,

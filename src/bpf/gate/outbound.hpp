@@ -14,7 +14,8 @@ namespace hover {
 // diverted, so there it may reset only a connection of which the gate has a record.
 HOVER_STEP(screen_reset) {
   const auto* local = only_value<GateLocal>(&local_map);
-  if (local == nullptr || !local->shares_host.get() || recent_splice(work.in.hash) != nullptr) return TC_ACT_OK;
+  if (local == nullptr || !local->shares_host.get()) return TC_ACT_OK;
+  if (find_living(work.in.hash) != nullptr || recent_splice(work.in.hash) != nullptr) return TC_ACT_OK;
   const auto is_its = [&](const Grave& grave) __attribute__((always_inline)) {
     return grave.fits({Proof::quoted_seq, work.in.packet.seq});
   };

@@ -8,6 +8,11 @@
 #include "bpf/gate/socket.hpp"
 #include "bpf/gate/step.hpp"
 
+// Marks the socket of a call that began on the host. A listener that answers with a cookie has no socket for it yet.
+extern "C" {
+[[gnu::section(".maps")]] SocketWord homes_map;  // NOLINT(misc-definitions-in-headers)
+}
+
 namespace hover {
 namespace detail {
 
@@ -17,6 +22,10 @@ struct PlainSegment {
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
   bool opens = false;
+
+  [[nodiscard]] HOVER_INLINE PlainSegment reversed() const {
+    return {destination, source, destination_port, source_port};
+  }
 };
 
 // Returns false unless the frame holds a whole TCP segment, with no IPv6 extension header.
@@ -49,6 +58,13 @@ HOVER_INLINE Receiver receiver_of(__sk_buff* buffer, const PlainSegment& segment
   return listens ? Receiver::none : is_bound ? Receiver::one_device : Receiver::any_device;
 }
 
+// Whether the socket that sent this has the mark. With BPF_SK_STORAGE_GET_F_CREATE it gets one.
+HOVER_INLINE bool find_home_mark(__sk_buff* buffer, uint64_t flags) {
+  bpf_sock* sender = buffer->sk;
+  if (sender != nullptr) sender = call<bpf_sock*>(BPF_FUNC_sk_fullsock, sender);
+  return sender != nullptr && call<uint32_t*>(BPF_FUNC_sk_storage_get, &homes_map, sender, 0ULL, flags) != nullptr;
+}
+
 }  // namespace detail
 
 // For a frame that is leaving by the loopback. A new call goes where its door is served, and an open one to where its
@@ -60,7 +76,8 @@ HOVER_INLINE int route_own_call(__sk_buff* buffer) {
   // No reply could come back to a service's address, but neither may another pool's call reach this host's server.
   if (is_local(segment.source))
     return served != nullptr && *served == Served::elsewhere ? drop(Drop::not_service) : not_ours;
-  if (segment.opens ? served == nullptr : detail::receiver_of(buffer, segment) != detail::Receiver::none)
+  if (segment.opens && served == nullptr) return detail::find_home_mark(buffer, BPF_SK_STORAGE_GET_F_CREATE), not_ours;
+  if (detail::find_home_mark(buffer, 0) || detail::receiver_of(buffer, segment) != detail::Receiver::none)
     return not_ours;
 
   alignas(8) bpf_fib_lookup route{};
@@ -71,14 +88,15 @@ HOVER_INLINE int route_own_call(__sk_buff* buffer) {
 }
 
 // For a frame that has come in. The kernel and its firewall believe one of the host's own addresses as a source only
-// on the loopback. Nothing is taken there but a segment for a call that is open.
+// on the loopback. Nothing is taken there but a segment for a call that is open to another host.
 // NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
   constexpr uint8_t loopbacks_mac[6] = {};
   detail::PlainSegment segment;
   const bool is_reply = detail::read_plain_segment(buffer, segment) && is_local(segment.source) && !segment.opens &&
                         !is_local(segment.destination) &&
-                        detail::receiver_of(buffer, segment) == detail::Receiver::any_device;
+                        detail::receiver_of(buffer, segment) == detail::Receiver::any_device &&
+                        detail::receiver_of(buffer, segment.reversed()) == detail::Receiver::none;
   if (!is_reply || call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, loopbacks_mac, sizeof loopbacks_mac, 0ULL) != 0)
     return not_ours;
   return call<int>(BPF_FUNC_redirect, loopback_index, uint64_t{BPF_F_INGRESS});

@@ -54,7 +54,7 @@ void DrainHook::post(const ConfirmedDrain& drain) const {
   request.body = fmt::format(R"({{"backend":"{}","deadline_in_s":{},"spread_s":{}}})", backend_, drain.left / 1s,
                              drain.spread / 1s);
   try {
-    const unsigned status = HttpClient(to_string(target_.address), target_.port).send(request, timeout).status;
+    const unsigned status = target_.client().send(request, timeout).status;
     if (status / 100 != 2) throw Error("the server answers with status {}", status);
   } catch (const Error& error) {
     throw Error("the drain hook fails: {}", error.what());

@@ -21,13 +21,14 @@ OwnCalls::OwnCalls(int map_fd, Ipv4 self, std::span<const Address> addresses,
     if (std::ranges::count(*doors, address, &FarDoor::address) == 0) continue;
     const Address source =
         address.is_ipv4() ? Address::of(self) : route_to_ipv6_phones().value_or(RouteFacts{}).ipv6_source;
-    if (source && std::ranges::count(addresses, source) == 0) sources_.push_back({address, source});
+    const bool is_link_local = !source.is_ipv4() && load16(source.data()) >> 6 == 0xfe80 >> 6;
+    if (source && !is_link_local && std::ranges::count(addresses, source) == 0) sources_.push_back({address, source});
   }
 }
 
 // An earlier release's gate has left addresses, and no entries.
 void OwnCalls::announce() const {
-  for (const Address& address : DeviceRouting(gate_device).addresses())
+  for (const Address& address : host_addresses(device_index(gate_device)))
     put_key(map_fd_, local_key(address), static_cast<uint32_t>(Served::here));
   for (const auto& [key, served] : entries_) put_key(map_fd_, key, served);
 }

@@ -6,6 +6,7 @@
 #include "daemon/alarm.hpp"
 #include "fleet/text.hpp"
 #include "os/fd.hpp"
+#include "os/routing.hpp"
 #include "os/tcp_call.hpp"
 
 namespace hover {
@@ -36,6 +37,14 @@ ReadyTarget ReadyTarget::parse(const std::string& url, std::string_view option) 
 
   const std::string root = parsed->encoded_path().empty() ? "/" : "";
   return {is_http, *address, port, {.target = root + std::string(parsed->encoded_target())}};
+}
+
+Address ReadyTarget::source() const { return std::ranges::count(host_addresses(), address) != 0 ? address : Address{}; }
+
+HttpClient ReadyTarget::client() const {
+  HttpClient client(to_string(address), port);
+  if (const Address from = source()) client.call_from(to_string(from));
+  return client;
 }
 
 uint32_t load_in(std::string_view body) {
@@ -72,10 +81,11 @@ void ReadyCheck::run(const std::stop_token& stop) {
 // A new connection each time, since a server that has stopped accepting may still answer on an old one.
 void ReadyCheck::ask() {
   if (!target_.is_http) {
-    if (const int error = call_and_hang_up(target_.address, target_.port, timeout)) fail("connect", error);
+    if (const int error = call_and_hang_up(target_.address, target_.port, timeout, target_.source()))
+      fail("connect", error);
     return;
   }
-  const HttpResponse answer = HttpClient(to_string(target_.address), target_.port).send(target_.request, timeout);
+  const HttpResponse answer = target_.client().send(target_.request, timeout);
   load_ = load_in(answer.body);
   const unsigned status = answer.status;
   if (status < 200 || status >= 400) throw Error("the server answers with status {}", status);

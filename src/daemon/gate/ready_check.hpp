@@ -17,6 +17,10 @@ struct ReadyTarget {
 
   // Throws Error if the text is anything else, naming the option that gave it.
   [[nodiscard]] static ReadyTarget parse(const std::string& url, std::string_view option = "--ready-check");
+
+  // One of the host's addresses is called from itself. If it is a service's, the call could otherwise go to the fleet.
+  [[nodiscard]] Address source() const;
+  [[nodiscard]] HttpClient client() const;
 };
 
 // The load that a server reports as the whole body of its answer, such as "load=0.73", in thousandths and at least 1.
