@@ -45,14 +45,15 @@ std::vector<Fd> connect_all() {
 void measure(size_t batch, size_t threads) {
   const Service service{.ipv4 = parse_address("127.0.0.2").value()};
   const std::vector<Fd> ends = connect_all();
-  const std::vector<Sighting> all = TcpSockets().list(service);
+  const Census census = TcpSockets().list(service);
+  const std::span<const Sighting> all = census.all();
   const Instant began = now();
   std::vector<std::jthread> crew(threads);
   for (size_t thread = 0; thread < threads; ++thread) {
     crew[thread] = std::jthread([&, thread] {
       TcpSockets kernel;
       for (size_t at = thread * batch; at < all.size(); at += threads * batch)
-        kernel.destroy(service, std::span(all).subspan(at, std::min(batch, all.size() - at)), Instant::max());
+        kernel.destroy(service, all.subspan(at, std::min(batch, all.size() - at)), Instant::max());
     });
   }
   crew.clear();

@@ -87,7 +87,10 @@ void Tenancy::choose_addresses(const Services& services) {
     const auto found = std::ranges::find(earlier, address, &Leftover::address);
     leftovers_.push_back(found != earlier.end() ? *found : Leftover{address, host_.clock_ms()});
   }
-  const bool has_last_port = std::ranges::any_of(doors_, [](const PoolDoor& at) { return at.door.port == UINT16_MAX; });
+  // A port that has been dropped keeps its connections.
+  const bool has_last_port = std::ranges::any_of(services, [&](const ServiceEntry& service) {
+    return has_port(service, UINT16_MAX) && (contains(needed_, service.ipv6) || held.contains(service.ipv6));
+  });
   table_.has_last_port = has_last_port || (table_.has_last_port && (services.size() > 1 || !leftovers_.empty()));
   by_default.ipv4 = first.ipv4;
   by_default.ipv6 = first.ipv6;
