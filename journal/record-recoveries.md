@@ -137,3 +137,5 @@ These are all the runs since.
 Both changes above were undone in 0.6.1, once the controllers [waited for a time that they know](fleet-time.md). The record again lets any two clocks go on alone,
 and `make test` runs the four seeds that had failed. A *wide* record adds services, lists and blocks, and makes each clock wrong by nothing, five minutes,
 three hours or seven years, either way.
+
+Seeds 301, 302, 306 and 309 then held. So did the wide seeds 401, 402 and 501 to 520, which are all that were run. The last twenty ran for 60 s each on busy cores, with 2,799 acknowledged changes and 135 losses in all.
