@@ -19,6 +19,7 @@ def fleet(site, request):
     for host in BACKENDS[:-1]:
         site.sh(host, FIREWALL)
     fleet = Upgrade(site, getattr(request, "param", ""), version="0.6.0")
+    site.type(hosts.manual()["Add a second service"][0].split("ssh $ROUTER")[0])  # The balancers announce its address.
     site.hover("service add media --ipv4 192.0.2.11 --ports 1883 --pool default")
     site.hover("block add 203.0.113.0/24 --for-s 3600")
     return fleet
