@@ -76,7 +76,8 @@ class HttpClient::Connection {
   }
 
   asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, const HttpRequest& request) {
-    if (!plain_) co_await connect(std::min(deadline, request.expires));
+    // The two times are on different clocks, so only what is left of each can be compared.
+    if (!plain_) co_await connect(std::min(deadline - Instant::clock::now(), request.expires - now()));
     if (request.expires != Instant::max()) {
       message.set(patience_header, std::to_string(std::max(request.expires - now(), Duration{}) / 1ms));
     }
@@ -85,9 +86,9 @@ class HttpClient::Connection {
     co_return co_await exchange_on(*plain_, message, request.wants_body);
   }
 
-  asio::awaitable<void> connect(Instant deadline) {
+  asio::awaitable<void> connect(Duration patience) {
     const auto endpoints = Tcp::resolver(io_).resolve(host_, port_);
-    plain_.emplace(io_).expires_at(deadline);
+    plain_.emplace(io_).expires_after(patience);
     if (source_.empty()) {
       co_await plain_->async_connect(endpoints, use_awaitable);
     } else {
