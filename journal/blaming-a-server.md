@@ -32,18 +32,19 @@ With the rules below, the two scenarios gave 3.2% and 7.4%, and no backend was s
 ## The rules
 
 - **A health check counts neither way.** That is a connection which its client closes first, with no byte in either direction. If it counted as served, it would hide a server that does hang up.
-- **A one-way door serves nobody, and so do all of its pool.** A message that gets no reply looks like a hang-up, so only the comparison can tell them apart. While nine endings in ten have no word from the server, a connection that lasts does not count as served either. No stall can then put the others behind.
+- **A one-way door serves nobody, and so do all of its pool.** A message that gets no reply looks like a hang-up, so only the comparison can tell them apart. While nine in ten of the last half minute's connections were hung up on, one that lasts does not count as served either. So a stall of up to 3 s puts no other backend behind.
 - **A stalled queue serves nobody.** Connections do not age while the oldest in the accept queue stays the same.
 - **A door is mute only by its own past** (`gate/mute_watch.hpp`), which a flood cannot change. Either under half of its usual handshakes finish, while it answers fewer than four SYNs for each of those. Or none finishes, for 2 s from an answered SYN and for 16 times its usual gap.
 - **Only a balancer's word ends a trial.**
 
 ## What failed
 
-A model tester broke the first version three times.
+A model tester found five faults in the first versions.
 
 | First rule | What it missed |
 | --- | --- |
 | A client that sent bytes and closed first was served | [A server that answers no half-closed request](bugs/half_close_hides_a_hang_up.md) failed 510 of 1,500 clients. And [gates of 0.6.0 fell behind](bugs/upgrade_leaves_quiet_servers_out.md), since they count otherwise |
+| A door is one-way for 20 s after nine endings in ten had no word from the server | [A hang-up of the whole pool](bugs/common_hang_up_hides_a_faulty_server.md) hid the one server that did not recover. [One-way clients that stay](bugs/one_way_pool_keeps_a_faulty_server.md) hid any fault |
 | A door is mute only if no handshake finishes | [A monitor hid a mute backend](bugs/one_finished_handshake_hides_a_mute_backend.md), and 467 of 1,330 clients hung |
 
 ## Rejected, by reasoning alone

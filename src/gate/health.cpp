@@ -63,7 +63,6 @@ void Health::take(const Notice& notice, bool is_new) {
   if (notice.kind == Notice::Kind::opened) watched->unattended = 0;
   if (is_new) watched->outcomes.note_opened(notice.flow);
   if (notice.ending == Notice::Ending::hung_up) watched->outcomes.note_hung_up(notice.flow);
-  if (notice.ending == Notice::Ending::spoke) watched->outcomes.note_spoke();
   if (notice.ending == Notice::Ending::unused) watched->outcomes.note_unused(notice.flow);
 }
 

@@ -1,7 +1,6 @@
 #include "gate/outcomes.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace hover {
@@ -18,10 +17,9 @@ constexpr uint32_t ticks_of_a_stand = 2;
 constexpr double stands_until_slow = 20;
 constexpr double kept_of_stands = 0.98;
 
-// A door is one-way while nearly all its connections end without a word from the server. That lapses in 20 s.
-constexpr double weight_of_an_ending = 1.0 / 16;
-constexpr double wordless_until_one_way = 0.9;
-constexpr double kept_of_wordless = 0.9995;
+// A door is one-way while nine connections in ten are brief. So that outlasts a stall of about 3 s.
+constexpr double brief_until_one_way = 9;
+constexpr double kept_of_habit = 0.9967;
 
 constexpr uint32_t shortest_spell = 50;
 constexpr uint32_t longest_spell = 600;
@@ -49,11 +47,10 @@ void Outcomes::note_queue_stands(uint32_t ticks) {
 
 void Outcomes::note_dropped(const Flow& flow) { recent_.dropped += forget(flow) ? 1 : 0; }
 
-void Outcomes::note_spoke() { wordless_ = std::lerp(wordless_, 0, weight_of_an_ending); }
-
 void Outcomes::note_hung_up(const Flow& flow) {
-  wordless_ = std::lerp(wordless_, 1, weight_of_an_ending);
-  recent_.hung_up += forget(flow) ? 1 : 0;
+  if (!forget(flow)) return;
+  ++recent_.hung_up;
+  ++brief_;
 }
 
 void Outcomes::note_unused(const Flow& flow) {
@@ -89,7 +86,7 @@ void Outcomes::forgive() {
 void Outcomes::start_afresh() {
   recent_ = {};
   mute_.restart();
-  wordless_ = 0;
+  brief_ = lasting_ = 0;
   served_at_return_ = served_;
 }
 
@@ -99,14 +96,15 @@ void Outcomes::tick() {
   if (!std::exchange(is_standing_, false)) {
     newest_ = (newest_ + 1) % ticks_until_served;
     const size_t lasted = std::exchange(young_.at(newest_), {}).size();
-    if (wordless_ < wordless_until_one_way) served_ += lasted;
+    lasting_ += static_cast<double>(lasted);
+    if (brief_ < brief_until_one_way * lasting_) served_ += lasted;
   }
   if (shut_for_ != 0) {
     --shut_for_;
     return start_afresh();
   }
   mute_.tick(last_spell_ == 0);
-  wordless_ *= kept_of_wordless;
+  for (double* count : {&brief_, &lasting_}) *count *= kept_of_habit;
   stands_ *= kept_of_stands;
   if (served_ - served_at_return_ >= served_until_trusted) last_spell_ = 0;
   recent_.fade(recent_.opened > many ? kept_of_many : kept_of_few);

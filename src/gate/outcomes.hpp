@@ -22,8 +22,6 @@ class Outcomes {
  public:
   void note_answered();
   void note_opened(const Flow& flow);
-  // The server has ended a connection on which it had spoken.
-  void note_spoke();
   // The rest count only for connections that have just opened.
   void note_dropped(const Flow& flow);
   void note_hung_up(const Flow& flow);
@@ -65,8 +63,9 @@ class Outcomes {
   uint32_t served_ = 0;
   Recent recent_;
   MuteWatch mute_;
-  double wordless_ = 0;  // Of the latest connections to end, the share on which the server sent nothing.
-  double stands_ = 0;    // Recent ticks at which the queue stood.
+  double brief_ = 0;    // Connections of the last half minute that were hung up on,
+  double lasting_ = 0;  // and those that were not.
+  double stands_ = 0;   // Recent ticks at which the queue stood.
   bool is_standing_ = false;
 
   Ill ill_ = Ill::unanswered;

@@ -142,15 +142,13 @@ TEST(Outcomes, AFewHandshakesHideNoDoorWhoseRepliesAreLost) {
 
 TEST(Outcomes, AOneWayServerThatStallsServesNoMoreThanItsPeers) {
   Outcomes outcomes;
-  for (uint16_t port = 0; port < 150; ++port) {
-    outcomes.note_opened({.phone_port = port});
-    if (port < 100) outcomes.note_hung_up({.phone_port = port});
+  for (uint16_t tick = 0; tick < 1050; ++tick) {
+    outcomes.note_opened({.phone_port = tick});
+    if (tick < 1000) outcomes.note_hung_up({.phone_port = tick});
     outcomes.tick();
+    ASSERT_TRUE(tick >= 1030 || outcomes.served() == 0) << tick;
   }
-  EXPECT_EQ(outcomes.served(), 0);
-  for (int endings = 0; endings < 2; ++endings) outcomes.note_spoke();
-  outcomes.tick();
-  EXPECT_EQ(outcomes.served(), 1);
+  EXPECT_GT(outcomes.served(), 0);  // So long a stall may be a recovery.
 }
 
 TEST(Outcomes, HealthChecksNeitherCountAsServedNorHideAServerThatHangsUp) {

@@ -58,7 +58,6 @@ struct Notice {
     other,
     hung_up,  // Without having sent a byte.
     unused,   // Likewise, but the phone had closed first, and had sent none either.
-    spoke,
   };
 
   Flow flow;

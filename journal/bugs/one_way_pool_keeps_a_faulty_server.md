@@ -1,0 +1,8 @@
+# A one-way pool whose clients stay kept a faulty server
+
+- **Found by:** A model tester.
+- **How it showed:** Clients of a server that never replies stay for a second, and one server that hangs up on them is never left out. No release had this bug.
+- **Cause:** Every ending without a word made a door one-way, however long the connection had lasted.
+- **Fix:** [Only brief connections do](common_hang_up_hides_a_faulty_server.md).
+- **Cost:** None.
+- **Test:** `tests/finds/balancer/test_one_way_pool_keeps_a_faulty_server.py`.
