@@ -1,7 +1,8 @@
-# Loads over 100,000 all read alike
+# Every load over 100,000 read alike
 
-- **Found by:** A model tester, on 0.6.0.
-- **How it showed:** With loads in bytes, a server that cost three times as much held about 210 of 600 connections. In megabytes it held about 130.
-- **Cause,** by reading: `load_in` clamps at 100,000.
+- **Found by:** A model tester.
+- **How it showed:** With loads in bytes, a server whose connections cost three times as much held a full third of them.
+- **Cause:** The gate clamped the load, to fit 32 bits of thousandths.
+- **Fix:** What does not fit goes in a further field, which 0.6.0 skips. Loads up to 10^15 now count.
+- **Cost:** None.
 - **Test:** `tests/finds/clients/test_large_load_unit_is_ignored.py`.
-- **Status:** Open. No fix has been tried.

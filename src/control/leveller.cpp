@@ -41,7 +41,7 @@ void Leveller::observe(const Policy& policy, std::span<const BackendView> member
         is_known ? before[id] : Vessel{.address = member.backend.address, .is_cold = observed_at_.has_value()};
     Pool& pool = pools_[member.terms.pool];
     pool.ids.push_back(id);
-    pool.arrivals += follow(vessels_[id], member, now);
+    pool.arrivals += follow(vessels_[id], member);
   }
   const Duration elapsed = now - std::exchange(observed_at_, now).value_or(now);
   std::erase_if(pools_, [](const auto& named) { return named.second.ids.empty(); });
@@ -55,26 +55,30 @@ void Leveller::observe(const Policy& policy, std::span<const BackendView> member
 }
 
 // One that does not serve is weighed as if it had just come back empty, since it may do so before the next weights.
-uint32_t Leveller::follow(Vessel& vessel, const BackendView& member, Instant now) const {
+uint32_t Leveller::follow(Vessel& vessel, const BackendView& member) const {
   const GateStatus status = member.status.value_or(GateStatus{});
   const auto is_unready = [](const Ailment& ailment) { return ailment.ill == Ill::not_ready; };
   const bool serves = member.backend.state == BackendState::active && status.accepting &&
                       member.health != GateHealth::silent && member.health != GateHealth::not_listening &&
                       std::ranges::none_of(member.ailments, is_unready);
-  if (!serves && member.health != GateHealth::unknown) vessel.is_cold = true;
-  if (serves && std::exchange(vessel.is_cold, false)) vessel.started_at = now;
+  // A gate that is silent here may be so only here.
+  const bool serves_others = member.backend.state == BackendState::active && member.is_heard_elsewhere;
+  const bool is_unsure =
+      member.health == GateHealth::unknown || (member.health == GateHealth::silent && member.is_in_doubt);
+  if (!is_unsure) vessel.is_cold = !serves && !serves_others;
 
   // Balancers may reach a gate that this controller has no count for, so that one keeps its plain share.
   const bool is_counted = member.status && !status.is_counting && member.health != GateHealth::silent;
   vessel.is_open = serves && is_counted && !status.is_full;
   vessel.weight = member.backend.weight;
   vessel.connections = member.backend.state == BackendState::active && is_counted ? status.connections : 0;
-  vessel.yield =
-      policy_.balance == Balance::load && status.load != 0 ? vessel.connections / vessel.weight / status.load : 0;
+  vessel.yield = policy_.balance == Balance::load && status.load != 0
+                     ? vessel.connections / vessel.weight / status.whole_load()
+                     : 0;
   vessel.ceiling = policy_.balance == Balance::weight || !is_counted ? 1 : most_factor;
   vessel.is_warming = false;
-  if (policy_.slow_start_s != 0 && (vessel.is_cold || vessel.started_at)) {
-    const Duration age = vessel.is_cold ? Duration{} : now - vessel.started_at.value_or(now);
+  if (policy_.slow_start_s != 0 && (vessel.is_cold || status.warming_ms)) {
+    const Duration age = vessel.is_cold ? Duration{} : status.warming_ms.value_or(0) * 1ms;
     const double progress = std::min<double>(1, age / 1.0s / policy_.slow_start_s);
     vessel.ceiling = first_factor * std::pow(vessel.ceiling / first_factor, progress);
     vessel.is_warming = progress < 1;

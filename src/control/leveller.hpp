@@ -25,9 +25,8 @@ class Leveller {
   struct Vessel {
     Ipv4 address;
     bool is_open = false;     // It takes new connections.
-    bool is_cold = false;     // It has been seen not to serve, so it starts slowly once it does.
+    bool is_cold = false;     // It does not serve, so it will start slowly.
     bool is_warming = false;  // Its slow start is not over.
-    std::optional<Instant> started_at;
     std::optional<uint32_t> opened;
     double weight = 1;
     double efficiency = 1;  // The connections that it holds for a given load and weight, over the pool's median.
@@ -50,7 +49,7 @@ class Leveller {
   };
 
   // Returns how many connections it has opened since the last call.
-  uint32_t follow(Vessel& vessel, const BackendView& member, Instant now) const;
+  uint32_t follow(Vessel& vessel, const BackendView& member) const;
   void close_leaks(const Pool& pool);
   void learn_efficiencies(const Pool& pool, Duration elapsed);
   [[nodiscard]] static std::optional<double> mean_of_warm(std::span<const Vessel> vessels);

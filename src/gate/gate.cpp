@@ -385,7 +385,9 @@ GateStatus Gate::status(Instant now) const {
           .is_booked = tables_.bookings.is_full(),
           .served = health_.served(),
           .relays_replies = host_.reply_ways().has_relays(),
-          .is_unwatched = member_.is_unwatched(now)};
+          .is_unwatched = member_.is_unwatched(now),
+          .warming_ms = warming_.age_ms(host_.clock_ms()),
+          .more_load = stats_.status.more_load};
 }
 
 void Gate::watch_replies(Instant now) {
@@ -402,6 +404,8 @@ void Gate::examine(Instant now) {
   health_.examine(tenancy_.doors(), member_.is_active());
   const std::optional<Ill> unready = ready_ ? std::nullopt : std::optional(Ill::not_ready);
   health_.set_general(wired_.ipv4 ? unready : Ill::not_wired, wired_.ipv6 ? unready : Ill::not_wired);
+  const bool starts_slowly = member_.set() && member_.set()->policy.slow_start_s != 0;
+  warming_.follow(member_.is_active() && health_.serves_any(), starts_slowly, host_.clock_ms());
 }
 
 void Gate::trust(Ipv4 balancer, Instant now) {

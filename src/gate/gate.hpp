@@ -19,6 +19,7 @@
 #include "gate/standing.hpp"
 #include "gate/tenancy.hpp"
 #include "gate/testator.hpp"
+#include "gate/warming.hpp"
 
 namespace hover {
 
@@ -101,7 +102,7 @@ class Gate {
 
   // What the server says of itself. It steers balancers, and refuses nobody.
   void set_ready(bool ready) { ready_ = ready; }
-  void set_load(uint32_t load) { stats_.status.load = load; }
+  void set_load(uint64_t load) { stats_.status.set_load(load); }
   // For telling the server. Call it at each tick, or never.
   [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(uint64_t told, Instant now) {
     return member_.confirm_drain(told, now);
@@ -153,6 +154,7 @@ class Gate {
   Tenancy tenancy_{view_, host_};
   ServiceClosing service_closing_{view_, claims_, host_, std::bind_front(&Member::confirm_closing, &member_)};
   Health health_;
+  Warming warming_{tables_};
   Testator testator_;
   Heir heir_;
   Doorman doorman_{tables_.turnstile, tables_.bookings, tables_.crowding};

@@ -123,11 +123,21 @@ TEST_F(Levelling, ASlowStartRisesSteadilyAndSparesThoseThatAlreadyServe) {
   add(1000);
   observe_for(1s);
   add(0);
-  observe_for(1s);
-  for (const int weight : {4, 8, 16, 32, 64, 64}) {
+  for (uint32_t age_ms = 0; const int weight : {4, 8, 16, 32, 64, 64}) {
+    statuses[1].warming_ms = std::exchange(age_ms, age_ms + 15'000);
+    observe_for(1s);
     EXPECT_THAT(leveller.weights(), ElementsAre(neutral, weight));
-    observe_for(15s);
   }
+}
+
+TEST_F(Levelling, AGateThatIsSilentOnlyHereKeepsItsWeight) {
+  policy = {.slow_start_s = 60};
+  add(1000);
+  add(1000);
+  for (BackendView& member : members) member.health = GateHealth::silent;
+  members[0].is_heard_elsewhere = true;
+  observe_for(1s);
+  EXPECT_THAT(leveller.weights(), ElementsAre(neutral, LoadWeights::starting));
 }
 
 TEST_F(Levelling, ADrainedBackendHasItsStartingWeightBeforeItReturnsAndNobodyPassesItSyns) {
@@ -138,6 +148,7 @@ TEST_F(Levelling, ADrainedBackendHasItsStartingWeightBeforeItReturnsAndNobodyPas
   observe_for(100s);
   EXPECT_THAT(leveller.weights(), ElementsAre(neutral, LoadWeights::starting));
   members[1].backend.state = BackendState::active;
+  statuses[1].warming_ms = 0;
   observe_for(1s);
   EXPECT_EQ(leveller.weights()[1], LoadWeights::starting);
   EXPECT_GT(leveller.bounds()[0], 1000);

@@ -117,7 +117,7 @@ TEST_F(Room, ABoundLapsesWithoutAController) {
 TEST(ReportedLoad, IsTheWholeBodyInThousandths) {
   EXPECT_EQ(load_in("load=0.5\r\n"), 500);
   EXPECT_EQ(load_in("load=0"), 1);
-  EXPECT_EQ(load_in("load=1e30"), 100'000'000);
+  EXPECT_EQ(load_in("load=1e30"), 1'000'000'000'000'000'000);
   for (const char* body : {"", "ok", "load=", "load=-1", "load=nan", "load=1 ok"}) EXPECT_EQ(load_in(body), 0) << body;
 }
 

@@ -3,10 +3,7 @@ the other two up throughout, gives it its whole share at once. The control resta
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Shares", at="BROKEN")
 
 
 @TRIGGER

@@ -4,10 +4,7 @@ the slow start runs its whole length. The control cuts another controller off in
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Shares", at="BROKEN")
 
 
 @TRIGGER

@@ -9,10 +9,8 @@ import collections
 import random
 import time
 
-from known import known_issue
 from routed_kit import TRIGGER, A, B, C, fleet  # noqa: F401
 
-pytestmark = known_issue("Shares")
 SERVER = """
 import asyncio, contextlib, socket, sys
 links = set()
