@@ -39,8 +39,9 @@ void Withdrawal::review(Measurements measured, Instant now) {
   losses_.is_sampled = handicap_.is_sampled;
   count(handicapped_for_, handicap_.loss_percent != 0);
 
-  // A few gates that come and go are lossy themselves, and no better reached from elsewhere.
-  if (std::exchange(regained_, measured.regained) != measured.regained && !losses_.are_most()) doubt_losses();
+  // A few gates that come and go are lossy themselves, and no better reached from elsewhere. That is no excuse for a
+  // balancer that is behind even while it reaches them all.
+  count(steady_for_, std::exchange(regained_, measured.regained) == measured.regained || losses_.are_most());
   const size_t better = std::max(peers_.count_better(losses_, now), peers_.told_better(now));
   const bool is_behind = losses_.any() && is_outdone(losses_, better);
   count(behind_for_, is_behind);
@@ -49,7 +50,8 @@ void Withdrawal::review(Measurements measured, Instant now) {
   const Losses own{.members = losses_.members, .loss_percent = losses_.loss_percent, .is_sampled = losses_.is_sampled};
   count(behind_by_handicap_for_, is_outdone(own, peers_.count_better(own, now)));
 
-  has_left_ = is_behind && (has_left_ || behind_for_ > measured.round + patience_for_gates ||
+  const Duration surely_behind_for = losses_.gates.empty() ? behind_for_ : std::min(behind_for_, steady_for_);
+  has_left_ = is_behind && (has_left_ || surely_behind_for > measured.round + patience_for_gates ||
                             behind_by_handicap_for_ > handicap_.patience);
   if (has_left_ && handicap_.is_sampled && !std::exchange(has_left_for_this_loss_, true)) lossy_link_.begin(now);
 }

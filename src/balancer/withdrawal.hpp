@@ -63,6 +63,7 @@ class Withdrawal {
   uint64_t regained_ = 0;
   Instant reviewed_at_;
   Duration behind_for_{};
+  Duration steady_for_{};  // Since a lost gate last came back.
   Duration handicapped_for_{};
   Duration behind_by_handicap_for_{};
   bool has_left_ = false;
