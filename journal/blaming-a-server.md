@@ -44,7 +44,7 @@ A model tester found five faults in the first versions.
 | First rule | What it missed |
 | --- | --- |
 | A client that sent bytes and closed first was served | [A server that answers no half-closed request](bugs/half_close_hides_a_hang_up.md) failed 510 of 1,500 clients. And [gates of 0.6.0 fell behind](bugs/upgrade_leaves_quiet_servers_out.md), since they count otherwise |
-| A door is one-way for 20 s after nine endings in ten had no word from the server | [A hang-up of the whole pool](bugs/common_hang_up_hides_a_faulty_server.md) hid the one server that did not recover. [One-way clients that stay](bugs/one_way_pool_keeps_a_faulty_server.md) hid any fault |
+| A door is one-way for 20 s after nine endings in ten had no word from the server | [A hang-up of the whole pool](bugs/common_hang_up_hides_a_faulty_server.md) could hide the one server that did not recover, by reading. [One-way clients that stay](bugs/one_way_pool_keeps_a_faulty_server.md) hid any fault |
 | A door is mute only if no handshake finishes | [A monitor hid a mute backend](bugs/one_finished_handshake_hides_a_mute_backend.md), and 467 of 1,330 clients hung |
 
 ## Rejected, by reasoning alone

@@ -10,10 +10,7 @@ import select
 import socket
 import time
 
-from known import known_issue
 from routed_kit import IPV4, IPV6, ROUTER, SECOND4, SECOND6, TRIGGER, A, B, C, eventually, fleet  # noqa: F401
-
-pytestmark = known_issue("Phones that are never told")
 
 
 @TRIGGER
