@@ -15,8 +15,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [canary_that_hangs_up_stays](canary_that_hangs_up_stays.md) | A canary that hangs up on everyone stays in |
 | [capture_hides_a_gap](capture_hides_a_gap.md) | A capture hides a gap |
 | [closed_listener_strands_phones](closed_listener_strands_phones.md) | A phone is never told that its server has stopped listening |
-| [controller_restart_ends_slow_start](controller_restart_ends_slow_start.md) | A controller's restart ends a slow start |
-| [controllers_blip_starts_slow_start](controllers_blip_starts_slow_start.md) | A controller's brief cut puts a sound backend on a slow start |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
 | [dropped_port_is_never_freed](dropped_port_is_never_freed.md) | A dropped port stays its service's for good |
@@ -31,8 +29,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [full_disk_never_ends_a_removal](full_disk_never_ends_a_removal.md) | A wait for a backend whose disk is full never ends |
 | [heirs_ignore_phone_after_download](heirs_ignore_phone_after_download.md) | Heirs ignore a phone that speaks after a download |
-| [heirs_without_ipv6_reset_nobody](heirs_without_ipv6_reset_nobody.md) | Heirs with no IPv6 service reset no IPv6 client |
-| [large_load_unit_is_ignored](large_load_unit_is_ignored.md) | Loads over 100,000 all read alike |
 | [leavers_are_not_asked](leavers_are_not_asked.md) | The controller that stays does not always ask the leavers |
 | [link_returns_without_ipv6](link_returns_without_ipv6.md) | A balancer whose link returns never announces IPv6 again |
 | [long_lists_hold_up_changes](long_lists_hold_up_changes.md) | Readers of long lists hold up changes |
@@ -105,9 +101,12 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [cap_resets_connected_phones](cap_resets_connected_phones.md) | A cap resets phones that have connected |
 | [claims_starve_a_detour](claims_starve_a_detour.md) | Pages of claims used up a relay's budget |
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
+| [common_hang_up_hides_a_faulty_server](common_hang_up_hides_a_faulty_server.md) | A hang-up of the whole pool hid a server that did not recover |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
+| [controller_restart_ends_slow_start](controller_restart_ends_slow_start.md) | A controller's restart ended a slow start |
 | [controller_restart_restarts_service_deadline](controller_restart_restarts_service_deadline.md) | Restarting the controllers restarted a service's deadline |
+| [controllers_blip_starts_slow_start](controllers_blip_starts_slow_start.md) | A controller's brief cut put a sound backend on a slow start |
 | [cookie_test_at_a_periods_start](cookie_test_at_a_periods_start.md) | A test of old cookies failed in the first 3 s of every 35 minutes |
 | [corrupt_rst_cancels_handshake](corrupt_rst_cancels_handshake.md) | One flipped bit called off a handshake |
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
@@ -213,6 +212,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [health_checks_leave_sound_backends_out](health_checks_leave_sound_backends_out.md) | Health checks and a scale-out left the old backends out |
 | [heirs_spare_unreachable_backend](heirs_spare_unreachable_backend.md) | A forced removal reset nobody while the heirs still heard the backend |
 | [heirs_stay_in_own_zone](heirs_stay_in_own_zone.md) | Heirs stayed in the backend's zone if zones were given one at a time |
+| [heirs_without_ipv6_reset_nobody](heirs_without_ipv6_reset_nobody.md) | Heirs with no IPv6 service reset no IPv6 client |
 | [held_ack_loses_splice](held_ack_loses_splice.md) | A phone is reset when a firewall holds its splice's last ACK |
 | [held_ack_meets_next_cookie](held_ack_meets_next_cookie.md) | A connection hangs when the host's cookie changes within its splice |
 | [held_answer_spoils_splice](held_answer_spoils_splice.md) | A firewall's short pause leaves connected phones unaccepted |
@@ -236,6 +236,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [lab_final_check](lab_final_check.md) | The lab's final check overloads the lab's own router |
 | [lab_is_up_before_its_third_controller](lab_is_up_before_its_third_controller.md) | The lab says that it is up before its third controller has joined |
 | [large_fleets_starve_their_neighbours](large_fleets_starve_their_neighbours.md) | A scenario failed when two large fleets started beside it |
+| [large_load_unit_is_ignored](large_load_unit_is_ignored.md) | Every load over 100,000 read alike |
 | [large_mtu_hangs_phones](large_mtu_hangs_phones.md) | An MTU that no host can carry hangs new phones |
 | [last_disk_splits_store](last_disk_splits_store.md) | Recovering from the last disk split etcd |
 | [last_server_after_restart](last_server_after_restart.md) | A controller that had just started drained the last server |
@@ -264,6 +265,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [long_log_wedges_the_store](long_log_wedges_the_store.md) | A long log wedges the store |
 | [long_trailer_crashes_node](long_trailer_crashes_node.md) | One request ended any node |
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
+| [lossy_balancer_waits_for_ever](lossy_balancer_waits_for_ever.md) | A lossy balancer that could not hear its peer stayed in service |
 | [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
 | [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
 | [lost_diverter_resets_other_backends_phones](lost_diverter_resets_other_backends_phones.md) | A gate on a balancer's host resets other backends' phones once its filter is gone |
@@ -325,6 +327,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [one_fast_clock_erases_blocks](one_fast_clock_erases_blocks.md) | One fast clock of three erases blocks |
 | [one_finished_handshake_hides_a_mute_backend](one_finished_handshake_hides_a_mute_backend.md) | A few finished handshakes hid a mute backend |
 | [one_id_for_two_gates](one_id_for_two_gates.md) | Two histories give one id to two serving backends, and one's phones hang |
+| [one_way_pool_keeps_a_faulty_server](one_way_pool_keeps_a_faulty_server.md) | A one-way pool whose clients stay kept a faulty server |
 | [other_pools_weights_refuse_a_backend](other_pools_weights_refuse_a_backend.md) | Other pools' weights had a backend refused |
 | [overfull_set_splits_tables](overfull_set_splits_tables.md) | Balancers built two tables from one version of an overfull set |
 | [own_backup_is_called_foreign](own_backup_is_called_foreign.md) | A backup that is taken without a quorum can be refused as another fleet's |
