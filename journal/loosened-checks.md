@@ -114,3 +114,19 @@ The same reader confirmed that the record check's new dates for packets and for 
 | `flood_delays_change` | No. 0.5.0 had the same mark |
 | Skips for Accurate ECN, Multipath TCP, bonds and VLANs | No. Each asks only the kernel, so no fault of the product's can cause one. But the kernel that runs the checks has only Multipath TCP, so the other three are not tested there |
 | Two finds skip if the machine is too busy to send their copies of a SYN in time | No, but a busy machine tests less |
+
+## Changes to tests in 0.6.1
+
+Three model testers, none of whom wrote the changes, read each changed test. Those that are not below they found as strict as before.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `AHandshakeThatWaitsThroughManyTurns...` | Its phone that connects in a flood moved to a marked test | **Weaker.** The old test was right, and 0.6.0 passed it. This [refusal](bugs/turning_seals_reset_a_silent_phone.md) is the price of never reading twice |
+| `test_fresh_store_with_a_slow_clock` | Two controllers whose clocks differ may answer 503 until the third is back | Weaker by design. The check for losses is unchanged |
+| `OfTwoClocksTheEarlierPlausibleOneCounts` | Replaced, since the date that it relied on has gone | The old test was not wrong, and losing its guard caused [ended_blocks_return](bugs/ended_blocks_return.md) |
+| `test_announced_prefix_loops_and_fails_doctor` | It takes the step that doctor now asks for | Weaker by design: the fix is a route that the operator adds |
+| `ABackendStaysOutForLongerAfterEachFailedTrial` | A trial ends on a balancer's word | The old rule was a bug. No unit test now bounds a trial's length |
+| The tests of frozen leavers, of a full backend's handshake and of a silent gate's SYN | They demand the opposite | The old ones demanded bugs |
+| Three tests of spent cookies | Gates got more room, so 60,000 connections no longer overran it | Weaker until they were raised to 96,000 |
+| The lab's final check | It [waits for its own router](bugs/lab_final_check.md) | As strict |
+| `test_old_addresses_crowd_out_a_service` | Its set-up forces an `apply` that gives ports to pools with no gate, which is now refused | No second reader yet. The assertion is unchanged |

@@ -322,3 +322,27 @@ Seeds 24001 to 24024 ran once each on 8812c848, with the same mix of checks and 
 
 In 24011 (mixed, lossy, floods), one phone without timestamps was never reset after its backend rebooted. It connected 29 ms after the lab had begun to kill that backend, and at most 0.16 s before the host died.
 We infer that no record of it had reached the disk or an heir, which is a [known issue](../docs/known-issues.md#phones-that-are-never-told).
+
+## Several services, for 0.6.1
+
+Model testers ran `tests/finds/record/services_check.py`. On 0.6.0 one added a Linux NAT, rebalances, drain hooks and balancing by load, in a script that was not kept. Its 14 seeds had 191,349 calls and 552 faults, and no wrong byte, double read, stray or wrong pool.
+
+| Seeds, on 0.6.0 | Result |
+| --- | --- |
+| 31004, 31112, 31113, 31208, 31212 | Held |
+| 31001, 31005, 31006 | [Resets at a cap](bugs/cap_resets_connected_phones.md) |
+| 31002, 31003, 31013, 31014, 31204 | One call each stalled for 15 s or more, on a reused port behind the NAT. That is open, and was not compared with plain Linux |
+| 31003, 31013 | Three phones were not reset after a reboot or a removal |
+| 31003 | Five wrong addresses, probably because the NAT changed ports |
+| 31014 | One phone was not greeted while its gate was down |
+| 31104 | A right eviction that the checker did not expect |
+| 31108 | Void, since the tester's phones crashed |
+
+Another ran the script unchanged for 100 s a seed, on builds from the middle of the work.
+
+| Seeds | Result |
+| --- | --- |
+| 32001, 32002, 32003, 32005, 32006 | Held |
+| 32004, with each node drawn from 0.6.0 and the new build | Held |
+| 32000 | One phone was "never greeted" by a backend that was paused throughout. The checker lacks that excuse |
+| 32007, mixed like 32004 | One phone was not reset after a reboot. One that connected as a cut of 12 s began, before a SYN flood, went ungreeted for 30 s. That is untraced |

@@ -13,16 +13,14 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [block_stops_gates_relaying](block_stops_gates_relaying.md) | One block stops gates from relaying changes |
 | [blocked_address_still_sends_icmp](blocked_address_still_sends_icmp.md) | A blocked address can still send ICMP errors |
 | [canary_that_hangs_up_stays](canary_that_hangs_up_stays.md) | A canary that hangs up on everyone stays in |
-| [capture_hides_a_gap](capture_hides_a_gap.md) | A capture hides a gap |
 | [closed_listener_strands_phones](closed_listener_strands_phones.md) | A phone is never told that its server has stopped listening |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
 | [dropped_port_is_never_freed](dropped_port_is_never_freed.md) | A dropped port stays its service's for good |
 | [dry_run_passes_too_many_prefixes](dry_run_passes_too_many_prefixes.md) | A dry run passes a block list that is too long |
-| [explain_denies_another_services_client](explain_denies_another_services_client.md) | `explain` denies another service's client |
-| [explain_ignores_a_block](explain_ignores_a_block.md) | `explain` ignores a block |
 | [failed_disk_stops_the_unit](failed_disk_stops_the_unit.md) | On a failed disk, systemd cannot start a gate again |
 | [feed_refreshes_grow_etcd](feed_refreshes_grow_etcd.md) | Each refresh of a block list grows etcd's memory |
+| [firewall_lets_churn_pass_the_cap](firewall_lets_churn_pass_the_cap.md) | Behind a firewall, churn can pass a cap |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [forged_syns_use_up_a_clients_limit](forged_syns_use_up_a_clients_limit.md) | Forged SYNs use up a client's allowance (open) |
@@ -32,23 +30,22 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [leavers_are_not_asked](leavers_are_not_asked.md) | The controller that stays does not always ask the leavers |
 | [link_returns_without_ipv6](link_returns_without_ipv6.md) | A balancer whose link returns never announces IPv6 again |
 | [long_lists_hold_up_changes](long_lists_hold_up_changes.md) | Readers of long lists hold up changes |
-| [lost_balancer_stops_eviction](lost_balancer_stops_eviction.md) | Nothing is evicted while half of the balancers are down |
 | [lost_folder_reads_twice](lost_folder_reads_twice.md) | After a reboot with an empty disk and a flood, first messages are read again |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [one_way_cut_delays_routes](one_way_cut_delays_routes.md) | After a one-way cut, a balancer's routes wait for TCP's backoff |
+| [own_calls](own_calls.md) | A container's calls break when its host gets a service's address |
 | [passed_syns_overrun_slow_start](passed_syns_overrun_slow_start.md) | SYNs that gates pass on overrun a slow start |
 | [reboot_with_many_blocks_stops_changes](reboot_with_many_blocks_stops_changes.md) | With a large store, one reboot stops changes for tens of seconds |
 | [restore_finishes_an_upgrade](restore_finishes_an_upgrade.md) | A restore can finish an upgrade that nobody finished |
-| [rotation_without_a_quorum](rotation_without_a_quorum.md) | A rotation without a quorum leaves a set that no node accepts |
-| [served_counter_goes_backwards](served_counter_goes_backwards.md) | A gate's counter of served connections falls |
 | [shrinking_in_format_1](shrinking_in_format_1.md) | Before an upgrade is finished, dropped controllers go on taking changes |
 | [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [single_syn_slows_bbr](single_syn_slows_bbr.md) | TCP takes the gate's handshake for the phone's round trip, now only behind a firewall that may limit SYNs |
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if it was timing out and the gate's process was down |
+| [split_from_a_stopped_pool_delays_clients](split_from_a_stopped_pool_delays_clients.md) | Clients wait when a pool is switched off just after a split |
+| [split_to_an_untried_pool](split_to_an_untried_pool.md) | A split can go to a pool whose servers do not listen |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
-| [top_and_capture_omit_a_balancer](top_and_capture_omit_a_balancer.md) | `top` and `capture` omit a balancer in silence |
 | [turning_seals_reset_a_silent_phone](turning_seals_reset_a_silent_phone.md) | A busy gate refuses a silent phone that a flood pushed out |
 | [unseen_end_passes_for_move](unseen_end_passes_for_move.md) | A connection whose end the gate did not see passes for a moved one, now only while the gate's process is down |
 
@@ -95,13 +92,16 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
 | [brief_cut_moves_heirs_into_own_zone](brief_cut_moves_heirs_into_own_zone.md) | A brief cut moved a zone's heirs into that zone |
 | [broken_etcd_pauses_the_others](broken_etcd_pauses_the_others.md) | A controller that could not serve kept pausing the others |
+| [calls_to_own_server_pass_for_phones](calls_to_own_server_pass_for_phones.md) | A host's calls to its own server pass for phones' |
 | [calm_relay_over_budget](calm_relay_over_budget.md) | The simulation blamed a calm relay for its peers' polls |
 | [cap_counts_closed_connections](cap_counts_closed_connections.md) | A cap turns phones away from a backend that is far under it |
 | [cap_in_another_pool_stops_correction](cap_in_another_pool_stops_correction.md) | A cap in one pool stopped the correction of shares in all |
 | [cap_resets_connected_phones](cap_resets_connected_phones.md) | A cap resets phones that have connected |
+| [capture_hides_a_gap](capture_hides_a_gap.md) | A capture hides a gap |
 | [claims_starve_a_detour](claims_starve_a_detour.md) | Pages of claims used up a relay's budget |
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [common_hang_up_hides_a_faulty_server](common_hang_up_hides_a_faulty_server.md) | A hang-up of the whole pool hid a server that did not recover |
+| [connect_by_the_wrong_clock](connect_by_the_wrong_clock.md) | The command's connection timed out by the wrong clock |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
 | [controller_restart_ends_slow_start](controller_restart_ends_slow_start.md) | A controller's restart ended a slow start |
@@ -154,6 +154,8 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [endless_headers](endless_headers.md) | Endless headers took a controller's memory |
 | [eviction_after_it_is_switched_off](eviction_after_it_is_switched_off.md) | A backend was evicted after eviction had been switched off |
 | [explain_bracketed_address](explain_bracketed_address.md) | `explain` refused an IPv6 phone as the manual wrote it |
+| [explain_denies_another_services_client](explain_denies_another_services_client.md) | `explain` denies another service's client |
+| [explain_ignores_a_block](explain_ignores_a_block.md) | `explain` ignores a block |
 | [explain_misses_connections](explain_misses_connections.md) | `explain` missed live connections |
 | [explain_shows_closed_connections](explain_shows_closed_connections.md) | `explain` showed closed connections as established |
 | [fake_probe_fails_health](fake_probe_fails_health.md) | A stranger's SYN passed for a probe |
@@ -257,8 +259,10 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [later_segment_resets_phone](later_segment_resets_phone.md) | A segment 16,381 bytes into a first flight resets its phone |
 | [leaps_stall_downloads](leaps_stall_downloads.md) | Fast downloads without stamps stalled while their gate's process was down |
 | [leaving_address_resets_other_backends_phones](leaving_address_resets_other_backends_phones.md) | Such a gate also resets them when it joins another pool |
+| [link_local_host_loses_ipv6](link_local_host_loses_ipv6.md) | A host with only link-local IPv6 never gets a shared address |
 | [listener_segment_size](listener_segment_size.md) | A server's segment size was ignored |
 | [local_redirect_passes_health](local_redirect_passes_health.md) | A redirect to another local port passed for healthy |
+| [lodger_drops_firewalls_reset](lodger_drops_firewalls_reset.md) | A gate on a balancer's host drops its firewall's reset |
 | [log_hides_a_services_removal](log_hides_a_services_removal.md) | `hover log` hid a service's removal |
 | [log_omits_changes](log_omits_changes.md) | The log omits changes, and refusals empty it |
 | [long_log_overrules_backup](long_log_overrules_backup.md) | Old disks overrule the newest backup if its log does not reach back to them |
@@ -266,6 +270,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [long_trailer_crashes_node](long_trailer_crashes_node.md) | One request ended any node |
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
 | [lossy_balancer_waits_for_ever](lossy_balancer_waits_for_ever.md) | A lossy balancer that could not hear its peer stayed in service |
+| [lost_balancer_stops_eviction](lost_balancer_stops_eviction.md) | Nothing is evicted while half of the balancers are down |
 | [lost_balancer_yields_to_nobody](lost_balancer_yields_to_nobody.md) | A balancer yields to peers that no router sends to |
 | [lost_disks_midway_through_upgrade](lost_disks_midway_through_upgrade.md) | Two lost disks stop all changes midway through an upgrade |
 | [lost_diverter_resets_other_backends_phones](lost_diverter_resets_other_backends_phones.md) | A gate on a balancer's host resets other backends' phones once its filter is gone |
@@ -322,6 +327,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
 | [old_splice_misses_reject](old_splice_misses_reject.md) | An old connection's phone is not told that the firewall has rejected it |
 | [old_store_resets_returned_backend](old_store_resets_returned_backend.md) | A store from old disks reset the phones of a backend that had been added again |
+| [older_gate_leaves_own_calls_hanging](older_gate_leaves_own_calls_hanging.md) | Going back to an older gate leaves the host's own calls hanging |
 | [one_boot_passes_for_a_power_cut](one_boot_passes_for_a_power_cut.md) | In a small pool, one boot passed for a power cut |
 | [one_date_per_backend](one_date_per_backend.md) | A restore leaves out a change that nobody has countermanded |
 | [one_fast_clock_erases_blocks](one_fast_clock_erases_blocks.md) | One fast clock of three erases blocks |
@@ -331,6 +337,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [other_pools_weights_refuse_a_backend](other_pools_weights_refuse_a_backend.md) | Other pools' weights had a backend refused |
 | [overfull_set_splits_tables](overfull_set_splits_tables.md) | Balancers built two tables from one version of an overfull set |
 | [own_backup_is_called_foreign](own_backup_is_called_foreign.md) | A backup that is taken without a quorum can be refused as another fleet's |
+| [own_calls_hang_on_a_narrow_way](own_calls_hang_on_a_narrow_way.md) | A host's own long messages hang on a narrow way |
 | [own_syn_shuts_phone_out](own_syn_shuts_phone_out.md) | The gate's own SYN shuts a phone out behind a stateful firewall |
 | [packet_socket_resets_every_phone](packet_socket_resets_every_phone.md) | A packet socket on a backend reset every phone |
 | [partly_cut_balancer_stays](partly_cut_balancer_stays.md) | A balancer that lacks a backend and a detour stays in ECMP |
@@ -356,6 +363,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [read_only_folder](read_only_folder.md) | A gate would not start on a read-only disk |
 | [reading_firewall_spoils_late_ack](reading_firewall_spoils_late_ack.md) | A firewall that reads packets spoils the gate's reply to a late answer |
 | [ready_before_taking_over](ready_before_taking_over.md) | A restarted balancer asks for traffic that its predecessor's program then forwards |
+| [ready_check_asks_another_backend](ready_check_asks_another_backend.md) | A readiness check asks another backend's server |
 | [ready_check_changes_its_url](ready_check_changes_its_url.md) | A ready check asks for another URL than it was given |
 | [ready_check_over_ipv6](ready_check_over_ipv6.md) | A ready server failed its check over IPv6 |
 | [rebalance_gives_up_by_count](rebalance_gives_up_by_count.md) | A rebalance that was nearly done said that closing does not help |
@@ -417,6 +425,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
 | [rotation_keeps_old_control_key](rotation_keeps_old_control_key.md) | An interrupted rotation keeps the old control key |
+| [rotation_without_a_quorum](rotation_without_a_quorum.md) | A rotation without a quorum leaves a set that no node accepts |
 | [rotation_without_new_signature](rotation_without_new_signature.md) | A rotation by restarts left the old signature |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
 | [router_link_is_not_measured](router_link_is_not_measured.md) | Phones hung behind a router's link that lost large packets |
@@ -433,6 +442,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_services_replies_stay_lost](second_services_replies_stay_lost.md) | A second service's lost replies were never relayed |
 | [second_syn_stops_reboot_resets](second_syn_stops_reboot_resets.md) | A SYN that two backends had answered stopped resets after a reboot |
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
+| [served_counter_goes_backwards](served_counter_goes_backwards.md) | A gate's counter of served connections falls |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
 | [service_wait_says_nothing_changed](service_wait_says_nothing_changed.md) | `service remove --wait` said that nothing had changed |
 | [shared_address_call_meets_wrong_pool](shared_address_call_meets_wrong_pool.md) | A backend's call to another service is answered by its own host |
@@ -491,6 +501,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [timeout_leaves_no_grave](timeout_leaves_no_grave.md) | A short `TCP_USER_TIMEOUT` left no grave |
 | [tombstones_outgrow_etcd](tombstones_outgrow_etcd.md) | Tombstones outgrew etcd, and the next reboot wedged the store |
 | [too_big_is_lost_where_segments_are_split](too_big_is_lost_where_segments_are_split.md) | "Too big" was lost where segments are split |
+| [top_and_capture_omit_a_balancer](top_and_capture_omit_a_balancer.md) | `top` and `capture` omit a balancer in silence |
 | [trial_fills_a_small_disk](trial_fills_a_small_disk.md) | The trial of etcd keeps the room that the real member needs |
 | [tunnel_leaves_by_public_link](tunnel_leaves_by_public_link.md) | XDP sent the tunnel out of a public link |
 | [two_backends_one_handshake](two_backends_one_handshake.md) | Two backends answered one handshake |
