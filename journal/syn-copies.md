@@ -62,18 +62,21 @@ A balancer takes routers to be moving flows for 4 s after any balancer has enter
 A known copy waits until 3 to 4 s after the first, which covers round trips of up to 3 s. The others wait until 2 to 3 s after the gate lost its share, which is at least 0.6 s after its fault.
 
 At first the others waited a second longer, and for any of a SYN's recent choices that had fallen silent. In the independent check's storm of faults those waits added up: 48 of 36,378 phones took over 10 s, where 36 may.
-A SYN now waits only for the gate that would have had it.
+A SYN now waits only for the gate that would have had it. Two runs then had 1 of 29,984 and 3 of 37,203.
 
-We killed one backend of three under 300 calls a second, 2,400 in all, with Linux's phones. Each figure is from one run, before that change:
+We killed one backend of three under 300 calls a second, 2,400 in all, with Linux's phones. Each figure is from one run:
 
 | Calls that took | under 0.5 s | 1 s | 2 s | 3 s | 4 s |
 | --- | --- | --- | --- | --- | --- |
 | 0.6.0 | 2,325 | 75 | | | |
-| Now | 2,338 | | | | 62 |
+| Now | 2,322 | | | 8 | 70 |
 | 0.6.0, and a balancer crashes too | 2,312 | 88 | | | |
-| Now | 2,003 | 119 | 88 | 111 | 79 |
+| Now | 2,048 | 116 | 97 | 75 | 64 |
 
-These phones repeat a SYN every second. One that doubles its timeout from the start would wait 7 s where these wait 4.
+These phones repeat a SYN every second. One that doubles its timeout from the start waits 7 s where these wait 4, as a model tester measured. A wait of just under 3 s would let its third try pass, but needs a finer clock than whole seconds.
+
+That tester also split a service to a new pool and switched the old one off at once. 59 phones waited 7 s, where none waited on 0.6.0: their SYNs had been offered to a dead gate, and the copies then waited for it.
+An offered SYN need wait only while routers may be moving flows. We have not tried that.
 
 ## Splits, pools and sizes
 
