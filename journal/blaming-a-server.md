@@ -27,7 +27,7 @@ A backend that returns is due its share at once. Its count of served clients fol
 Each trial is another return, so it fails again. Our first guesses, a raised weight and reused ports, shut nobody in these runs.
 In the large scenarios the lab's own queues probably supplied the delay. We did not have those scenarios, so that is inferred.
 
-With the rules below, the two scenarios gave 3.2% and 7.4%, and no backend was shut. [A third](unconfirmed-boots.md#a-boot-that-follows-an-unwatched-one) had another cause.
+With the rules below, the two scenarios gave 5.0% and 4.7%, and no backend was shut. A first version gave 3.2% and 7.4%. [A third](unconfirmed-boots.md#a-boot-that-follows-an-unwatched-one) had another cause.
 
 ## The rules
 
@@ -60,6 +60,7 @@ A model tester found five faults in the first versions.
 
 - A failed trial of a server that hangs up lasts about 2 s, where four clients could end it.
   In the tester's 12 runs, a server that hung up cost 62 to 86 clients of 1,500, and 58 to 94 on 0.6.0. Two runs on starved cores cost over 300.
+- After the whole pool has hung up for a while, a server that does not recover is found later. In one run at 400 calls a second it cost 223 clients, against 57 on 0.6.0.
 - A backend that loses most of its replies, but not all, is not left out during a flood, or if it has never served better. 0.6.0 found both.
 - A door with no real clients can still be shut by an outsider who finishes handshakes elsewhere and floods it. So can one whose usual rate the outsider has first raised. It returns after 5 s.
 - An outsider who makes servers hang up, as by sending garbage, and who favours half of the backends with real connections, can have the rest left out.
