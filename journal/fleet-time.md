@@ -20,7 +20,7 @@ and behind by the length of any pause. Of two clocks it took the earlier. Blocks
 
 ## The median within bounds
 
-A reading is an interval as wide as its round trip, and an unread clock can be anything. So the median lies between two of the readings, as it does for an even number of controllers.
+A reading is an interval as wide as its round trip, and an unread clock can be anything. So the median lies between two of the readings.
 If those are within 2 s, the controller uses its own clock, moved into that interval. Otherwise it takes no request but a restore, and `hover status` says why.
 
 A controller remembers a dead peer's clock. So a wrong clock stops changes only if a controller is down and both others have restarted since.
@@ -38,6 +38,9 @@ request then beat one that had known of it. The guess had been that only the liv
 That a request beats all it knew of, whatever the clocks say, is the stronger promise, so the change was taken out.
 
 ## What is left
+
+A fleet of two goes by the earlier clock, even one that says 1970, so its blocks end early once that clock is set. Refusing while the two differ was tried.
+It stopped every change for as long as one clock was wrong, and 18 of the simulation's 100 seeds failed.
 
 If most clocks move between two histories, the earlier request can win. Two things have not been tried. A field could keep its first date beside the
 delayed one. Or a join could hold such conflicts, and show them to the operator.

@@ -333,13 +333,12 @@ TEST(Store, TwoClocksThatDifferTellTheTimeOnlyOnceTheThirdHasBeenRead) {
   }
 }
 
-TEST(Store, AFleetOfTwoKnowsTheTimeOnlyIfBothClocksAgree) {
+TEST(Store, AFleetOfTwoGoesByTheEarlierClock) {
   for (const uint64_t wrong : {uint64_t{0}, uint64_t{4'000'000'000'000}}) {
     Plane plane(2);
-    EXPECT_TRUE(plane.replica(0)->clocks_agree());
     plane.host(0).clock_ms = wrong;
     plane.run(1s);
-    EXPECT_FALSE(plane.replica(0)->clocks_agree() || plane.replica(1)->clocks_agree());
+    EXPECT_TRUE(plane.replica(0)->clocks_agree() && plane.replica(1)->clocks_agree());
     const uint64_t earlier = std::min(wrong, plane.host(1).clock_ms);
     EXPECT_EQ(plane.replica(0)->unix_ms(plane.now), earlier + plane.now.time_since_epoch() / 1ms);
   }

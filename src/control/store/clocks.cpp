@@ -11,8 +11,7 @@ void Clocks::note(Ipv4 controller, uint64_t unix_ms, Instant asked_at, Instant h
   if (was_set || fresh.width() <= std::max(known.width(), tolerance / 4)) known = fresh;
 }
 
-// The unread clocks may all be behind the others, or all ahead. An even number has two in the middle, and either may be
-// right.
+// The unread clocks may all be behind the others, or all ahead. Of two in the middle, the earlier counts.
 std::optional<Clocks::Bounds> Clocks::median() const {
   const size_t middle = (controllers_ - 1) / 2;
   const size_t unread = controllers_ - read_.size();
@@ -25,7 +24,7 @@ std::optional<Clocks::Bounds> Clocks::median() const {
   }
   std::ranges::sort(least);
   std::ranges::sort(most);
-  return Bounds{least[middle - unread], most[controllers_ / 2]};
+  return Bounds{least[middle - unread], most[middle]};
 }
 
 bool Clocks::agree() const {
