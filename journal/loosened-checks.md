@@ -117,7 +117,7 @@ The same reader confirmed that the record check's new dates for packets and for 
 
 ## Changes to tests in 0.6.1
 
-Three model testers, none of whom wrote the changes, read each changed test. Those that are not below they found as strict as before.
+Three model testers, none of whom wrote the changes, read the changed tests. Those that are not below they found as strict as before. They did not see the last changes to `control_leveller_test.cpp`, `gate_room_test.cpp` and `fuzz/operator_files.cpp`.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -130,3 +130,4 @@ Three model testers, none of whom wrote the changes, read each changed test. Tho
 | Three tests of spent cookies | Gates got more room, so 60,000 connections no longer overran it | Weaker until they were raised to 96,000 |
 | The lab's final check | It [waits for its own router](bugs/lab_final_check.md) | As strict |
 | `test_old_addresses_crowd_out_a_service` | Its set-up forces an `apply` that gives ports to pools with no gate, which is now refused | No second reader yet. The assertion is unchanged |
+| `test_older_gate_leaves_own_calls_hanging` | It takes the manual's new step for going back | No second reader yet. Weaker than the tester's first form |

@@ -24,6 +24,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [forged_syns_use_up_a_clients_limit](forged_syns_use_up_a_clients_limit.md) | Forged SYNs use up a client's allowance (open) |
+| [former_backends_stall_changes](former_backends_stall_changes.md) | With many former backends, adds stall every controller |
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [full_disk_never_ends_a_removal](full_disk_never_ends_a_removal.md) | A wait for a backend whose disk is full never ends |
 | [heirs_ignore_phone_after_download](heirs_ignore_phone_after_download.md) | Heirs ignore a phone that speaks after a download |
@@ -189,7 +190,6 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [forgotten_cookie_read_twice](forgotten_cookie_read_twice.md) | After very many connections, late copies reopen a closed one |
 | [forgotten_removal_comes_back](forgotten_removal_comes_back.md) | A gate's copy brought back a backend whose tombstone was erased |
 | [forgotten_socket_shuts_port](forgotten_socket_shuts_port.md) | A port's next phone cannot connect once a firewall has forgotten the last |
-| [former_backends_stall_changes](former_backends_stall_changes.md) | With many former backends, adds stall every controller |
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [former_gate_takes_offers](former_gate_takes_offers.md) | A 0.4.0 gate took the SYNs that were only offered to it |
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
