@@ -64,6 +64,7 @@ void BackendNode::receive(Port /*port*/, Ipv4 source, Bytes& bytes) {
 
 void BackendNode::tick_gate() {
   if (world.changes.is_past_deadline(address())) world.calls.release_handshakes(address());
+  if (world.plan.has_services) world.calls.release_for_removals();
   const uint64_t told = gate_->told_as_heir();
   const Instant next = gate_->tick(clock.now());
   if (gate_->told_as_heir() != told) world.tally["phones told by an heir"] += gate_->told_as_heir() - told;

@@ -8,7 +8,7 @@ namespace hover::sim {
 namespace {
 
 // A table takes longer to build than a second of a trial takes to run, and small fleets keep needing the same ones.
-BuiltTable table_for(SignedSet set, Sabotage sabotage) {
+BuiltTable table_for(SignedSet set, Sabotage sabotage, bool has_pools) {
   constexpr size_t most_remembered = 1024;
   thread_local std::map<Bytes, BuiltTable> remembered;
 
@@ -17,7 +17,7 @@ BuiltTable table_for(SignedSet set, Sabotage sabotage) {
     if (sabotage == Sabotage::flat_weights) backend.weight = 1;
   }
   std::erase_if(set.set.backends, [](const Backend& backend) { return backend.state != BackendState::active; });
-  if (set.load_serial != 0) return build_table(set);
+  if (set.load_serial != 0 || has_pools) return build_table(set);
   if (remembered.size() > most_remembered) remembered.clear();
   const auto [found, fresh] = remembered.try_emplace(encode(set.set.backends));
   if (fresh) found->second = build_table(set);
@@ -34,6 +34,7 @@ void BalancerNode::begin(Disk disk) {
   std::memset(memory_.data(), 0, layout.size());
   view_ = layout.view({reinterpret_cast<uint8_t*>(memory_.data()), layout.size()});
   newest_ = {};
+  blocks_ = {};
   load_.emplace(address(), world.plan.fleet.balancers.size() - 1, world.tally);
   balancer_.emplace(plan.node_file, plan.keys, Balancer::Identity{address(), world.dice.next(), plan.least_round},
                     view_, on_disk_, clock.now());
@@ -64,7 +65,8 @@ void BalancerNode::receive(Port port, Ipv4 source, Bytes& bytes) {
 void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
   if (flooded) view_.credits().best_effort.set(0);
   Arrival arrival;
-  Verdict verdict = decide_datagram(view_, source, datagram.data(), datagram.data() + datagram.size(), arrival);
+  const Screen screen{SourceRanges(blocks_.words.empty() ? nullptr : blocks_.words.data())};
+  Verdict verdict = decide_datagram(view_, source, datagram.data(), datagram.data() + datagram.size(), arrival, screen);
   if (verdict.reason == Drop::probe) return;
   if (world.plan.sabotage == Sabotage::guessing && verdict.errand == Errand::reserved_lookup && !arrival.bounced) {
     const Verdict guess = place_syn(tables(), arrival);
@@ -124,12 +126,13 @@ void BalancerNode::flush() {
   world.time.trace("{} has set {}", address(), set->version.counter);
   if (const std::pair next(set->version, set->load_serial); next <= std::exchange(newest_, next))
     throw Violation(4, "{} went back to an older set", address());
+  if (world.plan.has_services && set->copy) blocks_ = build_ranges(set->copy->records, 0);
   build(set);
 }
 
 void BalancerNode::build(const SharedSet& set) {
   const Duration time = world.plan.sabotage == Sabotage::slow_tables ? 4s : world.dice.between(1ms, 100ms);
-  after(time, [this, set] { balancer_->handle_table(table_for(*set, world.plan.sabotage)); });
+  after(time, [this, set] { balancer_->handle_table(table_for(*set, world.plan.sabotage, world.plan.has_services)); });
 }
 
 void BalancerNode::keep(const Holdings& held) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "balancer/balancer.hpp"
+#include "balancer/range_table.hpp"
 #include "simulation/load_checker.hpp"
 #include "simulation/process.hpp"
 
@@ -41,6 +42,7 @@ class BalancerNode : public Process {
   std::optional<Balancer> balancer_;
   std::optional<LoadChecker> load_;
   std::pair<Version, uint32_t> newest_;
+  RangeTable blocks_;
   Holdings on_disk_;
   Holdings on_old_disk_;
 };

@@ -15,13 +15,13 @@ constexpr int most_calm_tries = 3;
 
 }  // namespace
 
-Tag CallChecker::dialled(uint16_t phone_port, uint16_t service_port) {
+Tag CallChecker::dialled(const Flow& flow) {
   ++tally_["calls"];
   do {
     ++last_tag_;
     if (last_tag_ == calls_.size()) calls_.push_back({.over = true});
   } while (!calls_[last_tag_].over);
-  calls_[last_tag_] = {phone_port, service_port};
+  calls_[last_tag_] = {flow};
   return last_tag_;
 }
 
@@ -72,7 +72,8 @@ bool CallChecker::is_owed_reset(Tag tag) const {
 
 void CallChecker::timed_out(Tag tag, const Flow& flow, const Numbers& numbers) {
   Call& call = calls_[tag];
-  const bool may_connect = !call.server_isn && (call.service_port != second_port || changes_.is_second_port_open());
+  const bool may_connect = !call.server_isn && services_.has_room_for(flow) &&
+                           (flow.service_port != second_port || changes_.is_second_port_open());
   call.calm_tries = (is_awaited(tag) || may_connect) && is_calm_for(call) ? call.calm_tries + 1 : 0;
   if (call.calm_tries <= most_calm_tries) return;
   // Without a stamp, one call in 260 passes for a handshake that a gate has lost. This must be such a call.
@@ -88,12 +89,21 @@ void CallChecker::timed_out(Tag tag, const Flow& flow, const Numbers& numbers) {
   throw Violation(Violation::liveness, "call {} cannot connect, with nothing in its way", tag);
 }
 
+bool CallChecker::may_wait_for_a_place(const Call& call) const {
+  return call.server_isn && !call.established() && !services_.has_no_cap(call.answered_by.at(*call.server_isn));
+}
+
 bool CallChecker::is_calm_for(const Call& call) const {
+  if (!services_.passes(call.flow) || may_wait_for_a_place(call) || time_.now() - settling_time < call.back_at)
+    return false;
+  if (plan_.has_services && (!call.established() || call.flow.phone == Address::of(blockable_source)) &&
+      !(all_have_lasted(survey_.in_touch, plan_.backends) && all_have_lasted(survey_.in_touch, plan_.fleet.balancers)))
+    return false;
   if (call.established() && !call.gone) {
     return all_have_lasted(survey_.served, {call.backend}) ||
            (goes_by_stamp(call) && all_have_lasted(survey_.carried, {call.backend}));
   }
-  const bool needs_newest_set = call.gone || call.service_port == second_port;
+  const bool needs_newest_set = call.gone || call.flow.service_port == second_port;
   return all_have_lasted(survey_.served, plan_.backends) &&
          (!needs_newest_set || all_have_lasted(survey_.in_touch, plan_.fleet.balancers));
 }
@@ -176,6 +186,13 @@ void CallChecker::reached_kernel(const Packet& packet, Ipv4 backend) {
 
 void CallChecker::release_handshakes(Ipv4 backend) {
   for (Call& call : calls_) std::erase_if(call.answers, [&](const auto& answer) { return answer.second == backend; });
+}
+
+void CallChecker::release_for_removals() {
+  for (Call& call : calls_) {
+    if (services_.may_be_closing(call.flow)) call.answers.clear();
+    if (services_.may_be_gone(call.flow)) call.released = true;
+  }
 }
 
 void CallChecker::release_all(Ipv4 backend) {

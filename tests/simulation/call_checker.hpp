@@ -5,7 +5,7 @@
 #include <set>
 
 #include "packet/numbers.hpp"
-#include "simulation/change_checker.hpp"
+#include "simulation/service_checker.hpp"
 
 namespace hover::sim {
 
@@ -20,11 +20,12 @@ class CallChecker {
   // Whether a segment's numbers could follow a cookie of one backend's.
   using CookieTest = std::function<bool(const Flow&, const Numbers&)>;
 
-  CallChecker(const Timeline& time, const Plan& plan, const Survey& survey, const ChangeChecker& changes, Tally& tally)
-      : time_(time), plan_(plan), survey_(survey), changes_(changes), tally_(tally) {}
+  CallChecker(const Timeline& time, const Plan& plan, const Survey& survey, const ChangeChecker& changes,
+              const ServiceChecker& services, Tally& tally)
+      : time_(time), plan_(plan), survey_(survey), changes_(changes), services_(services), tally_(tally) {}
 
   // From phones.
-  [[nodiscard]] Tag dialled(uint16_t phone_port, uint16_t service_port);
+  [[nodiscard]] Tag dialled(const Flow& flow);
   void connected(Tag tag, uint32_t server_isn);
   void progressed(Tag tag) { calls_[tag].calm_tries = 0; }
   // `numbers` are those of the segment that it sends again.
@@ -45,8 +46,12 @@ class CallChecker {
   void lost_sockets(Ipv4 backend);
   void lost_records(Ipv4 backend);
   void aborted(Tag tag);
+  void moved(Tag tag, Duration away_for) { calls_[tag].back_at = time_.now() + away_for; }
+  void release(Tag tag) { calls_[tag].released = true; }
   void release_handshakes(Ipv4 backend);
   void crashed(Ipv4 backend);
+  // For the calls whose service's removal has got so far.
+  void release_for_removals();
 
   // A socket that is still in its handshake has no tag, so its number names it.
   void closed_on_a_word(Ipv4 backend, uint32_t server_isn);
@@ -65,14 +70,14 @@ class CallChecker {
 
  private:
   struct Call {
-    uint16_t phone_port = 0;
-    uint16_t service_port = 0;
+    Flow flow;
     std::map<uint32_t, Ipv4> answered_by;  // Every SYN-ACK.
     std::map<uint32_t, Ipv4> answers;      // Those that their backends must still honour.
     std::set<uint32_t> forsaken;           // Those of a backend that was given up. Its return may be too late for them.
     std::optional<uint32_t> server_isn;    // Of the SYN-ACK that the phone took.
     Ipv4 backend;                          // The one that accepted it.
     Instant accepted_at;
+    Instant back_at = Instant::min();  // Its socket is being moved until then.
     bool passed_for_handshake = false;
     int calm_tries = 0;     // Retransmissions in a row that nothing stood in the way of.
     bool released = false;  // A crash, a deadline or the operator has ended the promise.
@@ -93,6 +98,7 @@ class CallChecker {
   [[nodiscard]] const Call* owned_elsewhere(const Packet& packet, Ipv4 backend) const;
   void end(Call& call);
   [[nodiscard]] bool goes_by_stamp(const Call& call) const;
+  [[nodiscard]] bool may_wait_for_a_place(const Call& call) const;
   [[nodiscard]] bool is_calm_for(const Call& call) const;
   [[nodiscard]] bool all_have_lasted(const Streaks& streaks, const std::vector<Ipv4>& nodes) const;
 
@@ -100,6 +106,7 @@ class CallChecker {
   const Plan& plan_;
   const Survey& survey_;
   const ChangeChecker& changes_;
+  const ServiceChecker& services_;
   Tally& tally_;
   std::vector<Call> calls_{1};  // By tag.
   std::array<bool, max_hosts> given_up_{};

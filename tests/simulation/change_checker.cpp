@@ -7,7 +7,6 @@
 namespace hover::sim {
 namespace {
 
-constexpr Duration propagation_time = 3s;
 constexpr Duration closing_time = 15s;
 constexpr Duration word_life = 3002ms;  // By a slow clock.
 constexpr Duration rebalance_lease = 2002ms;
@@ -109,6 +108,11 @@ bool ChangeChecker::is_past_deadline(Ipv4 backend) const {
 bool ChangeChecker::is_overdue(Ipv4 backend) const {
   const Drain* drain = drain_in_force(backend);
   return drain != nullptr && drain->acknowledged <= time_.now() - drain->longest;
+}
+
+bool ChangeChecker::is_active_since(Ipv4 backend, Instant since) const {
+  const auto& drains = drains_.at(number_of(backend));
+  return drains.empty() || drains.back().return_acknowledged <= since;
 }
 
 void ChangeChecker::held_connections(Ipv4 backend, Duration duration) {

@@ -6,6 +6,8 @@
 
 namespace hover::sim {
 
+inline constexpr Duration propagation_time = 3s;
+
 // Holds the second and fourth promises, from what the operator asked and was told. Any method may throw Violation.
 class ChangeChecker {
  public:
@@ -46,6 +48,7 @@ class ChangeChecker {
   [[nodiscard]] bool is_past_deadline(Ipv4 backend) const;
   // Whether a drain is in force that is certainly past it.
   [[nodiscard]] bool is_overdue(Ipv4 backend) const;
+  [[nodiscard]] bool is_active_since(Ipv4 backend, Instant since) const;
   // Whether every node that is in touch must take SYNs for it.
   [[nodiscard]] bool is_second_port_open() const;
 

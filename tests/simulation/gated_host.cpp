@@ -21,6 +21,7 @@ void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
   reply_ways().hear(source, clock_ms());
   if (is_reply_probe(in)) return reply_ways().note_return(in.seq);
   world_.calls.reached_gate(in, address_);
+  world_.services.reached_gate(in);
   if (passes_by_gate(in) && passes_firewall(in)) {
     ++world_.tally["SYNs that a kernel answered itself"];
     return kernel_.receive(in);
@@ -37,6 +38,7 @@ void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
     Judgement judgement =
         splices ? splices_.judge(socket, splice, inbound, now_us) : judge(gate_, socket, inbound, now_us);
     if (in.opens()) passed_syns_->witness(inbound, sender, now_us / 1000, judgement);
+    if (judgement.action == Act::reset && socket.is_away) judgement.drop(Drop::no_owner);
     return judgement;
   });
   if (splice != nullptr && admission.judgement.action == Act::deliver && !admission.judgement.replaced)
@@ -114,6 +116,7 @@ void GatedHost::act(Ipv4 source, Admission& admission, const Splice* splice) {
       }
       if (gate_.is_unsure(admission.in.hash, clock_ms())) note_overflow();
       world_.changes.took_syn(address_, packet.destination_port);
+      world_.services.took_syn(address_, packet.inbound_flow());
       world_.calls.answered(packet.window, address_, judgement.segment.seq);
       return send(std::move(admission.bytes));
     case Act::reset:

@@ -130,6 +130,8 @@ int run_command_line(int argc, char** argv) {
       ->check(CLI::Range(1, 10'000));
   app.add_option("--jobs", campaign.jobs, "Threads (default: the cores, up to 8)")->check(CLI::Range(1, 1024));
   app.add_option("--sabotage", sabotage, "Break the product on purpose")->check(CLI::IsMember(names));
+  app.add_flag("--services", campaign.settings.services, "Run two services, with pools, lists, caps and blocks");
+  app.add_flag("--moves", campaign.settings.moves, "Let servers move their sockets");
   app.add_flag("--deaths", campaign.settings.deaths, "End many boots, by crashes and forced removals");
   app.add_flag("--partition", campaign.settings.partition, "Hold one set of random cuts, and time the phones' waits");
   app.add_flag("--sick-paths", campaign.settings.sick_paths, "Hold a random mix of partial losses, and time the waits");

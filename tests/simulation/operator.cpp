@@ -8,13 +8,16 @@ Operator::Operator(World& world, Fleet& fleet)
       intents_(world.plan.backends.size()),
       active_(intents_.size() - 1),
       deadline_(world.plan.fleet.drain_deadline) {
+  if (world.plan.has_services) place_in_pools();
   Change change{.op = Op::add};
   for (size_t backend = 0; backend < active_; ++backend) {
     intents_[backend] = {BackendState::active, world.dice.one_of<uint16_t>({1, 3})};
-    change.targets.push_back({address_of(backend), intents_[backend].weight});
+    change.targets.push_back(enrolment_of(backend));
   }
   world.changes.drain_requested(address_of(active_));
-  submit(change, [](const Outcome&) {});
+  submit(change, [this](const Outcome&) {
+    if (world_.plan.has_services) add_media();
+  });
   switch_stamps(world.plan.stamps);
   if (world.plan.balances) set_balance(Balance::connections, world.dice.one_of({0, 0, 20}));
 }
@@ -22,6 +25,7 @@ Operator::Operator(World& world, Fleet& fleet)
 void Operator::start() {
   for (size_t backend = 0; backend < intents_.size(); ++backend) rest(backend);
   if (world_.plan.changes_settings) change_settings();
+  if (world_.plan.has_services) tend_services();
   if (paces_ && pacing_.chance(0.5)) rebalance({"0", pacing_.between(1, 5)}, 0, 0);
 }
 
@@ -40,6 +44,7 @@ void Operator::rebalance(const RebalanceRequest& request, size_t controller, uin
 void Operator::submit(Change change, ControllerNode::Reader then, Action if_refused) {
   ++under_way_;
   change.request_id = std::to_string(++requests_);
+  if (world_.time.tracing()) trace_details(change);
   world_.time.trace("the operator asks {} {}{}", to_string(change.op),
                     change.targets.empty() ? Ipv4{} : change.targets[0].address, change.force ? " by force" : "");
   try_again(std::make_shared<Request>(std::move(change), std::move(then), std::move(if_refused), newest_));
@@ -74,6 +79,7 @@ void Operator::rest(size_t backend) {
 
 void Operator::act(size_t backend) {
   if (stopped_) return;
+  if (is_applying_) return rest(backend);
   const BackendState state = intents_[backend].state;
   const uint64_t roll = world_.dice.below(100);
   const Action then_rest = [this, backend] { rest(backend); };
@@ -81,6 +87,7 @@ void Operator::act(size_t backend) {
     if (state == BackendState::draining && roll < 20) return take_out(backend, Op::remove, false, then_rest);
     return roll < 80 ? bring_back(backend) : rest(backend);
   }
+  if (world_.plan.has_services && world_.dice.chance(0.4)) return change_terms(backend);
   if (roll < 20 || active_ == 1) return set_weight(backend, world_.dice.one_of<uint16_t>({1, 3}));
   --active_;
   if (world_.plan.deaths && roll >= 60) return take_out(backend, Op::remove, true, then_rest);
@@ -158,7 +165,7 @@ void Operator::bring_back(size_t backend) {
   const Ipv4 address = address_of(backend);
   Change change{.op = Op::undrain, .targets = {{address}}};
   if (intents_[backend].state != BackendState::draining)
-    change = {.op = Op::add, .targets = {{address, intents_[backend].weight}}};
+    change = {.op = Op::add, .targets = {enrolment_of(backend)}, .force = world_.plan.has_services};
   world_.changes.return_requested(address);
   submit(change, [this, backend, address](const Outcome&) {
     world_.changes.return_acknowledged(address);
@@ -178,7 +185,7 @@ void Operator::deploy_when_drained(size_t backend) {
     return view.backend.address == node.address() && view.drained;
   };
   const SharedSet set = controller.runs() ? controller.controller().set() : nullptr;
-  if (!node.runs() || !set || set->version < newest_ ||
+  if (is_applying_ || !node.runs() || !set || set->version < newest_ ||
       std::ranges::none_of(controller.view().backends, says_drained)) {
     return world_.time.after(300ms, [this, backend] { deploy_when_drained(backend); });
   }

@@ -26,6 +26,9 @@ class Operator {
   // Asks again for each drain or removal that a recovery has taken in late. Until then those reset nothing.
   void repeat_held_drains();
 
+  // Ends each block, cap and removal of a service, so that every phone can be served.
+  void clear_the_way();
+
   [[nodiscard]] bool is_idle() const { return under_way_ == 0; }
   [[nodiscard]] const std::vector<Intent>& intents() const { return intents_; }
   [[nodiscard]] Duration deadline() const { return deadline_; }
@@ -53,6 +56,30 @@ class Operator {
   void change_settings();
   // Repeats the request `renewals` times, as the command would until it was killed, and later starts another.
   void rebalance(const RebalanceRequest& request, size_t controller, uint32_t renewals);
+
+  // These are in service_operator.cpp.
+  [[nodiscard]] Target enrolment_of(size_t backend) const;
+  [[nodiscard]] ServiceEdit definition_of(size_t service) const;
+  [[nodiscard]] MemberTerms other_terms(MemberTerms terms);
+  [[nodiscard]] std::vector<PoolShare> any_split();
+  void trace_details(const Change& change) const;
+  void place_in_pools();
+  void add_media();
+  void try_to(Change change, const std::function<void(bool is_done)>& then);
+  void change_terms(size_t backend);
+  void tend_services();
+  void change_split(size_t service, const Action& then);
+  void remove_media(const Action& then);
+  void keep_media(const Action& then);
+  void set_block(bool blocks, const Action& then);
+  void apply_list(bool lifts_caps, const Action& then);
+
+  void settle(auto& history, bool is_done) const {
+    is_done ? history.acknowledge(world_.time.now()) : history.refuse();
+  }
+  [[nodiscard]] History<MemberTerms>& terms_of(size_t backend) const {
+    return world_.services.terms.at(number_of(address_of(backend)));
+  }
   [[nodiscard]] Ipv4 address_of(size_t backend) const { return world_.plan.backends[backend]; }
 
   World& world_;
@@ -67,6 +94,7 @@ class Operator {
   Duration deadline_;
   bool has_second_port_ = false;
   bool stamps_ = true;
+  bool is_applying_ = false;
   bool stopped_ = false;
 };
 

@@ -11,6 +11,7 @@ Phone::Phone(World& world, uint16_t own_port, Uplink uplink)
     : world_(world), own_port_(own_port), uplink_(std::move(uplink)) {
   const Service& service = world.plan.fleet.service;
   header_.source = *parse_address(world.dice.chance(0.7) ? "198.51.100.7" : "2001:db8:7::7");
+  if (world.plan.has_services && world.dice.chance(0.15)) header_.source = Address::of(blockable_source);
   header_.destination = service.address_for({header_.source});
   header_.source_port = own_port;
 }
@@ -20,7 +21,12 @@ void Phone::dial() {
   Dice& dice = world_.dice;
   if (dice.chance(0.5)) header_.source_port = own_port_ + dice.below(ports_each);
   header_.destination_port = world_.plan.changes_settings && dice.chance(0.3) ? second_port : first_port;
-  header_.window = tag_ = world_.calls.dialled(header_.source_port, header_.destination_port);
+  if (world_.plan.has_services) {
+    const Service& service = dice.chance(0.5) ? world_.plan.media : world_.plan.fleet.service;
+    header_.destination = service.address_for({header_.source});
+    header_.destination_port = service.ports[0];
+  }
+  header_.window = tag_ = world_.calls.dialled(flow());
   TcpSocket::Setup setup{header_, static_cast<uint32_t>(dice.next())};
   if (dice.chance(0.8)) setup.timestamp_offset = dice.next();
   socket_.emplace(setup, world_.time.now());
@@ -90,7 +96,7 @@ void Phone::start_meddling() {
 void Phone::receive(ByteView packet) {
   Incoming in(packet);
   world_.trace_packet("phone gets", {}, in);
-  if (!socket_ || in.destination_port != header_.source_port || in.source_port != header_.destination_port) {
+  if (!socket_ || in.outbound_flow() != flow()) {
     if (!vanished_ && !in.has(tcp::rst)) uplink_(reset_for(in));
     return;
   }

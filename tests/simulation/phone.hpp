@@ -27,7 +27,9 @@ class Phone {
   // For how long what it has sent has gone unacknowledged.
   [[nodiscard]] Duration waited() const { return is_retrying() ? world_.time.now() - waits_since_ : Duration{}; }
   [[nodiscard]] Tag tag() const { return tag_; }
-  [[nodiscard]] Flow flow() const { return {header_.source, header_.source_port, header_.destination_port}; }
+  [[nodiscard]] Flow flow() const {
+    return {header_.source, header_.source_port, header_.destination_port, called_at(header_.destination)};
+  }
 
  private:
   // What something on the path starts to do to timestamps, some time into a call.

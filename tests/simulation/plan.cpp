@@ -12,7 +12,11 @@ std::vector<Ipv4> hosts(uint32_t first, uint32_t count) {
   return addresses;
 }
 
+const Service own_media{*parse_address("192.0.2.11"), *parse_address("2001:db8::11"), {media_port}};
+
 }  // namespace
+
+uint32_t called_at(const Address& address) { return own_media.has_address(address) ? called_name(address) : 0; }
 
 Plan::Plan(const Settings& settings, Dice& dice)
     : sabotage(settings.sabotage), partition(settings.partition), sick_paths(settings.sick_paths) {
@@ -77,6 +81,14 @@ Plan::Plan(const Settings& settings, Dice& dice)
     fault_gap = std::min<Duration>(fault_gap, 3s);
     middleboxes = true;
     in_format_1 = false;
+  }
+  moves_sockets = settings.moves;
+  has_services = settings.services;
+  if (has_services) {
+    backends = hosts(20, dice.between(4, 7));
+    media = dice.chance(0.3) ? fleet.service : own_media;
+    media.ports[0] = media.ipv4 == own_media.ipv4 && dice.chance(0.5) ? first_port : media_port;
+    in_format_1 = gates_come_late = changes_settings = false;
   }
   balances = !in_format_1 && sabotage == Sabotage::none && Dice(keys.flow.first, 36).chance(0.25);
   if (!partition && !sick_paths) return;

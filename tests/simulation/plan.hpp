@@ -27,6 +27,8 @@ struct Settings {
   Sabotage sabotage = Sabotage::none;
   bool partition = false;   // One lasting set of cuts, in place of the faults and changes.
   bool sick_paths = false;  // The same, with links that lose only some packets.
+  bool services = false;    // Two services share two pools, with lists, caps, zones and blocks.
+  bool moves = false;       // Servers move sockets with TCP_REPAIR.
   bool deaths = false;      // Hosts always crash, and are often removed by force.
   bool trace = false;
 };
@@ -67,6 +69,20 @@ inline constexpr Ipv4 store_address = host(2);
 inline constexpr uint16_t first_port = 5222;
 inline constexpr uint16_t second_port = 443;  // The operator adds and removes it.
 
+// With --services.
+inline constexpr size_t default_service = 0;
+inline constexpr size_t media_service = 1;
+inline constexpr std::array service_names = {"default", "media"};
+inline constexpr size_t service_count = service_names.size();
+inline constexpr uint16_t media_port = 8443;
+inline constexpr Ipv4 blockable_source = {0xc6336509};  // 198.51.101.9
+
+// What Flow::called holds for this address. It is zero for any but the second service's own.
+[[nodiscard]] uint32_t called_at(const Address& address);
+[[nodiscard]] inline size_t service_of(const Flow& flow) {
+  return flow.called != 0 || flow.service_port == media_port ? media_service : default_service;
+}
+
 // What one seed makes of the fleet and its day.
 struct Plan {
   Plan(const Settings& settings, Dice& dice);
@@ -77,6 +93,7 @@ struct Plan {
   SigningKey signing{{7}};
   NodeKeys keys;
   std::vector<Ipv4> backends;  // The last is a spare.
+  Service media;               // It may share the default service's addresses, or its port.
 
   Duration drain_deadline;
   Duration length;
@@ -103,6 +120,8 @@ struct Plan {
   bool partition;
   bool sick_paths;
   bool deaths;
+  bool has_services;
+  bool moves_sockets;
   bool in_format_1;  // The upgrade from 0.5.0 has not been finished.
   bool balances;     // By connections, so that weights keep changing and gates pass SYNs on.
   bool loses_store;  // At the end, the store goes back to an old or empty disk.

@@ -88,6 +88,33 @@ void ServerKernel::accept(Entry& entry, const Incoming& in, const Splice* splice
   SocketView socket = view_open(entry);
   if (splice != nullptr) splice->translate(socket);
   world_.calls.accepted(entry.tag, address_, socket.own_isn(), socket.stamped);
+  if (const auto displaced = away_.extract(in.inbound_flow())) world_.calls.socket_ended(displaced.mapped().tag);
+  world_.services.accepted(address_, connections());
+}
+
+size_t ServerKernel::connections() const {
+  const auto counts = [](const auto& held) { return held.second.whole && !held.second.socket.is_closing(); };
+  return std::ranges::count_if(sockets_, counts) + away_.size();
+}
+
+void ServerKernel::move_sockets() {
+  const Instant now = clock_.now();
+  for (auto next = away_.begin(); next != away_.end();) {
+    const auto found = next++;
+    if (world_.changes.is_past_deadline(address_)) world_.calls.release(found->second.tag);
+    if (now >= found->second.back_at) sockets_.insert(away_.extract(found));
+  }
+  if (sockets_.empty() || !world_.dice.chance(0.02)) return;
+  const auto found = std::next(sockets_.begin(), static_cast<ptrdiff_t>(world_.dice.below(sockets_.size())));
+  Entry& entry = found->second;
+  if (!entry.whole || entry.socket.view().may_end) return;
+  world_.time.trace("{} moves the socket of port {}", address_, found->first.phone_port);
+  ++world_.tally["sockets moved"];
+  const Duration away_for = world_.dice.spell(4s);
+  entry.back_at = now + away_for;
+  world_.calls.moved(entry.tag, away_for);
+  entry.as_moved = entry.socket.view();
+  away_.insert(sockets_.extract(found));
 }
 
 // Plays the server and sends what the socket has to say. Returns the next socket.
@@ -110,6 +137,7 @@ ServerKernel::Sockets::iterator ServerKernel::serve(Sockets::iterator found) {
 }
 
 void ServerKernel::tick() {
+  if (world_.plan.moves_sockets) move_sockets();
   const Instant now = clock_.now();
   const double ends = 0.03 / to_seconds(world_.plan.longest_silence);
   for (auto found = sockets_.begin(); found != sockets_.end(); found = serve(found)) {
@@ -129,12 +157,18 @@ void ServerKernel::tick() {
 SocketView ServerKernel::view_open(const Entry& entry) {
   SocketView view = entry.socket.view();
   view.stamped = entry.stamped;
+  if (!entry.as_moved) return view;
+  view.is_restored = true;
+  view.bytes_received -= entry.as_moved->bytes_received;
+  view.bytes_acked -= entry.as_moved->bytes_acked;
+  view.segments_in -= entry.as_moved->segments_in;
+  view.all_timeouts -= entry.as_moved->all_timeouts;
   return view;
 }
 
 SocketView ServerKernel::view(const Flow& flow) const {
   const auto found = sockets_.find(flow);
-  if (found == sockets_.end()) return {.listener = listener};
+  if (found == sockets_.end()) return {.listener = listener, .is_away = away_.contains(flow)};
   const TcpSocket& socket = found->second.socket;
   if (socket.state() == State::established) return view_open(found->second);
 
@@ -151,11 +185,13 @@ SocketView ServerKernel::view(const Flow& flow) const {
   return view;
 }
 
-std::vector<Sighting> ServerKernel::list() const {
+Census ServerKernel::list() const {
   std::vector<Sighting> sightings;
   sightings.reserve(sockets_.size());
   for (const auto& [flow, entry] : sockets_) sightings.push_back({flow, entry.socket.state() != State::time_wait});
-  return sightings;
+  Census census(std::move(sightings));
+  census.has_moving = census.live().empty() && !away_.empty();
+  return census;
 }
 
 bool ServerKernel::holds_connections() const {
@@ -166,7 +202,8 @@ bool ServerKernel::destroy_socket(const Flow& flow) {
   const auto found = sockets_.find(flow);
   if (found == sockets_.end()) return false;
   world_.time.trace("{} destroys the socket of port {}", address_, flow.phone_port);
-  ++world_.tally[world_.changes.closed_by_gate(address_)];
+  ++world_.tally[world_.services.may_be_closing(flow) ? "connections closed by a service's removal"
+                                                      : world_.changes.closed_by_gate(address_)];
   world_.calls.aborted(found->second.tag);
   world_.calls.closed_on_a_word(address_, found->second.socket.isn());
   found->second.socket.abort(clock_.now());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gate/census.hpp"
 #include "gate/host.hpp"
 #include "packet/gate/splice.hpp"
 #include "simulation/tcp_socket.hpp"
@@ -19,11 +20,11 @@ class ServerKernel {
   void receive(const Incoming& in, const Splice* splice = nullptr);
   // Makes a socket from a handshake's last ACK, as bpf_sk_assign_tcp_reqsk() has Linux do.
   void open(const Incoming& in, const Terms& terms);
-  // Runs the sockets' timers. Now and then the server closes or aborts a connection.
+  // Runs the sockets' timers. Now and then the server closes or aborts a connection, or moves its socket.
   void tick();
 
   [[nodiscard]] SocketView view(const Flow& flow) const;
-  [[nodiscard]] std::vector<Sighting> list() const;
+  [[nodiscard]] Census list() const;
   [[nodiscard]] bool holds_connections() const;
   bool destroy_socket(const Flow& flow);
 
@@ -35,6 +36,8 @@ class ServerKernel {
     bool stamped = false;
     bool whole = false;  // It was open before its latest step, so what that sent is an open socket's.
     Tag tag = 0;
+    Instant back_at;                     // While it is being moved.
+    std::optional<SocketView> as_moved;  // A restored socket counts its bytes from there.
   };
   using Sockets = std::map<Flow, Entry, FlowOrder>;
 
@@ -43,6 +46,8 @@ class ServerKernel {
   [[nodiscard]] bool ends_time_wait(const TcpSocket& remnant, const Incoming& in) const;
   [[nodiscard]] static SocketView view_open(const Entry& entry);
   void accept(Entry& entry, const Incoming& in, const Splice* splice = nullptr);
+  void move_sockets();
+  [[nodiscard]] size_t connections() const;
   Sockets::iterator serve(Sockets::iterator found);
 
   World& world_;
@@ -50,6 +55,7 @@ class ServerKernel {
   const Clock& clock_;
   Device device_;
   Sockets sockets_;
+  Sockets away_;  // Closed with TCP_REPAIR, to be restored.
   FlowKey cookie_key_;
 };
 

@@ -14,7 +14,7 @@ Splice* Splices::find(FlowHash hash) {
 const Splice* Splices::follow(FlowHash hash, SocketView& socket) {
   const Splice* splice = find(hash);
   if (splice == nullptr || !splice->is_answered()) return nullptr;
-  if (socket.state == SocketState::open && !splice->made(socket)) return nullptr;
+  if (socket.state == SocketState::open && !socket.is_restored && !splice->made(socket)) return nullptr;
   if (socket.state != SocketState::none) splice->translate(socket);
   return splice;
 }

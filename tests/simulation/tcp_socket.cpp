@@ -1,6 +1,7 @@
 #include "simulation/tcp_socket.hpp"
 
 #include "packet/checksum.hpp"
+#include "simulation/plan.hpp"
 #include "simulation/verdict.hpp"
 
 namespace hover::sim {
@@ -24,6 +25,7 @@ Incoming::Incoming(ByteView bytes) {
           0) {
     throw Violation(1, "a segment was damaged on its way");
   }
+  called = called_at(source) | called_at(destination);
   if (timestamp_at != 0) peer_clock = timestamp;
   payload = bytes.subspan(payload_at, payload_size());
 }

@@ -20,7 +20,7 @@ struct Incoming : Packet {
 
 struct FlowOrder {
   static auto key(const Flow& flow) {
-    return std::tuple(flow.phone_port, flow.service_port, flow.phone.head, flow.phone.tail);
+    return std::tuple(flow.phone_port, flow.service_port, flow.phone.head, flow.phone.tail, flow.called);
   }
   bool operator()(const Flow& left, const Flow& right) const { return key(left) < key(right); }
 };

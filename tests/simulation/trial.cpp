@@ -40,13 +40,20 @@ class Trial {
     await_rest(recovery_time);
     if (world_.plan.balances) end_balancing();
     if (world_.plan.loses_store) lose_store();
+    if (world_.plan.has_services) {
+      staff_.clear_the_way();
+      await_rest();
+    }
     hear_every_phone();
     await_overdue_drains();
+    // A backend that was full keeps its low weight until the next weights by load are in force.
+    if (needs_load_weights(*fleet_.controllers.front().controller().set()))
+      world_.time.run_for(LoadWeights::period + LoadWeights::least_gap);
     if (world_.dice.chance(0.3)) crash_one_backend();
     // The longest round is for fleets with over a hundred balancers to share it. With so few, one may be waited out.
     world_.time.run_for(std::max<Duration>(health_time, world_.plan.least_round + 800ms));
     await_rest();
-    check_shares(fleet_, staff_);
+    check_shares(world_, fleet_, staff_);
   }
 
  private:
@@ -60,7 +67,7 @@ class Trial {
   }
 
   void await_rest(Duration limit = 15s) {
-    await(limit, [&] { return find_unrest(fleet_, staff_); });
+    await(limit, [&] { return find_unrest(world_, fleet_, staff_); });
   }
 
   // Every balancer must come to the same table by load, and then go back to the plain one.

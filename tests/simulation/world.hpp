@@ -27,7 +27,8 @@ struct World {
   Survey survey;
   Tally tally;
   ChangeChecker changes{time, plan, survey};
-  CallChecker calls{time, plan, survey, changes, tally};
+  ServiceChecker services{time, plan, survey, changes};
+  CallChecker calls{time, plan, survey, changes, services, tally};
 };
 
 }  // namespace hover::sim
