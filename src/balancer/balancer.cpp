@@ -108,7 +108,7 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
                    if (!answer.is_early_page) hear_version(*received, answer.version, false, now);
                    poller_.take(*received, answer, now);
                  },
-                 [&](const Query& query) { answer_query(*received, query); },
+                 [&](const Query& query) { answer_query(*received, query, now); },
                  [&](const Answers& answers) { take_answers(from, answers, now); },
                  [&](const Wills& wills) {
                    if (wills.obituary && poller_.member_at(from)) lookups_.take(from, *wills.obituary, now);
@@ -145,8 +145,9 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.weights) weights_.take(*status.weights, exchange_.keys(), now);
 }
 
-void Balancer::answer_query(const Received& message, const Query& query) {
+void Balancer::answer_query(const Received& message, const Query& query, Instant now) {
   for (const Lookup& question : query.recalls) lookups_.answer_recall(message, question);
+  if (query.ask_clearance && !catch_up_) clearing_.take(message, *query.ask_clearance, now);
   if (query.tap) taps_.handle(message, *query.tap, exchange_.keys());
   if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
   if (query.find_phone && exchange_.set()) {
@@ -156,10 +157,13 @@ void Balancer::answer_query(const Received& message, const Query& query) {
 }
 
 void Balancer::take_answers(Ipv4 from, const Answers& answers, Instant now) {
-  for (const Recalled& memory : answers.recalled) lookups_.take(memory);
   const auto gate = poller_.member_at(from);
+  for (const Recalled& memory : answers.recalled) lookups_.take(memory, gate.has_value());
   if (!gate) return;
-  for (const LookupAnswer& answer : answers.lookups) lookups_.take(*gate, answer, now);
+  for (const LookupAnswer& answer : answers.lookups) {
+    lookups_.take(*gate, answer, now);
+    clearing_.take(*gate, answer);
+  }
   for (const Located& place : answers.located) lookups_.take(*gate, place);
 }
 
@@ -321,6 +325,7 @@ void Balancer::tick(Instant now) {
   if (exchange_.set()) shares_.tick(exchange_.set()->set.backends, poller_.interval(), now);
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
+  clearing_.tick(now);
   reassembler_.tick(now);
   if (catch_up_ && has_caught_up(now)) {
     catch_up_.reset();

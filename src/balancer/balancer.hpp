@@ -2,6 +2,7 @@
 
 #include "balancer/allowances.hpp"
 #include "balancer/catch_up.hpp"
+#include "balancer/clearing.hpp"
 #include "balancer/fleet_clock.hpp"
 #include "balancer/fragments.hpp"
 #include "balancer/lookups.hpp"
@@ -108,7 +109,7 @@ class Balancer {
  private:
   [[nodiscard]] bool may_relay(const Envelope& envelope);
   void hear_status(const Received& message, const Status& status, Instant now);
-  void answer_query(const Received& message, const Query& query);
+  void answer_query(const Received& message, const Query& query, Instant now);
   void take_answers(Ipv4 from, const Answers& answers, Instant now);
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
@@ -164,6 +165,7 @@ class Balancer {
   PathWatch paths_;
   Poller poller_;
   Lookups lookups_;
+  Clearing clearing_{view_.tables(), claims_, poller_, channel_};
   Reassembler reassembler_;
   std::optional<CatchUp> catch_up_;
   SharedSet new_set_;

@@ -185,7 +185,8 @@ bool Inquiry::is_denied(const TableView& view) const {
 bool Inquiry::rests_on_cookie() const { return !gone_.empty() && !unsure_ && !any(&Candidate::has_evidence); }
 
 bool Inquiry::may_be_orphan() const {
-  return expects_reply_ && (rests_on_cookie() || any([&](const Candidate& one) { return is_told_of_orphan(one); }));
+  return expects_reply_ && ((testator_ && !unsure_) || rests_on_cookie() ||
+                            any([&](const Candidate& one) { return is_told_of_orphan(one); }));
 }
 
 void Inquiry::report_orphan(Poller& poller) const {

@@ -51,6 +51,8 @@ class Inquiry {
 
   // Takes in the gate of a peer's tracking entry.
   void recall(const TableView& view, BackendId gate);
+  // The will of one of that gate's ended boots has the 5-tuple. That is a reason to seek a proof, and no part of one.
+  void note_will_of(BackendId gate) { testator_ = gate; }
   // Takes in the gate that the echo names. A socket goes on stamping after stamps are turned off.
   void heed_stamp(const TableView& view);
   // Notes a gate that only the cookie names, if its reboot or removal may have cut that handshake short.
@@ -95,6 +97,7 @@ class Inquiry {
   [[nodiscard]] bool expects_reply() const { return expects_reply_; }
   [[nodiscard]] bool ends_handshake() const { return ends_handshake_; }
   [[nodiscard]] bool may_be_orphan() const;
+  [[nodiscard]] std::optional<BackendId> testator() const { return testator_; }
   [[nodiscard]] bool is_wide() const { return wide_; }
   [[nodiscard]] const Lookup& question() const { return question_; }
   [[nodiscard]] FlowHash hash() const { return hash_; }
@@ -119,6 +122,7 @@ class Inquiry {
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.
   std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.
   std::optional<uint16_t> gathered_;     // The edition of the claims that the candidates are from.
+  std::optional<BackendId> testator_;
   bool has_outlined_ = false;
   bool has_timestamp_ = false;
   bool is_tracked_ = false;     // Even to a backend that is no candidate, since it left long ago.

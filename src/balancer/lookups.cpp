@@ -185,6 +185,7 @@ bool Lookups::is_denied_orphan(const Inquiry& inquiry) const { return was_open(i
 bool Lookups::refer_to_heirs(Inquiry& inquiry, bool is_proved) {
   Orphan orphan = inquiry.orphan();
   orphan.tracked = is_proved;
+  if (const auto testator = inquiry.testator(); testator && is_proved) obituaries_.refer(*testator, orphan);
   bool has_heirs = false;
   for (const Candidate& one : inquiry.candidates()) {
     if (!one.has_evidence() || !obituaries_.has_heirs(one.gate)) continue;
@@ -377,9 +378,11 @@ bool Lookups::finish_if_settled(PendingMap::iterator found, Instant now) {
   return owner.has_value();
 }
 
-void Lookups::take(const Recalled& memory) {
+void Lookups::take(const Recalled& memory, bool is_heirs) {
   const auto found = pending_.find(memory.serial >> edition_bits);
-  if (found != pending_.end()) found->second.inquiry.recall(view_, memory.gate);
+  if (found == pending_.end()) return;
+  Inquiry& inquiry = found->second.inquiry;
+  is_heirs ? inquiry.note_will_of(memory.gate) : inquiry.recall(view_, memory.gate);
 }
 
 void Lookups::answer_recall(const Received& message, const Lookup& question) {
@@ -469,6 +472,7 @@ bool Lookups::may_prove_orphan(const Inquiry& inquiry) const {
 }
 
 // A gate that crashes loses the connections that it has yet to write down, but the balancer that carried them does not.
+// Nor do its heirs, if that balancer has restarted.
 void Lookups::seek_evidence(Pending& pending) {
   Inquiry& inquiry = pending.inquiry;
   const auto is_enough = poller_.any_silent() ? &Candidate::has_record : &Candidate::has_evidence;
@@ -481,6 +485,7 @@ void Lookups::seek_evidence(Pending& pending) {
   pending.has_asked_peers = true;
   if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
   inquiry.heed_cookie(view_, pending.began - reboot_remembered_for);
+  obituaries_.ask_heirs(inquiry.question());
   ask_peers(inquiry);
 }
 

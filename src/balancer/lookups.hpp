@@ -25,7 +25,7 @@ class Lookups {
   void hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void take(BackendId gate, const LookupAnswer& answer, Instant now);
   void take(BackendId gate, const Located& place);
-  void take(const Recalled& memory);
+  void take(const Recalled& memory, bool is_heirs);
   void take(Ipv4 heir, const Obituary& obituary, Instant now) { obituaries_.take(heir, obituary, now); }
   void answer_recall(const Received& message, const Lookup& question);
   void tick(Duration elapsed, Instant now);

@@ -1,5 +1,7 @@
 #include "balancer/obituaries.hpp"
 
+#include <absl/container/btree_set.h>
+
 namespace hover {
 
 void Obituaries::take(Ipv4 heir, const Obituary& obituary, Instant now) {
@@ -27,9 +29,20 @@ void Obituaries::refer_to_all(const Orphan& orphan) {
   for (const BackendId gate : gates) refer(gate, orphan);
 }
 
+void Obituaries::ask_heirs(const Lookup& question) {
+  constexpr double heirs_per_boot = 2;
+  if (!questions_.spend(heirs_per_boot * static_cast<double>(heirs_.size()))) return;
+  absl::btree_set<Ipv4> all;
+  for (const auto& [gate, heirs] : heirs_) {
+    for (const auto& [heir, heard_at] : heirs) all.insert(heir);
+  }
+  for (const Ipv4 heir : all) channel_.send(heir, Query{.recalls = {question}});
+}
+
 void Obituaries::tick(Duration elapsed, Instant now) {
   referrals_.earn(elapsed);
   guesses_.earn(elapsed);
+  questions_.earn(elapsed);
   for (size_t turn = 0; turn < turns_per_tick && !turns_.empty(); ++turn, turns_.pop_front())
     channel_.send(turns_.front(), Query{.unowned = std::move(unsent_.extract(turns_.front()).mapped())});
   if (now < forget_at_) return;

@@ -21,6 +21,8 @@ class Obituaries {
   void refer(BackendId gate, const Orphan& orphan);
   // For a segment that nothing ties to one boot. It is shown to none if there are too many heirs.
   void refer_to_all(const Orphan& orphan);
+  // Asks every heir whether a will has the 5-tuple, unless there are too many.
+  void ask_heirs(const Lookup& question);
   void tick(Duration elapsed, Instant now);
 
  private:
@@ -36,6 +38,7 @@ class Obituaries {
   std::deque<Ipv4> turns_;  // The heirs in `unsent_`, the longest waiting first.
   Budget referrals_{referrals_per_second};
   Budget guesses_{guesses_per_second};
+  Budget questions_{guesses_per_second};
   Instant forget_at_;
 };
 

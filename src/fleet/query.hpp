@@ -3,6 +3,7 @@
 
 #include "fleet/backend_set.hpp"
 #include "fleet/tap_messages.hpp"
+#include "fleet/time.hpp"
 #include "packet/numbers.hpp"
 
 namespace hover {
@@ -76,7 +77,8 @@ struct Orphan {
   }
 };
 
-// The gate of a peer's tracking entry. Only a peer with one that fits both numbers answers.
+// The gate of a peer's tracking entry that fits both numbers, or of an ended boot whose will has the 5-tuple. Only a
+// node with one answers.
 struct Recalled {
   uint64_t serial = 0;
   BackendId gate = {};
@@ -97,6 +99,33 @@ struct Located {
     field(1, self.flow);
     field.fixed(2, self.seq);
     field.fixed(3, self.ack);
+  }
+};
+
+// An heir asks a balancer whether any member has a connection on these 5-tuples.
+struct AskClearance {
+  static constexpr size_t max_flows = 32;
+  static constexpr Duration patience = 150ms;  // The balancer waits so long for the gates that claim them.
+
+  uint64_t serial = 0;
+  std::vector<Flow> flows;
+
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.serial);
+    field(2, self.flows, max_flows);
+  }
+};
+
+// Each has a bit for each flow of the question.
+struct Clearance {
+  uint64_t serial = 0;
+  uint32_t in_use = 0;
+  uint32_t in_doubt = 0;  // A member that claims it has not answered.
+
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.serial);
+    field(2, self.in_use);
+    field(3, self.in_doubt);
   }
 };
 
@@ -167,8 +196,11 @@ struct Query {
   // No gate that answers owns these. The receiver resets one only if it has a record of that very connection.
   std::vector<Orphan> unowned;
 
+  // For a balancer or an heir.
+  std::vector<Lookup> recalls;  // No gate owns this connection. Have you tracked it, or inherited it?
+
   // For a balancer.
-  std::vector<Lookup> recalls;  // No gate owns this connection. Have you tracked it?
+  std::optional<AskClearance> ask_clearance;
   std::optional<Explain> explain;
   std::optional<FindPhone> find_phone;
 
@@ -182,6 +214,7 @@ struct Query {
     field(5, self.explain);
     field(6, self.find_phone);
     field(10, self.unowned);
+    field(15, self.ask_clearance);
     field(70, self.tap);
   }
 };
@@ -195,6 +228,7 @@ struct Answers {
   std::vector<Recalled> recalled;
   std::optional<Explanation> explanation;
   std::optional<PhoneFound> phone_found;
+  std::optional<Clearance> clearance;
   std::optional<TapReport> tap;
 
   static void fields(auto& self, auto& field) {
@@ -203,6 +237,7 @@ struct Answers {
     field(3, self.recalled);
     field(4, self.explanation);
     field(5, self.phone_found);
+    field(15, self.clearance);
     field(70, self.tap);
   }
 };

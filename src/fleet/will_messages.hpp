@@ -30,7 +30,8 @@ struct Amendment {
 
 // Changes to the sender's will. Even with none, it shows that the sender's boot goes on.
 struct Will {
-  static constexpr size_t max_amendments = 26;  // They fit in a datagram even in IPv6.
+  static constexpr size_t max_amendments = 26;
+  static constexpr size_t usual_amendments = 24;  // They fit in a datagram even in IPv6.
   static constexpr uint32_t max_lines = 1 << 23;
 
   uint64_t life = 0;
@@ -45,6 +46,7 @@ struct Will {
   bool is_whole = false;  // This heir has had all of this edition, and needs no earlier one.
   // Nobody polls the sender, so it would not hear of its own removal.
   bool is_forsaken = false;
+  uint32_t clock_ms = 0;  // The sender's. It wraps.
 
   static void fields(auto& self, auto& field) {
     field.fixed(1, self.life);
@@ -58,6 +60,7 @@ struct Will {
     field.fixed(10, self.machine);
     field(11, self.is_whole);
     field(12, self.is_forsaken);
+    field.fixed(13, self.clock_ms);
   }
 };
 
@@ -81,8 +84,12 @@ struct WillReceipt {
 // A gate's answer to a receipt for another boot. A reboot keeps `machine`, and a clone has its own.
 struct Successor {
   uint64_t machine = 0;
+  uint32_t age_ms = 0;  // Its boot is at least so old.
 
-  static void fields(auto& self, auto& field) { field.fixed(1, self.machine); }
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.machine);
+    field(2, self.age_ms);
+  }
 };
 
 // The sender holds the will of a boot that is over. It says so to the balancers.

@@ -41,7 +41,9 @@ bool fits(const Bequest& bequest, const Orphan& orphan, bool is_stamped) {
 // fullest earlier one is kept beside it.
 Heir::Estate* Heir::estate_for(const Boot& boot, const Will& will) {
   const Estate* fullest = nullptr;
+  Succession succession;
   for (const Estate& held : estates_of(boot)) {
+    succession = held.succession;
     if (held.terms.edition != will.edition && (fullest == nullptr || held.connections >= fullest->connections))
       fullest = &held;
   }
@@ -55,7 +57,11 @@ Heir::Estate* Heir::estate_for(const Boot& boot, const Will& will) {
   }
   if (will.is_revoked || estates_.size() == most_estates) return nullptr;
   const auto seeker = [&] { return WordSeeker(boot.first, config_, channel_, secret_ + ++opened_); };
-  Estate fresh{.removal = seeker(), .reboot = seeker(), .first_serial = will.serial};
+  Estate fresh{.removal = seeker(),
+               .reboot = seeker(),
+               .clearances = Clearances(secret_ + ++opened_),
+               .succession = succession,
+               .first_serial = will.serial};
   return &estates_.emplace(boot, std::move(fresh))->second;
 }
 
@@ -64,6 +70,7 @@ void Heir::take(Ipv4 from, const Will& will, Instant now) {
   for (Estate& held : estates_of(boot)) {
     held.silent_for = {};
     held.has_rebooted = false;
+    held.succession.hear(will, host_time());
     if (!will.is_forsaken) held.ask_at = now;
     if (held.terms.edition == will.edition && will.serial <= held.terms.serial) return;
   }
@@ -73,6 +80,7 @@ void Heir::take(Ipv4 from, const Will& will, Instant now) {
   for (const auto& [other, held] : estates_) room -= &held == found ? 0 : held.lines.size();
 
   Estate& estate = *found;
+  estate.succession.hear(will, host_time());
   estate.terms = will;
   estate.terms.amendments.clear();
   for (const auto& [line, bequest] : will.amendments) {
@@ -89,6 +97,7 @@ void Heir::take(Ipv4 from, const Successor& successor, Instant now) {
   for (auto& [boot, estate] : estates_) {
     if (boot.first != from || estate.silent_for <= suspect_after) continue;
     const bool is_same = successor.machine == estate.terms.machine;
+    if (is_same) estate.succession.hear(successor, host_time());
     if (!std::exchange(estate.has_rebooted, is_same) && is_same) estate.ask_at = now;
   }
 }
@@ -100,10 +109,35 @@ void Heir::handle(const Received& received, std::span<const VerifyingKey> keys, 
       estate.reboot.take(*word, keys, now);
     }
   }
+  if (const Poll* poll = std::get_if<Poll>(&received.message); poll != nullptr && poll->wants_claims) {
+    balancer_ = received.from;
+    via_ = received.via;
+  }
+  if (const Clearance* answer = part_of(received.message, &Answers::clearance)) {
+    for (auto& [boot, estate] : estates_) estate.clearances.take(*answer);
+  }
+  if (const Query* query = std::get_if<Query>(&received.message)) {
+    for (const Lookup& question : query->recalls) recall(received, question);
+  }
   const Wills* wills = std::get_if<Wills>(&received.message);
   if (wills == nullptr) return;
   if (wills->will) take(received.from, *wills->will, now);
   if (wills->successor) take(received.from, *wills->successor, now);
+}
+
+// Null if the will lacks the flow, or that part of it has yet to be indexed.
+const Bequest* Heir::line_for(const Estate& estate, const Flow& flow) const {
+  const auto found = estate.line_by_hash.find(hash_flow(tables_.key, flow).bits);
+  const bool is_listed = found != estate.line_by_hash.end() && estate.lines[found->second].flow == flow;
+  return is_listed ? &estate.lines[found->second] : nullptr;
+}
+
+// The balancer then has a reason to seek every member's no.
+void Heir::recall(const Received& message, const Lookup& question) {
+  for (const auto& [boot, estate] : estates_) {
+    if (line_for(estate, question.flow) != nullptr)
+      return channel_.reply(message, Answers{.recalled = {{question.serial, estate.terms.id}}});
+  }
 }
 
 void Heir::take(const Orphan& orphan) {
@@ -113,10 +147,9 @@ void Heir::take(const Orphan& orphan) {
   for (auto& [boot, estate] : estates_) {
     if (!estate.ended_at || estate.speakers.size() == most_speakers) continue;
     const bool is_stamped = Stamp::is_one(echo, hash) && Stamp::read(echo, hash).backend == estate.terms.id;
-    const auto found = estate.line_by_hash.find(hash.bits);
-    const bool is_listed = found != estate.line_by_hash.end() && estate.lines[found->second].flow == orphan.flow;
-    const bool is_that_line = is_listed && fits(estate.lines[found->second], orphan, is_stamped);
-    if (is_that_line || (orphan.tracked && (is_listed || is_stamped))) estate.speakers.push_back(orphan);
+    const Bequest* line = line_for(estate, orphan.flow);
+    const bool is_that_line = line != nullptr && fits(*line, orphan, is_stamped);
+    if (is_that_line || (orphan.tracked && (line != nullptr || is_stamped))) estate.speakers.push_back(orphan);
   }
 }
 
@@ -127,7 +160,10 @@ void Heir::overhear(Ipv4 source, ByteView datagram) {
   const std::optional<Received> unproven = peek(datagram);
   const Will* will = unproven ? part_of(unproven->message, &Wills::will) : nullptr;
   if (will == nullptr) return;
-  for (Estate& estate : estates_of({source, will->life})) estate.silent_for = {};
+  for (Estate& estate : estates_of({source, will->life})) {
+    estate.silent_for = {};
+    estate.succession.hear(*will, host_time());
+  }
 }
 
 void Heir::tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instant now) {
@@ -151,7 +187,8 @@ void Heir::tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instan
   is_busy_ = !ended.empty();
   for (Estate* estate : ended) {
     index(*estate);
-    tell_phones(*estate, most_told_per_tick / ended.size(), elapsed);
+    tell_phones(*estate, most_told_per_tick / ended.size(), now);
+    choose_lines(*estate, elapsed, now);
   }
 }
 
@@ -159,7 +196,8 @@ void Heir::tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instan
 // is about a drain that no entry has, so a quorum says yes only if the backend has left the set.
 void Heir::inquire(const Boot& boot, Estate& estate, Instant now) {
   const bool is_due = now >= estate.ask_at;
-  if (estate.ended_at ? estate.speakers.empty() && estate.pass == passes : !is_due) return;
+  const bool is_done = estate.speakers.empty() && estate.pass == passes && estate.clearances.is_empty();
+  if (estate.ended_at ? is_done : !is_due) return;
   if (is_due) {
     const bool is_heard = estate.silent_for <= suspect_after;
     estate.ask_at = now + (is_heard ? longest_ask_interval
@@ -171,7 +209,7 @@ void Heir::inquire(const Boot& boot, Estate& estate, Instant now) {
     seeker.seek(boot.second, deadline, now, WordSeeker::Way::direct);
   };
   ask(estate.removal, 0s);
-  if (estate.has_rebooted) ask(estate.reboot, DrainQuestion::of_boot * 1s);
+  if (estate.has_rebooted && !estate.succession.is_disputed()) ask(estate.reboot, DrainQuestion::of_boot * 1s);
 }
 
 void Heir::index(Estate& estate) const {
@@ -188,28 +226,35 @@ void Heir::announce(Estate& estate, const absl::btree_set<Ipv4>& balancers, Inst
   for (const Ipv4 balancer : balancers) channel_.send(balancer, Wills{.obituary = Obituary{estate.terms.id}});
 }
 
-// A phone that has spoken has a user who is waiting, so it goes first.
-void Heir::tell_phones(Estate& estate, size_t most, Duration elapsed) {
-  const auto may_go_on = [&] { return most > 0 && !host_.has_passed(estate.word().good_until()); };
+void Heir::choose_lines(Estate& estate, Duration elapsed, Instant now) {
   const double per_second =
       std::max<double>(static_cast<double>(estate.connections) / 2 / (telling_time / 1.0s), least_told_per_second);
   estate.tellings_due = std::min<double>(estate.tellings_due + per_second * (elapsed / 1.0s), most_told_per_tick);
-
-  for (; !estate.speakers.empty() && may_go_on(); estate.speakers.pop_front(), --most)
-    reset(estate.speakers.front().flow, {estate.speakers.front().ack});
-  while (estate.pass < passes && estate.tellings_due >= 1 && may_go_on()) {
+  while (estate.pass < passes && estate.tellings_due >= 1 && estate.clearances.has_room()) {
     const size_t line = 2 * estate.step++ + (estate.pass + (estate.terms.has_odd_lines ? 1 : 0)) % 2;
     if (line >= estate.lines.size()) {
       ++estate.pass;
       estate.step = 0;
       estate.tellings_due = -per_second * estate.pass;  // It rests, or one brief loss would take all of a small will's.
-      return;
+    } else if (estate.lines[line]) {
+      estate.clearances.add(line, estate.lines[line].flow);
+      --estate.tellings_due;
     }
+  }
+  if (!balancer_) return;
+  for (AskClearance& question : estate.clearances.take_questions(now))
+    channel_.send(balancer_, Query{.ask_clearance = std::move(question)}, via_);
+}
+
+// A phone that has spoken has a user who is waiting, so it goes first.
+void Heir::tell_phones(Estate& estate, size_t most, Instant now) {
+  const auto has_word = [&] { return !host_.has_passed(estate.word().good_until()); };
+  for (; !estate.speakers.empty() && most > 0 && has_word(); estate.speakers.pop_front(), --most)
+    reset(estate.speakers.front().flow, {estate.speakers.front().ack});
+  for (const auto& [line, flow] : estate.clearances.take_cleared(most, now)) {
     const Bequest& bequest = estate.lines[line];
-    if (!bequest) continue;
-    reset(bequest.flow, {bequest.send_next, bequest.send_next + second_reset_lead});
-    --estate.tellings_due;
-    --most;
+    if (bequest.flow == flow && has_word())
+      reset(bequest.flow, {bequest.send_next, bequest.send_next + second_reset_lead});
   }
 }
 

@@ -5,7 +5,9 @@
 
 #include <ranges>
 
+#include "gate/clearances.hpp"
 #include "gate/host.hpp"
+#include "gate/succession.hpp"
 #include "gate/word_seeker.hpp"
 
 namespace hover {
@@ -15,6 +17,7 @@ namespace hover {
 // Silence only makes it ask. It sends a reset only while it has a quorum's fresh word that the backend has left the set
 // or has booted again. It asks about a removal while that boot is silent, or says that nobody polls it. It asks about a
 // reboot only while that boot is silent, and the gate that now has the address is on the same machine.
+// A phone that has not spoken is reset only once a balancer has cleared its 5-tuple.
 class Heir {
  public:
   // `secret` is as for WordSeeker.
@@ -45,6 +48,8 @@ class Heir {
   struct Estate {
     WordSeeker removal;  // Either of these ends the boot.
     WordSeeker reboot;
+    Clearances clearances;
+    Succession succession;
     Will terms;  // The latest, without its amendments.
     uint64_t first_serial = 0;
     std::deque<Bequest> lines;
@@ -71,14 +76,18 @@ class Heir {
     const auto [first, last] = estates_.equal_range(boot);
     return std::ranges::subrange(first, last) | std::views::values;
   }
+  [[nodiscard]] Instant host_time() const { return Instant{host_.clock_ms() * 1ms}; }
   // Null if there is no room.
   [[nodiscard]] Estate* estate_for(const Boot& boot, const Will& will);
   void take(Ipv4 from, const Will& will, Instant now);
   void take(Ipv4 from, const Successor& successor, Instant now);
+  void recall(const Received& message, const Lookup& question);
   void inquire(const Boot& boot, Estate& estate, Instant now);
   void index(Estate& estate) const;
   void announce(Estate& estate, const absl::btree_set<Ipv4>& balancers, Instant now);
-  void tell_phones(Estate& estate, size_t most, Duration elapsed);
+  [[nodiscard]] const Bequest* line_for(const Estate& estate, const Flow& flow) const;
+  void choose_lines(Estate& estate, Duration elapsed, Instant now);
+  void tell_phones(Estate& estate, size_t most, Instant now);
   void reset(const Flow& flow, std::initializer_list<uint32_t> numbers);
 
   FleetConfig config_;
@@ -89,6 +98,8 @@ class Heir {
   uint64_t secret_;
   uint64_t opened_ = 0;
   std::multimap<Boot, Estate> estates_;
+  Ipv4 balancer_;  // The last that polled this gate, and its relay if it had one.
+  Ipv4 via_;
   uint64_t told_ = 0;
   bool is_busy_ = false;
 };

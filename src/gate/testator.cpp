@@ -192,8 +192,10 @@ void Testator::queue_all(Copy& copy) const {
 }
 
 void Testator::take(Ipv4 from, const WillReceipt& receipt) {
-  if (receipt.life != tables_.life)
-    return channel_.send(from, Wills{.successor = Successor{machine_}}, {}, Aim::control_path);
+  if (receipt.life != tables_.life) {
+    const auto age_ms = static_cast<uint32_t>(std::min<uint64_t>(host_.clock_ms() - started_ms_, UINT32_MAX));
+    return channel_.send(from, Wills{.successor = Successor{machine_, age_ms}}, {}, Aim::control_path);
+  }
   auto* copy = std::ranges::find(copies_, from, &Copy::heir);
   if (copy == copies_.end()) {
     // A former heir that is back may be a better choice than its stand-in, so it keeps its copy for now.
@@ -228,8 +230,10 @@ void Testator::send(size_t rank, Instant now) {
     will.machine = machine_;
     will.is_whole = copy.was_whole;
     will.is_forsaken = is_forsaken_;
+    will.clock_ms = static_cast<uint32_t>(host_.clock_ms());
     Unconfirmed& sent = copy.unconfirmed[will.serial] = {now};
-    for (; is_answering && !copy.unsent.empty() && sent.lines.size() < Will::max_amendments; copy.unsent.pop_front()) {
+    for (; is_answering && !copy.unsent.empty() && sent.lines.size() < Will::usual_amendments;
+         copy.unsent.pop_front()) {
       const uint32_t line = copy.unsent.front();
       copy.is_unsent[line] = false;
       sent.lines.push_back(line);

@@ -20,7 +20,13 @@ class Testator {
  public:
   // `edition` differs between starts. `machine` is as in Successor.
   Testator(const GateView& gate, Host& host, Channel& channel, uint64_t edition, uint64_t machine)
-      : gate_(gate), tables_(*gate.tables), host_(host), channel_(channel), edition_(edition), machine_(machine) {}
+      : gate_(gate),
+        tables_(*gate.tables),
+        host_(host),
+        channel_(channel),
+        edition_(edition),
+        machine_(machine),
+        started_ms_(host.clock_ms()) {}
 
   // The flow's connection may have opened or closed.
   void note(const Flow& flow, Instant now);
@@ -76,6 +82,7 @@ class Testator {
   Channel& channel_;
   uint64_t edition_;
   uint64_t machine_;
+  uint64_t started_ms_;
   uint64_t serial_ = 0;
   BackendId id_ = {};
   Date drain_date_;

@@ -24,7 +24,10 @@ void LoadChecker::sends(const Datagram& datagram, Instant now) {
   if (envelope.type == Poll::type || envelope.type == PollAnswer::type) count_poll(relayed, now);
   if (envelope.type == Query::type && !relayed) {
     const auto query = std::get<Query>(peek(datagram.bytes).value().message);
-    for (const Lookup& lookup : query.lookups) count_question(envelope.to, lookup);
+    for (const Lookup& lookup : query.lookups) {
+      // One that clears a 5-tuple for an heir is about no packet, and is asked once.
+      if (lookup.proof != Proof::none || lookups_.contains(lookup.serial)) count_question(envelope.to, lookup);
+    }
   }
 }
 

@@ -1,4 +1,4 @@
-// Gates that keep each other's wills, and a quorum that says whatever a test wants.
+// Gates that keep each other's wills, and a quorum that says whatever a test wants. It also plays the balancer.
 #pragma once
 
 #include <set>
@@ -89,6 +89,13 @@ struct WillRig {
         node.process->heir.tick({}, step, now);
         carry(node.address, node.process->channel);
       }
+      if (displaced && displaced->process) {
+        displaced->process->testator.tick(set, step, now);
+        carry(displaced->address, displaced->process->channel);
+      }
+      if (std::exchange(polled_in_, now.time_since_epoch() / 250ms) != now.time_since_epoch() / 250ms) {
+        for (const Node& node : nodes) quorum.send(node.address, Poll{.wants_claims = true});
+      }
       carry(controller, quorum);
     }
   }
@@ -112,7 +119,11 @@ struct WillRig {
   uint64_t bytes_carried = 0;
   bool has_quorum = true;
   std::set<Ipv4> removed;
+  bool has_balancer = true;
+  std::set<uint32_t> redialled;  // Phones that a live gate has,
+  std::set<uint32_t> in_doubt;   // and those that a silent one claims.
   std::deque<Node> nodes;
+  Node* displaced = nullptr;  // Another has taken its address, so it is heard but hears nothing.
   SharedSet set;
   Channel quorum{controller, {control_key}, 1};
   std::vector<VerifyingKey> keys{verifying_key(signing)};
@@ -131,6 +142,8 @@ struct WillRig {
   // Like a controller, it cannot tell a clone from a reboot.
   void answer(Ipv4 from, ByteView bytes) {
     const auto received = quorum.receive(from, bytes);
+    if (const auto* question = received ? part_of(received->message, &Query::ask_clearance) : nullptr)
+      clear(from, *question);
     const AskDrain* ask = received ? part_of(received->message, &Quorum::ask_drain) : nullptr;
     if (ask == nullptr || !has_quorum) return;
     const DrainQuestion& question = ask->question;
@@ -141,12 +154,23 @@ struct WillRig {
     quorum.send(from, Quorum{.drain_stands = word});
   }
 
+  void clear(Ipv4 heir, const AskClearance& question) {
+    Clearance answer{question.serial};
+    for (uint32_t place = 0; place < question.flows.size(); ++place) {
+      if (redialled.contains(question.flows[place].phone.tail)) answer.in_use |= 1U << place;
+      if (in_doubt.contains(question.flows[place].phone.tail)) answer.in_doubt |= 1U << place;
+    }
+    if (has_balancer) quorum.send(heir, Answers{.clearance = answer});
+  }
+
   void hear(Process& process, Ipv4 from, ByteView bytes) const {
     const auto received = process.channel.receive(from, bytes);
     if (!received) return process.heir.overhear(from, bytes);
     process.heir.handle(*received, keys, now);
     if (const auto* receipt = part_of(received->message, &Wills::receipt)) process.testator.take(from, *receipt);
   }
+
+  int64_t polled_in_ = 0;  // A quarter of a second.
 };
 
 }  // namespace hover::testing

@@ -99,6 +99,31 @@ TEST_F(LostZone, ALiveConnectionOnADeadOnesTupleIsShownToNoHeir) {
   EXPECT_TRUE(shown.empty());
 }
 
+TEST_F(LostZone, AnHeirIsToldWhichTuplesHaveOrMayHaveALiveConnection) {
+  remove_zone();
+  own(lost, segment(0));
+  gates[lost + 1].claims.hold(claim_of(segment(1)));  // By chance.
+  own(lost + 2, segment(2));
+  own(lost + 3, segment(3));
+  run_for(1s);
+  gates[lost + 2].up = false;
+  run_for(5s);
+  gates[lost + 3].up = false;  // Too lately to be called silent.
+  std::vector<Clearance> answers;
+  is_sent = [&](const Received& sent) {
+    if (const Clearance* answer = part_of(sent.message, &Answers::clearance)) answers.push_back(*answer);
+    return true;
+  };
+  AskClearance question{.serial = 9};
+  for (uint32_t phone = 0; phone < AskClearance::max_flows; ++phone) question.flows.push_back(flow_of(segment(phone)));
+  gates.back().channel.send(balancer_at(0), Query{.ask_clearance = question});
+  run_for(1s);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].serial, 9);
+  EXPECT_EQ(answers[0].in_use, 0b0001);
+  EXPECT_EQ(answers[0].in_doubt, 0b1100);
+}
+
 TEST(ReferralQueue, StampsOfRemovedBackendsDoNotStandInFrontOfLivePhones) {
   ReferralQueue queue;
   std::vector<Referral> referrals;

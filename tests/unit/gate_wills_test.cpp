@@ -78,10 +78,63 @@ TEST_F(Heirs, ACloneThatTakesTheAddressEndsNothing) {
   EXPECT_EQ(told_within(5s), 100);
 }
 
+TEST_F(Heirs, NorDoesOneWithTheSameIdsThatRanBesideTheOriginal) {
+  fill(100);
+  Node original(now, first.address);
+  original.host.tables().self = first.address;
+  original.host.tables().service = first.host.tables().service;
+  original.host.tables().life = first.host.tables().life;
+  original.host.sockets = first.host.sockets;
+  first.process.reset();
+  start(original);
+  std::swap(original.process, first.process);  // It hears its heirs until the clone starts.
+  pass(3s);
+  std::swap(original.process, first.process);
+  displaced = &original;
+  boot(first);
+  pass(1500ms);
+  original.process.reset();
+  EXPECT_EQ(told_within(30s), 0);
+  start(first);
+  EXPECT_EQ(told_within(30s), 0);
+  removed.insert(first.address);
+  EXPECT_EQ(told_within(5s), 100);
+}
+
 TEST_F(Heirs, NorDoesOneThatCopiesTheMachinesIdsToo) {
   fill(100);
   boot(first);  // The original runs on unheard, so to the fleet this is the same as a reboot.
   KNOWN_ISSUE("Backend hosts", EXPECT_EQ(told_within(30s), 0));
+}
+
+TEST(Succession, AWillThatIsReadLateDatesFromWhenItWasSent) {
+  const Instant began{1h};
+  Succession succession;
+  succession.hear(Will{.clock_ms = UINT32_MAX - 500}, began);
+  succession.hear(Will{.clock_ms = 500}, began + 20s);
+  succession.hear(Successor{.age_ms = 15'000}, began + 20s);
+  EXPECT_FALSE(succession.is_disputed());
+  succession.hear(Will{.clock_ms = 6'000}, began + 20s);
+  EXPECT_TRUE(succession.is_disputed());
+}
+
+TEST_F(Heirs, APhoneThatHasRedialledFromItsPortIsNotTold) {
+  fill(100);
+  redialled = {7};
+  crash_and_remove();
+  EXPECT_EQ(told_within(2min), 99);
+}
+
+TEST_F(Heirs, APhoneThatALiveGateMayHaveWaitsForItsAnswer) {
+  fill(100);
+  in_doubt = {7};
+  has_balancer = false;
+  crash_and_remove();
+  EXPECT_EQ(told_within(30s), 0);
+  has_balancer = true;
+  EXPECT_EQ(told_within(2min), 99);
+  in_doubt.clear();
+  EXPECT_EQ(told_within(3s), 1);
 }
 
 TEST_F(Heirs, ResetsStopWhenTheWordLapses) {

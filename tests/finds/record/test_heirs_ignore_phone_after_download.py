@@ -12,10 +12,8 @@ import pytest
 from clients_kit import fates
 from conftest import eventually
 from calls_kit import TRIGGER, fleet  # noqa: F401
-from known import known_issue
 from wire import BALANCERS
 
-pytestmark = known_issue("Phones that are never told", at="BROKEN")
 PHONES = 45
 
 
