@@ -1,0 +1,8 @@
+# A short outage cuts the reply of a server that is bound to a device
+
+- **Found by:** A model tester, in [the fix for a lower MTU](../lower-mtu-ends-orphan.md). 0.6.0 did not have it.
+- **Promise:** C1, C10.
+- **How it showed:** A server with `SO_BINDTODEVICE` wrote 100,000 bytes and closed, while its phones heard nothing for 1.5 s. Each phone got one segment, and then neither more nor a reset. Nobody had changed the MTU.
+- **Cause:** Such a socket is routed by its own device and not by `hover0`, so its MTU is 1,500 for good. `await_new_mtu` takes that for an MTU that the next retransmission will lower, and drops every ACK once a closed socket has timed out twice.
+- **Test:** `tests/finds/gate/test_bound_servers_reply_is_cut_short.py`.
+- **Status:** Open. The programs could compare with the MTU of the socket's own route, or drop ACKs only for a bounded time after the MTU fell.
