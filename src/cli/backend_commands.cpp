@@ -29,39 +29,6 @@ struct ChangeFlags {
   bool wait = false;
 };
 
-// A balancer that is cut off goes on forwarding by its last set, and a gate that is cut off with it accepts.
-void check_in_force(const json::object& outcome) {
-  const json::value& behind = outcome.at("balancers_behind");
-  if (behind.as_array().empty()) return;
-  const auto names = [](const json::value& list) { return some_of(json::value_to<std::vector<std::string>>(list)); };
-  const Error doubt(
-      "the change stands, but {} may still take new connections: neither its gate nor the balancer {} has confirmed "
-      "it. Run this again once one of them answers",
-      names(outcome.at("unconfirmed")), names(behind));
-  throw PartlyDone(doubt, outcome);
-}
-
-// Brings an outcome up to date, once the controllers may have given up the gates that are still `unconfirmed`.
-void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, json::object& outcome) {
-  if (outcome.at("balancers_behind").as_array().empty()) return;
-  const auto strike = [&](const char* list, const auto& is_done) {
-    json::array& names = outcome.at(list).as_array();
-    names.erase(std::remove_if(names.begin(), names.end(), is_done), names.end());
-  };
-  const auto counter = [](const json::value& of) { return of.at("version").at("counter").to_number<uint64_t>(); };
-  const json::value balancers = api.get_if_current("/v1/status", {{"backends", "false"}})
-                                    .value_or(json::object{{"balancers", json::array()}})
-                                    .at("balancers");
-  strike("unconfirmed", [&](const json::value& gate) { return !unconfirmed.contains(std::string(gate.as_string())); });
-  strike("balancers_behind", [&](const json::value& address) {
-    return outcome.at("unconfirmed").as_array().empty() ||
-           std::ranges::any_of(balancers.as_array(), [&](const json::value& balancer) {
-             return balancer.at("address") == address && !balancer.at("version").is_null() &&
-                    counter(balancer) >= counter(outcome);
-           });
-  });
-}
-
 std::set<std::string> members_of_zone(ApiClient& api, const std::string& zone) {
   const json::object listing = api.get("/v1/backends");
   if (listing.at("stale") == true) throw Error("--zone: the controllers have no quorum, so its members are not known");

@@ -5,12 +5,15 @@
 #include <iostream>
 #include <thread>
 
+#include "cli/api_command.hpp"
 #include "cli/json_text.hpp"
 #include "cli/text_table.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
 namespace {
+
+namespace json = boost::json;
 
 constexpr Duration poll_interval = 250ms;
 constexpr Duration report_interval = 1s;
@@ -37,9 +40,9 @@ struct Remainder {
   }
 };
 
-Remainder remainder_of(const boost::json::object& listing, const std::set<std::string>& wanted) {
+Remainder remainder_of(const json::object& listing, const std::set<std::string>& wanted) {
   Remainder left;
-  for (const boost::json::value& backend : listing.at("backends").as_array()) {
+  for (const json::value& backend : listing.at("backends").as_array()) {
     const std::string address(backend.at("address").as_string());
     if (!wanted.contains(address)) continue;
     if (backend.at("state") == "active") throw Error("{} has been made active again; see `hover log`", address);
@@ -57,11 +60,11 @@ Remainder remainder_of(const boost::json::object& listing, const std::set<std::s
 }
 
 // Nothing while the control plane has no quorum: an old listing may not show the drain at all.
-std::optional<boost::json::object> list(ApiClient& api, const std::set<std::string>& backends) {
+std::optional<json::object> list(ApiClient& api, const std::set<std::string>& backends) {
   std::map<std::string, std::string> query;
   if (backends.size() <= most_in_query) query["address"] = fmt::to_string(fmt::join(backends, ","));
-  std::optional<boost::json::object> listing = api.get_if_current("/v1/backends", query);
-  const auto is_unheard = [&](const boost::json::value& backend) {
+  std::optional<json::object> listing = api.get_if_current("/v1/backends", query);
+  const auto is_unheard = [&](const json::value& backend) {
     return backend.at("health") == "silent" && backends.contains(std::string(backend.at("address").as_string()));
   };
   if (listing && std::ranges::any_of(listing->at("backends").as_array(), is_unheard)) api.prefer_next_controller();
@@ -75,10 +78,10 @@ std::optional<Remainder> ask(ApiClient& api, const std::set<std::string>& backen
 }
 
 // The backends that do not serve, each with the reason.
-std::vector<std::string> not_serving(const boost::json::object& listing, std::set<std::string> wanted) {
+std::vector<std::string> not_serving(const json::object& listing, std::set<std::string> wanted) {
   std::vector<std::string> reasons;
-  for (const boost::json::value& entry : listing.at("backends").as_array()) {
-    const boost::json::object& backend = entry.as_object();
+  for (const json::value& entry : listing.at("backends").as_array()) {
+    const json::object& backend = entry.as_object();
     const std::string address(backend.at("address").as_string());
     if (wanted.erase(address) == 0) continue;
     if (backend.at("state") != "active") throw Error("{} has been taken out again; see `hover log`", address);
@@ -101,6 +104,37 @@ std::vector<std::string> not_serving(const boost::json::object& listing, std::se
 }
 
 }  // namespace
+
+void check_in_force(const json::object& outcome) {
+  const json::value& behind = outcome.at("balancers_behind");
+  if (behind.as_array().empty()) return;
+  const auto names = [](const json::value& list) { return some_of(json::value_to<std::vector<std::string>>(list)); };
+  const Error doubt(
+      "the change stands, but {} may still take new connections: neither its gate nor the balancer {} has confirmed "
+      "it. Run this again once one of them answers",
+      names(outcome.at("unconfirmed")), names(behind));
+  throw PartlyDone(doubt, outcome);
+}
+
+void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, json::object& outcome) {
+  if (outcome.at("balancers_behind").as_array().empty()) return;
+  const auto strike = [&](const char* list, const auto& is_done) {
+    json::array& names = outcome.at(list).as_array();
+    names.erase(std::remove_if(names.begin(), names.end(), is_done), names.end());
+  };
+  const auto counter = [](const json::value& of) { return of.at("version").at("counter").to_number<uint64_t>(); };
+  const json::value balancers = api.get_if_current("/v1/status", {{"backends", "false"}})
+                                    .value_or(json::object{{"balancers", json::array()}})
+                                    .at("balancers");
+  strike("unconfirmed", [&](const json::value& gate) { return !unconfirmed.contains(std::string(gate.as_string())); });
+  strike("balancers_behind", [&](const json::value& address) {
+    return outcome.at("unconfirmed").as_array().empty() ||
+           std::ranges::any_of(balancers.as_array(), [&](const json::value& balancer) {
+             return balancer.at("address") == address && !balancer.at("version").is_null() &&
+                    counter(balancer) >= counter(outcome);
+           });
+  });
+}
 
 void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, Duration timeout) {
   const Instant deadline = now() + timeout;

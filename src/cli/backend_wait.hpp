@@ -15,6 +15,12 @@ inline constexpr Duration longest_silence = 60s;
 // Returns those whose gate it never saw confirm the drain.
 std::set<std::string> wait_until_empty(ApiClient& api, const std::set<std::string>& backends);
 
+// Throws PartlyDone if a change's gates may still take new connections. A balancer that is cut off goes on forwarding
+// by its last set, and a gate that is cut off with it accepts.
+void check_in_force(const boost::json::object& outcome);
+// Brings an outcome up to date, once the controllers may have given up the gates that are still `unconfirmed`.
+void strike_confirmed(ApiClient& api, const std::set<std::string>& unconfirmed, boost::json::object& outcome);
+
 // Returns once each backend serves. Throws, with the reason, if one does not after `timeout`.
 void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, Duration timeout);
 

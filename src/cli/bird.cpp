@@ -115,6 +115,19 @@ void require_bfd(BirdClient& bird, const std::string& session, const std::vector
   }
 }
 
+// BIRD chooses a session's next hop as it comes up. Without one it sends no IPv6 route, though its filter passes them.
+void require_ipv6_next_hop(BirdClient& bird, const std::string& session) {
+  const auto is_ipv6 = [](const Prefix& prefix) { return prefix.is_ipv6; };
+  if (std::ranges::none_of(announced_to(bird, session), is_ipv6)) return;
+  for (const std::string& line : bird.ask(fmt::format("show protocols all '{}'", session))) {
+    if (!boost::contains(line, "BGP Next hop:") || !line.ends_with(" ::")) continue;
+    throw Error(
+        "BIRD sends no IPv6 route to {0}, since it has no next hop. Give that protocol `ipv6 {{ next hop address "
+        "ADDRESS; }};` with this host's address, and run: birdc configure && birdc restart {0}",
+        session);
+  }
+}
+
 void require_announced(const Services& services, const std::vector<Prefix>& announced, const std::string& session) {
   for (const ServiceEntry& service : services) {
     for (const Address& address : {service.ipv4, service.ipv6}) {
@@ -142,6 +155,7 @@ std::string check_announcement(const Services& services, const std::string& metr
   if (sessions.empty())
     throw Error("no BGP session is up. Run `birdc show protocols all`, and check the router's side");
   for (const std::string& session : sessions) require_announced(services, announced_to(bird, session), session);
+  for (const std::string& session : sessions) require_ipv6_next_hop(bird, session);
   for (const std::string& session : sessions) require_bfd(bird, session, asking);
   return fmt::format("BIRD announces {} to {}", services.size() == 1 ? "the service" : "every service",
                      fmt::join(sessions, ", "));

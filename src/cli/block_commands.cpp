@@ -53,26 +53,31 @@ void let_balancers_catch_up(ApiClient& api) {
   }
 }
 
-// A long list goes in parts. Each is tried first, so that a prefix that is refused changes nothing.
+// A long list goes in parts. All are tried first, so that a list that is refused changes nothing.
 json::object send(ApiClient& api, const Edit& edit) {
   const std::vector<Prefix> all = edit.prefixes();
   const auto part_at = [&](size_t at) {
     return std::span(all).subspan(at, std::min(max_prefixes_per_change, all.size() - at));
   };
-  for (size_t at = max_prefixes_per_change; at < all.size() && edit.op == Op::block && !edit.dry_run;
-       at += max_prefixes_per_change) {
-    std::ignore = api.change(edit.request(part_at(at), true));
-  }
+  const bool is_long = all.size() > max_prefixes_per_change;
   json::array parts;
-  for (size_t at = 0; at < all.size(); at += max_prefixes_per_change) {
+  const bool is_rehearsed = edit.dry_run || (is_long && (edit.op == Op::block || edit.op == Op::exempt));
+  for (size_t at = 0, added = 0; at < all.size() && is_rehearsed; at += max_prefixes_per_change) {
+    json::object request = edit.request(part_at(at), true);
+    if (added != 0) request["added_before"] = added;
+    parts.push_back(api.change(std::move(request)));
+    if (const json::value* more = parts.back().as_object().if_contains("added")) added += more->to_number<size_t>();
+  }
+  if (!edit.dry_run) parts.clear();
+  for (size_t at = 0; at < all.size() && !edit.dry_run; at += max_prefixes_per_change) {
     try {
-      parts.push_back(api.change(edit.request(part_at(at), edit.dry_run)));
+      parts.push_back(api.change(edit.request(part_at(at), false)));
     } catch (const Error& error) {
-      if (at == 0 || edit.dry_run) throw;
+      if (at == 0) throw;
       throw Error("{}\nOnly the {} prefixes below {} are done. It is safe to run this again.", error.what(), at,
                   to_string(all[at]));
     }
-    if (!edit.dry_run && all.size() > max_prefixes_per_change) let_balancers_catch_up(api);
+    if (is_long) let_balancers_catch_up(api);
   }
   json::object answer = parts.back().as_object();
   answer["op"] = to_string(edit.op);

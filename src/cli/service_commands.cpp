@@ -70,7 +70,11 @@ ServiceCommand add_change(CLI::App& parent, const char* name, const char* op, co
     }
     const bool waits = request->erase("wait") > 0 && !request->contains("dry_run");
     json::object outcome = api.change(*request);
-    if (waits) wait_until_gone(api, request->at("service"));
+    if (waits) {
+      wait_until_gone(api, request->at("service"));
+      strike_confirmed(api, json::value_to<std::set<std::string>>(outcome.at("unconfirmed")), outcome);
+    }
+    check_in_force(outcome);
     return outcome;
   };
   ServiceCommand command{add_api_command(parent, name, purpose, change_view, call), request};

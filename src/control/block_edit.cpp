@@ -124,7 +124,7 @@ Effect edit_prefixes(Records& records, const SignedSet& view, const Change& chan
     // The current second is nearly over, for all we know, so it does not count.
     const uint64_t until_s = change.for_s ? unix_s + 1 + *change.for_s : BundleRecord::for_ever;
     rows = make_bundles(list, change.prefixes, until_s, date);
-    if (sweep.prefixes_left + change.prefixes.size() > max_prefixes) {
+    if (sweep.prefixes_left + change.added_before + change.prefixes.size() > max_prefixes) {
       throw Error("prefixes: {} are blocked or exempt, and {} is the most; remove some first",
                   sweep.prefixes_left + sweep.taken.size(), max_prefixes);
     }
@@ -134,6 +134,7 @@ Effect edit_prefixes(Records& records, const SignedSet& view, const Change& chan
           "one list",
           max_bundles);
     }
+    if (change.dry_run) effect.count = change.prefixes.size() - std::min(sweep.taken.size(), change.prefixes.size());
     effect.reason = some_prefixes(change.prefixes) + (change.for_s ? fmt::format(" for {} s", *change.for_s) : "");
   } else {
     rows = make_bundles(list, change.prefixes, BundleRecord::lifted, date);

@@ -135,6 +135,7 @@ struct Change {
   // For `block` and the three after it.
   std::vector<Prefix> prefixes;  // In order, and each once.
   std::optional<uint32_t> for_s;
+  uint32_t added_before = 0;  // For a dry run of one part of a list: the room that the earlier parts would take.
 };
 
 // A backend's state and weight, before or after a change.
@@ -181,7 +182,7 @@ constexpr Source last_of(Source /*tag*/) { return Source::fleet; }
 struct Effect {
   Ruling ruling = Ruling::done;
   std::string reason;  // Unless it is done. If it is, how the service's settings differ.
-  uint32_t count = 0;  // Of backends altered. The log keeps only the first few in `changed`.
+  uint32_t count = 0;  // Of backends altered, or of a dry run's new prefixes. The log keeps few of `changed`.
   std::vector<Difference> changed;
   bool stamps_before = false;
   bool stamps_after = false;

@@ -16,8 +16,9 @@ std::vector<Ipv4> named_by(const Change& change) {
 }
 
 // The gates whose refusal the answer vouches for. A repeated drain vouches for as much as the first.
-std::vector<Ipv4> stopped_by(const Change& change, const BackendSet& set) {
+std::vector<Ipv4> stopped_by(const Change& change, const BackendSet& set, const GateWatch& watch) {
   if (change.op == Op::drain || change.op == Op::remove) return named_by(change);
+  if (change.op == Op::remove_service && change.services) return watch.gates_of(change.services->at(0).name);
   std::vector<Ipv4> gates;
   for (const Backend& backend : set.backends) {
     if (change.op == Op::apply && backend.is_member() && backend.drain != 0) gates.push_back(backend.address);
@@ -60,14 +61,15 @@ void Confirmations::add(Ticket ticket, const std::optional<Change>& change, Outc
                         const Version& served, Instant now) {
   std::vector<Ipv4> closing;
   if (change && !change->dry_run && outcome.effect.ruling == Ruling::done) {
-    outcome.unconfirmed = stopped_by(*change, set);
+    outcome.unconfirmed = stopped_by(*change, set, gates_);
     closing = vouched_for(*change, outcome, set, gates_);
     for (const Ipv4 gate : timed_by(*change, outcome.effect)) {
       gates_.backdate(gate, outcome.version.counter, change->deadline_s, now - change->waited);
     }
   }
   outcome.version = served;
-  waiting_.push_back({{ticket, std::move(outcome)}, std::move(closing), now});
+  waiting_.push_back(
+      {{ticket, std::move(outcome)}, std::move(closing), now, change && change->op == Op::remove_service});
 }
 
 std::vector<Confirmations::Answer> Confirmations::take_due(Instant now) {
@@ -84,7 +86,10 @@ std::vector<Confirmations::Answer> Confirmations::take_due(Instant now) {
 
 bool Confirmations::is_due(Waiting& waiting, Instant now) {
   std::vector<Ipv4>& unconfirmed = waiting.answer.outcome.unconfirmed;
-  std::erase_if(unconfirmed, [&](Ipv4 gate) { return !gates_.unconfirmed(gate); });
+  std::erase_if(unconfirmed, [&](Ipv4 gate) {
+    return waiting.removes_service ? gates_.has_applied(gate, waiting.answer.outcome.version.counter)
+                                   : !gates_.unconfirmed(gate);
+  });
   std::erase_if(waiting.closing, [&](Ipv4 gate) { return !gates_.may_be_closing(gate, waiting.since, now); });
   if (waiting.closing.empty() && (unconfirmed.empty() || !is_worth_waiting_for_refusals(waiting, now))) return true;
   if (now >= waiting.poll_at) {

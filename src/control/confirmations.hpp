@@ -5,8 +5,9 @@
 
 namespace hover {
 
-// Holds back the answer to a committed change until what it promises is true at the gates: that those which it drains
-// refuse new connections, and that none still closes old ones by an order that it calls off.
+// Holds back the answer to a committed change until what it promises is true at the gates: that those which it drains,
+// or whose service it removes, refuse new connections, and that none still closes old ones by an order that it calls
+// off.
 class Confirmations {
  public:
   struct Answer {
@@ -26,6 +27,7 @@ class Confirmations {
     Answer answer;
     std::vector<Ipv4> closing;  // Gates that may still act on a word from before the change.
     Instant since;
+    bool removes_service = false;
     Instant poll_at;
   };
 

@@ -113,7 +113,7 @@ void Controller::pass_on(Arrival arrival, Instant now) {
     }
   }
   if (needs_survey(change)) {
-    HealthSurvey survey = gates_.survey(now);
+    HealthSurvey survey = gates_.survey(arrival.at, now);
     survey.is_final = now - arrival.at >= survey_patience;
     change.survey = std::make_shared<HealthSurvey>(std::move(survey));
   }
@@ -243,6 +243,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
 void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
   gates_.handle(from, answer, now);
   eviction_.hear(from);
+  for (const Ipv4 testator : answer.findings.value_or(GateFindings{}).testators) eviction_.hear(testator);
   if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty())
     tell_controllers(Status{.served_doors = news});
 }
@@ -385,6 +386,7 @@ void Controller::collect_finished(Instant now) {
       outcome.effect.ruling = Ruling::unavailable;
     } else if (change && outcome.effect.ruling == Ruling::undecided) {
       gates_.hurry_unknown();
+      if (set()) gates_.sound(*change);
       unsurveyed_.push_back({ticket, std::move(*change), arrived, now + survey_interval});
       continue;
     }

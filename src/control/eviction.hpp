@@ -10,8 +10,9 @@ namespace hover {
 // Removes by force the backends that have been silent for longer than the operator allows. It is off by default, since
 // a partition looks the same as a crash, and its phones would have survived it (journal/wills.md).
 //
-// A backend is silent if neither this controller nor any balancer hears its gate, or even its programs. Time counts
-// only while this process runs, most balancers report to it, and at most a third of the fleet and of the pool are lost.
+// A backend is silent if neither this controller, nor any balancer, nor an heir hears its gate, or even its programs.
+// Time counts only while this process runs, most balancers report to it, and at most a third of the fleet and of the
+// pool are lost.
 class Eviction {
  public:
   struct Outlook {
@@ -21,7 +22,7 @@ class Eviction {
 
   // From a balancer.
   void hear(Ipv4 balancer, const Status& status, Instant now);
-  // From a gate.
+  // From a gate, or from one of its heirs.
   void hear(Ipv4 gate) { silences_.erase(gate); }
 
   // The removal that is due, if any. Call it about twice a second.

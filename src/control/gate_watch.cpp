@@ -24,6 +24,8 @@ constexpr Duration closing_time = 15s;  // For a live gate to close what is left
 // A draining gate does not try its server, and balancers do not poll a stranger. Each finds a fault in 2 s once it
 // does, and a balancer reports within another.
 constexpr Duration trial_time = 3s;
+// A starved gate examines its server less often, and finds a frozen one only at the 13th look.
+constexpr uint32_t trial_looks = 20;
 constexpr Duration reach_interval = 1s;   // Between a balancer's reports.
 constexpr Duration slowest_notice = 15s;  // The balancers of any fleet have missed a dead gate by then.
 constexpr Duration doubt_time = 30s;      // A gate or a server that is only restarting is back by then.
@@ -85,6 +87,7 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
 
 bool GateWatch::is_serving(const Gate& gate) const {
   if (!gate.well_since || gate.status_at - *gate.well_since < trial_time) return false;
+  if (gate.looks && *gate.looks - gate.looks_when_well < trial_looks) return false;
   return !reach_is_told_ || gate.reached_at - *gate.well_since >= trial_time - reach_interval;
 }
 
@@ -264,6 +267,10 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   const bool is_well = gate->backend.state == BackendState::active && gate->logged.health == GateHealth::up &&
                        answer.status.accepting && answer.status.applied >= gate->backend.changed_at &&
                        gate->has_tried_every_door() && !is_spare(*gate);
+  const GateFindings findings = answer.findings.value_or(GateFindings{});
+  gate->soundings.hear(answer.serial, findings.unready, now);
+  if (!gate->well_since || findings.looks < gate->looks_when_well) gate->looks_when_well = findings.looks;
+  gate->looks = answer.findings ? std::optional(findings.looks) : std::nullopt;
   if (is_well) gate->well_at = now;
   gate->well_since = is_well ? gate->well_since.value_or(now) : std::optional<Instant>();
   judge(*gate, now);
@@ -329,6 +336,26 @@ bool GateWatch::unconfirmed(Ipv4 address) const {
   return !was_drained && gate->status->applied < gate->backend.changed_at;
 }
 
+std::vector<Ipv4> GateWatch::gates_of(std::string_view service) const {
+  std::vector<Ipv4> addresses;
+  const auto entry = std::ranges::find(*services_, service, &ServiceEntry::name);
+  if (entry == services_->end()) return addresses;
+  for (const Gate& gate : gates_) {
+    const auto names_its_pool = [&](const ServiceListener& listener) {
+      return std::ranges::count(listener.split, set_->terms_of(gate.backend.id).pool, &PoolShare::pool) > 0;
+    };
+    if (gate.backend.state == BackendState::active && std::ranges::any_of(entry->listeners, names_its_pool))
+      addresses.push_back(gate.backend.address);
+  }
+  return addresses;
+}
+
+bool GateWatch::has_applied(Ipv4 address, uint64_t counter) const {
+  const Gate* gate = find(address);
+  if (gate == nullptr) return true;
+  return gate->status && gate->status->applied >= std::min(counter, poll_for(*set_, gate->backend).concerns);
+}
+
 bool GateWatch::was_narrowed_by(Ipv4 address, uint64_t counter) const {
   const Gate* gate = find(address);
   return gate != nullptr && gate->narrowed_in >= counter;
@@ -363,6 +390,21 @@ void GateWatch::hurry_unknown() {
   }
 }
 
+void GateWatch::sound(const Change& change) {
+  auto doors = new_doors_by_pool(change, *services_);
+  if (doors.empty()) return;
+  absl::flat_hash_map<Ipv4, std::string> moved;
+  for (const Target& target : change.targets)
+    moved[target.address] = target.pool.value_or(change.pool.value_or(std::string(default_name)));
+  for (Gate& gate : gates_) {
+    if (!gate.backend.is_member()) continue;
+    const std::string& pool =
+        moved.try_emplace(gate.backend.address, set_->terms_of(gate.backend.id).pool).first->second;
+    for (const Sounding& door : doors[pool]) gate.soundings.ask(door, gate.polled + 1);
+    if (!doors[pool].empty()) hurry(gate.backend.address);
+  }
+}
+
 void GateWatch::poll_hurried(Instant now) {
   hurry_at_ = std::max(hurry_at_, now - longest_catch_up);
   for (; hurry_at_ <= now && !hurried_.empty(); hurry_at_ += hurried_turn) {
@@ -383,6 +425,7 @@ void GateWatch::poll(Gate& gate, Instant now) {
   Poll poll = poll_for(*set_, gate.backend);
   poll.serial = ++gate.polled;
   poll.sealing = gate.sealing;
+  poll.soundings = gate.soundings.asked();
   if (index_of(gate.backend.id) < bounds_.size()) poll.bound = bounds_[index_of(gate.backend.id)];
   poll.drain = DrainAge::since(gate.backend.drain, gate.drain_seen, now);
   poll.is_overfull = rebalancer_ != nullptr && rebalancer_->part_of(gate.backend.address, now);
@@ -470,7 +513,7 @@ uint64_t GateWatch::resting_from(Instant now) const {
   return earliest;
 }
 
-HealthSurvey GateWatch::survey(Instant now) const {
+HealthSurvey GateWatch::survey(Instant since, Instant now) const {
   HealthSurvey survey{doors_};
   survey.backends.reserve(members_);
   for (const Gate& gate : gates_) {
@@ -478,6 +521,7 @@ HealthSurvey GateWatch::survey(Instant now) const {
     HealthSurvey::Entry& entry = survey.backends[gate.backend.address] = examine(gate);
     if (!gate.lacks_its_entry()) entry.tried = gate.tried;
     entry.is_reached = gate.is_reached(now);
+    entry.sounded = gate.soundings.heard_since(since);
   }
   return survey;
 }

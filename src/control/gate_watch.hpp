@@ -51,6 +51,10 @@ class GateWatch {
 
   // Whether the gate has yet to say that it refuses new connections, as the set wants.
   [[nodiscard]] bool unconfirmed(Ipv4 address) const;
+  // The active members of the pools that the service names.
+  [[nodiscard]] std::vector<Ipv4> gates_of(std::string_view service) const;
+  // Whether the gate has said that it acts on the version `counter`, or on all of it that concerns it.
+  [[nodiscard]] bool has_applied(Ipv4 address, uint64_t counter) const;
   // Whether the gate's warrant was seen to narrow in the version `counter` or a later one.
   [[nodiscard]] bool was_narrowed_by(Ipv4 address, uint64_t counter) const;
   // Whether the gate may still be closing connections on a word that its warrant had ceased to allow by `by`.
@@ -63,6 +67,8 @@ class GateWatch {
   void hurry(Ipv4 address);
   // The same for every member that has yet to report on its doors.
   void hurry_unknown();
+  // Asks gates about the doors that the change would bring to their pools. The answers show in survey().
+  void sound(const Change& change);
 
   // Counts the gate's drain from `requested`, and polls will tell it so. That is, if it began at `counter` and has
   // that deadline, or else the fleet's. Any other is another request's.
@@ -77,7 +83,8 @@ class GateWatch {
   [[nodiscard]] bool has_surveyed(Instant now) const;
   [[nodiscard]] size_t members() const { return members_; }
   [[nodiscard]] bool hears_none() const;
-  [[nodiscard]] HealthSurvey survey(Instant now) const;
+  // For a change that came at `since`.
+  [[nodiscard]] HealthSurvey survey(Instant since, Instant now) const;
   // Whether a gate holds other content under a version of this epoch that the controller has had.
   [[nodiscard]] bool is_forked() const { return is_forked_; }
   // Of the members whose gates have been seen to accept under this set's entry. Their phones carry those ids.
@@ -118,6 +125,9 @@ class GateWatch {
     Sealing sealing;  // The last that it told of.
     BootWatch boots;
     DoorWatch doors;
+    Soundings soundings;
+    std::optional<uint32_t> looks;  // As in GateFindings, which a gate of 0.6.0 does not send.
+    uint32_t looks_when_well = 0;   // At `well_since`.
     HealthSurvey::Entry logged;
 
     [[nodiscard]] bool drain_confirmed() const;

@@ -18,6 +18,7 @@ struct Demand {
   Door door;
   std::vector<std::string_view> pools;
   std::vector<std::string_view> ready_pools;  // Those, and the ones that it names with no share.
+  Address address;
 };
 
 // One side of a change.
@@ -26,13 +27,14 @@ struct Layout {
     for (const Backend& backend : view.set.backends) {
       if (backend.state == BackendState::active) active[view.terms_of(backend.id).pool].push_back(&backend);
     }
-    for (const DoorShare& part : door_shares_of(*services)) add(part.service->name, part.at.door, *part.share);
+    for (const DoorShare& part : door_shares_of(*services)) add(part.service->name, part.at, *part.share);
     if (!demands.empty()) return;
     for (const Door door : survey.doors) demands[{default_name, door.port, door.ipv6}] = {door, {default_name}};
   }
 
-  void add(std::string_view service, Door door, const PoolShare& share) {
-    Demand& demand = demands.try_emplace({service, door.port, door.ipv6}, door).first->second;
+  void add(std::string_view service, const PoolDoor& at, const PoolShare& share) {
+    Demand& demand = demands.try_emplace({service, at.door.port, at.door.ipv6}, at.door).first->second;
+    demand.address = at.address;
     demand.ready_pools.emplace_back(share.pool);
     if (share.parts > 0) demand.pools.emplace_back(share.pool);
   }
@@ -82,10 +84,16 @@ class DoorCheck {
     for (const std::string_view pool : demand.pools) {
       const bool is_new_pool = std::ranges::count(old.ready_pools, pool) == 0 && !old.ready_pools.empty();
       for (const Backend* backend : after_.active_in(pool)) {
-        // A gate cannot try a door until its pool is named, so one that is well is trusted with a new one.
+        // A gate does not try a door until its pool is named, so one that is well is asked about a new one.
         const HealthSurvey::Entry& entry = entry_of(*backend);
-        const bool is_trusted = is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door);
-        staying.serves = std::max(staying.serves, is_trusted ? Serves::yes : serves(*backend, old.door));
+        if (is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door)) {
+          const Sounding door{demand.address, demand.door.port};
+          const auto found = std::ranges::find(entry.sounded, door, &Soundings::Result::door);
+          if (found == entry.sounded.end()) staying.may_improve = true;
+          if (found != entry.sounded.end() && found->is_ready) return {Serves::yes};
+          continue;
+        }
+        staying.serves = std::max(staying.serves, serves(*backend, old.door));
         if (staying.serves == Serves::yes) return staying;
         if (may_yet_answer(pool, *backend, old.door)) staying.may_improve = true;
       }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/change.hpp"
+#include "control/soundings.hpp"
 #include "control/view.hpp"
 
 namespace hover {
@@ -13,8 +14,9 @@ struct HealthSurvey {
   struct Entry {
     GateHealth health = GateHealth::unknown;
     std::vector<Ailment> ailments;
-    SharedDoors tried;        // Those that its gate has reported on. None if it lacks its entry.
-    bool is_reached = false;  // By a balancer, just now.
+    SharedDoors tried;                       // Those that its gate has reported on. None if it lacks its entry.
+    bool is_reached = false;                 // By a balancer, just now.
+    std::vector<Soundings::Result> sounded;  // Since the change came.
   };
 
   std::vector<Door> doors;  // For a set that has no settings yet.

@@ -91,6 +91,36 @@ struct Checkup {
   }
 };
 
+// A door that a change would give to a gate's pool. A controller asks the gate whether a server is ready there.
+struct Sounding {
+  static constexpr size_t max_asked = 2 * Service::max_ports;
+
+  Address address;
+  uint16_t port = 0;
+
+  friend bool operator==(const Sounding&, const Sounding&) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.address);
+    field(2, self.port);
+  }
+};
+
+// The part of a gate's answer that only controllers get.
+struct GateFindings {
+  static constexpr size_t max_testators = 16;
+
+  uint32_t looks = 0;           // How often this process has examined its servers. It wraps.
+  uint32_t unready = 0;         // A bit for each of the poll's soundings that found no server.
+  std::vector<Ipv4> testators;  // Gates whose wills it holds, and which it still hears.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.looks);
+    field(2, self.unready);
+    field(3, self.testators, max_testators);
+  }
+};
+
 // A controller tells the others which doors a backend has served: when it sees a new one, and while it has a fault.
 struct ServedDoors {
   static constexpr size_t max_doors = 60;

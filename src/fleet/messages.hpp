@@ -89,6 +89,7 @@ struct Poll {
   bool is_overfull = false;     // The sender runs a rebalance, in which the gate should ask for its part.
   uint32_t bound = 0;           // With more connections than this, the gate should pass SYNs on. Zero is no news.
   uint8_t early_pages = 0;      // So many pages of claims may come ahead of the answer.
+  std::vector<Sounding> soundings;
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -104,6 +105,7 @@ struct Poll {
     field(40, self.bound);
     field(20, self.doors_behind);
     field(50, self.early_pages);
+    field(60, self.soundings, Sounding::max_asked);
   }
 };
 
@@ -170,7 +172,8 @@ struct PollAnswer {
   ClaimPage claims;
   std::optional<Checkup> checkup;  // Without one, the last still holds.
   std::optional<ArrivalCounts> arrivals;
-  bool is_early_page = false;  // Then only `claims` counts, and the answer itself follows.
+  bool is_early_page = false;            // Then only `claims` counts, and the answer itself follows.
+  std::optional<GateFindings> findings;  // In place of claims.
 
   // How many claims fit in the datagram. An ailment takes the room of three, and so do the status's rare fields.
   // An ailment that names the address called takes five.
@@ -193,6 +196,7 @@ struct PollAnswer {
     field(5, self.checkup);
     field(25, self.arrivals);
     field(50, self.is_early_page);
+    field(60, self.findings);
   }
 };
 

@@ -201,6 +201,8 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     const auto send = [&](PollAnswer early) { channel_.reply(message, std::move(early)); };
     answer.claims =
         census_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
+  } else {
+    answer.findings = health_.findings(poll.soundings);
   }
   channel_.reply(message, std::move(answer));
 }

@@ -30,6 +30,7 @@ bool Health::watches(std::span<const PoolDoor> doors) const {
 }
 
 void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
+  ++looks_;
   if (!watches(doors)) {
     std::vector<Watched> next;
     for (const PoolDoor& at : doors) {
@@ -142,6 +143,17 @@ std::vector<Ailment> Health::ailments() const {
     }
   }
   return ailments;
+}
+
+// The kernel finds a listener for an address whether or not the host has it.
+GateFindings Health::findings(std::span<const Sounding> soundings) const {
+  GateFindings found{.looks = looks_};
+  for (size_t index = 0; index < soundings.size(); ++index) {
+    const auto& [address, port] = soundings[index];
+    const bool has_listener = host_.queue(address, {address, 0, port}).listener != Listener::none;
+    if (!has_listener || general_[address.is_ipv4() ? 0 : 1] == Ill::not_ready) found.unready |= 1U << index;
+  }
+  return found;
 }
 
 bool Health::listens() const {

@@ -38,6 +38,8 @@ class Health {
   [[nodiscard]] std::vector<uint32_t> served() const;
   // At all the doors that it has ever had.
   [[nodiscard]] uint64_t ever_served() const { return ever_served_; }
+  // What it can tell a controller, which may ask about doors that the gate does not have.
+  [[nodiscard]] GateFindings findings(std::span<const Sounding> soundings) const;
   // Whether these are the doors that it last examined.
   [[nodiscard]] bool watches(std::span<const PoolDoor> doors) const;
 
@@ -71,6 +73,7 @@ class Health {
   Host& host_;
   std::vector<Watched> doors_;
   uint64_t ever_served_ = 0;
+  uint32_t looks_ = 0;
   std::array<std::optional<Ill>, 2> general_;
 };
 

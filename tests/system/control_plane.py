@@ -150,7 +150,7 @@ class ControlPlane:
         for node in itertools.cycle(nodes):
             status, answer = self.ask(node, path, body, timeout=timeout)
             if status not in (0, 503) and not answer.get("stale"):
-                assert status == 200, answer
+                assert status in (200, 202), answer
                 return answer
             assert time.monotonic() < deadline, f"no answer to {path}: {answer}"
             time.sleep(0.05)

@@ -93,10 +93,22 @@ TEST_F(Messages, AFullPageOfClaimsFitsBesideAnyCheckup) {
   for (const size_t ailments : {0U, 1U, 2 * Service::max_ports}) {
     auto answer = widest<PollAnswer>();
     answer.checkup = {release(), std::vector(ailments, widest<Ailment>()), widest<Sealing>()};
+    answer.findings.reset();
     answer.claims.held.resize(answer.room_for_claims() - 50);
     answer.claims.released.resize(50);
     EXPECT_EQ(carry(answer).size(), 1);
   }
+}
+
+TEST_F(Messages, TheLongestFindingsFitBesideAnyCheckup) {
+  auto answer = widest<PollAnswer>();
+  answer.checkup = {release(), std::vector(2 * Service::max_ports, widest<Ailment>()), widest<Sealing>()};
+  answer.status.served.resize(2 * Service::max_ports);
+  answer.findings.value().testators.resize(GateFindings::max_testators, bob);
+  EXPECT_EQ(carry(answer).size(), 1);
+  auto poll = widest<Poll>();
+  poll.soundings.resize(Sounding::max_asked, widest<Sounding>());
+  EXPECT_EQ(carry(poll).size(), 1);
 }
 
 TEST_F(Messages, TheLongestOfEveryPartArrivesWholeInSeveralDatagrams) {

@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
+#include "control/block_edit.hpp"
 #include "daemon/controller/api_blocks.hpp"
 #include "daemon/controller/api_json.hpp"
 #include "daemon/controller/api_requests.hpp"
@@ -257,7 +258,12 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome,
                                                                    const std::vector<Ipv4>& silent) {
     if (outcome.effect.ruling != Ruling::done) return refusal(outcome.effect);
-    return answer(op == Op::restore ? restore_json(outcome, silent) : change_json(outcome, dry_run));
+    if (op == Op::restore) return answer(restore_json(outcome, silent));
+    json::object body = change_json(outcome, dry_run);
+    if (dry_run && edits_prefixes(op)) body["added"] = std::exchange(body["count"], 0);
+    HttpResponse response = answer(body);
+    if (!outcome.balancers_behind.empty()) response.status = 202;
+    return response;
   };
   // Its patience runs from now, however long the controller's thread takes to get to it.
   loop_.ask([asked = std::move(change), arrived = now()](Controller& controller, Ticket ticket,

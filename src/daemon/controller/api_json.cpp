@@ -228,6 +228,8 @@ json::object change_json(const Outcome& outcome, bool dry_run) {
   object["replayed"] = outcome.replayed;
   object["unconfirmed"] = list_of(outcome.unconfirmed, address_json);
   object["balancers_behind"] = list_of(outcome.balancers_behind, address_json);
+  if (!outcome.balancers_behind.empty())
+    object["error"] = "the change stands, but the unconfirmed gates may still take new connections";
   return object;
 }
 

@@ -13,6 +13,7 @@
 #include "daemon/config.hpp"
 #include "daemon/controller/api_fields.hpp"
 #include "daemon/controller/api_services.hpp"
+#include "fleet/records/blocks.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/text.hpp"
 #include "os/base64.hpp"
@@ -96,7 +97,7 @@ Names fields_of(Op op) {
   if (op == Op::split) names = {"op", "service", "ports", "split"};
   if (op == Op::remove_service) names = {"op", "service", "deadline_s"};
   if (edits_prefixes(op)) names = {"op", "prefixes"};
-  if (op == Op::block || op == Op::exempt) names.emplace_back("for_s");
+  if (op == Op::block || op == Op::exempt) names.insert(names.end(), {"for_s", "added_before"});
   names.insert(names.end(), {"force", "dry_run", "request_id", "waited_ms", "as_of"});
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::add || op == Op::apply) names.emplace_back("pool");
@@ -258,6 +259,7 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
   } else if (edits_prefixes(change.op)) {
     change.prefixes = prefixes_in(object);
     change.for_s = number_in(object, "for_s", 1, max_block_s);
+    change.added_before = number_in(object, "added_before", 0, max_prefixes).value_or(0);
     if (change.op == Op::block && !change.for_s) throw Error("for_s: must be given, since every block expires");
   } else if (change.op != Op::stamps) {
     change.targets = targets_in(object, change.op, fleet);

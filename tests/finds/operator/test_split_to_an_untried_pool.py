@@ -4,9 +4,6 @@ port, so the split succeeds and nobody is served. In the control the pool is nam
 """
 
 from commands_kit import CASES, CHAT_PORT, Phones, Services, served
-from known import known_issue
-
-pytestmark = known_issue("Orders", at="BROKEN")
 
 
 @CASES

@@ -2,10 +2,7 @@
 part of 50,000 by itself, so `--dry-run` says that all are blocked. The real command then commits the first part, and is
 refused at the second. In the control the file has 50,000, and both succeed."""
 
-from known import known_issue
 from limits_kit import TRIGGER, Fleet
-
-pytestmark = known_issue("Blocks", at="BROKEN")
 
 
 def hosts(network, count):
