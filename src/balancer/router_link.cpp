@@ -32,6 +32,8 @@ constexpr uint32_t full_size = 1500;
 constexpr uint32_t least_probes = 128;
 constexpr uint32_t least_lossy_trains = 4;
 constexpr uint8_t harmless_percent = 4;
+// A loss that has not shown for this long is over, though it is still in the window.
+constexpr Duration longest_lull = 5 * round_interval;
 
 // For peers to measure a loss that they all have.
 constexpr Duration patience = 1200ms;
@@ -121,7 +123,9 @@ RouterLink::Tally RouterLink::count_returns(Instant now) {
     tally.sent += train.length;
     tally.small_lost += lost[0];
     tally.large_lost += lost[1];
-    tally.lossy_trains += missing != 0 ? 1 : 0;
+    if (missing == 0) continue;
+    ++tally.lossy_trains;
+    tally.last_loss_at = train.sent_at;
   }
   return tally;
 }
@@ -140,6 +144,7 @@ bool RouterLink::may_be_overload(const Tally& tally, Instant now) const {
 
 Handicap RouterLink::judge(const Tally& tally, Instant now) const {
   if (tally.sent < least_probes || tally.lossy_trains < least_lossy_trains || may_be_overload(tally, now)) return {};
+  if (now > tally.last_loss_at + longest_lull) return {};
   const bool are_large = tally.large_lost > 4 * tally.small_lost;
   return {tally.percent(), patience,
           are_large ? "the link from its router loses large packets" : "the link from its router loses many packets",

@@ -70,6 +70,7 @@ class RouterLink {
     uint32_t small_lost = 0;
     uint32_t large_lost = 0;
     uint32_t lossy_trains = 0;
+    Instant last_loss_at = Instant::min();
 
     [[nodiscard]] uint8_t percent() const { return sent == 0 ? 0 : 100 * (small_lost + large_lost) / sent; }
   };

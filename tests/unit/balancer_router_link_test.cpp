@@ -96,6 +96,15 @@ TEST_F(RouterLinks, NobodyLeavesForALittleLossBriefCutsOrDelay) {
   }
 }
 
+TEST_F(RouterLinks, NobodyLeavesForABurstOfLossThatHasEnded) {
+  for (int burst = 0; burst < 10; ++burst) {
+    lose(1, 70);
+    EXPECT_EQ(withdrawals_in(800ms), 0);
+    lose(0, 0);
+    EXPECT_EQ(withdrawals_in(5s), 0);
+  }
+}
+
 // A gate on its host, or a new filter, may keep its probes from leaving.
 TEST_F(RouterLinks, SilenceIsNoLoss) {
   lose(1, 100);
