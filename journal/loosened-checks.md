@@ -18,7 +18,7 @@ For each it asked whether the old rule demanded something that no design could g
 
 | Commit | Loosening | Verdict |
 | --- | --- | --- |
-| b12db3b | No reset is demanded while the gate of the port's last connection is down | **The old rule was right.** The excuse covers exactly [former_gate_stops_resets](bugs/former_gate_stops_resets.md), whose marked test holds the strict rule. The fix needs a proof that does not wait for every claimant, which is not small. `awaits_former_holder` must go with the bug |
+| b12db3b | No reset is demanded while the gate of the port's last connection is down | **The old rule was right.** The excuse covered [former_gate_stops_resets](bugs/former_gate_stops_resets.md), and has gone with that bug |
 | 5296bde | A drain may exit 1 if it blames only the dead spare balancer | **The old rule was wrong.** No controller can tell a dead balancer from one that is cut off together with the silent gate and still sends it phones. To exit 0 was [a bug](bugs/island_ignores_drain.md). The change still counts as acknowledged, so every rule about drains applies to it |
 | 7e18cb0 | `challenge_met_the_next_phone` | **The old rule was wrong.** Linux challenges a RST that is ahead of a lost byte, and a port that is in use again does not answer as a free one does. The same happens with no balancer. The excuse needs the RST to have reached the kernel, and each lost byte to have a cause |
 | | `challenge_met_a_forced_removal` | **The old rule was wrong.** The phone got the RST, and challenged it because the radio or a fault took an earlier byte. Promise 3 lets the fleet drop packets for a backend that was removed by force. The phone does stay untold, which only a balancer that resets for a dead backend could end |

@@ -71,7 +71,8 @@ std::optional<Located> locate(const GateView& gate, Host& host, const Flow& flow
 bool reset_at_grave(const GateView& gate, Host& host, const Orphan& orphan) {
   const FlowHash hash = hash_flow(gate.tables->key, orphan.flow);
   const auto is_exact = [&](const Grave& grave) {
-    return grave.send_next == orphan.ack && grave.fits({Proof::seq_and_ack, orphan.seq, orphan.ack});
+    return (grave.send_next == orphan.ack || grave.receive_next == orphan.seq) &&
+           grave.fits({Proof::seq_and_ack, orphan.seq, orphan.ack});
   };
   return gate.graves(hash).find(hash, is_exact) != nullptr && reset_orphan(gate, host, orphan, true);
 }

@@ -16,7 +16,7 @@ namespace hover {
 // caller has other evidence of that, such as its hash. Returns whether it did.
 bool reset_orphan(const GateView& gate, Host& host, const Orphan& orphan, bool claimed);
 
-// Resets the phone if it acknowledges the very number at which a connection here ended. Another connection on that
+// Resets the phone if one of its numbers is the very one at which a connection here ended. Another connection on that
 // 5-tuple does so once in 2^32, so this needs no other gate's answer. Returns whether it did.
 bool reset_at_grave(const GateView& gate, Host& host, const Orphan& orphan);
 

@@ -5,13 +5,15 @@ the control it stays up."""
 import contextlib
 import time
 
+import pytest
 from scapy.layers.inet import TCP
 
 from record_kit import TRIGGER, small_fleet  # noqa: F401
 
 
 @TRIGGER
-def test_an_aborted_phone_is_reset_while_its_ports_former_gate_is_down(small_fleet, trigger):  # noqa: F811
+@pytest.mark.parametrize("reply", ["heard", "lost"])
+def test_an_aborted_phone_is_reset_while_its_ports_former_gate_is_down(small_fleet, trigger, reply):  # noqa: F811
     def is_reset_within(seconds):
         return any("R" in each[TCP].flags for each in small_fleet.arrivals(phone.address, seconds))
 
@@ -25,6 +27,9 @@ def test_an_aborted_phone_is_reset_while_its_ports_former_gate_is_down(small_fle
     small_fleet.activate(1)
     phone.start_again()
     backend = phone.connect(via=0)
+    if reply == "lost":
+        phone.next_data(lambda: phone.send(0, "PA", b"hello\n"))
+        phone.seq += len(b"hello\n")
     time.sleep(1)  # For the claims to reach the balancers.
     with small_fleet.down("gate", 0) if trigger else contextlib.nullcontext():
         abort(backend)

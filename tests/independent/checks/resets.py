@@ -132,14 +132,6 @@ def is_recognised(record, call, journey):
     return not floods and not losses and was_written_down(record, call)
 
 
-def awaits_former_holder(record, call, at):
-    """Whether another backend, which had this port's last connection or one before, had a gate that could not say then
-    that it has no later one. The wait is a known issue, with a test of its own."""
-    holders = {each.backend for each in record.calls_of[call.phone] if each.dialled < call.dialled}
-    return any(fault.began < at < record.sightings.next_poll_answer(holder, fault.ended)
-               for holder in holders - {None, call.backend} for fault in record.halts(holder))
-
-
 def gone_connections_are_reset(record, seen):
     """At the phone's next packet: always if that reaches a host that has lately closed it, and otherwise in a calm."""
     for call, since, rebooted in gone(record):
@@ -152,9 +144,6 @@ def gone_connections_are_reset(record, seen):
             calm = is_calm(record, call, each) and is_recognised(record, call, each)
             if calm or not rebooted and each.hops[1].at < since + LATELY_S and at_host < inf:
                 at = each.hops[1].at if calm else at_host  # A balancer in trouble may have held it.
-                if (rebooted or not is_stamped(record, call, each)) and awaits_former_holder(record, call, at):
-                    seen["known issue: packets that awaited their port's former gate"] += 1
-                    continue
                 kind = "a reboot" if rebooted else "a close"
                 seen[f"packets after {kind}, {'with' if is_stamped(record, call, each) else 'without'} a stamp"] += 1
                 told = min((other.at for other in own if other.to_phone and other.segment.flags & RST
