@@ -30,7 +30,7 @@ def fill_dispatcher():
     """Returns the process that keeps it full."""
     holder = subprocess.Popen(["unshare", "--net", sys.executable, __file__], stdin=subprocess.PIPE,
                               stdout=subprocess.PIPE)
-    holder.stdout.readline()
+    assert holder.stdout.readline() == b"full\n", "the XDP dispatcher could not be filled"
     return holder
 
 

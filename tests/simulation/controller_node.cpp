@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration store_timeout = 400ms;
 constexpr Duration peer_timeout = 3s;
+constexpr Duration syn_timeout = 1s;  // TCP sends its SYN again, once within `peer_timeout`.
 constexpr uint64_t year_ms = 31'536'000'000;
 
 }  // namespace
@@ -120,7 +121,11 @@ void ControllerNode::write(replication::DiskWrite write) {
   });
 }
 
-void ControllerNode::ask(ControllerNode& peer, const replication::Question& question) {
+void ControllerNode::ask(ControllerNode& peer, const replication::Question& question, Duration waited) {
+  const bool is_linked = world.network.joins(address(), peer.address());
+  if (!is_linked && waited < syn_timeout)
+    return after(syn_timeout, [this, &peer, question] { ask(peer, question, syn_timeout); });
+
   using Report = replication::Report;
   const auto is_over = std::make_shared<bool>(false);
   const auto end = [this, to = peer.address(), is_over](const std::optional<Report>& report) {
@@ -129,8 +134,7 @@ void ControllerNode::ask(ControllerNode& peer, const replication::Question& ques
     replica().handle_report(to, last_reports_[to], clock.now());
     turn();
   };
-  const bool is_linked = world.network.joins(address(), peer.address());
-  after(is_linked && !peer.is_up() ? stream_delay() : peer_timeout, [end] { end(std::nullopt); });
+  after(is_linked && !peer.is_up() ? stream_delay() : peer_timeout - waited, [end] { end(std::nullopt); });
   if (!is_linked || !peer.is_up()) return;
 
   const auto reply = [this, &peer, end, start = starts_](const Report& report) {

@@ -32,7 +32,7 @@ class ControllerNode : public Process {
   [[nodiscard]] Replica& replica() { return *controller_->replica(); }
   void serve_replica();
   void write(replication::DiskWrite write);
-  void ask(ControllerNode& peer, const replication::Question& question);
+  void ask(ControllerNode& peer, const replication::Question& question, Duration waited = {});
   [[nodiscard]] Duration stream_delay();
   // `perform` takes effect in etcd and gives the reply, which goes to `handle`. If that comes too late, `failure` does.
   template <typename Reply>
