@@ -47,7 +47,7 @@ groups:
       - alert: WindhoverPoolFull
         expr: max(hover_controller_full_pools) > 0
         labels: {severity: page}
-        annotations: {summary: "Every backend is at its cap, so new connections are refused."}
+        annotations: {summary: "Every backend is at its cap, so new connections go unanswered."}
       - alert: WindhoverPoolEmptied
         expr: max(hover_controller_emptied_pools) > 0
         labels: {severity: page}
@@ -131,7 +131,7 @@ groups:
         expr: (max(hover_controller_quorum) or vector(0)) == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: The backend set cannot be changed. Traffic is not affected.}
+        annotations: {summary: "The backend set cannot be changed, drains run over, and a backend that boots may get no clients."}
       - alert: WindhoverControllerNotVoting
         expr: hover_controller_quorum == 0 and on () max(hover_controller_quorum) == 1
         for: 5m

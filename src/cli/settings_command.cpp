@@ -50,7 +50,7 @@ void add_settings_command(CLI::App& app) {
          "A backend that begins to serve gets its full share only after this long; 0 is off")
       ->transform(whole_number(0, Policy::max_seconds));
   number("--evict-silent-after-s", "evict_silent_after_s",
-         "Reset the phones of a backend that is silent for this long; 0 is off")
+         "Remove a backend by force once it is silent for this long, and at least 5 s; 0 is off")
       ->transform(whole_number(0, Policy::max_seconds));
   number("--syns-per-source", "syns_per_source",
          "Each balancer lets in so many SYNs a second from one address; 0 is off")
