@@ -33,3 +33,6 @@ Neither failed again, with both engines, at a load of 10 to 250 on 32 cores. No 
 | --- | --- | --- |
 | `test_a_server_undoes_a_timeout_that_was_needless` | 400 | A real loss before the test's own leaves a threshold that no undo removes |
 | `test_a_window_that_opens_is_heard_of` | 120, and over 400 with the gate left alone | A phone that drops a segment as its window shuts leaves the server on its retransmission timer, and the test waits for the persist timer |
+
+The second guess can be forced. With phones that shrink their buffers, four servers of four stayed on the retransmission timer, with the window shut, and the test would have waited in vain.
+It now waits for either timer. The first guess did not hold when it was forced: an earlier timeout was undone too, and left no threshold. That failure is still unexplained.

@@ -93,7 +93,8 @@ def test_a_window_that_opens_is_heard_of(wire, calls, gate):
     for call in calls:
         call.say(f"blob {size}")
     # Until it has backed off, the timer may only be holding back a last short segment.
-    shut = "ss -tioO | grep -c 'persist.*backoff'"
+    # If the phone drops a segment as its window shuts, the retransmission timer does the probing.
+    shut = "ss -tioO | grep -cP 'timer:.(persist|on(?!.*snd_wnd)).*backoff'"
     eventually(lambda: wire.lab.sh("backend:0", shut, check=False) == str(len(calls)))
     if gate == "dead":
         with wire.down("gate", 0):
