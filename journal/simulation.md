@@ -184,6 +184,28 @@ promise 3's window. The model's round trips are under a second, so three SYNs ar
 
 The seeds in promise 3's window were left failing. The checker could excuse them as it does a middlebox, but they are few, and show that the window is real.
 
+## Services, and moved sockets
+
+The simulation had one service and one pool while model testers found a hundred bugs in the rest. `--services` and `--moves` add what it lacked.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| Where the new operations run | In a share of all seeds, or under a flag | A flag. Every earlier seed keeps its story, which the fingerprint of the first 100 confirmed |
+| What a checker may demand while a change spreads | Exact states, or every value that may be in force | The second. `History` keeps each value from its request until the next is acknowledged, and a node that has been in touch for 3 s must go by one of those |
+| A list, beside changes to single backends | Model their interleavings, or wait | It waits. The real programs' tests cover a list that races with a change |
+| Blocks that expire | | Left out, since simulated clocks are years apart |
+
+| First failures | Seeds | Whose fault |
+| --- | --- | --- |
+| A moved socket's phone is reset | 9 of 100 | The model's. The real programs drop that reset in BPF code, which the simulation does not run |
+| A phone hangs while its socket is away | 6 of 400 | The checker's |
+| Shares are far off just after a cap is lifted | 4 of 400 | A limit that the manual had not stated: weights by load take up to 17 s to be renewed. The check now waits for them if any backend still has a cap |
+| A restored socket exceeds a cap, a moved one is accepted twice, or one outlasts its deadline | 23 of 1,200 | The gate's |
+| A balancer that starts keeps fetching from a gate that has no blocks | 1 of 300 | [The fetcher's](bugs/block_stops_gates_relaying.md) |
+
+6,000 new seeds with one service found [a balancer that left for a loss that had ended](bugs/burst_of_loss_takes_a_balancer_out.md), three times, and one fault of the model's:
+a controller's question that was put an instant before its link healed waited out all of its 3 s. TCP sends its SYN again after 1 s, and the model now does too.
+
 ## Faults in the first simulation
 
 Four false alarms were the model's own: a restart too quick for the survey to see, a gracefully stopped balancer that was never
