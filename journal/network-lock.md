@@ -40,4 +40,4 @@ We read what the serving threads call, and sampled the main threads of the gates
 | A balancer's control thread | Only before its loop begins, when it has asked for no traffic. A restarted one's predecessor forwards meanwhile |
 | A balancer's packet, sending and BFD threads | No |
 
-All of them leave their state folders to other threads. They do write their own log lines, so a log that blocks would stop them. No sample showed that.
+All of them leave their state folders to other threads. They wrote their own log lines until [those went through a queue](bugs/blocked_log_stops_a_node.md).

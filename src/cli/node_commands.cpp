@@ -1,6 +1,7 @@
 #include "cli/commands.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/controller.hpp"
+#include "daemon/log_queue.hpp"
 #include "daemon/node.hpp"
 #include "os/host_facts.hpp"
 
@@ -53,7 +54,10 @@ void add_node_commands(CLI::App& app) {
   balancer.add_option(
       "--interface", balancer_flags->interface,
       "The devices to run XDP on, with commas between, by default every uplink; `none` forwards in threads");
-  balancer.callback([balancer_flags] { run_balancer(balancer_flags->options()); });
+  balancer.callback([balancer_flags] {
+    const LogQueue log;
+    run_balancer(balancer_flags->options());
+  });
 
   const auto gate_flags = std::make_shared<NodeFlags>();
   CLI::App& gate = add_node_command(app, "gate", "Stand in front of this host's server", *gate_flags);
@@ -67,13 +71,19 @@ void add_node_commands(CLI::App& app) {
   gate.add_option("--on-drain", gate_flags->on_drain,
                   "Post to http://ADDRESS:PORT/PATH when a drain begins, so that the server can say goodbye")
       ->type_name("URL");
-  gate.callback([gate_flags] { run_gate(gate_flags->options()); });
+  gate.callback([gate_flags] {
+    const LogQueue log;
+    run_gate(gate_flags->options());
+  });
 
   const auto flags = std::make_shared<NodeFlags>();
   CLI::App& controller = add_node_command(app, "controller", "Serve the API, and run a member of etcd", *flags);
   controller.add_flag("--bootstrap", flags->bootstrap,
                       "Found a new control plane, without waiting for controllers that are gone");
-  controller.callback([flags] { run_controller(flags->options(), KeyFolder(flags->config), flags->bootstrap); });
+  controller.callback([flags] {
+    const LogQueue log;
+    run_controller(flags->options(), KeyFolder(flags->config), flags->bootstrap);
+  });
 }
 
 }  // namespace hover
