@@ -37,6 +37,7 @@ struct Connection {
   // The client writes its next request after this, since it waits for TLS's handshake or for the last response.
   // It is by now(), as a request's expiry is. Beast's timers go by a clock that stops while the host is suspended.
   Instant spoken_at = now();
+  bool is_reused = false;
 };
 
 // One request, from its first byte until its response has been sent.
@@ -213,6 +214,7 @@ class HttpServer::Listener {
       // A place bounds memory, so a client that is slow to read a small answer need not hold one.
       if (response.body.size() <= small_body_bytes) exchange.place.reset();
       connection.spoken_at = now();
+      connection.is_reused = true;
       co_await write_response(stream, std::move(response), keep_alive);
     }
   }
@@ -265,7 +267,7 @@ class HttpServer::Listener {
                                                 "or from its start; send the request on a new one",
                                                 patience_header));
     }
-    head->received_at = last_received_at(connection.plain.socket());
+    head->received_at = connection.is_reused ? last_received_at(connection.plain.socket()) : connection.spoken_at;
     exchange.request = std::move(*head);
     exchange.request.body = std::move(parser.get().body());
     co_return std::nullopt;
