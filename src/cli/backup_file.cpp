@@ -8,11 +8,11 @@ namespace hover {
 namespace {
 
 // Empty if the document is no intact backup.
-std::vector<LogEntry> log_in(const boost::json::value& document) try {
+Commit store_in(const boost::json::value& document) try {
   std::error_code error;
   const boost::json::value* data = document.find_pointer("/data", error);
   if (data == nullptr || !data->is_string()) return {};
-  return read_commit(from_base64(data->get_string()).value_or(Bytes{})).log;
+  return read_commit(from_base64(data->get_string()).value_or(Bytes{}));
 } catch (const Error&) {
   return {};
 }
@@ -40,7 +40,8 @@ void check_replaces_no_later_backup(const std::string& file, const boost::json::
         file, version(former).first, version(former).second, version(latest).first, version(latest).second);
   }
   // A recovery opens a later epoch.
-  if (has_lost_changes(log_in(latest), log_in(former)))
+  const Commit store = store_in(latest);
+  if (has_lost_changes(store.log, store_in(former).log, store.refusals.size()))
     throw Error("{} logs changes that the controllers have lost; restore it, or save to another file", file);
 }
 

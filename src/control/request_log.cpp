@@ -136,11 +136,11 @@ std::vector<LogEntry> RequestLog::last_changes(size_t limit, unsigned format) co
   return changes;
 }
 
-bool has_lost_changes(std::span<const LogEntry> later, std::span<const LogEntry> earlier) {
+bool has_lost_changes(std::span<const LogEntry> later, std::span<const LogEntry> earlier, size_t refusals) {
   absl::flat_hash_set<Digest> known;
   for (const LogEntry& entry : later) known.insert(entry.request);
   const auto has_aged_out = [&](const LogEntry& entry) {
-    return later.size() >= RequestLog::max_size &&
+    return !later.empty() && later.size() + refusals >= RequestLog::max_size &&
            std::tie(entry.epoch, entry.counter) <= std::tie(later.front().epoch, later.front().counter);
   };
   return std::ranges::any_of(earlier, [&](const LogEntry& entry) {

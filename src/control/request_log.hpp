@@ -70,7 +70,9 @@ class RequestLog {
   absl::flat_hash_map<Digest, uint64_t> places_;  // Counted from the first entry ever.
 };
 
-// Whether `earlier` has a change that `later` lacks, and not for want of room.
-[[nodiscard]] bool has_lost_changes(std::span<const LogEntry> later, std::span<const LogEntry> earlier);
+// Whether `earlier` has a change that `later` lacks, and not for want of room. In a store from 0.6.0, its `refusals`
+// took some of that room.
+[[nodiscard]] bool has_lost_changes(std::span<const LogEntry> later, std::span<const LogEntry> earlier,
+                                    size_t refusals = 0);
 
 }  // namespace hover

@@ -6,11 +6,8 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from control_plane import HOVER
-from known import known_issue
 from operator_kit import CASES, Plane
 from releases import last_program
-
-pytestmark = known_issue("Lost stores", at="BROKEN")
 
 
 def ask_many(plane, count, backend, status):
