@@ -37,10 +37,17 @@ failed at seed 393. A request was saved in a copy, and delayed afterwards. A sto
 request then beat one that had known of it. The guess had been that only the live store's requests move, but its copies keep the old dates.
 That a request beats all it knew of, whatever the clocks say, is the stronger promise, so the change was taken out.
 
+## A fleet of two
+
+Two clocks have no median. Refusing while they differ stopped every change for as long as one was wrong, and 18 of the simulation's 100 seeds failed.
+Going by the earlier, even one that said 1970, was a step back from 0.6.0. Now the store's latest date is the third witness, and the clock that is nearer to it counts.
+For a new store that date is the start of 2026.
+
+Ruling out any clock that is behind that date was considered. A small step back by NTP would then have handed the time to a clock that was years ahead.
+
 ## What is left
 
-A fleet of two goes by the earlier clock, even one that says 1970, so its blocks end early once that clock is set. Refusing while the two differ was tried.
-It stopped every change for as long as one clock was wrong, and 18 of the simulation's 100 seeds failed.
+In a fleet of two, a clock that is behind still counts if it is nearer to the last change than the right one is. Blocks then end early by that much once it is set.
 
 If most clocks move between two histories, the earlier request can win. Two things have not been tried. A field could keep its first date beside the
 delayed one. Or a join could hold such conflicts, and show them to the operator.

@@ -2,6 +2,6 @@
 
 - **Found by:** A model tester, on 0.6.0.
 - **How it showed:** A balancer 20 ms from the controllers missed 900,000 blocks, and got a later drain many seconds after its acknowledgement.
-- **Cause,** by reading: A balancer takes a version only whole, at 32 datagrams for each round trip.
+- **Cause:** A balancer takes a version only whole, at 32 datagrams for each round trip.
+- **Fix:** A balancer follows a version's services without waiting for its blocks ([the decision](../blocks-that-lag.md)).
 - **Test:** `tests/finds/control/test_backend_change_waits_behind_blocks.py`.
-- **Status:** Open. No fix has been tried.

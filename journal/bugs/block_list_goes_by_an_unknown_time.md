@@ -1,8 +1,7 @@
-# The list of blocks goes by a time that the controller does not know
+# A controller lists blocks by a time that it does not know
 
 - **Found by:** A model tester.
-- **Promise:** N32.
-- **How it showed:** One controller's clock was a day behind, another controller was down, and the third had restarted. `hover block list` gave a day to a block that the balancer had lifted, and did not call the answer stale.
-- **Cause:** `Api::prefixes` uses `Controller::unix_ms`, which is the earliest possible time while the clocks disagree. Only what goes to the balancers is guarded by `knows_time`. By reading, `hover explain` does the same.
+- **How it showed:** A controller that could not tell the fleet's time listed a block that had ended.
+- **Cause:** The lists and `explain` used its guess.
+- **Fix:** Such an answer is marked `stale`, so commands prefer another controller's.
 - **Test:** `tests/finds/control/test_block_list_goes_by_an_unknown_time.py`.
-- **Status:** Open. No fix has been tried.

@@ -81,6 +81,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
   channel_.set_relay_rule([this](const Envelope& envelope) { return may_relay(envelope); });
   channel_.set_path_finder([this](Ipv4 node) { return poller_.path_to(node); });
   configure_tables(view.tables(), config, keys.flow, identity.address);
+  exchange_.let_blocks_lag();
   if (exchange_.adopt(stored)) follow_set(now);
 }
 
@@ -169,6 +170,7 @@ void Balancer::take_answers(Ipv4 from, const Answers& answers, Instant now) {
 
 void Balancer::hear_greeting(const Received& message, const Greeting& greeting, Instant now) {
   hear_version(message, greeting.version, greeting.role == Role::controller && greeting.ready, now);
+  if (greeting.role != Role::gate) exchange_.heard_whole(message, greeting.whole(), now);
   if (greeting.role == Role::gate && !poller_.member_at(message.from))
     exchange_.heard_stranger(message, greeting.version);
   if (greeting.role == Role::gate) poller_.prompt(message.from);
@@ -367,7 +369,7 @@ bool Balancer::must_await_filter(Instant now) const {
 
 bool Balancer::has_caught_up(Instant now) const {
   const bool needed = peers_.most_are_out(now);
-  return catch_up_->done(table_version_, needed, now) && poller_.caught_up(needed);
+  return catch_up_->done(std::min(table_version_, exchange_.whole_version()), needed, now) && poller_.caught_up(needed);
 }
 
 void Balancer::notice_pause(Instant now) {
@@ -633,6 +635,7 @@ void Balancer::set_keys(const NodeKeys& keys) {
 BalancerStats Balancer::stats() const {
   BalancerStats stats{{Role::balancer, ready(), exchange_.version(), table_version_.counter, table_digest_}};
   stats.greeting.is_stopping = withdrawn_;
+  stats.greeting.whole_version = exchange_.lagging_version();
   stats.drops += engine_counts_.drops;
   stats.drops += outbox_.drops;
   stats.drops += channel_.drops();

@@ -99,6 +99,7 @@ class Balancer {
   [[nodiscard]] BalancerStats stats() const;
   [[nodiscard]] const SharedServices& services() const { return services_; }
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
+  [[nodiscard]] const SharedSet& whole_set() const { return exchange_.whole_set(); }  // For its blocks.
   // The controllers' time since 1970, less this host's Instant. Nothing until one has told it.
   [[nodiscard]] std::optional<Duration> fleet_clock() const { return fleet_clock_.offset(); }
   [[nodiscard]] TapServer& taps() { return taps_; }

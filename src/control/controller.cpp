@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/service_view.hpp"
-#include "control/upgrade/finish.hpp"
 #include "fleet/release.hpp"
 #include "fleet/text.hpp"
 
@@ -106,11 +105,9 @@ void Controller::pass_on(Arrival arrival, Instant now) {
     answers_.emplace_back(arrival.ticket, Outcome{blind});
     return;
   }
-  if (change.op == Op::upgrade && format() == 1) {
-    if (const auto obstacle = obstacle_to_finishing(view(now), change.force)) {
-      answers_.emplace_back(arrival.ticket, Outcome{{Ruling::conflict, *obstacle}});
-      return;
-    }
+  if (std::optional<Effect> refusal = refusal_to_leave_format_1(change, now)) {
+    answers_.emplace_back(arrival.ticket, Outcome{std::move(*refusal)});
+    return;
   }
   if (needs_survey(change)) {
     HealthSurvey survey = gates_.survey(arrival.at, now);
@@ -237,6 +234,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
     if (theirs.role == Role::gate) exchange_.heard_stranger(message, theirs.version);
   }
+  if (theirs.whole_version) exchange_.heard(message, *theirs.whole_version, now);
   exchange_.heard(message, theirs.version, now);
 }
 
@@ -271,6 +269,7 @@ void Controller::tick(Instant now) {
   if (now >= greet_at_) {
     greet_controllers(now);
     balancers_.tick(now);
+    for (const Ipv4 stranger : replica_ != nullptr ? strangers(now) : std::vector<Ipv4>{}) replica_->hear_of(stranger);
   }
   if (now >= report_at_) {
     report_at_ = now + report_interval;
@@ -402,6 +401,12 @@ void Controller::collect_finished(Instant now) {
   }
 }
 
+std::vector<Ipv4> Controller::strangers(Instant now) const {
+  std::vector<Ipv4> heard = addresses_of(controllers_.up(now));
+  std::erase_if(heard, [&](Ipv4 address) { return std::ranges::count(config_.controllers, address) > 0; });
+  return heard;
+}
+
 bool Controller::knows_time(Instant now) const {
   return replica_ != nullptr && has_quorum(now) && replica_->clocks_agree();
 }
@@ -422,6 +427,7 @@ FleetWitness Controller::witness(Instant now) const {
   fleet.silent = balancers_.down(now).size();
   fleet.forked = gates_.is_forked();
   fleet.copies = exchange_.copies();
+  fleet.is_fetching = exchange_.is_fetching();
   if (imported_) fleet.copies.push_back(imported_);
   for (const NodeWatch* nodes : {&balancers_, &controllers_}) {
     for (const auto& [address, theirs] : nodes->up(now)) {
@@ -429,6 +435,7 @@ FleetWitness Controller::witness(Instant now) const {
       fleet.forked = fleet.forked || (std::is_eq(theirs <=> mine) && theirs.content != mine.content);
     }
   }
+  fleet.newest_whole = std::max({mine, balancers_.newest_whole(now), controllers_.newest_whole(now)});
   return fleet;
 }
 

@@ -100,8 +100,11 @@ class Controller {
   [[nodiscard]] unsigned format() const { return replica_ != nullptr ? 2 : 1; }
   // By the controllers' clocks. Zero in format 1.
   [[nodiscard]] uint64_t unix_ms(Instant now) const { return replica_ != nullptr ? replica_->unix_ms(now) : 0; }
+  [[nodiscard]] bool knows_time(Instant now) const;  // Otherwise that is a guess.
   [[nodiscard]] bool has_quorum(Instant now) const { return keeper_->current(now); }
   [[nodiscard]] std::vector<Ipv4> silent_balancers(Instant now) const { return balancers_.down(now); }
+  // Nodes that greet it as controllers, and that its fleet.toml does not list.
+  [[nodiscard]] std::vector<Ipv4> strangers(Instant now) const;
   [[nodiscard]] const DropCounts& drops() const { return channel_.drops(); }
   [[nodiscard]] FleetView view(Instant now) const;
 
@@ -134,11 +137,11 @@ class Controller {
   void begin_notary_read(Instant now);
   void end_notary_read(const Outcome& outcome, Instant now);
   void collect_finished(Instant now);
-  [[nodiscard]] bool knows_time(Instant now) const;
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
   [[nodiscard]] bool settled(Instant now) const { return now >= settled_at_ || balancers_.all_heard(); }
   void import_former_set();
+  [[nodiscard]] std::optional<Effect> refusal_to_leave_format_1(const Change& change, Instant now) const;
   [[nodiscard]] FleetWitness witness(Instant now) const;
 
   Ipv4 address_;

@@ -89,7 +89,8 @@ void Draft::open_epoch() { log_own_restore(adopt(absorb(records_, {}, unix_ms_, 
 
 void Draft::take_late(const Archive& theirs, Source source) {
   if (is_beyond_horizon(records_, theirs.records)) {
-    adopt(absorb(records_, {}, unix_ms_, token_), {theirs.epoch, theirs.counter}, source);
+    const Records joined = absorb(records_, joinable_part(records_, theirs.records), unix_ms_, token_);
+    adopt(joined, {theirs.epoch, theirs.counter}, source);
     return log_own_restore(too_old());
   }
   const Records joined = absorb(records_, theirs.records, unix_ms_, token_);

@@ -18,8 +18,8 @@ class Draft {
 
   // Makes a version that every node fetches, and compares with its own. A fleet's first is made so too.
   void open_epoch();
-  // Joins in a node's or another controller's copy, in a new epoch. One that is too old is refused, but the new version
-  // is later than the copy's all the same.
+  // Joins in a node's or another controller's copy, in a new epoch. Of one that is too old, it takes only the changes
+  // to what the store still has.
   void take_late(const Archive& theirs, Source source);
   // Gives an empty store the copy that is known to be the fleet's newest, so its drains keep their deadlines.
   void resume_from(const Archive& newest);

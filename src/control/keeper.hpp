@@ -14,7 +14,9 @@ struct FleetWitness {
   bool forked = false;   // A node holds other content under the number of `set`, or a gate under an earlier one.
   bool settled = false;  // The balancers have had time to report since this controller started.
   size_t silent = 0;     // Balancers that are listed and not up.
-  std::vector<SharedCopy> copies;  // The newest at hand, and any that a node has offered since it lacks something.
+  std::vector<SharedCopy> copies;       // The newest at hand, and any that a node has offered since it lacks something.
+  std::optional<Version> newest_whole;  // The newest that a live node has with its blocks, if that is known.
+  bool is_fetching = false;             // A newer copy with a good signature is coming in.
 };
 
 // The store, as a Controller sees it in any format. Requests wait here until the store has ruled on them, and those

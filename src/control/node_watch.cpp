@@ -113,6 +113,14 @@ std::vector<std::pair<Ipv4, Version>> NodeWatch::up(Instant now) const {
   return nodes;
 }
 
+Version NodeWatch::newest_whole(Instant now) const {
+  Version newest;
+  for (const auto& [address, node] : nodes_) {
+    if (node.view.greeting && node.up(now)) newest = std::max(newest, node.view.greeting->whole());
+  }
+  return newest;
+}
+
 std::vector<Ipv4> NodeWatch::best_informed(Instant now) const {
   std::vector<Ipv4> nodes;
   uint16_t fewest = UINT16_MAX;
@@ -207,7 +215,7 @@ std::vector<NodeView> NodeWatch::view(Instant now) const {
     view.up = node.up(now);
     view.is_passed_over = node.ready(now) && node.fitness.lacks_router(now) && view.forwarded_per_s == 0;
     view.silent_for = now - node.heard_at;
-    const Version& theirs = view.greeting->version;
+    const Version& theirs = view.greeting->whole();
     const auto lacked = std::ranges::partition_point(history_, [&](const auto& past) { return past.first <= theirs; });
     if (lacked == history_.end()) continue;
     const uint64_t newest = history_.back().first.counter;

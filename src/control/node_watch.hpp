@@ -35,6 +35,8 @@ class NodeWatch {
 
   // Each node that is up, with the version that it holds.
   [[nodiscard]] std::vector<std::pair<Ipv4, Version>> up(Instant now) const;
+  // The newest version that one of those has with its blocks.
+  [[nodiscard]] Version newest_whole(Instant now) const;
   // Of those that are up and ready, the ones that miss the fewest gates.
   [[nodiscard]] std::vector<Ipv4> best_informed(Instant now) const;
   // Whether one of those hears from some of the set's `members`.

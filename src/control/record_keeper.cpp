@@ -8,7 +8,8 @@ namespace {
 // A commit takes no more requests once they have named this many backends, which bounds its size.
 constexpr size_t max_targets = 2048;
 
-// A copy that has not come in this time may have a retired key, and never come. A restore is then the only way on.
+// A copy of which nothing has come in this time may have a retired key, and never come. A restore is then the only way
+// on.
 constexpr Duration fetch_patience = 5s;
 // A sender may give up on a request that waits this long, and ask another controller for the opposite.
 constexpr Duration least_patience = 500ms;
@@ -79,7 +80,7 @@ void RecordKeeper::review_offers(const std::vector<SharedCopy>& copies, Instant 
     const auto found = std::ranges::find(known, copy, &Offer::copy);
     Offer& offer = offers_.emplace_back(found != known.end() ? *found : Offer{copy, now, {}, true});
     if (std::exchange(offer.judged_at, version()) != version() && copy->version < version()) {
-      offer.is_needed = !covers(archive_.records, copy->records) && !is_beyond_horizon(archive_.records, copy->records);
+      offer.is_needed = !covers(archive_.records, joinable_part(archive_.records, copy->records));
     }
     if (offer.is_needed) replica_.confirm(offer.at);
   }
@@ -101,10 +102,11 @@ std::string_view RecordKeeper::trouble(Instant now) const {
 }
 
 void RecordKeeper::tick(const FleetWitness& fleet, Instant now) {
+  replica_.recall_time(archive_.records.latest().clock / 1000);
   unix_ms_ = replica_.unix_ms(now);
   failing_since_ = current(now) ? std::optional<Instant>() : failing_since_.value_or(now);
   lost_ = behind(fleet.newest);
-  if (!lost_ || !current(now)) level_at_ = now;
+  if (!lost_ || !current(now) || fleet.is_fetching) level_at_ = now;
   review_offers(fleet.copies, now);
   if (replica_.can_propose()) plan(fleet, now);
 
@@ -145,7 +147,7 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
 // Returns whether the store needs a commit of the controller's own before it takes requests.
 bool RecordKeeper::catch_up(Draft& draft, const FleetWitness& fleet) const {
   const Version at_hand = fleet.set ? fleet.set->version : Version{};
-  if (archive_.is_empty() && at_hand < fleet.newest) return false;
+  if (archive_.is_empty() && at_hand < fleet.newest_whole.value_or(fleet.newest)) return false;
   bool has_joined = false;
   for (const Offer& offer : offers_) {
     if (!offer.is_needed || confirmed_at() < offer.at) continue;

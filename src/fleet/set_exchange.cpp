@@ -44,20 +44,22 @@ bool SetExchange::adopt(SharedCopy copy) {
 
 // A node that has acted on a copy never goes back to format 1.
 bool SetExchange::follow() {
-  const SharedSet before = set_;
-  if (shelf_.version() > version()) {
+  if (shelf_.version() > whole_version()) {
     set_ = view_of(shelf_.newest(), default_name, set_);
     server_.follow();
     channel_.note_upgrade_finished();
     if (!former()) former_.forget();
-  } else if (former_.version() > version() && !(set_ && set_->copy)) {
+  } else if (former_.version() > whole_version() && !(set_ && set_->copy)) {
     set_ = former();
-    fetcher_.skip_to(version());
+    fetcher_.skip_to(whole_version());
   }
   if (former() && former() != set_ &&
       (former() == retired_former_ || has_imported(shelf_.records(), former_.version())))
     former_.forget();
-  return set_ != before;
+  const SharedCopy& part = shelf_.foremost();
+  if (std::max(whole_version(), part ? part->version : Version{}) <= version()) return false;
+  foremost_ = part && part->version > whole_version() ? view_of(part, default_name, foremost_) : set_;
+  return true;
 }
 
 // A version does not say which format it is in. A node asks in the format that it holds, and in format 1 too if the
@@ -69,12 +71,16 @@ void SetExchange::heard(const Received& message, const Version& theirs, Instant 
   if (holds_copy || !set_) fetcher_.heard(message, theirs, now);
 }
 
+void SetExchange::heard_whole(const Received& message, const Version& theirs, Instant now) {
+  if (theirs > whole_version() && theirs <= version()) fetcher_.heard(message, theirs, {}, now);
+}
+
 void SetExchange::heard_stranger(const Received& message, const Version& theirs) {
   if (theirs != Version{} && theirs < version() && !have_same_founding(theirs, version())) server_.announce(message);
 }
 
 void SetExchange::push(Ipv4 to, const Version& theirs) {
-  if (theirs >= version()) return;
+  if (theirs >= whole_version()) return;
   set_->copy ? server_.push(to) : former_.push(to, theirs);
 }
 

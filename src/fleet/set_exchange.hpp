@@ -19,17 +19,28 @@ class SetExchange {
   SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 gate = {});
   SetExchange(const SetExchange&) = delete;
 
+  // For a balancer. set() then follows a version as soon as its services have come, and whole_set() once its blocks
+  // have.
+  void let_blocks_lag() { shelf_.let_blocks_lag(); }
+
   void set_keys(std::vector<VerifyingKey> keys);
   [[nodiscard]] std::span<const VerifyingKey> keys() const { return keys_; }
 
   // The default service. Null until there is a set.
-  [[nodiscard]] const SharedSet& set() const { return set_; }
-  [[nodiscard]] Version version() const { return set_ ? set_->version : Version{}; }
+  [[nodiscard]] const SharedSet& set() const { return foremost_; }
+  [[nodiscard]] Version version() const { return foremost_ ? foremost_->version : Version{}; }
+  [[nodiscard]] const SharedSet& whole_set() const { return set_; }
+  [[nodiscard]] Version whole_version() const { return set_ ? set_->version : Version{}; }
+  // That version, if it is not version().
+  [[nodiscard]] std::optional<Version> lagging_version() const {
+    return whole_version() < version() ? std::optional(whole_version()) : std::nullopt;
+  }
 
   // The newest copy, and then each that it does not supersede.
   [[nodiscard]] std::vector<SharedCopy> copies() const { return shelf_.copies(); }
   // A set of format 1, unless the newest copy has imported it.
   [[nodiscard]] const SharedSet& former() const { return former_.set(); }
+  [[nodiscard]] bool is_fetching() const { return fetcher_.is_fetching(); }
   // Whether it holds anything that set() does not supersede.
   [[nodiscard]] bool has_offers() const { return !shelf_.offers().empty() || (former() && former() != set_); }
   // The member's entry as it will be once the store has taken those. Nothing if they add nothing to its record.
@@ -41,6 +52,8 @@ class SetExchange {
 
   // Fetches from the sender of `message` if `theirs` is newer, or is another history's version of the same number.
   void heard(const Received& message, const Version& theirs, Instant now);
+  // Fetches the blocks that it lacks from a sender that has `theirs` whole.
+  void heard_whole(const Received& message, const Version& theirs, Instant now);
   // For a gate that the set does not list. A lost history may have added it, and it offers that once it sees this one.
   void heard_stranger(const Received& message, const Version& theirs);
   // Sends, unasked, the start of what a node that holds `theirs` lacks.
@@ -68,6 +81,7 @@ class SetExchange {
   CopyFetcher fetcher_;
   FormerExchange former_;
   SharedSet set_;
+  SharedSet foremost_;
   SharedSet retired_former_;  // A set of format 1 whose key has been retired. No controller would take it.
   Holdings stored_;
   Instant offer_at_;

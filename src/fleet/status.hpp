@@ -39,6 +39,10 @@ struct Greeting {
   Digest table_digest{};
   BalancerLoad load;
   bool is_stopping = false;  // A balancer that has been told to stop.
+  // While a balancer lacks the blocks of `version`: the last that it has whole.
+  std::optional<Version> whole_version;
+
+  [[nodiscard]] const Version& whole() const { return whole_version ? *whole_version : version; }
 
   static void fields(auto& self, auto& field) {
     field(1, self.role);
@@ -48,6 +52,7 @@ struct Greeting {
     field(5, self.table_digest);
     field(6, self.load);
     field(7, self.is_stopping);
+    field(8, self.whole_version);
   }
 };
 

@@ -34,7 +34,7 @@ std::vector<Bytes> EtcdSequencer::send(const replication::SequencerCall& call) {
   if (!call.record.empty()) writes.push_back(put(key_of(call.after + 1), call.record));
   if (call.forget_before > 0) writes.push_back(operation("request_delete_range", range(0, call.forget_before)));
 
-  const Duration timeout = EtcdGateway::timeout_for(call.record.size(), failures_);
+  const Duration timeout = EtcdGateway::timeout_for(std::max(call.record.size(), call.awaited_bytes), failures_);
   const json::object answer = gateway_.post("kv/txn", transaction, timeout);
   std::vector<Bytes> records;
   if (answer.contains("succeeded")) {

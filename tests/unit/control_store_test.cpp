@@ -4,6 +4,7 @@
 #include <set>
 
 #include "support/memory_replicas.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::replication {
 namespace {
@@ -155,6 +156,24 @@ TEST(Store, OldDiskDoesNotVoteWithOneThatLags) {
   plane.start(0);
   plane.run(1s);
   EXPECT_EQ(plane.numbers(1), (Numbers{1, 2}));
+}
+
+// A snapshot of a whole machine brings back the proof that its disk is current, too.
+TEST(Store, ResumedSnapshotDoesNotVoteWithOneThatLags) {
+  Plane plane;
+  ASSERT_TRUE(plane.add(0));
+  const auto snapshot = plane.host(1).disk;
+  const auto etcd = plane.rig.clusters;
+  plane.stop(2);
+  ASSERT_TRUE(plane.add(0));
+  plane.stop(0);
+  plane.shown.clear();
+  plane.host(1).disk = snapshot;
+  plane.rig.clusters = etcd;
+  plane.start(1);
+  plane.start(2);
+  plane.run(30s);
+  KNOWN_ISSUE("Lost stores", EXPECT_TRUE(!plane.serves(2) || plane.numbers(2).contains(2)));
 }
 
 TEST(Store, RecordThatARecoveryLeftOutNeverTakesEffect) {
@@ -333,15 +352,40 @@ TEST(Store, TwoClocksThatDifferTellTheTimeOnlyOnceTheThirdHasBeenRead) {
   }
 }
 
-TEST(Store, AFleetOfTwoGoesByTheEarlierClock) {
-  for (const uint64_t wrong : {uint64_t{0}, uint64_t{4'000'000'000'000}}) {
+TEST(Store, AFleetOfTwoGoesByTheClockThatIsNearerToItsLatestDate) {
+  constexpr uint64_t day_ms = 86'400'000;
+  const uint64_t right = Plane(1).host(0).clock_ms;
+  for (const auto [wrong, latest] : {std::array<uint64_t, 2>{0, 0},
+                                     {4'000'000'000'000, 0},
+                                     {right - 30 * day_ms, right - day_ms},
+                                     {right + day_ms, right - day_ms}}) {
     Plane plane(2);
     plane.host(0).clock_ms = wrong;
     plane.run(1s);
-    EXPECT_TRUE(plane.replica(0)->clocks_agree() && plane.replica(1)->clocks_agree());
-    const uint64_t earlier = std::min(wrong, plane.host(1).clock_ms);
-    EXPECT_EQ(plane.replica(0)->unix_ms(plane.now), earlier + plane.now.time_since_epoch() / 1ms);
+    for (size_t node = 0; node < 2; ++node) {
+      plane.replica(node)->recall_time(latest);
+      EXPECT_TRUE(plane.replica(node)->clocks_agree());
+      const uint64_t expected = right + plane.now.time_since_epoch() / 1ms;
+      EXPECT_LT(plane.replica(node)->unix_ms(plane.now) - expected + 100, 200) << wrong;
+    }
   }
+}
+
+TEST(Store, EmptyDiskTakesTheCopiesOfLeaversThatItHearsOfLate) {
+  Plane plane;
+  plane.stop(0);
+  ASSERT_TRUE(plane.add(1));
+  plane.shown.clear();
+  plane.host(0).disk = {};
+  plane.start(0, false, true);
+  plane.run(2s);
+  ASSERT_TRUE(plane.add(0));
+  plane.shown.clear();
+  plane.replica(0)->hear_of({99});  // No controller is there.
+  plane.replica(0)->hear_of(Plane::address(2));
+  plane.run(4s);
+  EXPECT_EQ(plane.numbers(0), (Numbers{1, 2}));
+  EXPECT_TRUE(plane.add(0));
 }
 
 TEST(Clocks, AnAnswerThatWaitedThroughAPauseDoesNotSetTheTimeBack) {

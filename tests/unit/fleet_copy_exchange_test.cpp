@@ -136,6 +136,31 @@ TEST_F(CopyExchange, AGateFetchesEveryServiceButNoBlocks) {
   EXPECT_LT(gate.bytes_received, balancer.bytes_received / 20);
 }
 
+TEST_F(CopyExchange, ABalancerFollowsChangesWhileBlocksAreOnTheirWay) {
+  balancer.exchange.let_blocks_lag();
+  store.add(gate_address, 200);
+  publish();
+  run(1s);
+  std::vector<Prefix> blocks;
+  for (uint64_t net = 1; net <= 100'000; ++net) blocks.push_back({true, 64, net});
+  store.ask(make_bundles(PrefixList::blocked, blocks, 1, store.date()));
+  loss_percent = 30;  // So that they take many turns.
+  uint32_t followed_ahead = 0;
+  for (uint32_t change = 1; change <= 200; ++change) {
+    store.drain({change});
+    publish();
+    run(100ms);
+    balancer.exchange.heard_whole({controller_address}, controller.exchange.version(), now);
+    if (!balancer.exchange.lagging_version() || balancer.exchange.version() != controller.exchange.version()) continue;
+    ++followed_ahead;
+    EXPECT_EQ(balancer.exchange.set()->set, controller.exchange.set()->set);
+    EXPECT_TRUE(balancer.exchange.whole_set()->copy->records.is_whole());
+  }
+  EXPECT_GT(followed_ahead, 0);
+  EXPECT_EQ(lists_digest(balancer.exchange.whole_set()->copy->records), lists_digest(store.records))
+      << "nor do the changes hold up the blocks";
+}
+
 TEST_F(CopyExchange, ALostChangeIsKeptAndOfferedThroughABalancerUntilTheStoreHasIt) {
   store.add(gate_address, 30);
   store.add({100}, 30, "other");

@@ -1,4 +1,5 @@
 // Balancers and gates in a fleet whose store has had two histories, and the import of the first one.
+#include "control/draft.hpp"
 #include "control/upgrade/import.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "unit/known_issue.hpp"
@@ -111,7 +112,35 @@ TEST_F(ForgottenRemoval, IsNotUndoneByAHistoryThatPartedBeforeIt) {
   ASSERT_FALSE(is_beyond_horizon(store.records, lost.records));
   ASSERT_FALSE(membership_of(store.records, default_name, removed));
   store.absorb(lost.records);
-  KNOWN_ISSUE("Lost stores", EXPECT_FALSE(membership_of(store.records, default_name, removed)));
+  const Membership back = membership_of(store.records, default_name, removed).value();
+  EXPECT_TRUE(back.backend.state == BackendState::draining && back.is_held) << "no new clients, and no resets";
+  EXPECT_EQ(membership_of(store.records, default_name, backend_address(2)).value().backend.state, BackendState::active);
+  EXPECT_TRUE(covers(store.records, lost.records));
+  store.undrain(removed);
+  store.absorb(lost.records);
+  EXPECT_EQ(membership_of(store.records, default_name, removed).value().backend.state, BackendState::active);
+}
+
+TEST_F(Recovered, ACopyFromBeforeTheHorizonStillBringsItsChangesToOtherBackends) {
+  lost.drain(backend_address(1));
+  store.unix_ms = lost.unix_ms + 1000;
+  store.force_out(backend_address(0));
+  store.commit(without_old_tombstones(store.records, store.date(), 0));
+  ASSERT_TRUE(is_beyond_horizon(store.records, lost.records));
+  Shelf shelf(true);
+  shelf.add(store.copy());
+  shelf.add(lost.copy());
+  ASSERT_EQ(shelf.kept().size(), 1);
+
+  Archive archive{store.epoch, store.counter, store.records};
+  Viewer viewer;
+  Draft draft(archive, viewer, store.unix_ms, 7);
+  draft.take_late({lost.epoch, lost.counter, shelf.kept().front()->records}, Source::fleet);
+  archive.apply(draft.commit().value());
+  EXPECT_FALSE(membership_of(archive.records, default_name, backend_address(0)));
+  EXPECT_TRUE(membership_of(archive.records, default_name, backend_address(1)).value().is_held);
+  shelf.add(sign_copy(archive.records, archive.epoch, archive.counter, {}));
+  EXPECT_TRUE(shelf.kept().empty());
 }
 
 TEST_F(ForgottenRemoval, MakesNoNodeComplainOfACopyThatTheStoreWasRecoveredFrom) {

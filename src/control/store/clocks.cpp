@@ -3,6 +3,7 @@
 namespace hover::replication {
 
 void Clocks::note(Ipv4 controller, uint64_t unix_ms, Instant asked_at, Instant heard_at) {
+  read_at_ = heard_at;
   const std::chrono::milliseconds shown(unix_ms);
   const Bounds fresh{shown - heard_at.time_since_epoch(), shown - asked_at.time_since_epoch()};
   Bounds& known = read_.try_emplace(controller, fresh).first->second;
@@ -24,6 +25,10 @@ std::optional<Clocks::Bounds> Clocks::median() const {
   }
   std::ranges::sort(least);
   std::ranges::sort(most);
+  const auto distance = [&](Duration offset) {
+    return std::chrono::abs(read_at_.time_since_epoch() + offset - last_known_);
+  };
+  if (controllers_ == 2 && distance(least[1]) + tolerance < distance(least[0])) return Bounds{least[1], most[1]};
   return Bounds{least[middle - unread], most[middle]};
 }
 

@@ -20,12 +20,18 @@ class Clocks {
   // That controller's clock showed `unix_ms` at some moment from `asked_at` to `heard_at`.
   void note(Ipv4 controller, uint64_t unix_ms, Instant asked_at, Instant heard_at);
 
+  // The store's latest date. Two clocks cannot outvote each other, so the one that is nearer to this counts.
+  void recall(uint64_t unix_ms) { last_known_ = std::max<Duration>(std::chrono::milliseconds(unix_ms), first_release); }
+
   // Whether the clocks that it has read fix the fleet's time to within the tolerance.
   [[nodiscard]] bool agree() const;
   // If they do not, this is the earliest that it can be, since a date in the future cannot be taken back.
   [[nodiscard]] uint64_t unix_ms(Instant now) const;
 
  private:
+  // No store is older than this.
+  static constexpr Duration first_release = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1).time_since_epoch();
+
   // Of a clock's reading, less this host's Instant.
   struct Bounds {
     Duration least;
@@ -39,6 +45,8 @@ class Clocks {
   Ipv4 self_;
   size_t controllers_;
   std::map<Ipv4, Bounds> read_;
+  Instant read_at_;
+  Duration last_known_ = first_release;
 };
 
 }  // namespace hover::replication

@@ -1,16 +1,44 @@
 #include "control/store/leavers.hpp"
 
-namespace hover::replication {
+#include <utility>
 
-Leavers::Leavers(const Promise& last, const std::vector<Ipv4>& controllers, bool gives_up) : gives_up_(gives_up) {
-  const Charter& charter = last.charter;
+namespace hover::replication {
+namespace {
+
+constexpr size_t max_strangers = 16;
+
+}  // namespace
+
+bool keeps_a_vote(const std::vector<Ipv4>& controllers, const std::vector<Ipv4>& old_list, size_t old_size) {
   const auto stays = [&](Ipv4 address) { return std::ranges::count(controllers, address) > 0; };
-  addresses_ = charter.listed.empty() ? charter.members : charter.listed;
-  if (charter.controllers < std::erase_if(addresses_, stays) + majority_of(charter.controllers)) addresses_.clear();
+  return std::ranges::count_if(old_list, stays) + majority_of(old_size) > old_size;
+}
+
+Leavers::Leavers(const Promise& last, std::vector<Ipv4> controllers, bool gives_up)
+    : controllers_(std::move(controllers)), gives_up_(gives_up), lacks_list_(!last.held.has_data()) {
+  const Charter& charter = last.charter;
+  learn(charter.listed.empty() ? charter.members : charter.listed, charter.controllers);
+  if (last.held.term == charter.term) return;
   // A restart before the origin has lost the copies that were handed over.
-  if (last.held.term != charter.term)
-    std::ranges::remove_copy_if(charter.leavers, std::back_inserter(addresses_), stays);
-  for (const Ipv4 address : addresses_) awaited_.push_back({address});
+  for (const Ipv4 leaver : charter.leavers) await(leaver);
+}
+
+void Leavers::learn(const std::vector<Ipv4>& old_list, size_t old_size) {
+  if (keeps_a_vote(controllers_, old_list, old_size)) return;
+  for (const Ipv4 leaver : old_list) await(leaver);
+}
+
+void Leavers::await(Ipv4 leaver) {
+  if (std::ranges::count(controllers_, leaver) > 0 || std::ranges::count(addresses_, leaver) > 0) return;
+  addresses_.push_back(leaver);
+  if (std::ranges::count(awaited_, leaver, &Awaited::address) == 0) awaited_.push_back({leaver});
+  std::ranges::find(awaited_, leaver, &Awaited::address)->is_leaver = true;
+}
+
+void Leavers::hear_of(Ipv4 stranger) {
+  if (!lacks_list_ || std::ranges::count(awaited_, stranger, &Awaited::address) > 0) return;
+  if (strangers_.size() < max_strangers) strangers_.insert(stranger);
+  if (strangers_.contains(stranger)) awaited_.push_back({stranger});
 }
 
 std::vector<Ipv4> Leavers::poll(Instant now) {
@@ -24,12 +52,14 @@ std::vector<Ipv4> Leavers::poll(Instant now) {
 }
 
 void Leavers::handle_report(Ipv4 from, std::optional<Report> report, Instant now) {
+  if (report && report->promise.held.has_data() && std::exchange(lacks_list_, false))
+    learn(report->controllers, report->controllers.size());
   const auto leaver = std::ranges::find(awaited_, from, &Awaited::address);
-  if (report ? !report->copy : !gives_up_) {
+  if (leaver->is_leaver && (report ? !report->copy : !gives_up_)) {
     leaver->ask_at = now + 50ms;
     return;
   }
-  if (report) last_reports_.push_back(std::move(*report));
+  if (report && leaver->is_leaver) last_reports_.push_back(std::move(*report));
   awaited_.erase(leaver);
 }
 

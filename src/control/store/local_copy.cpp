@@ -21,9 +21,8 @@ LocalCopy::LocalCopy(SavedCopy saved, const ControlKey& key, Contents& contents)
       pending_(std::move(saved.copy.pending)),
       unshown_(std::move(saved.copy.parts)) {
   // The Contents may have a shorter form, and only a copy of bounded size can be sent to the others.
-  size_t size = 0;
-  for (const Bytes& part : *unshown_) size += part.size();
-  if (size > most_unjoined) unshown_ = CopyParts{contents_.join({&*unshown_, 1}, Doubt::none)};
+  for (const Bytes& part : *unshown_) size_ += part.size();
+  if (size_ > most_unjoined) unshown_ = CopyParts{contents_.join({&*unshown_, 1}, Doubt::none)};
 }
 
 void LocalCopy::show() {
@@ -82,6 +81,7 @@ std::optional<DiskWrite> LocalCopy::poll_write(Instant now) {
   } else {
     room_ -= write.bytes.size();
   }
+  size_ = (write.replaces ? 0 : size_) + write.bytes.size();
   urgent_ = false;
   writing_ = latest_;
   if (!failed) trying_since_ = now;

@@ -27,6 +27,7 @@ class LocalCopy {
   [[nodiscard]] const Promise& synced() const { return synced_; }
   [[nodiscard]] const Position& committed() const { return committed_; }
   [[nodiscard]] bool has_pending() const { return pending_.has_value(); }
+  [[nodiscard]] size_t size() const { return size_; }  // Of its file.
   [[nodiscard]] bool disk_works(Instant now) const;
   [[nodiscard]] Copy snapshot() const;
 
@@ -41,7 +42,8 @@ class LocalCopy {
 
   Bytes unwritten_;
   bool urgent_ = false;  // Someone waits for the unwritten entries. Nobody waits for the note of a commit.
-  size_t room_ = 0;      // How much may be appended before the file is rewritten. The first write rewrites it.
+  size_t size_ = 0;
+  size_t room_ = 0;  // How much may be appended before the file is rewritten. The first write rewrites it.
   std::optional<Promise> writing_;
   std::optional<Instant> trying_since_;
   Instant written_at_;

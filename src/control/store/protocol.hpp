@@ -135,6 +135,7 @@ struct Report {
   uint64_t unix_ms = 0;
   // If it was wanted: in this term unless the asker's covers it, or from a controller that has been dropped.
   std::optional<Copy> copy;
+  uint64_t size = 0;  // Of its copy, roughly and in bytes.
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);
@@ -145,6 +146,7 @@ struct Report {
     field(6, self.serving);
     field(7, self.unix_ms);
     field(8, self.copy);
+    field(9, self.size);
   }
 };
 
@@ -155,6 +157,7 @@ struct SequencerCall {
   uint64_t after = 0;
   Bytes record;
   uint64_t forget_before = 0;  // If the record is appended, those before this sequence are deleted.
+  size_t awaited_bytes = 0;    // The reply may be an origin of this size.
 };
 using SequencerReply = std::optional<std::vector<Bytes>>;
 

@@ -9,6 +9,7 @@ constexpr Duration founder_stagger = 100ms;  // Founders that start together are
 constexpr Duration stall_patience = 4s;
 constexpr Duration lone_patience = 64s;  // A lone member needs nobody's vote, so it is more often slow than broken.
 constexpr Duration founding_lasted = 10s;
+constexpr Duration time_per_mib = 500ms;
 
 bool is_sure(const Report& report) { return report.promise.sure; }
 bool has_data(const Report& report) { return report.promise.held.has_data(); }
@@ -26,6 +27,10 @@ bool are_enough(const Reports& reports) {
   return reports.size() == reports.front().controllers.size() || is_majority(reports, is_sure) ||
          (is_majority(reports, &Report::bootstrap) && std::ranges::none_of(reports, has_data));
 }
+
+size_t size_of(const Reports& reports) { return std::ranges::max_element(reports, {}, &Report::size)->size; }
+
+Duration moving_time(const Reports& reports) { return time_per_mib * static_cast<int>(size_of(reports) >> 20); }
 
 Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
   Record origin{.at = {.term = term_of(reports.front()), .sequence = 1, .id = id}};
@@ -113,7 +118,10 @@ bool Founder::is_due(const Reports& reports, bool hopeless, Instant now) {
   // Each term that comes to nothing gets the next one more time, in case the hosts are only slow.
   const Duration patience = reports.size() == 1 ? lone_patience : stall_patience * (1 << std::min(failed_terms_, 2));
   const auto turn = std::ranges::count_if(reports, [&](const Report& one) { return one.address < reports[0].address; });
-  return now - *stuck_since_ >= (hopeless ? Duration{} : patience) + (1 + turn) * founder_stagger;
+  // Each member has its turn to propose the origin, and a new founding would only begin that again.
+  const auto lacks_origin = [](const Report& one) { return one.promise.held.term != term_of(one); };
+  const Duration turns = moving_time(reports) * std::ranges::count_if(reports, lacks_origin);
+  return now - *stuck_since_ >= (hopeless ? Duration{} : patience + turns) + (1 + turn) * founder_stagger;
 }
 
 }  // namespace hover::replication

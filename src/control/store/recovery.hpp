@@ -2,7 +2,7 @@
 //
 // 1. A controller that is in no working cluster draws a charter for all that it hears, if they are enough.
 // 2. Each of them that sees the charter syncs it to disk. That fences the old cluster, which needs a majority's disks.
-// 3. Each starts an empty etcd, fetches the others' copies, and proposes their join as the first record.
+// 3. Each starts an empty etcd. In turn they fetch the others' copies and propose their join as the first record.
 #pragma once
 
 #include "control/store/protocol.hpp"
@@ -15,6 +15,11 @@ using Reports = std::vector<Report>;
 
 // Whether these controllers have between them all that can be saved.
 [[nodiscard]] bool are_enough(const Reports& reports);
+
+// Of the largest of their copies.
+[[nodiscard]] size_t size_of(const Reports& reports);
+// The time that it may take to send that through etcd.
+[[nodiscard]] Duration moving_time(const Reports& reports);
 
 // The first record of the term that all the reporters have entered. The first report must have its copy.
 [[nodiscard]] Record make_origin(Reports reports, const Contents& contents, uint64_t id);

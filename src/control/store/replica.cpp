@@ -84,11 +84,12 @@ std::string_view Replica::trouble(Instant now) const {
 }
 
 Replica::Work Replica::poll(Instant now, uint64_t own_unix_ms) {
+  if (!started_at_) started_at_ = entered_at_ = now;
   own_unix_ms_ = own_unix_ms;
   clocks_.note(options_.address, own_unix_ms, now, now);
   count_votes(now);
   consider_founding(now);
-  if (lacks_origin()) propose_origin(now);
+  if (is_turn_to_propose(now)) propose_origin(now);
   serving_ = has_quorum(now);
 
   Work work{.write = copy_.poll_write(now), .launch = next_launch(now), .call = next_call(now)};
@@ -107,6 +108,7 @@ std::optional<SequencerCall> Replica::next_call(Instant now) {
   call_proposes_ = proposal_.has_value();
   behind_ = false;
   SequencerCall call{term(), held().sequence_in(term())};
+  if (call.after == 0) call.awaited_bytes = size_of(reports(now));
   if (!proposal_) return call;
   call.record = encode_signed(*proposal_, options_.key);
   // etcd keeps a megabyte or two. A controller that has missed more catches up by a recovery.
@@ -145,7 +147,7 @@ void Replica::take(ByteView bytes) {
   proposal_.reset();
   untrimmed_bytes_ += bytes.size();
   for (Peer& peer : peers_) peer.gathered.reset();
-  leavers_.forget();
+  if (leavers_.addresses() == copy_.latest().charter.leavers) leavers_.forget();
 }
 
 // Commits and reads, by the word of a majority.
@@ -215,6 +217,10 @@ void Replica::end_trial() {
 
 void Replica::consider_founding(Instant now) {
   if (is_dropped() || !leavers_.have_left()) return;
+  if (peers_.size() == 1 && is_blank() && !options_.bootstrap && now < started_at_.value_or(now) + listening_time)
+    return;
+  // A copy that was handed over late needs an origin of its own.
+  if (!leavers_.last_reports().empty() && copy_.latest().charter.leavers != leavers_.addresses()) seated_ = false;
   Prospect prospect = unfit_ ? Prospect::unfit : Prospect::hopeless;
   if (seated_) prospect = has_quorum(now) ? Prospect::serving : Prospect::stalled;
   Reports heard = reports(now);
@@ -228,6 +234,7 @@ void Replica::consider_founding(Instant now) {
   seated_ = true;
   end_trial();
   proposal_.reset();
+  entered_at_ = now;
   gathering_since_.reset();
   trimmed_at_ = untrimmed_bytes_ = 0;
   confirmed_until_ = sequenced_until_ = {};
@@ -236,6 +243,17 @@ void Replica::consider_founding(Instant now) {
     peer.claim.reset();
     peer.vouched_at = {};
   }
+}
+
+// An origin is as large as the store, so members propose one at a time. First come those that need no other's copy.
+bool Replica::is_turn_to_propose(Instant now) const {
+  if (!lacks_origin()) return false;
+  const Reports heard = reports(now);
+  const auto goes_before = [&](const Report& one) {
+    return std::ranges::count(copy_.latest().charter.runs, one.run) > 0 &&
+           std::tie(one.promise.held, one.address) > std::tie(heard[0].promise.held, heard[0].address);
+  };
+  return now >= entered_at_ + moving_time(heard) * std::ranges::count_if(heard, goes_before);
 }
 
 // A member that is left out has to found yet another cluster, so it is waited for while it shows progress.
@@ -272,7 +290,8 @@ Report Replica::report(Instant now) const {
           .controllers = options_.controllers,
           .bootstrap = options_.bootstrap,
           .serving = has_quorum(now) ? serving : 0,
-          .unix_ms = own_unix_ms_};
+          .unix_ms = own_unix_ms_,
+          .size = copy_.size()};
 }
 
 Reports Replica::reports(Instant now) const {
@@ -287,7 +306,7 @@ Reports Replica::reports(Instant now) const {
 void Replica::ask_peers(Work& work, Instant now) {
   const Duration interval = serving_ && !copy_.has_pending() ? refresh_interval : ask_pause;
   for (Peer& peer : others()) {
-    const Question question{copy_.synced().charter.term, held(), lacks_origin() && !peer.gathered};
+    const Question question{copy_.synced().charter.term, held(), !peer.gathered && is_turn_to_propose(now)};
     const bool urgent = question != peer.question || peer.asked_at < confirm_from_;
     const Duration pause = !urgent ? interval : peer.report ? Duration{} : ask_pause;
     if (peer.asking || now < peer.asked_at + pause) continue;

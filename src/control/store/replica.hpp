@@ -58,6 +58,7 @@ class Replica {
   // The fleet's time, which is only a guess unless the clocks agree.
   [[nodiscard]] uint64_t unix_ms(Instant now) const { return clocks_.unix_ms(now); }
   [[nodiscard]] bool clocks_agree() const { return clocks_.agree(); }
+  void recall_time(uint64_t unix_ms) { clocks_.recall(unix_ms); }
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.
   [[nodiscard]] Bytes salvage() const;
@@ -71,6 +72,8 @@ class Replica {
   void handle_reply(const SequencerReply& reply, Instant now);
   void handle_report(Ipv4 from, std::optional<Report> report, Instant now);
   void handle_question(uint64_t ticket, const Question& question, Instant now);
+  // A node that the list lacks says that it is a controller. Only its answer to a question is believed.
+  void hear_of(Ipv4 stranger) { leavers_.hear_of(stranger); }
   // The member of etcd that was launched for this term has ended.
   void handle_exit(const Term& ended);
 
@@ -114,6 +117,7 @@ class Replica {
   void note_claim(Peer& peer, const Promise& promise, Instant at);
   void count_votes(Instant now);
   void consider_founding(Instant now);
+  [[nodiscard]] bool is_turn_to_propose(Instant now) const;
   void propose_origin(Instant now);
   void end_trial();
   [[nodiscard]] std::optional<Launch> next_launch(Instant now);
@@ -135,6 +139,8 @@ class Replica {
   Founder founder_;
   bool seated_;  // It has a place in term()'s cluster, and has seen nothing wrong with that.
   std::optional<Launch> launch_;
+  std::optional<Instant> started_at_;
+  Instant entered_at_;
   std::optional<Instant> gathering_since_;
   bool unfit_ = false;         // Its etcd ended before it ever answered, and has passed no trial since.
   std::optional<Term> trial_;  // The one that runs.

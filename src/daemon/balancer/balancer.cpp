@@ -199,7 +199,7 @@ class BalancerDaemon {
     balancer_.set_has_session(forwarding_.has_session());
     balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
-    forwarding_.screening().follow(balancer_.set(),
+    forwarding_.screening().follow(balancer_.whole_set(),
                                    time.time_since_epoch() + balancer_.fleet_clock().value_or(wall_clock_offset()));
     meter_.tick(balancer_.set(), options_.fleet, time);
     balancer_.taps().tick(time, wall_clock_offset());

@@ -54,7 +54,7 @@ Api::Api(Options options, ControllerLoop& loop, StoreHost& member)
                .threads = 3,
                .screen = [this](const HttpRequest& request) { return screen(request); },
                .is_urgent = [this](const HttpRequest& request) { return is_urgent(request); }},
-              [this](HttpRequest request, const Respond& respond) { handle(std::move(request), respond); }) {}
+              [this](HttpRequest request, const HttpServer::Respond& send) { handle(std::move(request), send); }) {}
 
 void Api::set_tokens(std::vector<Token> tokens) { tokens_ = std::make_shared<std::vector<Token>>(std::move(tokens)); }
 
@@ -120,9 +120,10 @@ bool Api::is_urgent(const HttpRequest& request) const {
   return token ? token->write : same_secret(request.token, options_.peer_token);
 }
 
-void Api::handle(HttpRequest request, const Respond& respond) {
+void Api::handle(HttpRequest request, const HttpServer::Respond& send) {
   const Route* route = find_route(request.path);
-  if (route == nullptr) return member_.answer(request, respond);
+  if (route == nullptr) return member_.answer(request, send);
+  const Respond respond{send, is_urgent(request)};
   try {
     for (const auto& [name, value] : request.query) {
       if (std::ranges::count(route->parameters, name) > 0) continue;
@@ -231,20 +232,23 @@ void Api::explain(HttpRequest& request, const Respond& respond) {
   const std::string service = request.query.emplace("service", default_name).first->second;
   const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], *services, service);
   const auto describe = [service, others = services->size() - 1, phone = flows.front().phone](
-                            std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s) {
+                            std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s,
+                            bool knows_time) {
     boost::json::object object = explain_json(reports, set);
     object["service"] = service;
     object["other_services"] = others;
     object["blocks"] = blocks_of(phone, set, unix_s);
+    if (!knows_time && !object["blocks"].as_array().empty()) object["stale"] = true;
     return answer(object);
   };
   const auto inquire = flows.front().phone_port == 0 ? &Controller::explain_phone : &Controller::explain;
   loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
             [this, respond, describe](const Controller& controller, Controller::Answer found, Instant time) {
               if (const auto* failed = std::get_if<Outcome>(&found.result)) return respond(refusal(failed->effect));
-              render(respond, [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
-                               set = controller.set(),
-                               unix_s = controller.unix_ms(time) / 1000] { return describe(reports, set, unix_s); });
+              render(respond,
+                     [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
+                      set = controller.set(), unix_s = controller.unix_ms(time) / 1000,
+                      knows_time = controller.knows_time(time)] { return describe(reports, set, unix_s, knows_time); });
             });
 }
 
@@ -283,7 +287,7 @@ void Api::read(const Respond& respond, Copy copy) {
 }
 
 void Api::render(const Respond& respond, Render render) {
-  boost::asio::post(writers_, [respond, render = std::move(render)] {
+  boost::asio::post(respond.is_urgent ? urgent_writers_ : writers_, [respond, render = std::move(render)] {
     try {
       respond(render());
     } catch (const std::exception& error) {

@@ -26,7 +26,12 @@ class Api {
   void set_tokens(std::vector<Token> tokens);
 
  private:
-  using Respond = HttpServer::Respond;
+  struct Respond {
+    HttpServer::Respond send;
+    bool is_urgent = false;
+
+    void operator()(HttpResponse response) const { send(std::move(response)); }
+  };
   using Render = std::function<HttpResponse()>;
   // Runs on the controller's thread. `stale` says that no quorum has confirmed what it holds.
   using Copy = std::function<Render(const Controller&, bool stale, Instant)>;
@@ -42,7 +47,7 @@ class Api {
   [[nodiscard]] std::optional<Token> holder(const HttpRequest& request) const;
   [[nodiscard]] std::optional<HttpResponse> screen(const HttpRequest& request) const;
   [[nodiscard]] bool is_urgent(const HttpRequest& request) const;
-  void handle(HttpRequest request, const Respond& respond);
+  void handle(HttpRequest request, const HttpServer::Respond& send);
 
   void change(HttpRequest& request, const Respond& respond);
   void restore(HttpRequest& request, const Respond& respond);
@@ -70,6 +75,7 @@ class Api {
   std::string last_rebalance_;  // Only the controller's thread uses it.
   HttpServer server_;
   boost::asio::thread_pool writers_{2};
+  boost::asio::thread_pool urgent_writers_{2};  // So that no viewer's long answer is ahead of a writer's.
 };
 
 }  // namespace hover

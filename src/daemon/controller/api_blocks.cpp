@@ -55,6 +55,7 @@ void Api::prefixes(HttpRequest& request, const Respond& respond) {
   if (request.query.contains("prefix")) wanted.overlapping = parse_prefix(request.query["prefix"]);
   if (request.query.contains("limit")) wanted.limit = parse_number("limit", request.query["limit"], max_prefixes);
   read(respond, [wanted](const Controller& controller, bool stale, Instant time) -> Render {
+    stale = stale || (controller.format() == 2 && !controller.knows_time(time));
     return [wanted, stale, set = controller.set(), unix_s = controller.unix_ms(time) / 1000] {
       if (!set) return error_response(503, "this controller has no backend set yet; wait for a quorum of controllers");
       json::object object = list_json(set->copy ? set->copy->records : Records(), wanted, unix_s);

@@ -47,6 +47,7 @@ class Findings {
       : ours_(ours), theirs_(theirs), records_(std::move(joined)), service_(service), date_(date) {}
 
   Records make() && {
+    drain_what_may_be_forgotten();
     hold_late_removal();
     hold_late_drains();
     part_twin_ids();
@@ -73,6 +74,27 @@ class Findings {
     const MemberRecord ours = member_key(service_, address).in(ours_);
     return member.drain.date > std::max(ours.drain.date, ours.crashed.date) &&
            member_of(theirs_, address).backend.state < BackendState::leaving;
+  }
+
+  // It may have been removed, so it gets no clients. It may have been added unseen, so the drain is held like any late
+  // one. The drain is dated just after the row, so that any later request overrules it.
+  void drain_what_may_be_forgotten() {
+    const auto drain_after = [](const Row& row) {
+      const Date last = latest_date(row).value_or(Date{});
+      return Dated<DrainOrder>{{drain_counter(last.clock | 1), max_drain_deadline_s}, last.next(0, last.founding)};
+    };
+    std::vector<Row> rows;
+    for (const Row& row : members()) {
+      if (may_have_forgotten(ours_, row, record_in<MemberRecord>(row).presence.date) &&
+          membership_of(records_, row).backend.state == BackendState::active)
+        rows.push_back(member_key(service_, member_in(row.key)).row({.drain = drain_after(row)}));
+    }
+    if (const std::optional<Row> row = records_.find(service_key(service_).text); row && service_ != default_name) {
+      const auto service = record_in<ServiceRecord>(*row);
+      if (may_have_forgotten(ours_, *row, service.exists.date) && stage_of(service) == ServiceStage::open)
+        rows.push_back(service_key(service_).row({.removal = drain_after(*row)}));
+    }
+    records_ = records_.with(std::move(rows));
   }
 
   void hold_late_removal() {

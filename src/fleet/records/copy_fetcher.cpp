@@ -13,12 +13,26 @@ constexpr size_t max_request_size = 1280;
 
 }  // namespace
 
+// Only a gate answers polls, and one gate's part of a version is as good as another's.
 void CopyFetcher::heard(const Received& message, const Version& theirs, Instant now) {
-  if (theirs < shelf_.version() || shelf_.has_seen(theirs, scopes_[message.from])) return;
-  Fetch fetch{message.from, message.via, {.version = theirs}};
+  const bool is_gate = std::holds_alternative<PollAnswer>(message.message);
+  heard(message, theirs, is_gate ? scope_of_services() : scopes_[message.from], now);
+}
+
+void CopyFetcher::heard(const Received& message, const Version& theirs, const Scope& scope, Instant now) {
+  if (theirs < shelf_.version() || shelf_.has_seen(theirs, scope)) return;
+  Fetch fetch{message.from, message.via, {.version = theirs, .scope = scope}};
   std::optional<Fetch>& slot = theirs > shelf_.version() ? newer_ : older_;
-  if (!slot) return ask(slot.emplace(std::move(fetch)), now);
-  if (&slot == &newer_ && (message.from != slot->source || !next_)) next_ = std::move(fetch);
+  if (is_free_for(slot, theirs)) return ask(slot.emplace(std::move(fetch)), now);
+  if (&slot != &newer_ || (next_ && message.from == slot->source)) return;
+  // Gates are heard far more often, and must not keep a whole copy from its turn.
+  const bool waits_for_whole = next_ && next_->copy.scope == Scope{} && slot->copy.scope != Scope{};
+  if (!waits_for_whole || scope == Scope{}) next_ = std::move(fetch);
+}
+
+// A fetch that has only blocks left to bring gives way to a later version.
+bool CopyFetcher::is_free_for(const std::optional<Fetch>& slot, const Version& version) const {
+  return !slot || (shelf_.would_be_foremost(version) && !shelf_.would_be_foremost(slot->copy.version));
 }
 
 void CopyFetcher::take(const Received& message, const CopyPart& part, std::span<const VerifyingKey> keys, Instant now) {
@@ -38,16 +52,23 @@ void CopyFetcher::take(const Received& message, const CopyPart& part, std::span<
   const bool is_wanted = is_awaited || version > shelf_.version() || part.cause == CopyPart::Cause::offer;
   if (!is_wanted || shelf_.has_seen(version, part.scope) || (&slot == &older_ && shelf_.is_full())) return;
 
-  Fetch fetch{
-      message.from, message.via, {*part.head, version, slot ? slot->copy.records : Records(), part.scope}, head->root};
+  Fetch fetch{message.from, message.via, {*part.head, version, progress(slot, part.scope), part.scope}, head->root};
+  const bool takes_over = is_awaited || is_free_for(slot, version);
   if (advance(fetch)) {
     if (is_awaited) slot.reset();
     return tick(now);
   }
   if (is_awaited && version == slot->copy.version && fetch.gaps == slot->gaps)
     return;  // A repeat must not draw another.
-  if (!slot || is_awaited) return ask(slot.emplace(std::move(fetch)), now);
+  if (takes_over) return ask(slot.emplace(std::move(fetch)), now);
   if (&slot == &newer_) next_ = std::move(fetch);
+}
+
+// The likeliest to have pages of a copy that is to be fetched into `slot`, apart from the shelf's newest.
+Records CopyFetcher::progress(const std::optional<Fetch>& slot, const Scope& scope) const {
+  if (&slot == &newer_ && scope == Scope{} && blocks_so_far_.root()) return blocks_so_far_;
+  if (slot && slot->copy.records.root()) return slot->copy.records;
+  return shelf_.foremost() ? shelf_.foremost()->records : Records();
 }
 
 bool CopyFetcher::advance(Fetch& fetch) {
@@ -56,10 +77,26 @@ bool CopyFetcher::advance(Fetch& fetch) {
   Assembly assembly = assemble(fetch.root, copy.scope, shelf_.records(), copy.records, loose_);
   copy.records = std::move(assembly.records);
   fetch.gaps = std::move(assembly.gaps);
-  if (!fetch.gaps.empty()) return false;
+  if (copy.scope == Scope{} && copy.version > shelf_.version())
+    blocks_so_far_ = fetch.gaps.empty() ? Records() : copy.records;
+  if (!fetch.gaps.empty()) {
+    put_services_first(fetch);
+    return false;
+  }
   if (copy.records.is_whole()) copy.scope = {};
   shelf_.add(std::make_shared<SignedCopy>(copy));
   return true;
+}
+
+// A long block list must hold up no other change. So the services are asked for first, and shelved once they have come.
+void CopyFetcher::put_services_first(Fetch& fetch) {
+  const SignedCopy& copy = fetch.copy;
+  const Scope services = scope_of_services();
+  if (!shelf_.would_be_foremost(copy.version) || !copy.scope.includes(services)) return;
+  const auto is_urgent = [&](const PageGap& gap) { return services.overlaps(gap.place); };
+  if (std::ranges::stable_partition(fetch.gaps, is_urgent).size() < fetch.gaps.size()) return;
+  const Records part = assemble(fetch.root, services, {}, copy.records, {}).records;
+  shelf_.add(std::make_shared<SignedCopy>(SignedCopy{copy.head, copy.version, part, services}));
 }
 
 void CopyFetcher::skip_to(const Version& version) {

@@ -92,6 +92,7 @@ SharedCopy CopyServer::find(const CopyRequest& request) const {
         page_at(copy->records.root(), request.gaps.empty() ? KeyPrefix{} : request.gaps.front().place);
     return !page || page->kind != Page::Kind::missing;
   };
+  if (shelf_.newest() && is_it(shelf_.newest())) return shelf_.newest();
   const std::vector<SharedCopy> offers = shelf_.offers();
   if (const auto offered = std::ranges::find_if(offers, is_it); offered != offers.end()) return *offered;
   const auto recent = std::ranges::find_if(recent_, is_it);

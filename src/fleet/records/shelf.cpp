@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "fleet/records/schema.hpp"
 #include "fleet/records/tombstones.hpp"
 
 namespace hover {
@@ -16,6 +17,8 @@ bool stands_for(const SignedCopy& newer, const SignedCopy& older) {
 }
 
 }  // namespace
+
+Scope scope_of_services() { return {{fleet_document(), all_service_documents()}}; }
 
 void Shelf::add(SharedCopy copy) {
   const bool is_usable = (copy->records.is_whole() || !needs_whole_) && !is_beyond_horizon(records(), copy->records);
@@ -58,15 +61,32 @@ void Shelf::keep_if_needed(SharedCopy copy) {
 }
 
 // One with a higher version is kept all the same, until the store has outnumbered it. Its node follows no lower one.
+// So is one with a lost change to something that the store still has, until the store has taken that.
 bool Shelf::refuse_if_too_old(const SharedCopy& copy) {
   if (copy->version >= version() || !is_beyond_horizon(records(), copy->records)) return false;
+  if (!covers(records(), joinable_part(records(), copy->records))) return false;
   if (have_same_founding(copy->version, version()) || news_.size() >= max_remembered) return true;
   news_.push_back(fmt::format(
       "backend set {}.{} is refused: it is older than the oldest removal that the fleet still remembers, so "
-      "any change that only it holds must be asked for again",
+      "any backend, service or port that only it holds must be asked for again",
       copy->version.epoch, copy->version.counter));
   if (refused_.size() < max_kept) refused_.push_back(copy);
   return true;
+}
+
+const SharedCopy& Shelf::foremost() const {
+  const SharedCopy* best = &newest_;
+  if (!lets_blocks_lag_ || !newest_) return *best;
+  for (const SharedCopy& copy : kept_) {
+    if (copy->version > (*best)->version && copy->scope.includes(scope_of_services()) &&
+        !is_beyond_horizon(records(), copy->records))
+      best = &copy;
+  }
+  return *best;
+}
+
+bool Shelf::would_be_foremost(const Version& version) const {
+  return lets_blocks_lag_ && newest_ && version > foremost()->version;
 }
 
 std::vector<SharedCopy> Shelf::copies() const {

@@ -7,6 +7,9 @@
 
 namespace hover {
 
+// All that a balancer needs to place packets, which leaves out the blocks.
+[[nodiscard]] Scope scope_of_services();
+
 // The signed copies that a node holds: the newest, which it acts on, and each other that the newest does not supersede.
 // Those have changes that the store has lost, so the node keeps them until the store has taken them back.
 class Shelf {
@@ -14,11 +17,17 @@ class Shelf {
   // A node that acts on every service cannot take a part of a copy as its newest.
   explicit Shelf(bool needs_whole) : needs_whole_(needs_whole) {}
 
+  // From now on, a part that lacks only the blocks may be foremost().
+  void let_blocks_lag() { lets_blocks_lag_ = true; }
+
   void add(SharedCopy copy);
   // No controller would take a copy that none of these keys has signed. So such a copy is not kept for offering.
   void set_keys(std::span<const VerifyingKey> keys);
 
   [[nodiscard]] const SharedCopy& newest() const { return newest_; }  // Null until there is one.
+  // The latest that it has of every service: the newest, or else a kept part that is ahead of it.
+  [[nodiscard]] const SharedCopy& foremost() const;
+  [[nodiscard]] bool would_be_foremost(const Version& version) const;
   [[nodiscard]] Version version() const { return newest_ ? newest_->version : Version{}; }
   [[nodiscard]] Records records() const { return newest_ ? newest_->records : Records(); }
   [[nodiscard]] const std::vector<SharedCopy>& kept() const { return kept_; }
@@ -41,6 +50,7 @@ class Shelf {
   [[nodiscard]] bool refuse_if_too_old(const SharedCopy& copy);
 
   bool needs_whole_;
+  bool lets_blocks_lag_ = false;
   SharedCopy newest_;
   bool is_key_retired_ = false;  // That of the newest.
   std::vector<SharedCopy> kept_;

@@ -96,6 +96,19 @@ Records without_forgotten(const Records& ours, const Records& theirs) {
 
 bool is_beyond_horizon(const Records& ours, const Records& theirs) { return theirs.latest().clock < horizon_of(ours); }
 
+Records joinable_part(const Records& ours, const Records& theirs) {
+  if (!is_beyond_horizon(ours, theirs)) return theirs;
+  RecordsDelta delta;
+  for_each_difference(ours, theirs, [&](const Row* our, const Row* their) {
+    if (our == nullptr && kind_in(their->key) != RecordKind::block) delta.erased.push_back(their->key);
+  });
+  return theirs.patched(delta).value_or(Records());
+}
+
+bool may_have_forgotten(const Records& ours, const Row& row, const Date& made) {
+  return made.clock < horizon_of(ours) && !ours.find(row.key);
+}
+
 bool supersedes(const SignedCopy& newer, const SignedCopy& older) {
   return newer.version == older.version || (newer.version > older.version && covers(newer.records, older.records));
 }

@@ -23,8 +23,13 @@ inline constexpr size_t most_tombstone_bytes = size_t{24} << 20;
 // Leaves out the removals that `ours` has finished and forgotten, so that a join does not begin them again.
 [[nodiscard]] Records without_forgotten(const Records& ours, const Records& theirs);
 
-// Such records must not be joined, since they may hold what has been removed and forgotten.
+// Such records must not be joined whole, since they may hold what has been removed and forgotten.
 [[nodiscard]] bool is_beyond_horizon(const Records& ours, const Records& theirs);
+// What can be joined. Of records that are beyond the horizon, that is the blocks and the rows that `ours` has too.
+[[nodiscard]] Records joinable_part(const Records& ours, const Records& theirs);
+
+// Whether `ours` may have removed and forgotten the row that was made at this date, or else never have heard of it.
+[[nodiscard]] bool may_have_forgotten(const Records& ours, const Row& row, const Date& made);
 
 // Whether `older` can be dropped for `newer`. A node keeps and offers a copy until it has one that supersedes it.
 [[nodiscard]] bool supersedes(const SignedCopy& newer, const SignedCopy& older);

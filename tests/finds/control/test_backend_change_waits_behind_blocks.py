@@ -5,10 +5,7 @@ after that was acknowledged. The control blocks 900 addresses."""
 
 import time
 
-from known import known_issue
 from plane_kit import CASES, ipv6s, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 
 @CASES

@@ -4,10 +4,7 @@ by the earlier clock, and not as stale. In the control it is not restarted."""
 
 import json
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Blocks", at="BROKEN")
 
 
 @CASES

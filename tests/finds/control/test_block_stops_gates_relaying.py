@@ -5,10 +5,8 @@ copy, so from then on no backend change reaches it, although the gates have each
 import re
 import time
 
-from known import known_issue
 from plane_kit import CASES, within
 
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 METRICS = "import urllib.request as u, sys; print(u.build_opener(u.ProxyHandler({})).open(sys.argv[1]).read().decode())"
 
 

@@ -12,13 +12,11 @@ import time
 import pytest
 
 from conftest import eventually
-from known import known_issue
 from operator_kit import CASES, Plane
 
 
 @CASES
-@pytest.mark.parametrize("stayer", [
-    "cluster_of_two", pytest.param("empty_disk", marks=known_issue("Lost changes", at="BROKEN"))])
+@pytest.mark.parametrize("stayer", ["cluster_of_two", "empty_disk"])
 def test_the_controller_that_stays_takes_the_leavers_copies(tmp_path, stayer, trigger):
     def is_ready(node):
         return "hover_controller_quorum 1" in plane.metrics(plane.addresses[node])

@@ -5,10 +5,7 @@ Changes stop for tens of seconds, not 1 s. In the control that controller is onl
 
 import time
 
-from known import known_issue
 from plane_kit import CASES, fleet, ipv6s, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 
 @CASES

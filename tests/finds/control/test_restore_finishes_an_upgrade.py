@@ -1,15 +1,13 @@
 """B12, N15, N16. The controllers are upgraded, and the balancer still runs 0.5.0. The controllers lose their disks, and
 a backup in format 1 is restored before the balancer is back. That moves the fleet to format 2, with no check of any
 release and no way back. The balancer then gets no change. In the control it is back before the restore.
+A restore that is refused until the balancer is back passes, if it says so.
 """
 
 from conftest import eventually
 from control_plane import HOVER
-from known import known_issue
 from operator_kit import CASES, Plane, within
 from releases import last_program
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 
 @CASES
@@ -35,9 +33,12 @@ def test_a_restore_in_the_middle_of_an_upgrade_leaves_the_format_alone(tmp_path,
         if not trigger:
             start_old_balancer()
             plane.wait_for_voters()
-        assert within(30, lambda: plane.cli("restore", tmp_path / "backup").returncode == 0)
+        restores = lambda: plane.cli("restore", tmp_path / "backup").returncode == 0  # noqa: E731
+        restored = within(8, restores)
         if trigger:
+            assert restored or "start a balancer first" in plane.cli("restore", tmp_path / "backup").stderr
             start_old_balancer()
+        assert restored or within(22, restores)
         counter = plane.change("add", [second])["version"]["counter"]
         has_it = within(5, lambda: plane.counter_of_balancer() >= counter)
         assert has_it, f"BROKEN: the balancer lacks a change after 5 s, in format {plane.read('/v1/status')['format']}"

@@ -5,10 +5,8 @@ operator waits until the controllers have fetched the set. A slow link here stan
 
 import time
 
-from known import known_issue
 from plane_kit import CASES, fleet, ipv6s, within
 
-pytestmark = known_issue("Lost stores", at="BROKEN")
 
 BLOCKS = 250_000
 

@@ -5,15 +5,13 @@ founds a cluster of its own, and each side acknowledges changes. The control fin
 """
 
 import re
+import signal
 
 import pytest
 
 from control_plane import HOVER
-from known import known_issue
 from operator_kit import CASES, Plane, within
 from releases import last_program
-
-pytestmark = known_issue("Lost changes", at="BROKEN")
 
 
 @CASES
@@ -44,3 +42,29 @@ def test_an_unfinished_upgrade_shrinks_to_one_controller(tmp_path, disk, trigger
         assert within(10, lambda: adds(0, last)), "BROKEN: it was ready, and takes no change without the others"
         lost = acknowledged - set(plane.members([0]))
         assert not lost, f"BROKEN: acknowledged, and gone: {lost}"
+
+
+@pytest.mark.parametrize("leavers", ["woken", "given_up"])
+def test_it_waits_for_leavers_that_are_frozen(tmp_path, leavers):
+    with Plane(tmp_path) as plane:
+        plane.program = last_program(tmp_path)
+        plane.bootstrap()
+        plane.restart_on(HOVER)
+        missed, last = plane.backends(2)
+        plane.stop(0)
+        plane.change("add", [missed], nodes=[1, 2])
+        plane.signal(signal.SIGSTOP, 1, 2)
+        config = tmp_path / "nodes/fleet.toml"
+        config.write_text(re.sub(r"(?m)^controllers = .*", f"controllers = {plane.addresses[:1]}", config.read_text()))
+        plane.change_disk(0, "rebooted")
+        plane.start(0)
+        assert not within(4, lambda: plane.ask(0, "/v1/changes", {"op": "add", "backends": [last]})[0] == 200)
+        assert "--bootstrap" in (tmp_path / "0.log").read_text()
+
+        if leavers == "woken":
+            plane.signal(signal.SIGCONT, 1, 2)
+        else:
+            plane.stop(0)
+            plane.start(0, bootstrap=True)
+        plane.change("add", [last], nodes=[0])
+        assert leavers == "given_up" or missed in plane.members([0])

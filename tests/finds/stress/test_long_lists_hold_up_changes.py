@@ -13,10 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import control_plane
 from control_plane import backend
-from known import known_issue
 from limits_kit import TRIGGER
 
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 plane = control_plane.founded
 
 

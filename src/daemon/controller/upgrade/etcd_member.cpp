@@ -6,9 +6,11 @@
 
 #include <boost/asio/post.hpp>
 
+#include "control/store/leavers.hpp"
 #include "control/upgrade/ledger.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/text.hpp"
+#include "os/files.hpp"
 #include "os/store_folder.hpp"
 #include "os/wait.hpp"
 
@@ -24,6 +26,8 @@ constexpr Duration chain_patience = 15s;
 constexpr Duration audit_interval = 5s;
 constexpr unsigned audits_per_reading = 12;  // Of the whole chain.
 constexpr int max_failures = 3;
+constexpr std::string_view list_file = "listed";  // The controllers that fleet.toml listed when this one last served.
+constexpr size_t max_list_bytes = 1024;
 
 std::string cluster_token(const Founding& cluster) {
   return cluster == Founding{} ? "windhover" : fmt::format("windhover-{}-{:016x}", cluster.generation, cluster.token);
@@ -41,17 +45,24 @@ EtcdMember::EtcdMember(Options options)
       peer_url_(etcd_url(options_.address, etcd_peer_port)),
       folder_(options_.state_dir, controller_runtime_dir()),
       local_(options_.address, options_.tls, local_patience),
+      listen_until_(now() + replication::listening_time),
       store_(options_.address, options_.tls) {
   std::ranges::sort(options_.controllers, std::less{});
   for (const Ipv4 address : options_.controllers) {
     everyone_.push_back(etcd_url(address, etcd_peer_port));
-    if (address == options_.address) continue;
-    peers_.push_back({address, {address, options_.tls, peer_patience}, {to_string(address), api_port, options_.tls}});
+    if (address != options_.address) add_peer(address);
   }
+  const auto last_list = decode<std::vector<Ipv4>>(read_or_nothing(options_.state_dir / list_file, max_list_bytes));
+  has_leavers_ = last_list && drops_a_majority_of(*last_list);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
+void EtcdMember::add_peer(Ipv4 address) {
+  peers_.push_back({address, {address, options_.tls, peer_patience}, {to_string(address), api_port, options_.tls}});
+}
+
 void EtcdMember::serve(Controller& controller, Instant time) {
+  if (!serving_) strangers_ = std::make_shared<const std::vector<Ipv4>>(controller.strangers(time));
   std::optional<StoreCall> wanted = controller.poll_store(time, std::time(nullptr));
   if (!wanted) return;
   boost::asio::post(call_thread_, [this, next = std::move(*wanted)] {
@@ -157,13 +168,31 @@ bool EtcdMember::begin_serving(const EtcdGlance& glance) {
     const StoreLoss loss = charter->lossy ? StoreLoss::likely : StoreLoss::possible;
     local_.found(charter->cluster, charter->origin.sequence > 0 ? recovered(origin.record.bytes, loss) : Bytes{});
   }
+  const std::vector<EtcdMemberInfo> members = local_.members();
+  if (members.size() > everyone_.size()) {
+    say("removes the members that fleet.toml no longer lists");
+    local_.remove_member(std::ranges::find_if(members, std::bind_front(&EtcdMember::is_unlisted, this))->id);
+    return false;
+  }
   // Only a cluster that is being enlarged can have so few.
-  if (voters_among(local_.members()) < majority_of(everyone_.size())) {
+  if (voters_among(members) < majority_of(everyone_.size())) {
     say("waits for more members to vote, so that nothing is acknowledged from too few disks");
     return false;
   }
   folder_.settle();
+  replace_file(options_.state_dir / list_file, encode(options_.controllers));
+  has_leavers_ = false;
+  std::erase_if(peers_, [&](const Peer& peer) { return std::ranges::count(options_.controllers, peer.address) == 0; });
   return serving_ = true;
+}
+
+bool EtcdMember::is_unlisted(const EtcdMemberInfo& member) const {
+  return std::ranges::count(everyone_, member.peer_url) == 0;
+}
+
+bool EtcdMember::drops_a_majority_of(const std::vector<Ipv4>& old_list) const {
+  return old_list.size() > everyone_.size() &&
+         !replication::keeps_a_vote(options_.controllers, old_list, old_list.size());
 }
 
 void EtcdMember::note_leader(uint64_t id) {
@@ -243,7 +272,20 @@ Bytes EtcdMember::ask(Peer& peer, const std::string& part) {
   }
 }
 
+void EtcdMember::meet_strangers() {
+  const auto strangers = strangers_.load();
+  for (const Ipv4 address : *strangers) {
+    if (std::ranges::count(peers_, address, &Peer::address) > 0) continue;
+    add_peer(address);
+    const std::optional<DiskReport> theirs = decode<DiskReport>(ask(peers_.back(), "disk"));
+    const bool is_leaver = theirs && theirs->member.disk != Disk::empty && drops_a_majority_of(theirs->controllers);
+    has_leavers_ = has_leavers_ || is_leaver;
+    if (!is_leaver) peers_.pop_back();
+  }
+}
+
 Reports EtcdMember::gather_reports(const EtcdFolder::Survey& survey) {
+  meet_strangers();
   Reports reports = {report(survey)};
   for (Peer& peer : peers_) {
     if (auto theirs = decode<DiskReport>(ask(peer, "disk"))) reports.push_back(std::move(*theirs));
@@ -255,13 +297,18 @@ Reports EtcdMember::gather_reports(const EtcdFolder::Survey& survey) {
 // nobody's vote, so it is far more often slow than broken.
 Duration EtcdMember::waited() {
   if (!stuck_since_) stuck_since_ = now();
-  const int doublings = peers_.empty() && failures_ < max_failures ? 4 : std::clamp(foundings_ - 1, 0, 3);
+  const int doublings = everyone_.size() == 1 && failures_ < max_failures ? 4 : std::clamp(foundings_ - 1, 0, 3);
   return (now() - *stuck_since_) / (1 << doublings);
 }
 
 Start EtcdMember::choose(const EtcdFolder::Survey& survey, const Reports& reports,
                          const std::optional<Quorum>& quorum) {
   if (!quorum) {
+    const bool is_held = has_leavers_ && !options_.bootstrap;
+    if (is_held) {
+      say("waits for the controllers that fleet.toml has dropped. If they are gone for good, restart with --bootstrap");
+    }
+    if (is_held || now() < listen_until_) return survey.disk == Disk::proven ? Start::resume : Start::wait;
     if (!may_found(reports)) stuck_since_.reset();
     return choose_start(reports, waited());
   }
@@ -345,9 +392,7 @@ void EtcdMember::rejoin(const Quorum& quorum, const Reports& reports, const Salv
     return say("waits for another member to finish rejoining");
   }
   say("rejoins as a learner");
-  const auto unlisted = [&](const EtcdMemberInfo& member) {
-    return std::ranges::count(everyone_, member.peer_url) == 0;
-  };
+  const auto unlisted = std::bind_front(&EtcdMember::is_unlisted, this);
   folder_.break_seal();
   if (quorum.mine) {
     quorum.etcd->remove_member(quorum.mine->id);
@@ -371,7 +416,8 @@ void EtcdMember::launch(const std::vector<std::string>& peer_urls) {
   const std::optional<Charter> charter = folder_.charter();
   std::vector<std::string> arguments = {fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")};
   // etcd would add no learner while any voter is out of reach, though more than three have a quorum without two.
-  if (everyone_.size() > 3) arguments.emplace_back("--strict-reconfig-check=false");
+  // Nor would it remove a leaver in the first seconds after a start.
+  if (everyone_.size() > 3 || everyone_.size() == 1) arguments.emplace_back("--strict-reconfig-check=false");
   if (charter) arguments.push_back("--initial-cluster-token=" + cluster_token(charter->cluster));
   voting_ = !folder_.learner();
   etcd_ = program_.start(folder_.data(), peer_urls, std::move(arguments));

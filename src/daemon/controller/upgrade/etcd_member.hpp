@@ -52,6 +52,8 @@ class EtcdMember : public StoreHost {
   void handle_exit(int status);
   void watch_voter();
   [[nodiscard]] bool begin_serving(const EtcdGlance& glance);
+  [[nodiscard]] bool is_unlisted(const EtcdMemberInfo& member) const;
+  [[nodiscard]] bool drops_a_majority_of(const std::vector<Ipv4>& old_list) const;
   void note_leader(uint64_t id);
   void audit();
   [[nodiscard]] bool is_outvoted();
@@ -59,6 +61,8 @@ class EtcdMember : public StoreHost {
 
   [[nodiscard]] DiskReport report(const EtcdFolder::Survey& survey) const;
   [[nodiscard]] Bytes ask(Peer& peer, const std::string& part);
+  void add_peer(Ipv4 address);
+  void meet_strangers();
   [[nodiscard]] Reports gather_reports(const EtcdFolder::Survey& survey);
   [[nodiscard]] std::optional<Quorum> find_quorum(const Reports& reports);
   [[nodiscard]] Duration waited();
@@ -80,7 +84,11 @@ class EtcdMember : public StoreHost {
   std::vector<std::string> everyone_;  // Peer URLs, in the order of `options_.controllers`.
   EtcdFolder folder_;
   EtcdClient local_;
-  std::vector<Peer> peers_;
+  std::vector<Peer> peers_;  // With any leavers, until this member serves.
+  // The list has dropped a majority of the old one. Those may still take changes, so this member joins them and then
+  // removes them from etcd. It founds no cluster beside theirs, unless the operator gives them up.
+  bool has_leavers_ = false;
+  Instant listen_until_;
 
   std::unique_ptr<ChildProcess> etcd_;
   Instant well_at_;                     // When it was started, or last had a quorum.
@@ -99,6 +107,7 @@ class EtcdMember : public StoreHost {
   std::atomic<bool> voting_ = false;
   std::atomic<int> failures_ = 0;  // Exits since it last had a quorum.
   std::atomic<Ipv4> leader_;
+  std::atomic<std::shared_ptr<const std::vector<Ipv4>>> strangers_ = std::make_shared<const std::vector<Ipv4>>();
   std::jthread thread_;
   boost::asio::thread_pool call_thread_{1};
 };
