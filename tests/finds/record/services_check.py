@@ -3,6 +3,7 @@
 checks the record against the promises.
 
     services_check.py HOVER_LAB SEED SECONDS [--keep DIR] [--net clean|lossy|messy|wild] [--without A,B] [flags of `up`]
+                      [--upgrade-from OLD_HOVER]
     services_check.py judge DIR        checks a kept record again
     services_check.py doctor DIR       alters a kept record in several ways, and shows that the checker sees each
 
@@ -11,24 +12,29 @@ A removed service frees its address only after a minute, so give it 100 s or mor
 
 Six services share addresses, ports, pools and hosts. The operator splits them, drops ports, removes them, calls that
 off, gives a gone service's address to another, moves backends between pools, drains and removes backends and zones,
-sets caps, blocks phones and applies whole lists. Half of the backends have a stateful firewall.
+sets caps, blocks phones, rebalances and applies whole lists. Half of the backends have a stateful firewall. Some phones
+are behind a Linux NAT, with round trips of up to 2.7 s, and the backends call the services too.
 
 The seed draws which parts are left out. --without names them: faults, reboots, floods, caps, firewalls, blocks,
-balancing, late-calloffs, forced, recoveries (several controllers lose their disks at once) and eviction (which is
-switched on, while no host stays silent for long enough to deserve it).
+balancing, late-calloffs, forced, nat, callers, recoveries (several controllers lose their disks at once), eviction
+(which one host deserves, once) and overlaps. Without overlaps, one fault and one change come together every 9 s.
+With --upgrade-from, the fleet begins on that program, and its nodes are upgraded one at a time before the faults.
 --sabotage reset|pool|address does one wrong thing to the running fleet, and keeps that out of the record.
 
 A breach that matches a known issue has "known" in its name, and is a breach all the same. What follows a comma in a
-name is a circumstance, and excuses nothing.
+name is a circumstance, and excuses nothing. But the NAT itself can stall a call on a reused port: if a RST for the last
+connection passes between the new SYN and its answer, it drops the phone's packets until its entry times out.
 """
 
 import asyncio
+import atexit
 import bisect
 import collections
 import contextlib
 import copy
 import ctypes
 import errno
+import fcntl
 import hashlib
 import http.client
 import ipaddress
@@ -63,17 +69,34 @@ SITES = {"default": (V4 + "10", V6 + "10", [5222, 443]), "media": (V4 + "11", V6
          "push": (V4 + "10", V6 + "10", [1883, 993]), "mail": (V4 + "11", V6 + "12", [993]),
          "four": (V4 + "13", None, [5222]), "six": (None, V6 + "13", [5222, 443])}
 PHONES = 168  # In each of the two namespaces.
+BEHIND_NAT, ROUND_TRIPS_S = range(512, 812), [0.05, 0.4, 1.2, 2.2, 2.7]  # More phones in each.
+CALLERS, BEAT_S, REBALANCE_RATE, REBALANCE_STOPS_S = range(1000, 1014, 2), 9, 10, 5
 HABITS = ["long", "chat", "silent", "reuse", "short", "twin", "idle"]
 SETTLE_S, LAST_WORD_S, SHARE_S = 10, 16, 4  # After the faults: calm, every phone's last question, a burst of calls.
 CONNECT_S, KNOCK_S, GREETING_S, STALL_S, SPREADS_S, CLOSING_S = 16, 2.5, 30, 15, 3, 60
 TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_QUEUE_SEQ = 19, 20, 21
 SO_ATTACH_FILTER, ETH_P_ALL, INNER_AT = 26, 3, 54
+TUNSETIFF, BARE_TUN, CLONE_NEWNET = 0x400454ca, 0x1001, 0x40000000
 LOAD_WORD, LOAD_HALF, LOAD_BYTE, LOAD_LENGTH, EQUALS, EXCEEDS = 0x20, 0x28, 0x30, 0x80, 0x15, 0x25
 DIRECTION_AT, RANDOM_AT = 0xfffff004, 0xfffff038
 CONTROLS, DEATHS, NEVER = {"control:0", "control:1", "control:2"}, ["kill", "crash", "stop"], math.inf
 FIREWALL = """table inet host { chain input { type filter hook input priority 0; policy drop;
   ct state established,related accept; ct state invalid drop; iif lo accept; ip saddr 10.0.0.0/8 accept;
   tcp dport { 5222, 443, 1883, 993 } accept; }; }"""
+NAT = """table inet nat {
+  chain own { type filter hook output priority raw; notrack; }
+  chain out { type nat hook postrouting priority srcnat;
+    snat ip prefix to ip saddr map { 10.64.0.0/16 : 100.64.0.0/16, 10.128.0.0/24 : 100.64.6.0/24 };
+    snat ip6 prefix to ip6 saddr map { fd00::/96 : 2001:db8:1::/96 }; }
+  chain through { type filter hook forward priority 0; ct state invalid drop; }
+  chain in { type filter hook input priority 0; ip daddr & 0.0.4.0 != 0 drop; ip6 daddr & ::400 != :: drop; }; }"""
+# A phone asks again every few seconds at least, so that its silence is never its own backoff.
+PATIENCE = "sysctl -qe net.ipv4.tcp_rto_max_ms=%d net.ipv4.tcp_retries2=200 net.ipv4.tcp_syn_retries=60 " \
+           "net.ipv4.tcp_max_tw_buckets=0"
+LAUNCHER = """#!/bin/sh
+[ "$1" != gate ] || set -- "$@" --ready-check http://127.0.0.1:8080/
+exec %s "$@"
+"""
 now = time.monotonic
 
 
@@ -113,6 +136,10 @@ def phone_address(stamped, index):
     return str(ipaddress.ip_address(f"2001:db8:1::{ipv4}") if index % 2 else ipv4)
 
 
+def round_trip_of(index):
+    return ROUND_TRIPS_S[index % len(ROUND_TRIPS_S)] if index in BEHIND_NAT else 0
+
+
 def plan_of(folder):
     return json.loads((Path(folder) / "plan.json").read_text())
 
@@ -120,6 +147,11 @@ def plan_of(folder):
 def publish(folder, name, value):
     (Path(folder) / f"{name}.new").write_text(json.dumps(value))
     (Path(folder) / f"{name}.new").replace(Path(folder) / f"{name}.json")
+
+
+def await_beat(draw):
+    """The operator and the faults each wait for this, and so come within 3 s of each other."""
+    time.sleep(BEAT_S - now() % BEAT_S + draw.uniform(0, 3))
 
 
 # ---- A backend's server, and a tap on its link ----
@@ -141,7 +173,7 @@ def tap(log, node):
     """Notes each call whose bytes come to this host, whatever its gate then does with them."""
     link, seen = filtered_link("eth0", socket.PACKET_HOST, (LOAD_LENGTH, 0, EXCEEDS, 190)), {}
     while True:
-        if found := re.search(rb"@([tn]\d+\.\d+) \d+ ", frame := link.recv(256)):
+        if found := re.search(rb"@([a-z]\d+\.\d+) \d+ ", frame := link.recv(256)):
             if now() - seen.get(found[1], -NEVER) > 1:
                 seen[found[1]] = now()
                 log("seen", node=node, call=found[1].decode(), headers=frame[:found.start()].hex())
@@ -200,11 +232,21 @@ async def serve(folder):
         log("gone", socket=name, how=how)
         writer.close()
 
+    async def tell_load(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.0 200 OK\r\nContent-Length: 6\r\n\r\nload=%d" % (1 + NODES.index(node) % 4))
+
+    await asyncio.start_server(tell_load, "127.0.0.1", 8080)
     for port in PORTS:  # On every address, so that only the fleet keeps the services apart.
         listener = socket.socket(socket.AF_INET6)
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         listener.bind(("::", port))
         await asyncio.start_server(talk, sock=listener, backlog=1024, limit=1 << 20)
+    while "faults_end" not in plan_of(folder):
+        await asyncio.sleep(0.2)
+    if "callers" not in plan_of(folder)["without"]:
+        await phones(folder, "callers")
     await asyncio.Event().wait()
 
 
@@ -221,7 +263,7 @@ class Call:
                 self.socket.setsockopt(socket.IPPROTO_TCP, option, struct.pack("I", value))
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self.loop = asyncio.get_running_loop()
-        self.buffer, self.sent = b"", 0
+        self.buffer, self.sent, self.source, self.round_trip_s, self.caller = b"", 0, address, 0, None
 
     def keep_alive(self):
         for option, value in (socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 127):
@@ -229,9 +271,9 @@ class Call:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
 
     async def dial(self, habit, patience):
-        self.socket.bind((self.address, self.port))
+        self.socket.bind((self.source, self.port))
         self.log("dial", call=self.name, address=self.address, port=self.port, to=self.door[0], to_port=self.door[1],
-                 habit=habit)
+                 habit=habit, round_trip_s=self.round_trip_s, caller=self.caller)
         await asyncio.wait_for(self.loop.sock_connect(self.socket, self.door), patience)
         self.log("connected", call=self.name)
 
@@ -306,12 +348,12 @@ async def live(call, draw, habit, last_at, patience):
         await call.idle(min(draw.uniform(2, 25), last_at - now()))
     lifetimes = {"short": 0, "burst": 0, "reuse": draw.expovariate(1) * draw.randrange(2), "long": NEVER, "idle": NEVER}
     until = now() + lifetimes.get(habit, draw.expovariate(1 / 15))
-    orders = ["echo"] if habit in ("burst", "idle") else ["echo"] * 49 + ["big"]
+    orders = ["echo"] if habit in ("burst", "idle") or call.round_trip_s else ["echo"] * 49 + ["big"]
     pause = draw.choice([0.2, 0.7, 0.7, 1.5, 3]) if habit != "silent" else 6
     await call.ask(draw.randint(130, 400), draw.choice(orders), count=draw.choice([1, 1, 2]))
     while now() < min(until, last_at):
         await call.idle(min(NEVER if habit == "idle" else draw.expovariate(1 / pause), last_at - now()))
-        if draw.random() < 0.02:
+        if draw.random() < 0.02 and not call.round_trip_s:
             await call.ask(draw.choice([5_000, 30_000, 300_000]))
         else:
             await call.ask(draw.randint(130, 400), draw.choice(orders))
@@ -333,13 +375,49 @@ def repeat_packets(until, one_in, late_s):
     loop.add_reader(link, repeat)
 
 
-async def phones(folder):
-    plan, stamped = plan_of(folder), os.environ["HOVER_NODE"] == "phone"
-    seed, kind, last_at = plan["seed"], "t" if stamped else "n", plan["faults_end"] + SETTLE_S
+def go_behind_nat(log, stamped):
+    """Moves this process to a namespace behind its node's NAT. A child carries the packets, slowly."""
+    def make_radio(script):
+        device = os.open("/dev/net/tun", os.O_RDWR)
+        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"radio0", BARE_TUN))
+        subprocess.run(["sh", "-ec", f"ip link set lo up; ip link set radio0 txqueuelen 9999 up; {script}"], check=True)
+        return device
+
+    nat = make_radio("ip route add 10.64.0.0/16 dev radio0; ip route add fd00::/96 dev radio0")
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
+    handset = make_radio("ip route add local 10.64.0.0/16 dev lo; ip route add local fd00::/96 dev lo; "
+                         f"ip route add default dev radio0; ip -6 route add default dev radio0; {PATIENCE % 5000} "
+                         f"net.ipv6.ip_nonlocal_bind=1 net.ipv4.tcp_timestamps={stamped:d} "
+                         "net.ipv4.tcp_no_metrics_save=1")
+    if child := os.fork():
+        return atexit.register(os.kill, child, signal.SIGKILL)
+    loop, answers = asyncio.new_event_loop(), {}
+
+    def carry(source, sink):
+        packet = os.read(source, 2000)
+        size, tcp = (4, 20) if packet[0] >> 4 == 4 else (16, 40)
+        end = tcp - size * (source == handset)  # Of the phone's address.
+        index = int.from_bytes(packet[end - 2:end], "big") % 4096 - 512
+        loop.call_later(round_trip_of(index) / 2, os.write, sink, packet)
+        if source == nat and len(packet) >= tcp + 20 and packet[tcp + 13] & 0x12 == 0x12:
+            port, seq = struct.unpack_from("!HI", packet, tcp + 2)
+            if answers.setdefault(packet[tcp - 2 * size:tcp + 4] + packet[tcp + 8:tcp + 12], seq) != seq:
+                log("second answer", address=phone_address(stamped, index), port=port)
+
+    loop.add_reader(nat, carry, nat, handset)
+    loop.add_reader(handset, carry, handset, nat)
+    loop.run_forever()
+
+
+async def phones(folder, group="plain"):
+    plan, node = plan_of(folder), os.environ["HOVER_NODE"]
+    stamped, caller = node == "phone", node if group == "callers" else None
+    kind = f"b{NODES.index(node)}{time.monotonic_ns() // 10**8}" if caller else "t" if stamped else "n"
+    seed, last_at = plan["seed"], plan["faults_end"] + SETTLE_S
     log, hints = Log(folder, "phones-" + kind), {"at": -NEVER}
     every_door = [[address, port] for *addresses, ports in SITES.values() for address in addresses if address
                   for port in PORTS]
-    if plan["net"] in ("messy", "wild"):
+    if plan["net"] in ("messy", "wild") and group == "plain":
         repeat_packets(plan["faults_end"], *{"messy": (20, 1.5), "wild": (6, 6)}[plan["net"]])
 
     def doors_for(index, any_door=False):
@@ -350,6 +428,11 @@ async def phones(folder):
 
     async def one(index, serial, draw, habit, port, door, isn=None, give_up_at=last_at + LAST_WORD_S):
         call = Call(log, f"{kind}{index}.{serial}", phone_address(stamped, index), port, door, isn)
+        if group == "nat":
+            call.source = call.address.replace("100.", "10.", 1).replace("2001:db8:1:", "fd00:")
+            call.round_trip_s = round_trip_of(index)
+        elif caller:
+            call.address, call.source, call.caller = f"100.64.6.{NODES.index(caller) + 1}", "", caller
         # A phone that waits for an answer sends nothing, and a reset is due only at its next packet.
         nudge = call.loop.call_later(give_up_at - now() - LAST_WORD_S + 2, call.keep_alive)
         patience = CONNECT_S if door in doors_for(index) else KNOCK_S
@@ -368,8 +451,10 @@ async def phones(folder):
 
     async def phone(index):
         draw, habit = random.Random(f"{seed} {kind} {index}"), HABITS[index // 2 % len(HABITS)]
-        ports, door = draw.sample(range(2000, 60000), 5000), None
-        for serial in range(0, 20000, 4):
+        habit = "short" if group == "nat" and index % 3 else habit  # So that many are dialling at every moment.
+        ports = range(index * 8 + 1000, 60000, 15) if caller else range(2000, 60000)  # A host's callers share none.
+        ports, door = draw.sample(ports, 3000), None
+        for serial in range(0, 12000, 4):
             await asyncio.sleep(draw.choice([0, 0, 0.3]) if habit == "reuse" and serial else draw.uniform(0, 0.6))
             if now() > last_at - 2:
                 return
@@ -389,9 +474,15 @@ async def phones(folder):
             if now() < until:
                 await one(index, serial, draw, "burst", 2001 + 2 * serial, door, give_up_at=until + 10)
 
-    await asyncio.gather(*map(phone, range(PHONES)))
-    await asyncio.gather(*map(burst, range(PHONES, PHONES + 60)))
-    log("finished")
+    await asyncio.gather(*map(phone, {"plain": range(PHONES), "nat": BEHIND_NAT, "callers": CALLERS}[group]))
+    if group == "plain":
+        await asyncio.gather(*map(burst, range(PHONES, PHONES + 60)))
+        log("finished")
+
+
+def slow_phones(folder):
+    go_behind_nat(Log(folder, "radio"), os.environ["HOVER_NODE"] == "phone")
+    asyncio.run(phones(folder, "nat"))
 
 
 def flood(to, to_port, kind, count):
@@ -476,7 +567,7 @@ class Operator:
         self.serial += 1
         began = now()
         status, answer = self.insist("/v1/changes", {**body, "request_id": str(self.serial)})
-        if status != 200:
+        if status not in (200, 202):
             return self.log("refused", body=body, status=status, answer=answer)
         self.state = after
         self.log("change", began=began, body=body, answer=answer, state=after, **notes)
@@ -613,7 +704,7 @@ class Operator:
             node, weight = draw.choice(active), draw.randint(1, 3)
             after["backends"][node]["weight"] = weight
             self.change({"op": "weight", "backends": [address_of(node)], "weight": weight}, after)
-        elif choice < 0.81 and rovers and "caps" not in self.without:
+        elif choice < 0.81 and rovers and "caps" not in self.without and not (Path(self.folder) / "old").exists():
             self.add_backends([draw.choice(rovers)], cap=draw.choice([0, 15, 30, 50]))
         elif choice < 0.88:
             self.apply()
@@ -625,22 +716,45 @@ class Operator:
         elif choice < 0.97:
             self.change({"op": "stamps", "enabled": draw.random() < 0.7}, after)
         elif "balancing" not in self.without:
-            self.change({"op": "settings", "balance": draw.choice(["connections", "weight"]),
+            self.change({"op": "settings", "balance": draw.choice(["connections", "load", "weight"]),
                          "slow_start_s": draw.choice([0, 0, 10])}, after)
+
+    def rebalance(self):
+        while not self.finished.wait(random.uniform(5, 25)) and now() < self.plan["faults_end"] - 10:
+            began = now()
+            said = subprocess.run(["timeout", "4", "hover", "rebalance", "--rate", str(REBALANCE_RATE)],
+                                  capture_output=True, text=True)
+            self.log("rebalance", began=began, said=said.stdout + said.stderr)
+
+    def await_eviction(self, flag):
+        """Makes no change while the last backend is off, and notes whether it was evicted."""
+        after, began = self.draft(), now()
+        flag.rename(flag.with_name("heeded"))
+        time.sleep(13)
+        listed = [entry["address"] for entry in self.insist("/v1/backends")[1]["backends"]]
+        if address_of(NODES[-1]) not in listed and after["backends"][NODES[-1]]["state"] == "active":
+            after["backends"][NODES[-1]]["state"], self.state = "out", after
+            self.log("change", began=began + 4, body={"op": "evicted", "force": True}, answer={}, state=after)
+            self.back_at[(NODES[-1],)] = now() + 3, False
 
     def write(self):
         faults_end = self.plan["faults_end"]
         doomed = [(now() + self.draw.uniform(4, 20), site)
                   for site in self.draw.sample(sorted(set(SITES) - {"default"}), 2)]
         while now() < faults_end - 1:
-            time.sleep(self.draw.uniform(0, self.plan["rest_s"]))
+            is_paired, serial = "overlaps" in self.without, self.serial
+            await_beat(self.draw) if is_paired else time.sleep(self.draw.uniform(0, self.plan["rest_s"]))
+            if (flag := Path(self.folder) / "silence").exists():
+                self.await_eviction(flag)
             for what, (at, has_gone) in list(self.back_at.items()):
-                if now() > at and self.bring_back(what, has_gone):
+                if now() > at and not (is_paired and self.serial > serial) and self.bring_back(what, has_gone):
                     del self.back_at[what]
             for at, site in [each for each in doomed if each[0] < now() and each[1] not in self.back_at]:
-                doomed.remove((at, site))
-                self.remove_service(site, True)
-            self.work()
+                if not is_paired:
+                    doomed.remove((at, site))
+                    self.remove_service(site, True)
+            if not is_paired or self.serial == serial:
+                self.work()
         for what, (at, has_gone) in self.back_at.items():
             if not has_gone:
                 self.bring_back(what, False)
@@ -692,6 +806,8 @@ class Operator:
         for function, *arguments in [(self.read, each) for each in self.controllers] + [(self.explain,)] + [
                 (self.watch, index) for index in range(BALANCERS)]:
             threading.Thread(target=function, args=arguments, daemon=True).start()
+        if "balancing" not in self.without:
+            threading.Thread(target=self.rebalance, daemon=True).start()
         self.write()
         time.sleep(max(4, self.plan["faults_end"] + SETTLE_S - now()))
         for path in "/v1/backends", "/v1/services", "/v1/log?limit=10000":
@@ -701,6 +817,24 @@ class Operator:
 
 
 # ---- Faults ----
+
+def install(folder, program):
+    """The lab starts whichever `hover` is beside it."""
+    (folder / "next").write_text(LAUNCHER % Path(program).resolve())
+    (folder / "next").chmod(0o755)
+    (folder / "next").replace(folder / "hover")
+
+
+def upgrade(hover_lab, folder, log):
+    for kind, count in ("control", 3), ("balancer", BALANCERS), ("gate", BACKENDS):
+        for index in range(count):
+            began = now()
+            hover_lab("do", "stop", f"{kind}:{index}", "for_s=0.2")
+            time.sleep(3)
+            log("fault", began=began, struck=now(), action="stop", node=f"{kind}:{index}", words=["upgrade"])
+    (folder / "old").unlink()
+    log("upgraded")
+
 
 def make_faults(hover_lab, me, folder, log):
     plan = plan_of(folder)
@@ -750,9 +884,19 @@ def make_faults(hover_lab, me, folder, log):
         threads.append(threading.Thread(target=function, args=arguments))
         threads[-1].start()
 
+    if not {"eviction", "reboots", "faults"} & {*plan["without"]}:
+        (folder / "silence").touch()
+        while (folder / "silence").exists() and now() < faults_end:
+            time.sleep(0.05)
+        fault("kill", NODES[-1], 10, "disk=kept")
+        time.sleep(3)
     while now() < faults_end - 2:
-        time.sleep(draw.uniform(0.2, 1.6) * plan["calm"])
         seconds, choice = draw.uniform(0.3, 5) if draw.random() < 0.92 else plan["longest_fault_s"], draw.random()
+        if "overlaps" in plan["without"]:
+            await_beat(draw)
+            seconds = min(seconds, 4)
+        else:
+            time.sleep(draw.uniform(0.2, 1.6) * plan["calm"])
         balancer, backend, control = (f"{kind}:{draw.randrange(count)}" for kind, count in
                                       (("balancer", BALANCERS), ("backend", BACKENDS), ("control", 3)))
         disk = "disk=" + draw.choice(["kept", "kept", "empty", "old"])
@@ -793,7 +937,7 @@ def make_faults(hover_lab, me, folder, log):
                                     draw.choice(["disk=old", "disk=empty"]))
         if node == backend and action in (*DEATHS, "zone") and "reboots" in plan["without"]:
             continue
-        if (action, node) == ("lose", backend):
+        if (action, node) == ("lose", backend) and "overlaps" not in plan["without"]:
             seconds = 9
         if node == backend and "eviction" not in plan["without"] and (action in (*DEATHS, "zone")
                                                                       or "from=balancer:0-2" in words):
@@ -878,10 +1022,12 @@ class Record:
             killed = [fault["began"] for fault in self.faults(held["t"], NEVER, held["node"], DEATHS)
                       if fault["struck"] > held["t"]]
             held["until"] = min([held.get("gone", NEVER), self.over, *killed])
+        self.upgraded = max([-NEVER] + [entry["t"] for entry in self.entries["upgraded"]])
         self.find_owners()
         self.find_changes()
 
     def breaks(self, promise, at, text):
+        promise += ", before the upgrade's end" * (at < self.upgraded)
         self.broken[promise].append(f"{at - self.start:7.2f} s  {text}")
 
     def faults(self, start, end, nodes="", actions=None):
@@ -954,10 +1100,15 @@ class Record:
 
     def ending(self, call, until):
         """What may rightly have ended a call by then: its backend's crash or forced removal, or a deadline."""
-        gone = min([until] + [held.get("gone", NEVER) for held in call["sockets"]])
+        gone = min([until] + [held.get("gone", NEVER) for held in call["sockets"] if held.get("how") != "bye"])
         for node in call["nodes"]:
             if any(fault["struck"] > call["t"] for fault in self.faults(call["t"], gone, node, DEATHS)):
                 return "crash"
+        if call["caller"] and self.faults(call["t"], until + 1, call["caller"], DEATHS):
+            return "caller"
+        if any(held.get("how") == "ECONNABORTED" for held in call["sockets"]) and any(
+                each["began"] < gone < each["t"] + REBALANCE_STOPS_S for each in self.entries["rebalance"]):
+            return "rebalance"
         for kind, orders in [("deadline", self.drains[node]) for node in call["nodes"]] + [
                 ("closing", self.removals[call["site"]])]:
             for order in orders:
@@ -984,6 +1135,10 @@ class Record:
             plight = ", just accepted"
         else:
             plight = ", its gate down" * bool(self.faults(call["t"], call["ended"], gate_of(call["node"])))
+        if any((each["address"], each["port"]) == tuple_of(call)[:2] and call["t"] < each["t"] < call["ended"]
+               for each in self.entries["second answer"]):
+            return ", answered twice"
+        plight += ", behind the NAT" * bool(call["round_trip_s"]) + ", from a backend" * bool(call["caller"])
         return plight + ", with a SYN flood" * any(flood["kind"] == "syn" for flood in self.entries["flood"])
 
     def check_bytes(self, call):
@@ -996,23 +1151,25 @@ class Record:
             self.breaks("C1 bytes skipped", call["t"], self.describe(call))
         if not all(entry["right"] for entry in call["got"] + call["greeted"]):
             self.breaks("C1 wrong answer", call["t"], self.describe(call))
-        if any(held["address"] and tuple_of(held) != tuple_of(call) for held in call["sockets"]):
+        if call["node"] != call["caller"] and any(  # A host may call itself from the service's address.
+                held["address"] and tuple_of(held) != tuple_of(call) for held in call["sockets"]):
             self.breaks("C10/N24 wrong address", call["t"], self.describe(call))
-        for entry in [entry for entry in call["seen"] if call["node"] not in (None, entry["node"])][:1]:
+        seen = [entry for entry in call["seen"] if entry["node"] != call["caller"]]  # A caller sees its echoes.
+        for entry in [entry for entry in seen if call["node"] not in (None, entry["node"])][:1]:
             crashed = self.ending(call, entry["t"]) == "crash"
             self.breaks("B10 stray of a crashed backend" if crashed else "B15/B18 stray", entry["t"],
                         f"{self.describe(call)} came to {entry['node']}")
 
     def check_place(self, call):
         """A node may be 3 s behind, or further if it was out of reach."""
-        if not call["node"]:
+        if not call["node"] or call["node"] == call["caller"] and call["t"] < self.upgraded:  # 0.6.0 kept those.
             return
         door, node, until = (call["to"], call["to_port"]), call["node"], call["connected"][0]["t"]
 
         def fault_under(change):
             backend = change["state"]["backends"][node]
             if door not in change["doors"]:
-                return "N28/C11 new connection at a closed door"
+                return node != call["caller"] and "N28/C11 new connection at a closed door"
             return None if change["doors"][door].get(backend["pool"]) else "N25/N26 wrong pool"
 
         if not all(map(fault_under, changes := self.between(call["t"], until))):
@@ -1023,7 +1180,8 @@ class Record:
                      -NEVER)
         self.figures["placed_by_an_old_set"] += 1
         if call["t"] - since > SPREADS_S:
-            self.breaks(fault_under(changes[0]), call["t"], f"{call['t'] - since:.2f} s late: {self.describe(call)}")
+            self.breaks(fault_under(changes[0]) + ", its own host" * (node == call["caller"]), call["t"],
+                        f"{call['t'] - since:.2f} s late: {self.describe(call)}")
         else:
             self.figures["oldest_set_s"] = max(self.figures["oldest_set_s"], round(call["t"] - since, 2))
 
@@ -1034,7 +1192,7 @@ class Record:
             capped = any(change["state"]["backends"][node]["cap"] for node in call["syns"]
                          for change in self.between(call["t"] - SPREADS_S, at))
             self.breaks("C1 reset at a cap, known" if capped else "F1/C8 refused", at, f"{how}: {self.describe(call)}")
-        elif how == "hung" and all(door in change["doors"] for change in changes):
+        elif how == "hung" and not call["caller"] and all(door in change["doors"] for change in changes):
             anchors = [ANCHORS[POOLS.index(pool)] for change in changes for pool in change["doors"][door]]
             faults = self.faults(call["t"] - 2, at, (*anchors, *map(gate_of, anchors), *call["syns"]))
             if time_outside(faults + self.blocks[call["address"]], call["t"], at) > 10:
@@ -1045,10 +1203,12 @@ class Record:
         if not call["connected"]:
             return self.check_unconnected(call, how, at)
         self.figures["connected"] += 1
+        self.figures["behind_the_nat"] += bool(call["round_trip_s"])
+        self.figures["between_backends"] += call["caller"] not in (None, call["node"])
         self.check_place(call)
-        if call["leaving"]:
-            return
         ending = self.ending(call, at)
+        if call["leaving"] or call["caller"] and (not call["end"] or ending == "caller"):
+            return
         if how == "hung":
             removals = [each for each in self.removals[call["site"]] if each["due"] + CLOSING_S < at
                         and call["t"] < each["undone"] and each.get("is_gone", True)]
@@ -1070,8 +1230,7 @@ class Record:
         gone = min([at] + [held.get("gone", NEVER) for held in call["sockets"]])
         if any(each["deadline"] < each["undone"] < gone < each["undone"] + 3.3 for each in self.removals[call["site"]]):
             return "N28 reset after a removal was called off, known"
-        if not call["sockets"] and any(change["state"]["backends"][node]["cap"] for node in call["nodes"]
-                                       for change in self.between(call["t"] - SPREADS_S, at)):
+        if not call["sockets"] and self.is_capped(call, at) and "twice" not in self.circumstance(call):
             return "C1 reset at a cap, known"
         if any(drain["began"] < at < drain["undone"] + 5 for node in call["nodes"] for drain in self.drains[node]):
             return "B8/D2/D4 reset in a drain" + self.circumstance(call)
@@ -1079,7 +1238,7 @@ class Record:
 
     def check_heirs(self, call):
         """An idle phone of a dead backend is told, if at most one other gate has died meanwhile."""
-        if call["habit"] != "idle" or not call["got"]:
+        if call["habit"] != "idle" or not call["got"] or call["caller"]:
             return
         node, held, told = call["node"], call["sockets"][0], min([call["ended"]] + [s["t"] for s in call["sent"][2:]])
         spoke = [sent["t"] for sent in call["sent"] if sent["t"] > call["got"][0]["t"] + 1]
@@ -1095,20 +1254,30 @@ class Record:
             if time_outside(self.faults(death["t"], until, (node, gate_of(node), "control")), death["t"], until) > 25:
                 self.breaks("N5 idle phone not told", death["t"], self.describe(call))
 
+    def is_capped(self, call, until):
+        """A connected phone waits for a place at a full backend."""
+        return any(change["state"]["backends"][node]["cap"] for node in call["nodes"]
+                   for change in self.between(call["t"] - SPREADS_S, until))
+
     def check_waits(self, call):
         """Delay is not promised, but a long one with the backend up and within reach shows that something is stuck."""
         for sent, got in zip(call["sent"], call["got"]):
-            if got["t"] - sent["t"] > 1 and call["node"] and not sent.get("is_large"):
-                faults = self.faults(sent["t"] - 20, got["t"], (call["node"], gate_of(call["node"]))) + [
+            if got["t"] - sent["t"] > 1 and call["node"] and not sent.get("is_large") and not (
+                    sent["t"] < call["sockets"][0]["t"] and self.is_capped(call, got["t"])):
+                hosts = call["node"], gate_of(call["node"]), call["caller"] or call["node"]
+                faults = self.faults(sent["t"] - 20, got["t"], hosts) + [
                     block for block in self.blocks[call["address"]] if block["began"] < got["t"]]
                 # The server's TCP backs off for as long again as it was out.
                 wait = got["t"] - max([sent["t"]] + [2 * fault["t"] - min(fault["began"], sent["t"]) for fault in faults
                                                      if fault["t"] + 2 > sent["t"]])
                 self.figures["longest_wait_s"] = max(self.figures["longest_wait_s"], round(wait, 1))
-                if wait > (STALL_S if self.entries["fault"] or self.net in ("lossy", "wild") else 3):
-                    self.breaks("B18/N27 stalled", sent["t"], f"for {wait:.1f} s: {self.describe(call)}")
+                patience = STALL_S if self.entries["fault"] or self.net in ("lossy", "wild") else 3
+                if wait > patience + 3 * call["round_trip_s"]:
+                    self.breaks("B18/N27 stalled" + self.circumstance(call), sent["t"],
+                                f"for {wait:.1f} s: {self.describe(call)}")
         for entry in call["ungreeted"]:
-            if entry["t"] - call["connected"][0]["t"] > 20 and not self.ending(call, entry["t"]):
+            if entry["t"] - call["connected"][0]["t"] > 20 and not self.ending(call, entry["t"]) \
+                    and not self.is_capped(call, entry["t"]):
                 down = self.faults(call["t"], entry["t"], tuple(map(gate_of, call["nodes"])))
                 known = ", known" * (time_outside(down, call["connected"][0]["t"], entry["t"]) < 5)
                 self.breaks("C1/F1 never greeted" + self.circumstance(call) + known, entry["t"], self.describe(call))
@@ -1122,7 +1291,7 @@ class Record:
 
     def check_drains(self):
         for call in self.calls.values():
-            for drain in self.drains[call["node"]]:
+            for drain in self.drains[call["node"]] if call["node"] != call["caller"] else ():
                 if drain["acked"] < call["t"] and call["connected"][0]["t"] < drain["undoing"]:
                     self.breaks("B7/D1 new on draining" + ", unconfirmed" * bool(drain["answer"].get("unconfirmed")),
                                 call["t"], f"{call['t'] - drain['acked']:.2f} s after: {self.describe(call)}")
@@ -1143,7 +1312,8 @@ class Record:
     def check_caps(self):
         """Only the sockets that were read from afterwards are counted, since a server notices an end late."""
         for node in ROVERS:
-            sockets = [held for held in self.sockets.values() if held["node"] == node and "last_read" in held]
+            sockets = [held for held in self.sockets.values() if held["node"] == node and "last_read" in held
+                       and held["address"] not in (address_of(node), held["to"])]  # Its own calls pass no gate.
             lasting = [held for held in sockets if held["last_read"] > held["t"] + 1]
             for held in sockets:
                 at = held["t"]
@@ -1191,6 +1361,9 @@ class Record:
                                "cap": entry["max_connections"] or 0}
             if shown and entry["held"] and any(each["state"] == "out" for each in allowed):
                 continue
+            if not shown and "eviction" not in self.entries["run"][0]["run"]["without"] and any(
+                    fault["t"] - fault["began"] > 5 for fault in self.faults(request["t"] - 10, request["t"], node)):
+                continue  # A slow lab has kept it silent for long enough.
             if shown not in allowed and (shown or not any(each["state"] in ("leaving", "out") for each in allowed)):
                 self.breaks("B11/A1 wrong list of backends", request["t"], f"{node} is {shown}, not one of {allowed}")
 
@@ -1310,6 +1483,7 @@ def judge(folder):
     print(json.dumps({"verdict": ["held", "broke", "none"][code], **entries["run"][0]["run"],
                       "calls": len(record.calls),
                       "answers": len(entries["got"]), "faults": len(entries["fault"]), "floods": len(entries["flood"]),
+                      "second_answers": len(entries["second answer"]),
                       "changes": collections.Counter(change["body"]["op"] for change in entries["change"]),
                       **record.figures,
                       "broken": {promise: len(cases) for promise, cases in sorted(record.broken.items())}}))
@@ -1321,6 +1495,7 @@ def doctor(folder):
     entries = load(folder)
     record = Record(entries).check()
     call = next(call for call in record.calls.values() if len(call["got"]) > 3 and call["leaving"]
+                and call["node"] in ANCHORS and not call["caller"]
                 and not record.ending(call, NEVER) and not record.faults(call["t"] - 5, call["ended"], call["node"]))
     name, other = call["call"], next(node for node in NODES if node != call["node"])
 
@@ -1386,12 +1561,26 @@ def doctor(folder):
     return 1 if missed else 0
 
 
+def lead_backends_out(program, lab):
+    """The lab's router answers only phones, so the backends' calls leave by a link to the phones' NAT."""
+    def shell(node, script):
+        return [program, "exec", "--dir", lab, node, "--", "sh", "-ec", script]
+
+    link = "ip address add 169.254.7.%d/30 dev out0; ip link set out0 up; ip route add %s/24 via 169.254.7.%d"
+    with subprocess.Popen(shell("phone", "echo $$; read go; " + link % (2, "10.128.0.0", 1)), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as nat:
+        subprocess.run(shell("router:0", f"ip link add out0 type veth peer out0 netns {int(nat.stdout.readline())}; "
+                             + link % (1, V4 + "0", 2)), check=True)
+        nat.communicate(b"\n")
+
+
 def run(program, seed, seconds, *flags):
     options, seed = dict(zip(flags[::2], flags[1::2])), int(seed)
     draw, keep, sabotaged = random.Random(f"{seed} plan"), options.pop("--keep", None), options.pop("--sabotage", None)
     net = options.pop("--net", ["clean", "lossy", "messy", "wild"][seed % 4])
     drawn = [part for part, odds in (("faults", 0.12), ("reboots", 0.3), ("floods", 0.5), ("caps", 0.5),
-                                     ("balancing", 0.5), ("late-calloffs", 0.5), ("recoveries", 0.6), ("eviction", 0.7))
+                                     ("balancing", 0.5), ("late-calloffs", 0.5), ("recoveries", 0.6), ("eviction", 0.7),
+                                     ("overlaps", 0.4))
              if draw.random() < odds]
     without = options.pop("--without", ",".join(drawn)).split(",")
     options.setdefault("--engine", "udp" if seed % 5 == 0 else "xdp")
@@ -1402,6 +1591,11 @@ def run(program, seed, seconds, *flags):
             "firewalls": [] if "firewalls" in without else draw.sample(NODES, BACKENDS // 2),
             "rest_s": draw.choice([0.1, 1.2, 1.2, 3]), "longest_fault_s": draw.choice([12, 12, 40])}
     publish(folder, "plan", plan)
+    old, new = options.pop("--upgrade-from", None), Path(program).resolve().with_name("hover")
+    program = shutil.copy(program, folder)
+    install(folder, old or new)
+    if old:
+        (folder / "old").touch()
 
     def hover_lab(command, *words):
         return subprocess.run([program, command, "--dir", lab, *map(str, words)], check=True, capture_output=True,
@@ -1413,9 +1607,9 @@ def run(program, seed, seconds, *flags):
               *path, *(word for pair in options.items() for word in pair))
     try:
         for node in "phone", "phone-no-timestamps":
-            # A phone asks again every 2 s at least, so that its silence is never its own backoff.
-            hover_lab("exec", node, "--", "sysctl", "-e", "net.ipv4.tcp_rto_max_ms=2000", "net.ipv4.tcp_retries2=200",
-                      "net.ipv4.tcp_syn_retries=60", "net.ipv4.tcp_max_tw_buckets=0")
+            hover_lab("exec", node, "--", "sh", "-ec", f"nft '{NAT}'; {PATIENCE % 2000} net.ipv4.ip_forward=1 "
+                      "net.ipv6.conf.all.forwarding=1")
+        lead_backends_out(program, lab)
         if net == "wild":  # As an iPhone's keepalives have none, some phones' bare ACKs lose their timestamps.
             hover_lab("exec", "phone", "--", "nft", "table inet bare { chain out { type filter hook output priority 0; "
                       "tcp sport & 7 == 1 tcp flags == ack meta length < 120 reset tcp option timestamp; }; }")
@@ -1423,11 +1617,16 @@ def run(program, seed, seconds, *flags):
         log("run", run={"seed": seed, "seconds": float(seconds), "net": net, "without": ",".join(without),
                         "rest_s": plan["rest_s"], **options})
         publish(folder, "plan", {**plan, "faults_end": now() + float(seconds)})
+        roles = [(node, role) for node in ("phone", "phone-no-timestamps")
+                 for role in ["phones"] + ["slow-phones"] * ("nat" not in without)] + [("operator", "operate")]
         actors = [subprocess.Popen([program, "exec", "--dir", lab, node, "--", *me, role, folder])
-                  for node, role in (("phone", "phones"), ("phone-no-timestamps", "phones"), ("operator", "operate"))]
+                  for node, role in roles]
         if sabotaged:
             threading.Thread(target=sabotage, args=(hover_lab, sabotaged)).start()
         time.sleep(2)
+        if old:
+            install(folder, new)
+            upgrade(hover_lab, folder, log)
         make_faults(hover_lab, me, folder, log)
         for actor in actors:
             actor.wait(timeout=SETTLE_S + LAST_WORD_S + SHARE_S + 90)
@@ -1437,6 +1636,7 @@ def run(program, seed, seconds, *flags):
         log("over")
     finally:
         hover_lab("down")
+        os.unlink(program)
         shutil.rmtree(lab / "disks", ignore_errors=True)
         shutil.rmtree(lab / "old-disks", ignore_errors=True)
     try:
@@ -1449,7 +1649,7 @@ def run(program, seed, seconds, *flags):
 def main(role, *arguments):
     roles = {"serve": lambda folder: asyncio.run(serve(folder)), "phones": lambda folder: asyncio.run(phones(folder)),
              "set-up": lambda folder: Operator(folder).set_up(), "operate": lambda folder: Operator(folder).operate(),
-             "flood": flood, "judge": judge, "doctor": doctor}
+             "slow-phones": slow_phones, "flood": flood, "judge": judge, "doctor": doctor}
     return roles[role](*arguments) if role in roles else run(role, *arguments)
 
 
