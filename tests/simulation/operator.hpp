@@ -29,7 +29,7 @@ class Operator {
   // Ends each block, cap and removal of a service, so that every phone can be served.
   void clear_the_way();
 
-  [[nodiscard]] bool is_idle() const { return under_way_ == 0; }
+  [[nodiscard]] bool is_idle() const { return under_way_ == 0 && !is_applying_; }
   [[nodiscard]] const std::vector<Intent>& intents() const { return intents_; }
   [[nodiscard]] Duration deadline() const { return deadline_; }
   [[nodiscard]] bool has_second_port() const { return has_second_port_; }

@@ -147,7 +147,7 @@ void Operator::set_block(bool blocks, const Action& then) {
 // A list names every backend, so it waits for the other changes to end, and they wait for it.
 void Operator::apply_list(bool lifts_caps, const Action& then) {
   is_applying_ = true;
-  if (!is_idle()) return world_.time.after(100ms, [=, this] { apply_list(lifts_caps, then); });
+  if (under_way_ != 0) return world_.time.after(100ms, [=, this] { apply_list(lifts_caps, then); });
 
   Change change{.op = Op::apply, .services = {{}}};
   std::vector<size_t> listed;
