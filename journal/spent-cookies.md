@@ -85,7 +85,7 @@ The count of periods was only on the backend's disk. After a reboot with an empt
 | **Hear it from the balancers, which keep it to check cookies** | |
 
 Each poll carries the sealing that its balancer last heard. A gate with no file goes on from the first that it is told, unless it has answered a SYN by then. Controllers poll too, so they do the same, and keep the seals in their [recollection](recollection.md), which needs no commit.
-If no node in reach knows them, new ones that are drawn at random pass 2 of 1,024, and the test still shows that.
+If no node in reach knows them, new ones that are drawn at random pass 2 of 1,024. So the gate then takes [only the cookies that it remembers](overflow.md).
 
 ## Cookies that are forgotten
 
@@ -115,7 +115,7 @@ A copy of its SYN gets another cookie after one turn. The gate writes the reprie
 
 These are calculated. While a row has lost a handshake, that one's cookie is unknown, so the seals stand still and the first proof applies. For one round of polls after a turn, a handshake without timestamps needs a lookup.
 At first only the process held the list of reprieves, and a model tester had a phone reset by restarting it. The list is now in the file of seals too, and a new process also reads the cache.
-A pending handshake is still refused if it waits through two turns, a flood comes, the gate then loses both its process and its folder, and over a million more connections open, all within 35 minutes.
+It is in [a map](overflow.md) as well, since the process and its folder can be lost together.
 
 ## Seals that never stop
 
@@ -128,7 +128,7 @@ In 0.6.0 the seals stood still while any row had lost a handshake. We took that 
 | Evict nothing from the cache | One host could shut a backend |
 | **Always turn** | A message that is read twice is worse than a refused phone, who knows of it |
 
-So a handshake that the cache has lost is good for one whole turn at least, which is four connections for each row. These figures are calculated:
+So a handshake that the cache and [its overflow](overflow.md) have lost is good for one whole turn at least, which is four connections for each row. These figures are calculated:
 
 | `sizes.backend_connections` | Connections in a turn | A second, over 35 minutes |
 | --- | --- | --- |

@@ -69,4 +69,18 @@ We first ruled out a timestamp too, since a phone refuses any earlier one afterw
 With each challenge the gate now also *hails* the rival with that value, in a bare ACK at the rival's own numbers. A question would not do, since a phone takes no timestamp from a segment before its window.
 A packet that still echoes its SYN-ACK cannot win. A live rival waits no longer than before, unless both hails are lost.
 
-A rival whose echo is anything else, as behind a middlebox that rewrites it, is judged as one without timestamps. The cost falls on a stack that takes no timestamp from a bare ACK, against RFC 7323: it cannot win, and must dial again.
+A rival whose echo is anything else, as behind a middlebox that rewrites it, is judged as one without timestamps.
+
+## Outliving every late packet
+
+"No rule ends that for every phone" assumed that the gate must decide within seconds. Every late packet of the last phone was sent before the new one had the 5-tuple, so before the contest began.
+An answer that comes after any packet's life is therefore as fresh as an echo.
+
+| For a rival that echoes no hail | A live socket is reset | The real rival waits |
+| --- | --- | --- |
+| It wins after 2 s, as before | If three packets are 4 s late | 2 s |
+| It never wins | Never | Until it gives up, after minutes |
+| More challenges | If as many packets are late | Longer for each |
+| **It wins by an answer after 30 s** | If a packet lives for over 30 s | 30 s, and then for its next retransmission |
+
+30 s is the life that Linux's TIME_WAIT allows a packet. A reset is worse than a wait, so we pay that. It takes a phone without timestamps, and a late first segment of the port's last phone that comes before its own.

@@ -10,5 +10,5 @@
 - **Cost:** One in 11,000 of phones that reuse a tracked 5-tuple near its sequence number is not accepted, if a flood has pushed its handshake out.
 - **Why no fix is whole:** Take a new phone whose SYN the flood pushed out, and an old phone of the crashed backend whose next segment has the same 5-tuple and numbers. Without timestamps the two send the same bytes, and answer every question alike, since both are connected at those numbers. No node that is up remembers either. The first must be accepted, so the second is. The cookie's 32 bits less 8 for options, with two periods good, leave one in 2^23. Asking the phone first, or waiting for a retransmission, changes nothing.
 - **Peers are asked too:** If such a cookie would win over another backend's claim, the balancer first asks its peers for their entries, and waits 0.1 s. That delays only a new phone that a flood pushed out and that matches a claim. `tests/unit/balancer_evidence_test.cpp` holds it.
-- **Status:** Unfixable where no node that is up remembers the connection, which is the test's case `lost`. A balancer that has restarted since the crash lacks the claim, and asks no peer. To ask them about every handshake without timestamps would cost each of those phones 0.1 s and a question for each balancer.
-  For 5,000 such phones of a crashed backend, after a flood, the odds that one passes are about one in 2,000.
+- **The overflow:** The proof above holds only for a gate that has forgotten a handshake. It now [remembers those that it pushes out](../overflow.md), so it bounces a cookie that it never gave. That is the test's case `called_off`.
+- **Status:** Open after a flood of over 2 million SYNs at one gate, if no node that is up remembers the connection. The marked case `lost` stands for that: its set-up leaves the other backend with a pending handshake at the very same numbers.

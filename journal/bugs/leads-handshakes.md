@@ -4,7 +4,7 @@ Doubts that earlier rounds left, and what came of each. "By reading" means that 
 
 | The lead | Outcome |
 | --- | --- |
-| A later segment passes for a first, and its socket skips bytes | Fixed earlier by [the mask](../cookie.md#later-segments); two unit tests hold it. By reading, one case is left: a device that repeats its port and first number, whose handshake a flood has pushed out, and whose first segment to arrive starts at a multiple of 16,381. Its cookie is good because the one before is spent, whatever the seal |
+| A later segment passes for a first, and its socket skips bytes | Fixed earlier by [the mask](../cookie.md#later-segments); two unit tests hold it. [One more case](repeating_device_skips_bytes.md) is fixed too |
 | The host turns off an option in mid-handshake | Fixed earlier by [splicing](sysctl_resets_phones.md). A [copy of the SYN](syn_copy_loses_options.md) still lost the option, and no longer does |
 | A foreign timestamp passes for a stamp | No fix: the field has no more bits. An entry [outranks it](rewritten_echo_strays.md) once there is one |
 | A removed backend's segment passes for a cookie | [Narrowed](cookie_matched_by_chance.md) |
@@ -13,7 +13,7 @@ Doubts that earlier rounds left, and what came of each. "By reading" means that 
 | Only a first segment opens a socket | Fixed earlier for a handshake that the cache has. Otherwise the first segment's retransmission opens it. A cookie must expire, so 35 silent minutes have no fix; only a unit test's clock has run them |
 | A silent gate's claim holds up a new phone | Not if the cache has its handshake, as `test_silent_gates_entry_strays.py` shows. If a flood has pushed that out, it waits for the silent gate, since a live connection's segment can look the same |
 | A segment leaves unstamped | Not reached here: see [lost_rule_shows_clock](lost_rule_shows_clock.md) |
-| After a flood a blind ACK opens a socket | Halved, to one in 2^23. The other nine bits hold the options and the keepalive's reading |
+| After a flood a blind ACK opens a socket | [Only after a flood of millions](blind_ack_opens_a_socket.md) |
 | A phone with a fixed port and a dial timeout under 1 s | Not a bug. `test_tcp_traps.py` shows that it gets through, even if its RSTs are lost, which costs it 4 s |
 | A backlog is replayed by a starved balancer or a frozen host | Queues [drop what is old](../ranking-evidence.md#old-packets), and a spent cookie opens nothing. A frozen host's receive ring was not reached |
 | 250,000 sockets close at once, and turn the graves over | By reading, nothing reopens: [spent cookies](../spent-cookies.md) have their own table |

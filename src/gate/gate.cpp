@@ -187,6 +187,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   doorman_.hear_bound(poll.bound, now);
   health_.note_behind(poll.doors_behind);
   seals_.hear_of(poll.sealing, host_.clock_ms());
+  if (poll.members == 0 && poll.sealing == Sealing{}) seals_.hear_of_none();  // Only balancers count the members.
   PollAnswer answer{poll.serial, member_.version(), status(now)};
   answer.checkup = Checkup{release(), health_.ailments(), sealing_at(tables_, host_.clock_ms())};
   if (poll.wants_claims) {

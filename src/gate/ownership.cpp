@@ -56,7 +56,7 @@ LookupAnswer answer_lookup(const GateView& gate, Host& host, const Lookup& looku
   if (finish.valid) return {lookup.serial, finish.is_certain() ? Ownership::established : Ownership::half_open};
   if (socket.owns(numbers) || gate.graves(hash).has_owner(hash, numbers)) return {lookup.serial, Ownership::remnant};
   // A bare RST may also be for another backend that answered the same SYN, so it is acted on here and not sent for.
-  if (lookup.proof == Proof::seq) forget_handshake(gate, hash, lookup.seq - 1);
+  if (lookup.proof == Proof::seq) forget_handshake(gate, hash, lookup.seq - 1, clock_ms);
   const bool is_unsure = under_way || would_reset_its_phone(socket, lookup.ack);
   return {lookup.serial, is_unsure ? Ownership::unsure : Ownership::none};
 }

@@ -26,12 +26,6 @@ struct StoredPeriods {
   Digest check{};  // Of the fields above.
 };
 
-// Any number of these end the file. A damaged one reprieves no cookie, so they have no check.
-struct StoredReprieve {
-  uint64_t key = 0;
-  uint64_t answered_ms = 0;
-};
-
 auto checked(auto stored) {
   stored.check = {};
   stored.check = digest(encode(stored));
@@ -44,7 +38,6 @@ uint16_t periods_skipped(uint64_t life) { return 16 + remix(life) % (Cookie::sea
 
 // A row of 31 spent cookies overflows within two turns once in 10^9.
 constexpr uint32_t spent_per_row_per_turn = 4;
-constexpr uint32_t rows_per_reprieve = 2;
 constexpr uint32_t most_sampled_rows = 256;
 
 uint32_t sampled_rows(const GateView& gate) {
@@ -64,17 +57,30 @@ Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t cloc
     former_ = earlier.life == life ? periods.former : periods.latest;
     latest_ = periods.latest;
   }
-  while (earlier.life == life && reader.ok() && reader.rest().size() >= sizeof(StoredReprieve)) {
-    StoredReprieve reprieve;
+  // Any number of these end the file. A damaged one reprieves no cookie, so they have no check.
+  while (earlier.life == life && reader.ok() && reader.rest().size() >= sizeof(Reprieve)) {
+    Reprieve reprieve;
     reader.read(reprieve);
     reprieves_[reprieve.key] = reprieve.answered_ms;
   }
-  list_pending(clock_ms);  // In case the file was lost.
+  // In case the file was lost.
+  for (const auto& [key, answered_ms] :
+       std::span(gate.overflow->reprieves(gate.layout.rows), gate.overflow->reprieve_count))
+    reprieves_[key] = answered_ms;
+  list_pending(clock_ms);
 
-  if (std::exchange(gate.tables->life, life) == life) return;
+  const bool has_overflow = std::exchange(gate.overflow->life, life) == life;
+  if (std::exchange(gate.tables->life, life) == life) {
+    // The earlier programs run on until this process has loaded its own.
+    if (!has_overflow) gate.overflow->incomplete_until_ms.set(clock_ms + 2 * uint64_t{cookie_lifetime_ms});
+    return;
+  }
   tables_.sealing = {life};
   is_a_guess_ = earlier.format != StoredSeals::current_format || earlier.check != checked(earlier).check;
-  if (is_a_guess_) return;
+  if (is_a_guess_) {
+    gate.overflow->wary_until_ms.set(clock_ms + 2 * uint64_t{cookie_lifetime_ms});
+    return;
+  }
   tables_.sealing = earlier.origin;
   lost_tables_ = earlier.life == life;
   if (!lost_tables_) go_on_from({earlier.origin.life, earlier.period}, clock_ms);
@@ -93,7 +99,10 @@ void Seals::hear_of(const Sealing& former, uint64_t clock_ms) {
   is_a_guess_ = false;
   stored_period_.reset();
   go_on_from(former, clock_ms);
+  gate_.overflow->wary_until_ms.set(0);
 }
+
+void Seals::hear_of_none() const { gate_.overflow->wary_until_ms.set(0); }
 
 void Seals::go_on_from(const Sealing& former, uint64_t clock_ms) {
   tables_.last_boot = {former.life, static_cast<uint16_t>(former.period + 1)};
@@ -116,6 +125,12 @@ void Seals::turn(uint64_t clock_ms) {
   list_pending(clock_ms);
   // Spent cookies push these out too, so each is written again.
   for (const auto& [key, answered_ms] : reprieves_) gate_.spent(key).add_anew(key, answered_ms);
+  Reprieve* const list = gate_.overflow->reprieves(gate_.layout.rows);
+  uint32_t count = 0;
+  for (const auto& [key, answered_ms] : reprieves_) {
+    if (count < Overflow::most_reprieves(gate_.layout.rows)) list[count++] = {key, answered_ms};
+  }
+  gate_.overflow->reprieve_count = count;
 }
 
 // A reprieve must not outlast the record that its cookie is spent, or the cookie would be good again.
@@ -129,9 +144,8 @@ void Seals::end_needless_reprieves(uint64_t clock_ms) {
   });
 }
 
-// Reprieves take their room from the spent cookies, so a flood's fakes must not get one each.
 void Seals::list_pending(uint64_t clock_ms) {
-  const size_t most = (gate_.layout.rows + GateLayout::spare_spent_rows) / rows_per_reprieve;
+  const size_t most = Overflow::most_reprieves(gate_.layout.rows);
   for (const SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) {
     row.for_each(clock_ms, [&](const Handshake& pending) {
       const uint64_t key = SpentRow::reprieve_key({pending.word}, pending.cookie);
@@ -154,7 +168,7 @@ std::optional<Bytes> Seals::take_to_store(uint64_t clock_ms) {
   if (const Sealing current = sealing_at(tables_, clock_ms); current != latest_[0])
     latest_ = {current, latest_[0], latest_[1]};
   Writer(bytes).write(checked(StoredPeriods{former_periods(), latest_}));
-  for (const auto& [key, answered_ms] : reprieves_) Writer(bytes).write(StoredReprieve{key, answered_ms});
+  for (const auto& [key, answered_ms] : reprieves_) Writer(bytes).write(Reprieve{key, answered_ms});
   return bytes;
 }
 

@@ -12,7 +12,8 @@ namespace hover {
 // Keeps one boot's cookies from passing for the next one's, and good within their own.
 //
 // A seal counts periods of time, and the count goes on from boot to boot, so two boots never agree on one. A host that
-// has lost the file learns the count from a balancer or a controller. If none knows it, one old cookie in 512 passes.
+// has lost the file learns the count from a balancer or a controller. If none knows it, one old cookie in 512
+// would pass, so the gate takes none that it does not remember.
 class Seals {
  public:
   // It sets the tables' life and sealing, unless an earlier process of this `life` has. `stored` may be damaged.
@@ -24,6 +25,8 @@ class Seals {
   // Takes the sealing that a poller last heard from this backend. It counts only if the file was lost, and only until
   // a SYN has been answered, whose cookie it would make void.
   void hear_of(const Sealing& former, uint64_t clock_ms);
+  // A controller keeps every backend's sealing on its disk. If it has none, this backend is new.
+  void hear_of_none() const;
   void note_answered_syn() { is_a_guess_ = false; }
 
   // Ends the period early whenever an eighth of the spent cookies have been replaced. A cookie is then void before it

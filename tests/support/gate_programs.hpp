@@ -143,11 +143,12 @@ class GateMemory {
   explicit GateMemory(GateLayout layout)
       : layout_(layout),
         lines_(layout.size() / sizeof(Line)),
-        room_(WaitingRoom::size_for(layout.rows) / sizeof(Line) + 1) {}
+        room_(WaitingRoom::size_for(layout.rows) / sizeof(Line) + 1),
+        overflow_(Overflow::size_for(layout.rows) / sizeof(Line)) {}
 
   [[nodiscard]] GateView view() {
     return {reinterpret_cast<GateTables*>(lines_.data()), layout_, reinterpret_cast<WaitingRoom*>(room_.data()),
-            services_.data()};
+            services_.data(), reinterpret_cast<Overflow*>(overflow_.data())};
   }
 
  private:
@@ -158,6 +159,7 @@ class GateMemory {
   GateLayout layout_;
   std::vector<Line> lines_;
   std::vector<Line> room_;
+  std::vector<Line> overflow_;
   std::vector<ServiceTable> services_ = std::vector<ServiceTable>(1);
 };
 

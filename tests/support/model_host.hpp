@@ -52,6 +52,7 @@ class ModelHost final : public PromptHost {
   void reboot() {
     std::memset(static_cast<void*>(&tables()), 0, view_.layout.size());
     std::memset(static_cast<void*>(view_.room), 0, WaitingRoom::size_for(view_.layout.rows));
+    std::memset(static_cast<void*>(view_.overflow), 0, Overflow::size_for(view_.layout.rows));
     std::memset(static_cast<void*>(view_.services), 0, sizeof(ServiceTable));
     tables().host = {};
     notices_.clear();

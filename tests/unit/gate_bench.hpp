@@ -49,6 +49,7 @@ class Bench {
   // Leaves an active backend that remembers nothing, on a host with Linux's defaults.
   void begin() {
     std::memset(static_cast<void*>(&tables()), 0, view().layout.size());
+    std::memset(static_cast<void*>(view().overflow), 0, Overflow::size_for(view().layout.rows));
     GateTables& fresh = tables();
     fresh.key = {3, 4};
     fresh.life = 5;
@@ -67,7 +68,7 @@ class Bench {
     std::ignore = take_sent();
   }
 
-  // As after a flood.
+  // As after a flood that has overrun the overflow too.
   void lose_handshakes() {
     for (SynRow& row : std::span(view().syn_rows(), view().layout.rows)) row.clear();
     view().be_unsure_until(clock_ms() + cookie_lifetime_ms);

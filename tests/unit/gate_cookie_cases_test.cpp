@@ -197,7 +197,7 @@ const std::vector<Case> cases = {
   SynRow& row = bench.view().syns(phone.hash());
   for (uint64_t fake = 1; fake <= SynRow::ways; ++fake) {
     EXPECT_FALSE(bench.view().is_unsure(phone.hash(), bench.clock_ms()));
-    EXPECT_TRUE(row.add(Handshake::named({remix(fake)}, 0).in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms()));
+    EXPECT_TRUE(add_handshake(bench.view(), phone.hash(), Handshake::named({remix(fake)}, 0).in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms()));
   }
   EXPECT_FALSE(row.find(named, bench.clock_ms()));
   EXPECT_FALSE(bench.view().is_unsure(phone.hash(), bench.clock_ms() + 35min / 1ms - 1min / 1ms));

@@ -1,5 +1,6 @@
 // Promise 2, with a deadline of 5 s.
 #include "unit/frames.hpp"
+#include "unit/known_issue.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {
@@ -35,6 +36,15 @@ TEST_F(Drain, WhatIsLeftClosesAfterTheDeadlineOverAFewSeconds) {
   EXPECT_LT(sockets(), held * 3 / 4);
   run_for(2500ms);
   EXPECT_EQ(sockets(), 0);
+}
+
+TEST_F(Drain, AScannersSynDoesNotHoldItUp) {
+  set_state(0, BackendState::active);
+  run_for(2s);
+  for (uint32_t i = 0; i < 20; ++i) send(1, Call(1000 + i).from_phone(tcp::syn));
+  set_state(0, BackendState::draining);
+  run_for(4s);
+  KNOWN_ISSUE("Drains", EXPECT_EQ(status(0).handshakes, 0));
 }
 
 TEST_F(Drain, ANewDrainHasANewDeadline) {

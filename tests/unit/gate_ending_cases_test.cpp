@@ -1,5 +1,6 @@
 // How a connection ends, and how a NAT's next phone gets its 5-tuple.
 #include "unit/gate_cases.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -18,6 +19,14 @@ void expect_reuse_of_time_wait(Phone& phone, Bench& bench, uint32_t later_by) {
   EXPECT_EQ(bench.received(next.flow), "first");
   EXPECT_FALSE(has_reset(next.hear()));
   expect_conversation(next, bench);
+}
+
+// As if that much time had passed.
+void age_contests(Bench& bench, Duration by) {
+  for (SynRow& row : bench.tables().contests) {
+    row.for_each(bench.clock_ms(),
+                 [&](const Handshake& held) { row.change(held, held.in(held.state(), held.word - by / 1ms)); });
+  }
 }
 
 // clang-format off
@@ -130,9 +139,28 @@ const std::vector<Case> cases = {
     for (const Packet& heard : next.hear()) next.echo = heard.seq == first.ack ? heard.timestamp : next.echo;
     bench.pass(wait);
   }
-  EXPECT_EQ(next.say("first"), opened);
+  if (!next.timestamps) {
+    age_contests(bench, 28s);
+    EXPECT_EQ(next.send(next.shifted(5, 0)), dropped(Drop::out_of_order)) << "it may be a late packet";
+    age_contests(bench, 1s);
+    EXPECT_EQ(next.send(first), answered);
+    EXPECT_EQ(next.send(next.shifted(5, 0)), opened);
+    std::ignore = next.hear();
+  }
+  EXPECT_EQ(next.say("first"), next.timestamps ? opened : delivered);
   EXPECT_EQ(bench.received(next.flow), "first");
   EXPECT_FALSE(has_reset(next.hear()));
+  expect_conversation(next, bench);
+}},
+{"NoLateAcksOfTheLastPhoneTakeASilentPhonesSocket", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  phone.wait_out_answer();
+  Phone next = phone.successor();
+  next.connect();
+  for (int ack = 0; ack < 15; ++ack) {
+    EXPECT_NE(phone.say(""), opened);
+    age_contests(bench, 2s);
+  }
   expect_conversation(next, bench);
 }},
 {"NoRetransmissionsOrKeepalivesOfTheLastPhoneTakeASilentPhonesSocket", [](Phone& phone, Bench& bench) {
@@ -188,6 +216,23 @@ const std::vector<Case> cases = {
 }},
 };
 // clang-format on
+
+TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) {
+  ModelBench bench;
+  bench.begin();
+  Phone gone(bench, 1, false);
+  gone.dial();
+  gone.wait_out_answer();
+  Phone next = gone.successor();
+  next.dial();
+  ASSERT_EQ(gone.say(""), opened);
+  bool is_served = false;
+  for (int second = 0; second < 10; ++second) {
+    is_served = is_served || next.say("") == opened;
+    bench.pass(1s);
+  }
+  KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_served));
+}
 
 INSTANTIATE_TEST_SUITE_P(Endings, GateCase, ::testing::ValuesIn(cases), ::testing::PrintToStringParamName());
 

@@ -274,8 +274,8 @@ TEST_F(Reminding, AHandshakeThatWasPushedOutIsAskedAboutUnlessItHasFinished) {
     for (uint32_t fake = 1; fake <= 2 * SynRow::ways; ++fake) {
       bench.pass(1ms);
       const Handshake other = Handshake::named({uint64_t{fake} << 33}, fake, fake);
-      std::ignore =
-          bench.view().syns(phone.hash()).add(other.in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms());
+      std::ignore = add_handshake(bench.view(), phone.hash(), other.in(Handshake::State::answered, bench.clock_ms()),
+                                  bench.clock_ms());
     }
     ASSERT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
   }

@@ -186,7 +186,7 @@ TEST_F(BusyGate, AHandshakeOutlastsAFloodAndThenTheLossOfTheProcessAndItsFile) {
   bench.lose_handshakes();
   seals.emplace(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
   overrun();
-  KNOWN_ISSUE("Handshakes", EXPECT_EQ(phone.say("hello"), opened));
+  EXPECT_EQ(phone.say("hello"), opened);
 }
 
 }  // namespace

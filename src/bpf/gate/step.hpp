@@ -6,6 +6,7 @@
 #include "bpf/gate/buffer.hpp"
 #include "bpf/gate/layout.hpp"
 #include "bpf/gate/notices.hpp"
+#include "bpf/gate/overflow.hpp"
 #include "bpf/unusual_timestamp.hpp"
 #include "packet/gate/judge.hpp"
 
@@ -16,7 +17,6 @@ extern "C" {
 [[gnu::section(".maps")]] MappedValue local_map;
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".maps")]] PerCpuValue desk_map;
-[[gnu::section(".rodata")]] extern const volatile hover::GateConstants constants = {};
 
 }  // extern "C"
 // NOLINTEND(misc-definitions-in-headers)

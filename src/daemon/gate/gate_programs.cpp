@@ -15,6 +15,7 @@ constexpr const char* look_program = "hover_gate_look";
 constexpr const char* tables_map = "hover_tables_2";
 constexpr const char* room_map = "hover_waiting_1";
 constexpr const char* services_map = "hover_serves_1";
+constexpr const char* overflow_map = "hover_pushed_1";
 constexpr const char* ways_map = "hover_ways_1";
 constexpr const char* notices_map = "hover_notices_1";
 constexpr const char* keepsake_map = "hover_former_1";
@@ -45,6 +46,8 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
   if (const auto room = find_map(earlier, room_map)) object.reuse(room_map, *room);
   object.set_value_size(services_map, sizeof(ServiceTable));
   if (const auto services = find_map(earlier, services_map)) object.reuse(services_map, *services);
+  object.set_value_size(overflow_map, Overflow::size_for(layout.rows));
+  if (const auto overflow = find_map(earlier, overflow_map)) object.reuse(overflow_map, *overflow);
   object.set_value_size(ways_map, sizeof(ReplyWays));
   if (const auto ways = find_map(earlier, ways_map)) object.reuse(ways_map, *ways);
   if (const auto notices = find_map(earlier, notices_map)) {
@@ -84,6 +87,7 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
       tables_(first_.map_fd(tables_map), layout_.size()),
       room_(first_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
       services_(first_.map_fd(services_map), sizeof(ServiceTable)),
+      overflow_(first_.map_fd(overflow_map), Overflow::size_for(layout_.rows)),
       ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),
       local_(first_.map_fd("local_map"), sizeof(GateLocal)),
       tap_(first_.map_fd("tap_map"), sizeof(Tap)),

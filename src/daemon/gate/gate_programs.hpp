@@ -34,7 +34,8 @@ class GatePrograms {
   [[nodiscard]] GateView view() const {
     return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_,
             reinterpret_cast<WaitingRoom*>(room_.bytes().data()),
-            reinterpret_cast<ServiceTable*>(services_.bytes().data())};
+            reinterpret_cast<ServiceTable*>(services_.bytes().data()),
+            reinterpret_cast<Overflow*>(overflow_.bytes().data())};
   }
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
@@ -66,6 +67,7 @@ class GatePrograms {
   Mapping tables_;
   Mapping room_;
   Mapping services_;
+  Mapping overflow_;
   Mapping ways_;
   Mapping local_;
   Mapping tap_;

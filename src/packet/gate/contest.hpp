@@ -12,7 +12,8 @@ enum class Contest : uint8_t {
   wait,       // For the answer to a challenge.
   ask_rival,  // Send the rival something that it must answer.
   challenge,  // Send the socket's phone something that it must answer.
-  won,        // The rival has outlasted two challenges that drew nothing.
+  unopposed,  // The rival has outlasted two challenges that drew nothing, but its packets may all be late ones.
+  outlived,   // It has also outlasted any packet that was on its way when the contest began.
 };
 
 // Takes a segment that answers `rival`, a cookie that is not the socket's.
@@ -27,10 +28,14 @@ HOVER_INLINE Contest contest(const GateView& gate, const SocketView& socket, Flo
   // Linux answers one challenge in 500 ms, so of two that are further apart it answers at least one.
   constexpr uint32_t first_wait_ms = 700;
   constexpr uint32_t second_wait_ms = 1300;
+  constexpr uint32_t longest_packet_life_ms = 30'000;  // Linux's TIME_WAIT lasts twice as long.
   SynRow& row = gate.tables->contests[bounded(hash.low() % GateTables::contest_rows, GateTables::contest_rows)];
   const Handshake named = Handshake::named({hash.bits ^ uint64_t{rival} << 32}, socket.own_isn() + socket.segments_in);
   const Handshake held = row.find(named, now_ms);
-  if (held.state() == repeated) return held.age_ms(now_ms) >= second_wait_ms ? Contest::won : Contest::wait;
+  if (held.state() == repeated) {
+    if (held.age_ms(now_ms) >= longest_packet_life_ms) return Contest::outlived;
+    return held.age_ms(now_ms) >= second_wait_ms ? Contest::unopposed : Contest::wait;
+  }
   if (held && held.age_ms(now_ms) < first_wait_ms) return Contest::wait;
   if (!is_answer) return Contest::ask_rival;
   const bool is_noted =

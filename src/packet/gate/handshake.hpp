@@ -129,8 +129,44 @@ HOVER_INLINE Handshake find_rival(const GateView& gate, FlowHash hash, uint32_t 
                                  });
 }
 
-HOVER_INLINE void forget_handshake(const GateView& gate, FlowHash hash, uint32_t phone_isn) {
+// The programs have their own three, in bpf/gate/overflow.hpp.
+#ifdef __bpf__
+Recall recall_in_overflow(const GateView& gate, uint64_t name, uint32_t cookie, uint64_t now_ms);
+void keep_in_overflow(const GateView& gate, uint64_t name, uint32_t cookie, uint64_t now_ms);
+void erase_in_overflow(const GateView& gate, uint64_t name);
+#else
+inline Recall recall_in_overflow(const GateView& gate, uint64_t name, uint32_t cookie, uint64_t now_ms) {
+  return gate.overflow->recall(name, cookie, gate.layout.rows, now_ms);
+}
+inline void keep_in_overflow(const GateView& gate, uint64_t name, uint32_t cookie, uint64_t now_ms) {
+  gate.overflow->row(name, gate.layout.rows).keep(name, cookie, now_ms);
+}
+inline void erase_in_overflow(const GateView& gate, uint64_t name) {
+  gate.overflow->row(name, gate.layout.rows).erase(name);
+}
+#endif
+
+// Adds it to the cache, and any that this pushes out to the overflow. Returns false as SynRow::add() does.
+[[nodiscard]] HOVER_INLINE bool add_handshake(const GateView& gate, FlowHash hash, const Handshake& handshake,
+                                              uint64_t now_ms) {
+  return gate.syns(hash).add(handshake, now_ms, [&](const Handshake& pending) __attribute__((always_inline)) {
+    const uint64_t name = OverflowRow::name_of({pending.word}, pending.phone_isn);
+    keep_in_overflow(gate, name, pending.cookie, now_ms);
+    // Another core may have just ended it, and found nothing there to erase.
+    if (gate.is_spent({pending.word}, pending.cookie, now_ms)) erase_in_overflow(gate, name);
+  });
+}
+
+HOVER_INLINE void forget_handshake(const GateView& gate, FlowHash hash, uint32_t phone_isn, uint64_t now_ms) {
   gate.syns(hash).forget(Handshake::named(hash, phone_isn));
+  if (gate.syns(hash).may_have_lost(hash, now_ms)) erase_in_overflow(gate, OverflowRow::name_of(hash, phone_isn));
+}
+
+// For a handshake that the cache lacks.
+HOVER_INLINE Recall recall(const GateView& gate, FlowHash hash, uint32_t phone_isn, uint32_t cookie, uint64_t now_ms) {
+  if (!gate.is_unsure(hash, now_ms)) return Recall::none;
+  const Recall found = recall_in_overflow(gate, OverflowRow::name_of(hash, phone_isn), cookie, now_ms);
+  return found == Recall::none && now_ms < gate.tables->unsure_until_ms.get() ? Recall::forgotten : found;
 }
 
 // The segment size leaves room for the tunnel. A socket of either rule can follow the timestamp.
@@ -166,10 +202,11 @@ struct Finish {
   bool valid = false;
   bool is_void = false;  // Its cookie names this backend, but is spent, too old, or of another boot.
   uint8_t offer = 0;
+  Recall recall = Recall::none;  // Of one that is not cached.
   uint32_t phone_isn = 0;
   Handshake cached;
 
-  // Otherwise it rests on the cookie alone, which one ACK in millions passes by chance.
+  // Otherwise it may rest on the cookie alone, which one ACK in millions passes by chance.
   [[nodiscard]] HOVER_INLINE bool is_certain() const { return static_cast<bool>(cached); }
 
   [[nodiscard]] HOVER_INLINE Handshake handshake(FlowHash hash, uint32_t cookie) const {
@@ -186,26 +223,30 @@ HOVER_INLINE Finish finish_by_cache(const GateView& gate, FlowHash hash, const N
   return {.valid = true, .offer = cached.offer(), .phone_isn = cached.phone_isn, .cached = cached};
 }
 
-// A cookie is good in the period that it was made in, and in the next. A later generation is good once the one before
-// it is spent.
+// A cookie is good in the period that it was made in, and in the next, and for as long as the overflow keeps it. A
+// later generation is good once the one before it and the first are spent. A later segment implies another first one.
 HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t phone_isn,
                                    uint64_t now_ms) {
-  Cookie cookie = Cookie::read(number, hash, phone_isn);
+  const Cookie cookie = Cookie::read(number, hash, phone_isn);
   if (cookie.backend != gate.tables->id || !cookie.is_possible()) return {};
+  const Recall known = recall(gate, hash, phone_isn, number, now_ms);
   const uint32_t periods =
       (seal_for(*gate.tables, hash, phone_isn, cookie.offer, now_ms) - cookie.seal) % Cookie::seals;
-  cookie.seal += seals_per_generation;
-  if (periods > 1 && !gate.is_spent(hash, cookie.write(hash, phone_isn), now_ms) &&
+  const auto is_spent = [&](uint32_t generations_before) __attribute__((always_inline)) {
+    const Cookie earlier{cookie.backend, cookie.seal + generations_before * seals_per_generation, cookie.offer};
+    return gate.is_spent(hash, earlier.write(hash, phone_isn), now_ms);
+  };
+  if (known != Recall::kept && periods > 1 && !(is_spent(1) && is_spent(periods / seals_per_generation)) &&
       !gate.is_reprieved(hash, number, now_ms)) {
     return {.is_void = true};
   }
-  return {.valid = true, .offer = cookie.offer, .phone_isn = phone_isn};
+  return {.valid = true, .offer = cookie.offer, .recall = known, .phone_isn = phone_isn};
 }
 
 }  // namespace detail
 
 // Without the cache a cookie is read by the phone's first number, which its first segment gives, and so does a
-// keepalive before that. It is taken only while the cache may have lost it.
+// keepalive before that. It is taken only if the overflow has it too, or may have lost it.
 HOVER_INLINE Finish find_finish(const GateView& gate, FlowHash hash, const Numbers& numbers, bool keepalive,
                                 uint64_t now_ms) {
   if (numbers.proof != Proof::seq_and_ack || !gate.tables->has_id) return {};
@@ -220,7 +261,7 @@ HOVER_INLINE Finish find_finish(const GateView& gate, FlowHash hash, const Numbe
   }
   if (!finish.valid) return {.is_void = is_void};
   if (gate.is_spent(hash, number, now_ms)) return {.is_void = true};
-  finish.valid = finish.is_certain() || gate.is_unsure(hash, now_ms);
+  finish.valid = finish.is_certain() || finish.recall != Recall::none;
   return finish;
 }
 
@@ -243,7 +284,7 @@ HOVER_INLINE bool may_follow_cookie(const GateView& gate, FlowHash hash, const N
     const uint32_t back = (latest % Cookie::prime + Cookie::prime - residue) % Cookie::prime;
     const uint32_t phone_isn = back <= latest ? latest - back : 0;  // The residues start again where numbers wrap.
     if (numbers.seq - phone_isn > first_window + 1U) break;
-    if (finish_by_seal(gate, hash, numbers.ack - 1, phone_isn, now_ms).valid) return true;
+    if (finish_by_seal(gate, hash, numbers.ack - 1, phone_isn, now_ms).recall != Recall::none) return true;
     latest = phone_isn - 1;
   }
   return false;

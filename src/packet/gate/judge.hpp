@@ -74,7 +74,7 @@ namespace detail {
 // Returns false if another core changed the row first.
 HOVER_INLINE bool remember(const GateView& gate, FlowHash hash, const Handshake& cached, const Handshake& next,
                            uint64_t now_ms) {
-  return cached ? gate.syns(hash).change(cached, next) : gate.syns(hash).add(next, now_ms);
+  return cached ? gate.syns(hash).change(cached, next) : add_handshake(gate, hash, next, now_ms);
 }
 
 }  // namespace detail
@@ -189,7 +189,12 @@ HOVER_INLINE void ask_rival(const GateView& gate, const Inbound& in, const Finis
                             Judgement& judgement) {
   const Handshake rival = finish.handshake(in.hash, in.packet.ack - 1);
   judgement.replace(Action::answer, question_about(*gate.tables, in.hash, rival));
-  if (!finish.is_certain()) (void)gate.syns(in.hash).add(rival.in(Handshake::State::repeated, now_ms), now_ms);
+  if (!finish.is_certain()) (void)add_handshake(gate, in.hash, rival.in(Handshake::State::repeated, now_ms), now_ms);
+}
+
+// Every socket's first is later.
+HOVER_INLINE uint32_t hailing_stamp(const GateTables& tables, FlowHash hash) {
+  return handshake_stamp(tables, hash) + 1;
 }
 
 // A bare ACK with a later timestamp than the rival's SYN-ACK had. It draws no answer, but a phone that hears it echoes
@@ -198,13 +203,14 @@ HOVER_INLINE void hail_rival(const GateView& gate, const Inbound& in, const Fini
   judgement.replace(Action::answer,
                     question_about(*gate.tables, in.hash, finish.handshake(in.hash, in.packet.ack - 1)));
   judgement.segment.seq = in.packet.ack;
-  judgement.segment.timestamp = handshake_stamp(*gate.tables, in.hash) + 1;  // Every socket's first is later.
+  judgement.segment.timestamp = hailing_stamp(*gate.tables, in.hash);
 }
 
 }  // namespace detail
 
 // For a segment that finishes one handshake while another's socket holds the 5-tuple. A connected phone answers a
-// repeat of its SYN-ACK (RFC 9293, 3.10.7.4).
+// repeat of its SYN-ACK (RFC 9293, 3.10.7.4). Its silence proves nothing, so the rival must also show that it holds
+// the 5-tuple now: by echoing a hail, or by an answer that comes too long after the challenges to be a late packet.
 HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
                           uint64_t now_ms, Judgement& judgement) {
   const Packet& packet = in.packet;
@@ -214,9 +220,14 @@ HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const 
   const bool is_answer = packet.end_seq() == packet.seq && packet.seq != finish.phone_isn;  // Nor a keepalive.
   const Contest state = contest(gate, socket, in.hash, packet.ack, is_answer, now_ms);
   if (state == Contest::wait || in.step == Step::reset_rival) return judgement.drop(Drop::out_of_order);
-  if (state == Contest::won && may_be_late) return detail::hail_rival(gate, in, finish, judgement);
-  if (state == Contest::won) return detail::reset_socket(socket, Step::reset_rival, judgement);
-  if (state == Contest::ask_rival) return detail::ask_rival(gate, in, finish, now_ms, judgement);
+  if (state == Contest::unopposed || state == Contest::outlived) {
+    const bool echoes_hail = packet.timestamp_echo == detail::hailing_stamp(*gate.tables, in.hash);
+    if ((packet.timestamp_at != 0 && echoes_hail) || (state == Contest::outlived && is_answer))
+      return detail::reset_socket(socket, Step::reset_rival, judgement);
+    if (state == Contest::unopposed)
+      return may_be_late ? detail::hail_rival(gate, in, finish, judgement) : judgement.drop(Drop::out_of_order);
+  }
+  if (state != Contest::challenge) return detail::ask_rival(gate, in, finish, now_ms, judgement);
   const Syn syn{.isn = socket.phone_isn(), .offer = Cookie::read(socket.own_isn(), in.hash, socket.phone_isn()).offer};
   judgement.replace(Action::answer,
                     syn_ack_for(*gate.tables, in.hash, in.packet.source.is_ipv4(), syn, socket.own_isn()),
@@ -276,7 +287,7 @@ HOVER_INLINE void refuse(const GateView& gate, const SocketView& socket, const I
   const Packet& packet = in.packet;
   judgement.action = Action::bounce;
   // It may call off a handshake here, and be for another backend that answered the same SYN as well.
-  if (packet.has(tcp::rst)) forget_handshake(gate, in.hash, packet.seq - 1);
+  if (packet.has(tcp::rst)) forget_handshake(gate, in.hash, packet.seq - 1, now_ms);
   // The entry may be of the 5-tuple's last connection, and so may a grave. A lookup shows whether a socket owns it.
   if (socket.state != SocketState::none || in.evidence == Evidence::tracked) return;
   const bool began_here = finish.is_void && is_own_stamp(*gate.tables, in.hash, packet.timestamp_echo) &&

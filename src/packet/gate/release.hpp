@@ -12,7 +12,7 @@ namespace hover {
 HOVER_INLINE void end_handshake(const GateView& gate, const SocketView& socket, FlowHash hash, uint64_t now_ms) {
   if (socket.state != SocketState::open || socket.bytes_acked != 0) return;
   gate.spend(hash, socket.own_isn(), now_ms);
-  forget_handshake(gate, hash, socket.phone_isn());
+  forget_handshake(gate, hash, socket.phone_isn(), now_ms);
 }
 
 // A socket may go with no further packet, so its grave is made, and kept up, from the first sign of that.

@@ -105,6 +105,11 @@ class alignas(64) SynRow {
   // Takes the place of the oldest, or of its flow's oldest if that has its share of the row.
   // Returns false if it is here already, or another core came first.
   [[nodiscard]] HOVER_INLINE bool add(const Handshake& handshake, uint64_t now_ms) {
+    return add(handshake, now_ms, [](const Handshake& /*pending*/) __attribute__((always_inline)) {});
+  }
+  // The same, and calls `save(pending)` just before it would push one out.
+  template <typename Save>
+  [[nodiscard]] HOVER_INLINE bool add(const Handshake& handshake, uint64_t now_ms, Save save) {
     if (find(handshake, now_ms)) return false;
     uint64_t own = 0;
 #pragma GCC unroll 11
@@ -127,11 +132,9 @@ class alignas(64) SynRow {
     // The loss is told first, so that no reader misses both it and the handshake.
     if (least_left == ~0U || (least_left != 0 && !note_loss(victim, is_crowded, now_ms + least_left, now_ms)))
       return false;
-#pragma GCC unroll 11
-    for (Cell& cell : cells_) {
-      if (cell.word.get() == victim) return cell.write(victim, handshake);
-    }
-    return false;
+    Cell& cell = cell_with(victim);
+    if (const Handshake pending = cell.read_for({victim}); least_left != 0 && pending.word == victim) save(pending);
+    return cell.write(victim, handshake);
   }
 
   HOVER_INLINE void forget(const Handshake& named) {
@@ -186,6 +189,19 @@ class alignas(64) SynRow {
       return word.replace(taken, handshake.word);
     }
   };
+
+  // The last if none has it. It does not branch, to spare the verifier.
+  HOVER_INLINE Cell& cell_with(uint64_t word) {
+    uint64_t place = ways - 1;
+#pragma GCC unroll 11
+    for (uint64_t way = ways - 1; way-- > 0;) {
+      const uint64_t difference = cells_[way].word.get() ^ word;
+      uint64_t differs = static_cast<int64_t>(difference | -difference) >> 63;
+      asm("" : "+r"(differs));
+      place ^= (place ^ way) & ~differs;
+    }
+    return cells_[bounded(place, ways)];
+  }
 
   // The row has room to blame one flow for losing its own. Returns false if another core came first.
   HOVER_INLINE bool note_loss(uint64_t victim, bool is_own, uint64_t until_ms, uint64_t now_ms) {

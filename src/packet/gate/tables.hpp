@@ -6,6 +6,7 @@
 #include "packet/claim.hpp"
 #include "packet/cookie.hpp"
 #include "packet/gate/graves.hpp"
+#include "packet/gate/overflow.hpp"
 #include "packet/gate/service_table.hpp"
 #include "packet/gate/spent.hpp"
 #include "packet/gate/syn_cache.hpp"
@@ -149,6 +150,7 @@ struct GateView {
   GateLayout layout;
   WaitingRoom* room = nullptr;  // The programs find these two only to answer a SYN.
   ServiceTable* services = nullptr;
+  Overflow* overflow = nullptr;  // The programs have their own way to it. See bpf/gate/overflow.hpp.
 
   // Whether to send the process a notice of this SYN.
   [[nodiscard]] HOVER_INLINE bool may_report(const Address& phone, const Syn& syn) const {

@@ -1,7 +1,10 @@
 """B10 and B21 (W8). A phone without timestamps is in mid-stream when its backend crashes and is removed. Its numbers
 happen to pass for another backend's cookie, as one segment's in millions do; the test picks its port and its answer's
 length so that they do. After a SYN flood that backend accepts it, reads its next message, and answers the phone.
-A balancer that tracks the connection prevents that. One that has restarted since cannot."""
+A balancer that tracks the connection prevents that. One that has restarted since cannot.
+
+To learn the other backend's cookie, the test begins a handshake there. Unless that is `called_off`, the backend awaits
+those very numbers, as a gate must assume of any good cookie once a flood has overrun its overflow."""
 
 import socket
 
@@ -10,7 +13,7 @@ from scapy.layers.inet import TCP
 
 from conftest import eventually
 from known import known_issue
-from record_kit import TRIGGER, ask, bare_syn, change, phone_at, small_fleet, syn_flood  # noqa: F401
+from record_kit import TRIGGER, ask, bare_syn, change, deliver, phone_at, small_fleet, syn_flood  # noqa: F401
 from wire import decoded, packets_in
 
 ADDRESS, ISN, LENGTH = "100.64.16.1", 1_000_000_000, 50
@@ -49,12 +52,23 @@ def port_with_near_cookies(wire):
     raise AssertionError("the fleet answered too few SYNs")
 
 
+def call_off(wire, port, isn):
+    """Ends backend 1's handshake, and leaves backend 0 the only one active again."""
+    wire.activate(1)
+    reset = bare_syn(ADDRESS, port, wire, isn + 1)
+    reset[TCP].flags, reset[TCP].options = "R", []
+    deliver(wire, reset, reset)
+    wire.activate(0)
+
+
 @TRIGGER
-@pytest.mark.parametrize("entry", ["kept", pytest.param("lost", marks=known_issue("Chance"))])
+@pytest.mark.parametrize("entry", ["kept", pytest.param("lost", marks=known_issue("Chance")), "called_off"])
 def test_a_crashed_backends_phone_is_not_taken_over_in_mid_stream(small_fleet, entry, trigger):  # noqa: F811
     fleet = small_fleet
     with fleet.losing(sent="tcp flags & rst != 0"):  # Or the phone's kernel would call off the handshakes.
         port, cookie, other = port_with_near_cookies(fleet)
+        if entry == "called_off":
+            call_off(fleet, port, ISN + LENGTH)
         with fleet.new_tap("phone-no-timestamps") as tap:
             [phone] = fleet.dial([phone_at(fleet, port, ISN, timestamps=False)])
             assert answers_in(tap, 0, ISN)[port] == cookie
@@ -70,7 +84,7 @@ def test_a_crashed_backends_phone_is_not_taken_over_in_mid_stream(small_fleet, e
     with fleet.losing(received="tcp flags & rst != 0"):  # Or the backend's heirs would tell the phone first.
         fleet.lab.do("kill", "backend:0")
         change(fleet, op="remove", backends=["10.128.0.1"], force=True)
-        if entry == "lost":
+        if entry != "kept":
             fleet.lab.do("kill", "balancer:0-2")
             eventually(lambda: not fleet.lab.ecmp())
             fleet.lab.do("start", "balancer:0-2")

@@ -6,13 +6,12 @@ The control has no flood."""
 import pytest
 
 from conftest import eventually
-from known import known_issue
 from record_kit import (ALL_BUT_SYNS, TRIGGER, many_phones, muted, readers, small_fleet, syn_flood,  # noqa: F401
                         unanswered_notes, wait_for_all)
 
 
 @TRIGGER
-@pytest.mark.parametrize("balancers", ["stay", "restart", pytest.param("alone", marks=known_issue("Handshakes"))])
+@pytest.mark.parametrize("balancers", ["stay", "restart", "alone"])
 def test_a_message_is_not_read_again_after_a_disk_is_lost(small_fleet, tmp_path, balancers, trigger):  # noqa: F811
     fleet = small_fleet
     fleet.activate(0)

@@ -8,15 +8,13 @@ import time
 import pytest
 
 from conftest import eventually
-from known import known_issue
 from record_kit import EVERYTHING, TRIGGER, ask, small_fleet  # noqa: F401
 
 PORT = 700
 
 
 @TRIGGER
-@pytest.mark.parametrize("late", ["retransmissions", "bare-acks",
-                                  pytest.param("without-timestamps", marks=known_issue("Handshakes"))])
+@pytest.mark.parametrize("late", ["retransmissions", "bare-acks", "without-timestamps"])
 def test_a_phone_without_signal_keeps_its_socket(small_fleet, late, trigger):  # noqa: F811
     wire = small_fleet
     wire.activate(0)

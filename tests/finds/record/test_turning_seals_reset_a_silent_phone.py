@@ -4,10 +4,7 @@ default does so every 254,000. The control has no flood."""
 
 import sys
 
-from known import known_issue
 from record_kit import ALL_BUT_SYNS, COME_AND_GO, TRIGGER, ask, phone_at, small_fleet, syn_flood  # noqa: F401
-
-pytestmark = known_issue("Handshakes", at="BROKEN")
 
 
 @TRIGGER

@@ -1,0 +1,166 @@
+// After a flood a gate opens a socket for the cookies that it has given out, and for no others.
+#include "gate/seals.hpp"
+#include "unit/gate_cases.hpp"
+#include "unit/known_issue.hpp"
+
+namespace hover::testing {
+namespace {
+
+// As the programs do for that many fake SYNs.
+void flood(Bench& bench, uint64_t fakes) {
+  const GateView gate = bench.view();
+  const uint64_t now_ms = bench.clock_ms() + 1;
+  for (uint64_t fake = 0; fake < fakes; ++fake) {
+    const FlowHash hash{remix(~fake)};
+    const Handshake answered =
+        Handshake::named(hash, fake, fake).in(Handshake::State::answered, now_ms + fake / 10'000);
+    std::ignore = add_handshake(gate, hash, answered, now_ms + fake / 10'000);
+  }
+}
+
+// Fakes fill the phone's own row of the cache.
+void push_out(const Phone& phone) {
+  Bench& bench = phone.bench;
+  for (uint32_t fake = 1; fake <= SynRow::ways; ++fake) {
+    bench.pass(2ms);
+    const Handshake other = Handshake::named({remix(bench.clock_ms())}, fake, fake);
+    ASSERT_TRUE(add_handshake(bench.view(), phone.hash(), other.in(Handshake::State::answered, bench.clock_ms()),
+                              bench.clock_ms()));
+  }
+  ASSERT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
+}
+
+// Gives the phone the numbers of a handshake that has never been, as chance or a blind guess can.
+void guess_cookie(Phone& phone) {
+  const Syn syn{.isn = phone.phone_seq - 1,
+                .offer = static_cast<uint8_t>(phone.timestamps ? Offer::timestamps_bit : 0)};
+  phone.server_seq = cookie_for(phone.bench.view(), phone.hash(), syn, phone.bench.clock_ms()) + 1;
+  phone.echo = syn_ack_timestamp(phone.bench.tables(), phone.hash());
+}
+
+// clang-format off
+const std::vector<Case> cases = {
+{"ACookieThatWasNeverGivenOutOpensNothing", [](Phone& phone, Bench& bench) {
+  push_out(phone);
+  guess_cookie(phone);
+  EXPECT_EQ(Phone(phone).say("forged"), bounced);
+  bench.lose_handshakes();
+  EXPECT_EQ(phone.say("forged"), opened) << "the guess was good";
+}},
+{"AHandshakeThatWasPushedOutOpensOnceWhateverTheSeals", [](Phone& phone, Bench& bench) {
+  phone.dial();
+  push_out(phone);
+  bench.tables().sealing.period += 10;
+  Phone copy = phone;
+  ASSERT_EQ(phone.say("hello"), opened);
+  expect_conversation(phone, bench);
+  bench.abort(phone.flow);
+  const GateView gate = bench.view();
+  const uint64_t key = SpentRow::key(copy.hash(), copy.server_seq - 1);
+  gate.spent(key).erase(key, bench.clock_ms());  // As a million later connections would.
+  EXPECT_NE(copy.say("hello"), opened);
+}},
+{"AResetCallsOffAHandshakeThatWasPushedOut", [](Phone& phone, Bench& /*bench*/) {
+  phone.dial();
+  push_out(phone);
+  EXPECT_EQ(phone.send(phone.next("", tcp::rst)), bounced);
+  EXPECT_EQ(phone.say("hello"), bounced);
+}},
+{"ADeviceThatRepeatsItsNumbersGetsNoSocketThatSkipsBytes", [](Phone& phone, Bench& bench) {
+  Phone again = phone;
+  phone.connect();
+  bench.abort(phone.flow);
+  std::ignore = phone.hear();
+  again.dial();
+  push_out(again);
+  EXPECT_NE(again.send(again.shifted(Cookie::prime, 0)), opened);
+  bench.lose_handshakes();
+  EXPECT_NE(again.send(again.shifted(Cookie::prime, 0)), opened);
+  ASSERT_EQ(again.say("first"), opened);
+  EXPECT_EQ(bench.received(again.flow), "first");
+}},
+};
+// clang-format on
+
+INSTANTIATE_TEST_SUITE_P(Overflows, GateCase, ::testing::ValuesIn(cases), ::testing::PrintToStringParamName());
+
+struct FloodedGate : ::testing::Test {
+  FloodedGate() { bench.begin(); }
+
+  [[nodiscard]] uint64_t overflow_size() const {
+    return uint64_t{Overflow::rows_for(bench.view().layout.rows)} * OverflowRow::ways;
+  }
+  void overrun() {
+    flood(bench, 4 * overflow_size());
+    bench.pass(1s);
+  }
+  // A process starts on a host that has lost its disk.
+  Seals boot() {
+    const uint64_t life = std::exchange(bench.tables().life, 0);
+    return {bench.view(), life, ByteView{}, bench.clock_ms()};
+  }
+
+  ModelBench bench;
+  Phone phone{bench, 1, false};
+};
+
+TEST_F(FloodedGate, AHandshakeStillOpensAfterAFloodThatOverrunsTheOverflow) {
+  boot().hear_of_none();
+  phone.dial();
+  overrun();
+  EXPECT_EQ(phone.say("hello"), opened);
+}
+
+TEST_F(FloodedGate, ACookieThatWasNeverGivenOutOpensNothingEvenThen) {
+  overrun();
+  guess_cookie(phone);
+  KNOWN_ISSUE("Chance", EXPECT_EQ(phone.say("forged"), bounced));
+}
+
+// The guess stands for the one old cookie in 512 that has a good seal.
+TEST_F(FloodedGate, AGateThatHasGuessedItsSealsTakesOnlyTheCookiesThatItRemembers) {
+  Seals seals = boot();
+  seals.hear_of({}, bench.clock_ms());
+  overrun();
+  guess_cookie(phone);
+  EXPECT_EQ(phone.say("read by the last boot"), bounced);
+  Phone fresh(bench, 2, false);
+  fresh.dial();
+  push_out(fresh);
+  EXPECT_EQ(fresh.say("hello"), opened);
+}
+
+TEST_F(FloodedGate, AHandshakeThatEarlierProgramsPushedOutWithNoOverflowStillOpens) {
+  phone.dial();
+  push_out(phone);
+  std::memset(static_cast<void*>(bench.view().overflow), 0, Overflow::size_for(bench.view().layout.rows));
+  const Seals seals(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
+  EXPECT_EQ(phone.say("hello"), opened);
+}
+
+TEST_F(FloodedGate, AHandshakeOutlastsTheLossOfTheProcessAndItsFileAndManyTurns) {
+  boot().hear_of_none();
+  phone.dial();
+  push_out(phone);
+  const Seals next(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
+  bench.tables().sealing.period += 100;
+  bench.pass(34min);
+  EXPECT_EQ(phone.say("hello"), opened);
+}
+
+TEST(Overflow, AGateOfTheDefaultSizeForgetsUnderOneInAThousandOfTwoMillionFakes) {
+  GateMemory memory(GateLayout::for_connections(1'000'000));
+  const GateView gate = memory.view();
+  constexpr uint32_t fakes = 2'000'000;
+  for (uint32_t fake = 0; fake < fakes; ++fake) {
+    const FlowHash hash{remix(~uint64_t{fake})};
+    ASSERT_TRUE(add_handshake(gate, hash, Handshake::named(hash, 0, fake).in(Handshake::State::answered, 1), 1));
+  }
+  uint32_t doubted = 0;
+  for (uint32_t stranger = 0; stranger < fakes; ++stranger)
+    doubted += recall(gate, {remix(stranger)}, 1, stranger, 2) != Recall::none ? 1 : 0;
+  EXPECT_LT(doubted, fakes / 1'000);
+}
+
+}  // namespace
+}  // namespace hover::testing
