@@ -55,6 +55,20 @@ Other evidence is unchanged, or better:
 While a gate is silent, each leap of over 256 KiB costs a lookup of about five questions, and a flow gets 32 of those a second, and [a part of 5,000 more](bugs/leaps_stall_downloads.md). A connection whose 31-bit claim another silent gate shares by chance cannot leap at all:
 with a third of 100 million connections on silent gates, that is 1.5% of them.
 
+## Entries that end
+
+An entry had no end: on a balancer that missed the RST and the next SYN, it waited for days for a connection to fit it.
+
+| Option | Verdict |
+| --- | --- |
+| Exact numbers in a wider entry | Both numbers move, so a window remains. A narrow one costs a write for each packet and a lookup for each leap |
+| Outdate it at a FIN | The balancer may not see that either, and each close would cost a lookup |
+| Erase it when its gate releases the claim | A claim has the half of the hash that does not choose the bucket |
+| **Go round the table, and outdate what its gate no longer claims** | |
+
+A new connection's claim comes a poll late, so the sweep looks again once every gate has been heard 5 s later. It leaves a silent gate's entries alone. A round takes 17 s at the default size (calculated).
+The odds of 1 in 11,000 now hold only for a connection that moves to this balancer within about 25 s of its predecessor's end there.
+
 ## Late packets
 
 Seed 21020 of [the record check](record-checks.md#before-many-services) had a stray the other way round: a packet of a closed connection came to the backend of its port's next one. Its record was lost, and one more run of that seed had none.
@@ -62,12 +76,12 @@ Reading found three ways, which the unit tests `NextConnection.*` cover. We cann
 
 | The late packet | Calculated odds | Now |
 | --- | --- | --- |
-| fits the new connection's entry | 1 in 11,000 | Only if that entry was made in mid-stream, or has moved |
-| is within a leap of it, that gate is silent, and no gate has its grave | 1 in 128 | The same |
+| fits the new connection's entry | 1 in 11,000 | Never, if the new connection started 64 KiB or more further on |
+| is within a leap of it, that gate is silent, and no gate has its grave | 1 in 128 | Likewise |
 | shares the new connection's lookup, and is sent on with it | 1 in 4,096 | It gets its own lookup unless one of its numbers is within 64 KiB |
 
-An entry fits 256 KiB to either side, but nothing of a connection comes before its first segment. So an entry that is made from that segment now has all of its slack ahead. That needs no new bit, and adds nothing to a tracked packet's path.
-The price is that a stale entry reaches eight of Linux's later connections on that port, where it reached four. A flag for "no slack behind" would avoid that, but an entry has no bit to spare.
+An entry fits 256 KiB to either side, but nothing of a connection comes before its first segment. So an entry starts with all of its slack ahead, and never moves back. At first only one that was made from a first segment did. That needs no new bit, and adds nothing to a tracked packet's path.
+The price is that a stale entry reaches eight of Linux's later connections on that port, where it reached four.
 
 So the seed is not explained for certain. Its flags were lost too. By default it has a round trip of 20 ms, and in our run none of 1,442 reused ports started within 640 KiB of its last connection. That leaves only the third way, and makes it unlikely.
 The checker may also have erred: it gives a call that no server read the socket that was accepted from its port in its time. But that guess agreed with the wire for all 1,361 such calls in 21 records. The tap now keeps a stray's headers, which name its balancer and its evidence.

@@ -1,7 +1,8 @@
-# A short cut and one change let two backends answer one SYN
+# A short cut and a drain let two backends answer one SYN
 
-- **Found by:** A model tester, on 0.6.1 before its release.
-- **How it showed:** A backend was cut off for 1.2 s while 90 phones with a round trip of 2.8 s dialled through a Linux NAT. A split followed, and they broke after `connect`. A drain or a weight does the same to the slots that it moves.
-- **Cause:** `RecentSyns` dates a SYN by its first copy, which the cut lost. The copy at 2 s is answered, and renews nothing. The copy at 4 s is known but not recent, so `decide_syn` neither sends it after the others nor offers it to a former choice.
+- **Found by:** A model tester.
+- **How it showed:** A backend was cut off for 1.3 s, answered the phones' third SYNs, and was drained. Another backend answered their fifth. Behind a NAT, 44 of 90 phones with a round trip of 2.8 s broke.
+- **Cause:** A balancer kept a SYN's copies together for 3 to 4 s from the first, which the cut had lost.
+- **Fix:** The time runs from the last copy that a gate in service was sent.
 - **Test:** `tests/finds/record/test_late_answer_is_not_followed.py`.
-- **Status:** Open.
+- **Cost:** A phone whose backend fails without falling silent goes elsewhere 3.6 s after that backend is left out, and not 3 to 4 s after its first SYN.

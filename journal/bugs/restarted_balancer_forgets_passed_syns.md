@@ -1,8 +1,8 @@
-# A balancer's restart lets two backends answer a SYN that was passed on
+# A balancer's restart let two backends answer a SYN that had been passed on
 
-- **Found by:** A model tester, on 0.6.1 before its release.
-- **How it showed:** A full backend passed on the SYNs of phones with a round trip of 2.8 s, behind a Linux NAT. One balancer's process restarted as places came free, and 6 to 27 of 120 phones broke after `connect`.
-  Under `--balance connections`, with no cap and no change by the operator, a restart broke 4 to 12 of 240.
-- **Cause:** `PassedSyns` tells balancers apart by their addresses. The new process does not know where the SYN went, and sends its copy to the table's first choice. That gate takes it for a SYN that has found no other backend, and answers if it now has room.
+- **Found by:** A model tester.
+- **How it showed:** A gate at its cap passed SYNs on, a balancer restarted, and the gate had room again. It answered the copies too. Behind a NAT, 17 of 120 phones with a round trip of 2.8 s broke.
+- **Cause:** The gate leaves a SYN that it has bounced to the balancer that took the bounce, and the new process did not know where that had gone.
+- **Fix:** [A balancer that has just started](../syn-copies.md#a-balancer-that-starts) first offers each SYN to the gates that have answered any in its bucket.
 - **Test:** `tests/finds/record/test_restarted_balancer_forgets_passed_syns.py`.
-- **Status:** Open.
+- **Cost:** For its first 6 s, a balancer's control thread handles up to 2,000 SYNs a second, and each may be bounced once by each of those gates.

@@ -18,6 +18,7 @@ constexpr Duration longest_tick_in_small_flood = 50ms;
 constexpr uint32_t handshakes_per_second = 50'000;
 constexpr uint32_t doubts_per_second = 5'000;
 constexpr uint32_t claimed_syns_per_second = 2'000;
+constexpr uint32_t sought_syns_per_second = 5'000;
 constexpr uint32_t surplus_syns_per_second = 5'000;   // Each comes back to a socket thread.
 constexpr uint32_t roaming_syns_per_second = 40'000;  // Few of these do, and one thread could take them all.
 constexpr uint32_t fragments_per_second = 10'000;
@@ -89,6 +90,7 @@ void Allowances::tick(Duration elapsed, Engine first) {
     top_up(credits.handshakes, handshakes_per_second, elapsed);
     top_up(credits.doubts, doubts_per_second, elapsed);
     top_up(credits.claimed_syns, claimed_syns_per_second, std::min(elapsed, longest_paid_tick));
+    top_up(credits.sought_syns, sought_syns_per_second, std::min(elapsed, longest_paid_tick));
     top_up(credits.surplus_syns, surplus_syns_per_second, std::min(elapsed, longest_paid_tick));
     top_up(credits.roaming_syns, roaming_syns_per_second, std::min(elapsed, longest_paid_tick));
     top_up(credits.fragments, fragments_per_second, elapsed);

@@ -30,6 +30,9 @@ constexpr Duration time_to_try_host = 2500ms;
 // Gates go on answering at the data port for less than this after they were last told to.
 constexpr Duration memory_of_deafness = 3s;
 
+// A change takes 3 s to reach every balancer, and a SYN's copies come for 3 s more.
+constexpr Duration longest_unseen_change = 6s;
+
 constexpr uint32_t tellings_of_a_change = 3;
 
 // So many claims take about two seconds to fetch (journal/claims-in-a-lost-zone.md).
@@ -147,7 +150,9 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
 }
 
 void Balancer::answer_query(const Received& message, const Query& query, Instant now) {
-  for (const Lookup& question : query.recalls) lookups_.answer_recall(message, question);
+  for (const Lookup& question : query.recalls)
+    SynSearch::is_about_syn(question) ? syn_search_.answer(message, question)
+                                      : lookups_.answer_recall(message, question);
   if (query.ask_clearance && !catch_up_) clearing_.take(message, *query.ask_clearance, now);
   if (query.tap) taps_.handle(message, *query.tap, exchange_.keys());
   if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
@@ -158,6 +163,9 @@ void Balancer::answer_query(const Received& message, const Query& query, Instant
 }
 
 void Balancer::take_answers(Ipv4 from, const Answers& answers, Instant now) {
+  for (const LookupAnswer& reply : answers.lookups) {
+    if (const auto syn = syn_search_.take(reply, now)) offer_to_claimant(syn->arrival, syn->bytes);
+  }
   const auto gate = poller_.member_at(from);
   for (const Recalled& memory : answers.recalled) lookups_.take(memory, gate.has_value());
   if (!gate) return;
@@ -245,7 +253,7 @@ void Balancer::handle_referral(const Referral& referral, Instant now) {
 
 void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
   const Packet& packet = arrival.packet;
-  if (errand == Errand::claimed_syn) return offer_to_claimant(arrival, bytes);
+  if (errand == Errand::claimed_syn) return take_syn(arrival, bytes, now);
   if (errand != Errand::doubt && !arrival.bounced) {
     // An earlier packet's lookup may have ended while this one was queued.
     const Lead lead = best_lead(view_, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
@@ -261,9 +269,14 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
   lookups_.hold(errand, arrival, bytes, now);
 }
 
+void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
+  if (!former_choices_.follows_silence(arrival)) return offer_to_claimant(arrival, syn);
+  if (view_.tables().moves.is_rehashing()) return outbox_.drops.count(Drop::out_of_order);
+  peers_.count() != 0 ? syn_search_.hold(arrival, syn, now) : offer_to_claimant(arrival, syn);
+}
+
 // The gates that may know it have their turns by id, as each bounces it. The table's choice comes last in any case.
 void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
-  if (former_choices_.must_wait(arrival)) return outbox_.drops.count(Drop::out_of_order);
   const Verdict placed = place_syn(view_.tables(), arrival);
   Verdict offer;
   const auto consider = [&](BackendId gate) {
@@ -273,7 +286,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
     if (next.next_hop && (!offer.next_hop || gate < offer.label.backend)) offer = next;
   };
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
-    if (exact) consider(gate);
+    if (exact || view_.tables().moves.is_new()) consider(gate);
   });
   std::ranges::for_each(former_choices_.gates_for(view_, arrival), consider);
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
@@ -307,8 +320,8 @@ void Balancer::tick(Instant now) {
   allowances_.tick(elapsed, engine_.starts_with("xdp") ? Engine::xdp : Engine::sockets);
   if (self_check_.is_starved()) allowances_.invite_no_bounces();
   syn_throttle_.tick(elapsed, poller_.tally(), engine_counts_);
-  view_.tables().recent_syns.set_second(now.time_since_epoch() / 1s);
-  view_.tables().moves.set_second(now.time_since_epoch() / 1s);
+  view_.tables().recent_syns.set_clock(now.time_since_epoch() / 1ms);
+  view_.tables().moves.set_clock(now.time_since_epoch() / 1ms);
   relays_.earn(paid);
   if (exchange_.tick(now)) follow_set(now);
   if (weights_.tick(now) && exchange_.set() && needs_load_weights(*exchange_.set()))
@@ -328,10 +341,14 @@ void Balancer::tick(Instant now) {
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
   clearing_.tick(now);
+  for (const auto& [arrival, bytes] : syn_search_.tick(paid, now)) offer_to_claimant(arrival, bytes);
+  if (!catch_up_ && !self_check_.is_starved()) entry_sweep_.tick(paid, poller_.claims_heard_at(), now);
   reassembler_.tick(now);
   if (catch_up_ && has_caught_up(now)) {
     catch_up_.reset();
     health_.note_informed();
+    if (claims_.size() != 0) new_until_ = started_at_ + longest_unseen_change;
+    view_.tables().moves.set_new(now < new_until_);
     greet_routers_at_ = greet_peers_at_ = now;
   }
   if (const bool awaits = must_await_filter(now); awaits != std::exchange(awaits_filter_, awaits))
@@ -351,6 +368,7 @@ void Balancer::follow_moves(Instant now) {
   Moves& moves = view_.tables().moves;
   former_choices_.tick();
   if (ready() != was_ready_) peers_.note_rehash(now);
+  moves.set_new(now < new_until_);
   moves.set_rehashing(peers_.may_be_rehashing(now));
   if (std::exchange(moves_seen_, moves.count()) != moves.count()) moved_at_ = now;
   if (moves.is_spreading() && now > moved_at_ + poller_.interval() && poller_.claims_heard_at() > moved_at_ &&

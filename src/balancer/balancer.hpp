@@ -8,6 +8,8 @@
 #include "balancer/lookups.hpp"
 #include "balancer/router_link.hpp"
 #include "balancer/steering.hpp"
+#include "balancer/syn_search.hpp"
+#include "balancer/tracking.hpp"
 #include "balancer/uplink.hpp"
 #include "balancer/weights_in_force.hpp"
 #include "balancer/withdrawal.hpp"
@@ -139,6 +141,7 @@ class Balancer {
   void tell_of_deafness();
   void report(Instant now);
   void run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
+  void take_syn(const Arrival& arrival, ByteView syn, Instant now);
   void offer_to_claimant(const Arrival& arrival, ByteView syn);
   void gather(const Referral& referral, Instant now);
   [[nodiscard]] Explanation explain(const Explain& request) const;
@@ -167,6 +170,8 @@ class Balancer {
   Poller poller_;
   Lookups lookups_;
   Clearing clearing_{view_.tables(), claims_, poller_, channel_};
+  SynSearch syn_search_{view_.tables(), peers_, channel_, outbox_.drops};
+  EntrySweep entry_sweep_{view_, claims_};
   Reassembler reassembler_;
   std::optional<CatchUp> catch_up_;
   SharedSet new_set_;
@@ -178,6 +183,7 @@ class Balancer {
   Digest table_digest_{};
   uint32_t moves_seen_ = 0;
   Instant moved_at_;
+  Instant new_until_;  // See Moves::is_new().
   PacketCounts engine_counts_;
   SharedBudget relays_;
   uint32_t retellings_ = 0;  // Greetings that are yet to tell every peer of its fitness.

@@ -58,9 +58,10 @@ std::vector<DoorIndex> FormerChoices::doors_for(const Arrival& syn) const {
   return doors;
 }
 
-bool FormerChoices::must_wait(const Arrival& syn) const {
+bool FormerChoices::follows_silence(const Arrival& syn) const {
   return !tables_.recent_syns.find(syn.hash, syn.packet.seq).is_known &&
-         std::ranges::any_of(doors_for(syn), [&](DoorIndex door) { return hover::must_wait(tables_, syn.hash, door); });
+         std::ranges::any_of(doors_for(syn),
+                             [&](DoorIndex door) { return hover::follows_silence(tables_, syn.hash, door); });
 }
 
 std::vector<BackendId> FormerChoices::gates_for(const TableView& view, const Arrival& syn) const {

@@ -23,8 +23,8 @@ class FormerChoices {
 
   // Every gate that may have been sent this flow's SYN in the last seconds. One may be listed twice.
   [[nodiscard]] std::vector<BackendId> gates_for(const TableView& view, const Arrival& syn) const;
-  // As hover::must_wait(), for a new SYN whose door has lately drawn another pool.
-  [[nodiscard]] bool must_wait(const Arrival& syn) const;
+  // As hover::follows_silence(), for a new SYN whose door has lately drawn another pool.
+  [[nodiscard]] bool follows_silence(const Arrival& syn) const;
 
  private:
   template <typename Thing>

@@ -147,8 +147,7 @@ std::optional<Tracked> Inquiry::entry_for(BackendId owner) const {
   if (!expects_reply_ || any([&](const Candidate& one) { return one.gate == owner && one.remnant; })) return {};
   const bool is_its_stamp = any([&](const Candidate& one) { return one.gate == owner && one.stamped; });
   const Numbers numbers{question_.proof, question_.seq, question_.ack};
-  return Tracked::make(hash_, is_named(owner) ? ahead_of_first(numbers) : numbers, owner,
-                       has_timestamp_ ? !is_its_stamp : foreign_to_ == owner);
+  return Tracked::make(hash_, numbers, owner, has_timestamp_ ? !is_its_stamp : foreign_to_ == owner);
 }
 
 const Inquiry::Candidate* Inquiry::heaviest_unasked() const {

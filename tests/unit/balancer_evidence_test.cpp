@@ -204,7 +204,38 @@ TEST_F(NextConnection, AnEntryThatIsMadeInMidStreamTakesNoLateSegmentEither) {
   later.seq += 100;
   ASSERT_EQ(receivers_of(later).size(), 1);
   send(late);
-  KNOWN_ISSUE("Chance", EXPECT_FALSE(ever_arrives(late)));
+  EXPECT_FALSE(ever_arrives(late));
+
+  later.ack += 2 << 16;
+  ASSERT_TRUE(send(later).next_hop);
+  const Segment after_move = late_segment(later, later.ack + 1'000);
+  send(after_move);
+  EXPECT_FALSE(ever_arrives(after_move));
+}
+
+// The next connection opens by another balancer, and its numbers fit the last one's entry by chance.
+TEST_F(ReusedPort, AnEntryLeadsNowhereOnceItsConnectionHasEnded) {
+  own(former, segment(0));
+  run_for(500ms);
+  send(segment(0));
+  run_for(30s);
+  ASSERT_EQ(send(segment(0)).next_hop, gate_at(former));
+  gates[former].claims.release(claim_of(segment(0)));
+  gates[former].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
+  run_for(30s);
+  own(live, segment(0));
+  run_for(500ms);
+  EXPECT_EQ(receivers_of(segment(0)), std::vector{live});
+}
+
+TEST_F(ReusedPort, NorDoesItInTheSecondsAfterThat) {
+  own(former, segment(0));
+  run_for(500ms);
+  send(segment(0));
+  gates[former].claims.release(claim_of(segment(0)));
+  gates[former].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
+  own(live, segment(0));
+  KNOWN_ISSUE("Chance", EXPECT_EQ(receivers_of(segment(0)), std::vector{live}));
 }
 
 TEST_F(NextConnection, ItsLookupTakesNoLateSegmentOfTheLastOneAlong) {
@@ -285,6 +316,33 @@ TEST_F(ReusedPort, ACopyOfASilentGatesSynWaitsWhetherOrNotItsProgramsRun) {
     gates[first].up = true;
     run_for(5s);
   }
+}
+
+TEST_F(ReusedPort, ASynsTryAt3sWaitsForASilentGateOnlyIfThatHadALaterCopyToo) {
+  for (const uint32_t copies : {1, 2}) {
+    const Segment syn = segment(copies, tcp::syn);
+    const size_t first = tables_choice(syn);
+    ASSERT_EQ(send(syn).next_hop, gate_at(first));
+    run_for(1s);
+    if (copies == 2) send(syn);
+    gates[first].up = false;
+    run_for(1700ms);
+    EXPECT_EQ(send(syn).reason, Drop::out_of_order);
+    run_for(200ms);
+    EXPECT_EQ(send(syn).reason, copies == 2 ? Drop::out_of_order : Drop::none);
+    gates[first].up = true;
+    run_for(15s);
+  }
+}
+
+TEST_F(ReusedPort, ASynThatWasOnlyOfferedToASilentGateDoesNotWaitForIt) {
+  const Segment syn = segment(0, tcp::syn);
+  gates[former].claims.hold(claim_of(syn));
+  run_for(10s);
+  ASSERT_EQ(receivers_of(syn), std::vector{former});
+  gates[former].up = false;
+  run_for(1s);
+  EXPECT_EQ(receivers_of(syn), std::vector{tables_choice(syn)});
 }
 
 // The first copy came by another balancer.

@@ -191,7 +191,28 @@ TEST_F(HealthTest, ABalancerThatStartsJustAfterADrainOffersASynToTheGateThatHadI
   ASSERT_TRUE(nodes[0].machine->ready());
   ASSERT_NE(tables_choice(syn), first);
   send(syn);
-  KNOWN_ISSUE("Handshakes", EXPECT_EQ(gates[first].packets.size(), 1));
+  EXPECT_EQ(gates[first].packets.size(), 1);
+}
+
+TEST_F(HealthTest, ASilentGatesSynWaitsOnlyIfAPeerHasSentItACopy) {
+  run_for(10s);
+  std::vector<Segment> syns;
+  for (uint32_t phone = 0; syns.size() < 2; ++phone) {
+    if (tables_choice(segment(phone)) == 5) syns.push_back(segment(phone, tcp::syn));
+  }
+  nodes[1].view.tables().recent_syns.add(hash_of(syns[0]), syns[0].seq, backend_id(5));
+  gates[5].up = false;
+  run_for(1s);
+  const auto is_placed = [&](const Segment& syn) {
+    for (ScriptedGate& gate : gates) gate.placed = 0;
+    send(syn);
+    run_for(150ms);
+    return std::ranges::any_of(gates, [](const ScriptedGate& gate) { return gate.placed != 0; });
+  };
+  EXPECT_FALSE(is_placed(syns[0]));
+  EXPECT_TRUE(is_placed(syns[1]));
+  run_for(1700ms);
+  EXPECT_TRUE(is_placed(syns[0]));
 }
 
 TEST_F(HealthTest, ARelayDropsTheCopyOfASynThatItTookToAGateThatIsNowSilent) {

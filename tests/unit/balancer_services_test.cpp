@@ -215,7 +215,7 @@ TEST_F(ManyServices, AThousandWithLopsidedWeightsFitAndOnlyAChangedPoolIsRebuilt
 struct AfterAChange : ManyServices {
   // Returns how many of a thousand SYNs have moved. Each must be offered to the gate that it had before.
   int moved_by(const auto& change) {
-    tables.moves.set_second(second += 20);
+    tables.moves.set_clock(uint64_t{1'000} * (second += 20));
     std::vector<BackendId> gates;
     for (uint32_t phone = 0; phone < 1'000; ++phone) {
       decide(vip(1), 443, ++last_phone, tcp::ack);

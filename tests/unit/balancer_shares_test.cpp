@@ -6,6 +6,7 @@
 
 #include "balancer/shares.hpp"
 #include "os/files.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -90,6 +91,15 @@ TEST(Shares, BackendsThatTheHashFavoursOrStarvesEndWithinTheirShares) {
                    std::to_string(pool.worst_error()));
     EXPECT_LT(pool.worst_error(), 0.06) << size << " backends at " << per_second;
   }
+}
+
+// As when clients use a few dozen 5-tuples for each backend.
+TEST(Shares, ABackendThatTheHashStarvesByAThirdEndsWithinItsShare) {
+  Pool pool(8, 50, 400ms);
+  pool.skews[1] = 0.67;
+  pool.run_for(2min);
+  RecordProperty("worst_error", std::to_string(pool.worst_error()));
+  KNOWN_ISSUE("Shares", EXPECT_LT(pool.worst_error(), 0.1));
 }
 
 TEST(Shares, OneStarvedBackendAmongManyIsNoticed) {

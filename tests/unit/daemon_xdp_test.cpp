@@ -155,8 +155,8 @@ TEST_F(Xdp, BothEnginesPlaceOtherServicesSynsAlike) {
 }
 
 void begin_second(Tables& tables, uint32_t second) {
-  tables.moves.set_second(second);
-  tables.recent_syns.set_second(2 * second);  // So that some copies come too late to follow.
+  tables.moves.set_clock(uint64_t{1'000} * second);
+  tables.recent_syns.set_clock(uint64_t{2'000} * second);  // So that some copies come too late to follow.
   for (Credits& credits : tables.credits) {
     for (Credit* credit : {&credits.claimed_syns, &credits.surplus_syns, &credits.roaming_syns}) credit->set(1);
   }

@@ -159,7 +159,7 @@ HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers
     return (numbers.proof == Proof::seq ? found.is_current() : found.may_leap_to(numbers.ack)) ? found : Tracked{};
   }
   if ((found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) && found.is_current()) [[unlikely]]
-    bucket.replace(place, found, Tracked::make(hash, numbers, found.backend(), found.is_foreign()));
+    bucket.replace(place, found, found.moved_to(numbers));
   return found;
 }
 
@@ -247,13 +247,6 @@ HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
   return Verdict::drop(Drop::over_budget);
 }
 
-// The numbers to track a connection by, from its first segment. An entry fits both ways, but only a keepalive comes
-// before this one. So all of the slack is put ahead, away from the late packets of the 5-tuple's last connection.
-HOVER_INLINE Numbers ahead_of_first(Numbers first) {
-  first.seq += (Tracked::max_steps << 16) - 1;
-  return first;
-}
-
 // Makes a tracking entry, unless that would push out one that a gate may claim.
 template <typename View>
 HOVER_INLINE bool track_if_room(const View& view, FlowHash hash, Tracked fresh) {
@@ -288,7 +281,7 @@ HOVER_INLINE Verdict answered_choice(const Tables& tables, const Arrival& arriva
 template <typename View>
 HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival, Verdict choice) {
   if (may_be_claimed(view, Claim::exact(arrival.hash.high())) || view.tables().is_unfiltered(arrival.hash)) return {};
-  const Tracked entry = Tracked::make(arrival.hash, ahead_of_first(Numbers::of(arrival.packet)), choice.label.backend);
+  const Tracked entry = Tracked::make(arrival.hash, Numbers::of(arrival.packet), choice.label.backend);
   if (!track_if_room(view, arrival.hash, entry)) return {};
   choice.label.evidence = Evidence::tracked;
   choice.label.attempt = 0;
@@ -463,10 +456,10 @@ HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const
   return found;
 }
 
-// Whether a SYN that is new to this balancer must wait: its gate has just fallen silent, and may have answered a copy
-// that came by another balancer. No other former choice is waited for, or the waits of a bad minute would add up.
-HOVER_INLINE bool must_wait(const Tables& tables, const FlowHash& hash, const DoorIndex& door) {
-  if (!tables.moves.is_rehashing()) return false;
+// For a SYN that is new to this balancer: whether its gate has just fallen silent, and may have answered a copy that
+// came by another balancer. No other former choice is waited for, or the waits of a bad minute would add up.
+HOVER_INLINE bool follows_silence(const Tables& tables, const FlowHash& hash, const DoorIndex& door) {
+  if (!tables.moves.any()) return false;
 #pragma GCC unroll 1
   for (uint32_t attempt = 0; attempt < recent_attempts; ++attempt) {
     const LiveTable live = LiveTable::unpack(tables.live_table.get());
@@ -477,6 +470,35 @@ HOVER_INLINE bool must_wait(const Tables& tables, const FlowHash& hash, const Do
     if (tables.route(gate).silent && tables.moves.has_just_changed_doors(gate)) return true;
   }
   return false;
+}
+
+// Whether a SYN's copy must wait, if it cannot go to the gate that had it before. A gate that was only offered the SYN
+// can have answered it only if an earlier copy came by another balancer.
+HOVER_INLINE bool awaits_answer(const Tables& tables, const RecentSyns::Memory& last) {
+  return last.is_awaited && (!last.was_offered || tables.moves.is_rehashing());
+}
+
+// For a SYN that this balancer has lately sent to a gate. Unless the verdict forwards or drops it, it is placed anew.
+template <typename View>
+HOVER_INLINE Verdict follow_last_copy(const View& view, const Arrival& arrival, const RecentSyns::Memory& last,
+                                      const Verdict& placed) {
+  Tables& tables = view.tables();
+  if (placed.next_hop && last.gate == placed.label.backend) return note_placed(view, arrival, placed);
+  const Route route = tables.route(last.gate);
+  if (route.silent || (!last.was_offered && tables.ignores_drain[index_of(last.gate)].get()))
+    return awaits_answer(tables, last) ? Verdict::drop(Drop::out_of_order) : Verdict{};
+  if (!route.next_hop) return {};
+  if (!last.was_offered && tables.is_open(arrival.to.door, last.gate))
+    tables.recent_syns.add(arrival.hash, arrival.packet.seq, last.gate);
+  return forward(tables, last.gate, route, Evidence::tracked);
+}
+
+// Has the peers asked whether they sent a copy to the silent gate. If the one that did may be gone, the SYN waits.
+template <typename View>
+HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
+  if (view.tables().moves.is_rehashing() || !view.credits(arrival.to.service).sought_syns.spend())
+    return Verdict::drop(Drop::out_of_order);
+  return {.errand = Errand::claimed_syn};
 }
 
 // XDP's view has its own version, which spares the verifier.
@@ -494,18 +516,15 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (placed.reason == Drop::not_service) return placed;
   const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
   if (is_fresh && last.is_recent) {
-    if (placed.next_hop && last.gate == placed.label.backend) return mark_surplus(view, arrival, placed);
-    const Route route = tables.route(last.gate);
-    if (route.silent || (!last.was_offered && tables.ignores_drain[index_of(last.gate)].get()))
-      return Verdict::drop(Drop::out_of_order);
-    if (route.next_hop) return forward(tables, last.gate, route, Evidence::tracked);
+    if (const Verdict verdict = follow_last_copy(view, arrival, last, placed); verdict.fate() != Fate::held)
+      return verdict;
   }
   const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
   if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
   if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
-  if (!last.is_known && must_wait(tables, arrival.hash, arrival.to.door)) return Verdict::drop(Drop::out_of_order);
+  if (!last.is_known && follows_silence(tables, arrival.hash, arrival.to.door)) return seek_copy(view, arrival);
   if ((is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
       view.credits(arrival.to.service).claimed_syns.spend())
     return {.errand = Errand::claimed_syn};
@@ -560,12 +579,13 @@ HOVER_INLINE void hand_to_deputy(const Tables& tables, FlowHash hash, const Labe
 // this one knows where a copy must go. Unless the verdict forwards or drops it, the SYN goes on by the changed `label`.
 HOVER_INLINE Verdict relay_syn(Tables& tables, const Arrival& arrival, Label& label) {
   const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
-  if (last.is_recent && tables.route(last.gate).silent) return Verdict::drop(Drop::out_of_order);
+  const Route route = tables.route(last.gate);
+  if (route.silent && awaits_answer(tables, last)) return Verdict::drop(Drop::out_of_order);
   // A peer that was paused or starved may not know that the gate is silent, so a new SYN counts as bounced.
   if (tables.route(label.backend).silent) return label.leg = Leg::bounce, Verdict{};
-  if (!last.is_recent) {
+  if (!last.is_recent || route.silent || (last.gate == label.backend && label.evidence != Evidence::tracked)) {
     tables.recent_syns.add(arrival.hash, arrival.packet.seq, label.backend, label.evidence == Evidence::tracked);
-  } else if (const Route route = tables.route(last.gate); last.gate != label.backend && !route.detour) {
+  } else if (last.gate != label.backend && !route.detour) {
     return forward(tables, last.gate, route, Evidence::tracked);
   }
   // The gates that have passed it on for the peer would drop it now, so this one is not invited to.

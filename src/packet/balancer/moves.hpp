@@ -6,16 +6,15 @@
 
 namespace hover {
 
-// The longest round trip that a SYN's copies are kept together for. Clocks count whole seconds, so it lasts up to 4 s.
-// A phone that is still unanswered by then is better off elsewhere.
-inline constexpr uint32_t seconds_to_answer = 3;
+// The unit in which a balancer dates SYNs and changes. It is fine enough to end a wait between two tries of a phone.
+inline constexpr uint32_t beat_ms = 125;
 
 // In zeroed memory nothing has changed.
 class Moves {
  public:
   static constexpr uint32_t max_slots = 1U << 20;
 
-  using Mark = uint32_t;  // | the second at which it ends: 18 | backend: 14 |
+  using Mark = uint32_t;  // | the beat at which it ends: 18 | backend: 14 |
 
   // The gate that a slot of the Maglev table was taken from.
   struct Former {
@@ -33,9 +32,7 @@ class Moves {
     return (uint64_t{2} << (end - 1) / lots_per_range) - (uint64_t{1} << first / lots_per_range);
   }
 
-  [[nodiscard]] HOVER_INLINE bool is_recent(Mark mark) const {
-    return mark != 0 && seconds_left(mark) <= recent_seconds;
-  }
+  [[nodiscard]] HOVER_INLINE bool is_recent(Mark mark) const { return mark != 0 && beats_left(mark) <= recent_beats; }
   [[nodiscard]] HOVER_INLINE bool any() const { return is_recent(latest_.get()); }
   // Whether some balancer may not know of the latest change yet, or this one of the SYNs answered before it.
   [[nodiscard]] HOVER_INLINE bool is_spreading() const { return is_spreading_.get(); }
@@ -47,18 +44,21 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
-  // The same, so lately that a phone may still be waiting for an answer that the gate gave before. Finding a fault
-  // has used up most of that answer's first second.
+  // The same, so lately that a phone may still be waiting for an answer that the gate gave before. A phone with a
+  // round trip of 3 s sends its last copy after 2 s, and finding the fault has used up some of that.
   [[nodiscard]] HOVER_INLINE bool has_just_changed_doors(BackendId gate) const {
     const Mark mark = doors_[bounded(index_of(gate), max_backends)].get();
-    return mark != 0 && recent_seconds - seconds_left(mark) < seconds_to_answer;
+    return mark != 0 && recent_beats - beats_left(mark) < 2'125 / beat_ms;
   }
   [[nodiscard]] HOVER_INLINE bool has_changed_pool(BackendId gate) const {
     return is_recent(pools_[bounded(index_of(gate), max_backends)].get());
   }
+  // Whether this balancer has joined a busy fleet so lately that it may have missed a change.
+  [[nodiscard]] HOVER_INLINE bool is_new() const { return is_new_.get(); }
   // Whether the flow may have drawn another pool lately, or its pool has had a table of another size. The slots' marks
   // show neither, so only the control thread can tell where its SYN went.
   [[nodiscard]] HOVER_INLINE bool has_shifted(const Destination& to, FlowHash hash) const {
+    if (is_new()) return true;
     if (!any()) return false;
     const uint64_t split = splits_[bounded(to.entrance, DoorTable::numbers)].get();
     return (is_recent(split) && (split >> 32 >> Split::lot_of(hash) / lots_per_range & 1) != 0) ||
@@ -88,37 +88,39 @@ class Moves {
     sizes_[pool].set(note());
     return latest_.get();
   }
+  void set_new(bool is_new) { is_new_.set(is_new); }
   void set_rehashing(bool is_rehashing) { is_rehashing_.set(is_rehashing); }
 
   // How many changes have been noted.
   [[nodiscard]] uint32_t count() const { return count_; }
   void note_spread() { is_spreading_.set(false); }
 
-  void set_second(uint32_t second) {
-    second_.set(second);
+  void set_clock(uint64_t now_ms) {
+    beat_.set(now_ms / beat_ms);
     if (!any()) latest_.set(0);
   }
 
  private:
   // A handshake of 4 s, and the longest round of polls.
-  static constexpr uint32_t recent_seconds = 8;
+  static constexpr uint32_t recent_beats = 8'000 / beat_ms;
   static constexpr uint32_t lots_per_range = Split::whole / 32;
 
   // It is huge once the mark has ended.
-  [[nodiscard]] HOVER_INLINE uint32_t seconds_left(Mark mark) const {
-    return (mark - second_.get() * max_backends) / max_backends;
+  [[nodiscard]] HOVER_INLINE uint32_t beats_left(Mark mark) const {
+    return (mark - beat_.get() * max_backends) / max_backends;
   }
   Mark note() {
     ++count_;
     is_spreading_.set(true);
-    latest_.set((second_.get() + recent_seconds) * max_backends);
+    latest_.set((beat_.get() + recent_beats) * max_backends);
     return latest_.get();
   }
 
-  Shared<uint32_t> second_;
+  Shared<uint32_t> beat_;
   Shared<Mark> latest_;
   Shared<bool> is_spreading_;
   Shared<bool> is_rehashing_;
+  Shared<bool> is_new_;
   uint32_t count_;
   Shared<Mark> doors_[max_backends];
   Shared<Mark> pools_[max_backends];

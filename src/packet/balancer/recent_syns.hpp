@@ -13,6 +13,7 @@ class RecentSyns {
     bool is_known = false;
     bool is_recent = false;    // A copy should follow it.
     bool was_offered = false;  // To a claimant, and not placed by the table.
+    bool is_awaited = false;   // The gate's answer may still be on its way, so no other gate may give one.
   };
 
   // Copies of a SYN have the same name, and the next SYN on that 5-tuple has another.
@@ -21,25 +22,30 @@ class RecentSyns {
   [[nodiscard]] HOVER_INLINE Memory find(FlowHash hash, uint32_t seq) const {
     const FlowHash syn = name_of(hash, seq);
     const uint64_t held = cells_[bounded(syn.high() % size, size)].get();
-    const auto age = static_cast<uint16_t>(second_.get() - (held >> 16));
-    if (held >> 32 != syn.low() || age > known_seconds) return {};
-    return {backend_id(held), true, age <= seconds_to_answer, (held & offered_bit) != 0};
+    const auto age = static_cast<uint16_t>(beat_.get() - (held >> 16));
+    if (held >> 32 != syn.low() || age > known_beats) return {};
+    return {backend_id(held), true, age < recent_beats, (held & offered_bit) != 0, age < awaited_beats};
   }
   HOVER_INLINE void add(FlowHash hash, uint32_t seq, BackendId gate, bool offered = false) {
     const FlowHash syn = name_of(hash, seq);
-    cells_[bounded(syn.high() % size, size)].set(uint64_t{syn.low()} << 32 | second_.get() << 16 |
+    cells_[bounded(syn.high() % size, size)].set(uint64_t{syn.low()} << 32 | beat_.get() << 16 |
                                                  (offered ? offered_bit : 0) | index_of(gate));
   }
 
-  void set_second(uint32_t second) { second_.set(second); }
+  void set_clock(uint64_t now_ms) { beat_.set(now_ms / beat_ms); }
 
  private:
   static constexpr uint32_t size = 1U << 20;
-  static constexpr uint32_t known_seconds = 130;  // No phone repeats a SYN for longer.
+  static constexpr uint32_t known_beats = 130'000 / beat_ms;  // No phone repeats a SYN for longer.
+  // These two count from the last copy that a gate in service was sent, since the earlier ones may have been lost.
+  // A phone that is still unanswered after its try at 3 s is better off elsewhere.
+  static constexpr uint32_t recent_beats = 3'625 / beat_ms;
+  // With a round trip of under 3 s, a phone makes that try only if that copy drew no answer. Its next is at 7 s.
+  static constexpr uint32_t awaited_beats = 2'875 / beat_ms;
   static constexpr uint32_t offered_bit = 1U << 15;
 
-  Shared<uint32_t> second_;
-  Shared<uint64_t> cells_[size];  // | the SYN's tag: 32 | second: 16 | offered: 1 | unused: 1 | backend: 14 |
+  Shared<uint32_t> beat_;
+  Shared<uint64_t> cells_[size];  // | the SYN's tag: 32 | beat: 16 | offered: 1 | unused: 1 | backend: 14 |
 };
 
 }  // namespace hover

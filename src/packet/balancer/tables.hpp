@@ -85,6 +85,7 @@ struct alignas(64) Credits {
   Credit handshakes;    // Lookups for an ACK that answers a likely gate's cookie.
   Credit doubts;        // Second looks at packets that were sent to a silent gate.
   Credit claimed_syns;  // SYNs whose 5-tuple some gate may hold.
+  Credit sought_syns;   // SYNs that the peers are asked about, since their gate has fallen silent.
   Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
   Credit roaming_syns;  // Rounds in which a gate may pass a SYN on, since it is crowded.
   Credit fragments;
@@ -135,9 +136,19 @@ struct Tracked {
   uint16_t ack = 0;  // The acknowledgement number / 65,536.
 
   // A connection is `foreign` if its timestamps are not its own gate's stamps.
+  //
+  // An entry fits both ways, but what lies behind the segment that it is made from may be the late packets of the
+  // 5-tuple's last connection. So it starts with all of its slack ahead, but for a keepalive's one number.
   HOVER_INLINE static Tracked make(FlowHash hash, const Numbers& numbers, BackendId backend, bool foreign = false) {
-    return {uint64_t{hash.high()} << 32 | (numbers.seq & 0xffff0000) | index_of(backend) << 2 | (foreign ? 3 : 1),
+    const uint32_t middle = numbers.seq - 1 + (max_steps << 16);
+    return {uint64_t{hash.high()} << 32 | (middle & 0xffff0000) | index_of(backend) << 2 | (foreign ? 3 : 1),
             static_cast<uint16_t>(numbers.ack >> 16)};
+  }
+
+  // It follows its connection, and never goes back.
+  [[nodiscard]] HOVER_INLINE Tracked moved_to(const Numbers& numbers) const {
+    const uint64_t change = seq_steps_to(numbers.seq) > 0 ? (word ^ numbers.seq) & 0xffff0000 : 0;
+    return {word ^ change, static_cast<uint16_t>(numbers.ack >> 16)};
   }
 
   HOVER_INLINE explicit operator bool() const { return word != 0; }

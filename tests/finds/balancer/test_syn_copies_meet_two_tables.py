@@ -85,9 +85,8 @@ def test_copies_on_both_sides_of_a_partition_get_one_answer(fleet):
     assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
 
 
-@known_issue("Handshakes")
 def test_a_copy_that_only_the_router_has_moved_gets_no_second_answer_while_its_gate_is_cut_off(fleet):
-    """No balancer comes or goes, so none can tell these copies from new SYNs: see journal/syn-copies.md."""
+    """No balancer comes or goes, so only its peers can tell one that these are copies: see journal/syn-copies.md."""
     fleet.activate(0, 1)
     dialling = Dialling(fleet)
     time.sleep(9)  # Until the fleet's start no longer counts as a recent change.

@@ -9,12 +9,10 @@ import time
 from calls_kit import TRIGGER, fleet, put_in_pool  # noqa: F401
 from clients_kit import Radio, begin_dialling, connected, fates
 from conftest import eventually
-from known import known_issue
 
 PHONES, ROUND_TRIP_S = 90, 2.8
 
 
-@known_issue("Handshakes", at="BROKEN")
 @TRIGGER
 def test_a_short_cut_and_a_split_break_no_phone_behind_a_nat(fleet, trigger):  # noqa: F811
     lab, radio, answered = fleet.lab, Radio(fleet, PHONES), set()
