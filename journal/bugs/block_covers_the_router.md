@@ -1,7 +1,8 @@
-# A block may cover the BGP router
+# A block could cover the BGP router
 
 - **Found by:** A model tester, on 0.6.0.
 - **How it showed:** `hover block add` accepted the address of the manual's router, which the manual says is refused.
-- **Cause,** by reading: Controllers know only the routers of `network.routers`, which an ordinary fleet leaves out.
+- **Cause:** Controllers knew only the routers of `network.routers`, which an ordinary fleet leaves out.
+- **Fix:** Balancers report the routers that ask them by BFD, in both families.
 - **Test:** `tests/finds/operator/test_block_covers_the_router.py`.
-- **Status:** Open. No fix has been tried.
+- **Cost:** None. A router that has no BFD and is not listed is still unknown to the fleet.

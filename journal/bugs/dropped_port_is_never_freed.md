@@ -1,7 +1,7 @@
-# A dropped port stays its service's for good
+# A dropped port stayed its service's for good
 
 - **Found by:** A model tester, on 0.6.0.
 - **How it showed:** `service add` refused a port that another service at that address had dropped, even by force.
-- **Cause,** by reading: `check_apart` counts closed listeners, and `edit_ports` forgets one only when 16 are carried.
+- **Cause:** A dropped port stays listed so that its connections are carried, and was forgotten only when 16 were.
+- **Fix:** A forced `service add` or `apply` makes the other service forget it. The refusal says so.
 - **Test:** `tests/finds/clients/test_dropped_port_is_never_freed.py`.
-- **Status:** Open. No fix has been tried.

@@ -5,4 +5,4 @@
 - **Cause:** The ports were dealt to every balancer that was up, and its empty answers were believed.
 - **Fix:** They go to the ready balancers that miss the fewest gates. Asking only ready ones was our first try, and changed nothing: that balancer still heard a controller, and was ready.
 - **Test:** `tests/finds/operator/test_explain_misses_connections.py`.
-- **Cost:** A gate that no balancer has heard since it started is still left out unnamed.
+- **What that left:** [A gate that no balancer had heard](explain_omits_an_unheard_gate.md) was left out unnamed.

@@ -1,8 +1,7 @@
-# A hook that was waiting to connect posts after an undrain
+# A drain hook whose call was waiting was posted after an undrain
 
-- **Found by:** A model tester.
-- **Promise:** N9.
-- **How it showed:** The accept queue of a server's drain handler was full when a drain began. `undrain` succeeded, and the handler caught up. The gate then finished its call and posted the drain, so the server would have sent its clients away.
-- **Cause:** `DrainHook::post` is bounded only by the quorum's word, which lasts 3 s. The gate confirms the undrain without ending a call that is under way, so the controller does not wait for the word to lapse.
+- **Found by:** A model tester, trying [an earlier fix](hook_posts_after_undrain.md).
+- **How it showed:** The handler's queue was full as a drain began. `undrain` succeeded, the gate's SYN was repeated, and it posted the drain.
+- **Cause:** Nothing was checked between the connect and the write, and the gate confirmed the undrain meanwhile.
+- **Fix:** The hook checks the drain again once it has connected. It learns of a change before the gate confirms it.
 - **Test:** `tests/finds/resets/test_waiting_hook_posts_after_undrain.py`.
-- **Status:** Open. No fix has been tried.

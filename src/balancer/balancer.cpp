@@ -594,6 +594,7 @@ void Balancer::report(Instant now) {
                 .reach = poller_.reach(),
                 .wants_roll = exchange_.version()};
   status.sick_paths = paths_.sick_paths();
+  status.routers = bfd_routers_;
   for (uint32_t index = 0; exchange_.set() && index < exchange_.set()->set.backends.size(); ++index) {
     // `reach` leaves out a gate that is heard by a detour, and its relay may be cut off from the controllers.
     const Route route = view_.tables().route(backend_id(index));

@@ -97,6 +97,7 @@ class Balancer {
   void set_spread(ClaimIndex::Spread spread) { claims_.set_spread(std::move(spread)); }
   void set_engine(std::string_view name) { engine_ = name; }
   void set_has_session(bool has_session) { router_link_.set_has_session(has_session); }
+  void set_bfd_routers(std::vector<Address> routers) { bfd_routers_ = std::move(routers); }
   void set_engine_counts(const PacketCounts& counts) { engine_counts_ = counts; }
   [[nodiscard]] BalancerStats stats() const;
   [[nodiscard]] const SharedServices& services() const { return services_; }
@@ -196,6 +197,7 @@ class Balancer {
   Instant heard_at_data_port_ = Instant::min();
   Instant thought_deaf_until_ = Instant::min();
   std::string engine_;
+  std::vector<Address> bfd_routers_;
   Instant started_at_;
   Instant service_changed_at_ = Instant::min();
   size_t next_briefed_ = 0;

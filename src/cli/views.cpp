@@ -300,7 +300,14 @@ std::string explain_view(const json::object& explanation) {
   if (const json::value others = field(explanation, "other_services"); !others.is_null() && others != 0)
     text +=
         fmt::format("Only the service {} was searched; --service names another.\n", cell(explanation.at("service")));
-  if (flows.empty()) return text + "No backend holds a connection of this phone.\n";
+  const json::value unreached = field(explanation, "unreached_gates");
+  const bool is_whole = unreached.is_null() || unreached.as_array().empty();
+  if (!is_whole) {
+    text += fmt::format("NOT HEARD: no balancer reaches the gate of {}, so connections there may be missing.\n",
+                        some_of(json::value_to<std::vector<std::string>>(unreached)));
+  }
+  if (flows.empty())
+    return text + fmt::format("No {}backend holds a connection of this phone.\n", is_whole ? "" : "other ");
   for (const json::value& flow : flows) text += flow_view(flow);
   if (flows.size() == PhoneSearch::max_flows)
     return text + "The search stops at so many; give the phone's port to find another.\n";

@@ -26,6 +26,7 @@ void check_spares_fleet(const SignedSet& view, const Change& change) {
   std::vector<Prefix> own;
   own.reserve(change.nodes.size());
   for (const Ipv4 node : change.nodes) own.push_back(Prefix::of(Address::of(node)));
+  for (const Address& router : change.bfd_routers) own.push_back(Prefix::of(router));
   for (const Backend& backend : view.set.backends) {
     if (backend.is_member()) own.push_back(Prefix::of(Address::of(backend.address)));
   }
@@ -37,8 +38,9 @@ void check_spares_fleet(const SignedSet& view, const Change& change) {
   std::ranges::sort(own);
   for (const Prefix& prefix : change.prefixes) {
     if (const Prefix* hit = first_within(prefix, own)) {
-      throw Error("prefixes: {} covers {}, which is the address of a node or a service; block narrower prefixes",
-                  to_string(prefix), to_string(*hit));
+      throw Error(
+          "prefixes: {} covers {}, which is the address of a router, a node or a service; block narrower prefixes",
+          to_string(prefix), to_string(*hit));
     }
   }
 }

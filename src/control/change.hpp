@@ -135,7 +135,8 @@ struct Change {
   // For `block` and the three after it.
   std::vector<Prefix> prefixes;  // In order, and each once.
   std::optional<uint32_t> for_s;
-  uint32_t added_before = 0;  // For a dry run of one part of a list: the room that the earlier parts would take.
+  std::vector<Address> bfd_routers;  // The controller adds those that the balancers have named.
+  uint32_t added_before = 0;         // For a dry run of one part of a list: the room that the earlier parts would take.
 };
 
 // A backend's state and weight, before or after a change.

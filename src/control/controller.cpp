@@ -124,6 +124,9 @@ void Controller::pass_on(Arrival arrival, Instant now) {
       change.nodes.insert(change.nodes.end(), listed->begin(), listed->end());
     }
   }
+  for (const auto& [balancer, routers] : bfd_routers_) {
+    if (change.op == Op::block) change.bfd_routers.insert(change.bfd_routers.end(), routers.begin(), routers.end());
+  }
   keeper_->submit(arrival.ticket, std::move(change), arrival.at);
 }
 
@@ -188,6 +191,7 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
 void Controller::handle_status(const Received& message, const Status& status, Instant now) {
   const Ipv4 from = message.from;
   if (status.report) handle_report(from, *status.report);
+  if (!status.routers.empty()) bfd_routers_[from] = status.routers;
   if (status.sick_paths) balancers_.handle(from, *status.sick_paths);
   if (status.fitness) balancers_.handle(from, *status.fitness, now);
   if (status.greeting) handle_greeting(message, *status.greeting, now);

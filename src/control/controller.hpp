@@ -102,6 +102,7 @@ class Controller {
   [[nodiscard]] uint64_t unix_ms(Instant now) const { return replica_ != nullptr ? replica_->unix_ms(now) : 0; }
   [[nodiscard]] bool knows_time(Instant now) const;  // Otherwise that is a guess.
   [[nodiscard]] bool has_quorum(Instant now) const { return keeper_->current(now); }
+  [[nodiscard]] std::vector<Ipv4> unreached_gates(Instant now) const { return gates_.unreached(now); }
   [[nodiscard]] std::vector<Ipv4> silent_balancers(Instant now) const { return balancers_.down(now); }
   // Nodes that greet it as controllers, and that its fleet.toml does not list.
   [[nodiscard]] std::vector<Ipv4> strangers(Instant now) const;
@@ -169,6 +170,7 @@ class Controller {
   GateWatch gates_;
   NodeWatch balancers_;
   NodeWatch controllers_;
+  std::map<Ipv4, std::vector<Address>> bfd_routers_;  // The last that each balancer named.
   Explainer explainer_;
   PhoneSearch phone_search_;
   TrafficWatch traffic_;

@@ -59,6 +59,7 @@ class Edit {
     } else if (old && old->backend.is_member()) {
       put(key_of(target.address), edited_member(*old, target));
     } else if (old && change_.op == Op::remove) {
+      if (change_.is_eviction) return;  // Another controller came first.
       put(key_of(target.address), {.presence = {Presence::leaving, date_}, .ended = {true, date_}});
     } else if (!is_finding(change_.op)) {
       refuse_as_unknown(target.address);
@@ -74,6 +75,8 @@ class Edit {
       case Op::weight:
         return {.weight = {target.weight.value_or(old.backend.weight), date_}};
       case Op::remove:
+        if (change_.is_eviction)
+          return {.presence = {Presence::forced_out, date_}, .crashed = {true, date_}, .evicted = {true, date_}};
         if (change_.force) return {.presence = {Presence::forced_out, date_}, .crashed = {true, date_}};
         return {.presence = {Presence::leaving, date_}, .drain = drain_for(old)};
       case Op::finish:
@@ -100,14 +103,17 @@ class Edit {
     return member;
   }
 
-  // A list that gives a member no state leaves its drain alone.
+  // A list that gives a member no state leaves its drain alone. Nobody chose to remove an evicted backend, so it comes
+  // back on the terms that it had.
   [[nodiscard]] MemberRecord enrolled(const Membership& old, const Target& target) const {
     const bool is_listed = change_.op == Op::apply;
     const bool is_new = !old.backend.is_member();
     if (is_new) check_not_a_node(change_, "a backend", target.address);
     MemberRecord member{.presence = {Presence::in, date_}};
-    if (target.weight || is_listed || is_new) member.weight = {target.weight.value_or(1), date_};
-    const bool starts_afresh = is_listed || is_new;
+    const MemberRecord former = key_of(target.address).in(records_);
+    const bool was_evicted = former.evicted.value && former.evicted.date == former.presence.date;
+    const bool starts_afresh = is_listed || (is_new && !was_evicted);
+    if (target.weight || starts_afresh) member.weight = {target.weight.value_or(1), date_};
     if (target.zone || starts_afresh) member.zone = {target.zone.value_or(""), date_};
     if (target.max_connections || starts_afresh) member.max_connections = {target.max_connections.value_or(0), date_};
     if (target.state == BackendState::draining) {

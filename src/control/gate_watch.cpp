@@ -132,7 +132,7 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
   const bool skipped = !set_ || set->set.counter != last_seen + 1;
   if (!set_) surveyed_at_ = now + first_survey_time;
   note_version(set->version);
-  set_ = std::move(set);
+  const SharedSet earlier = std::exchange(set_, std::move(set));
   const std::vector<Backend>& backends = set_->set.backends;
   if (backends.size() < gates_.size()) {
     gates_.clear();
@@ -141,11 +141,13 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
   gates_.resize(backends.size());
   members_ = std::ranges::count_if(backends, &Backend::is_member);
   const Warrants warrants(*set_, fleet_deadline_);
+  const bool has_reopened_door = earlier && !warrants.cover_former_doors_of(*earlier);
   for (size_t index = 0; index < backends.size(); ++index) {
     Gate& gate = gates_[index];
     const Warrant warrant = warrants.of(backends[index]);
     const uint64_t concerns = poll_for(*set_, backends[index]).concerns;
-    const bool has_narrowed = gate.backend.address == backends[index].address && !warrant.covers(gate.warrant);
+    const bool has_narrowed =
+        gate.backend.address == backends[index].address && (has_reopened_door || !warrant.covers(gate.warrant));
     // A version that this controller never saw may have held any order.
     const bool may_have = skipped && (gate.backend != backends[index] || concerns > last_seen);
     if (gate.backend != backends[index]) follow_entry(index, skipped, now);
@@ -494,6 +496,17 @@ bool GateWatch::has_surveyed(Instant now) const {
 
 bool GateWatch::hears_none() const {
   return std::ranges::all_of(gates_, [](const Gate& gate) { return !gate.backend.is_member() || gate.silent(); });
+}
+
+std::vector<Ipv4> GateWatch::unreached(Instant now) const {
+  std::vector<Ipv4> addresses;
+  for (const Gate& gate : gates_) {
+    const bool has_had_time = now - gate.entry_seen >= 2 * reach_interval;
+    if (reach_is_told_ && gate.backend.is_member() && !gate.drained() && !gate.is_reached(now) &&
+        (has_had_time || gate.silent()))
+      addresses.push_back(gate.backend.address);
+  }
+  return addresses;
 }
 
 std::map<Ipv4, BackendId> GateWatch::ids_in_use() const {

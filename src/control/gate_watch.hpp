@@ -83,6 +83,8 @@ class GateWatch {
   [[nodiscard]] bool has_surveyed(Instant now) const;
   [[nodiscard]] size_t members() const { return members_; }
   [[nodiscard]] bool hears_none() const;
+  // The members that no balancer says it reaches. The balancers may not know what connections they hold.
+  [[nodiscard]] std::vector<Ipv4> unreached(Instant now) const;
   // For a change that came at `since`.
   [[nodiscard]] HealthSurvey survey(Instant since, Instant now) const;
   // Whether a gate holds other content under a version of this epoch that the controller has had.

@@ -57,6 +57,7 @@ class ServiceRows {
     rows_.push_back(service_key(edit.name).row(service));
     std::ranges::move(port_rows(edit.name, old, wanted, settings, date_), std::back_inserter(rows_));
     if (!entry) forget_other_ports(edit.name, wanted.ports);
+    if (change_.force) take_dropped_ports(edit.name, wanted);
 
     for (const uint16_t port : wanted.ports) {
       if (!entry || !edit.split.empty()) {
@@ -74,6 +75,25 @@ class ServiceRows {
     } catch (const Error& error) {
       throw Error("service {}: {}", name, error.what());
     }
+  }
+
+  // Another service at one of its addresses has dropped them, and would carry their connections for ever.
+  void take_dropped_ports(const std::string& name, const ServiceSettings& wanted) {
+    for (const ServiceEntry& other : *before_.services) {
+      const bool shares_address =
+          (other.ipv4 && other.ipv4 == wanted.ipv4) || (other.ipv6 && other.ipv6 == wanted.ipv6);
+      if (other.name == name || other.stage != ServiceStage::open || !shares_address) continue;
+      for (const ServiceListener& listener : other.listeners) {
+        if (listener.is_open || !lists(wanted.ports, listener.port) || is_given(other.name, listener.port)) continue;
+        rows_.push_back(
+            listener_key(other.name, Protocol::tcp, listener.port).row({.state = {Listening::forgotten, date_}}));
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_given(const std::string& name, uint16_t port) const {
+    return std::ranges::any_of(*change_.services,
+                               [&](const ServiceEdit& edit) { return edit.name == name && lists(edit.ports, port); });
   }
 
   // An earlier service of the same name may have left these.

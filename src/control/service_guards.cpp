@@ -33,8 +33,11 @@ void check_apart(const ServiceEntry& service, const ServiceEntry& other) {
   if (!has_address(other, shared)) return;
   for (const ServiceListener& listener : other.listeners) {
     if (std::ranges::count(service.listeners, listener.port, &ServiceListener::port) == 0) continue;
+    const char* advice = listener.is_open
+                             ? "; choose another port or address"
+                             : ", which still carries its connections; if none is left, force `service add`";
     throw Error("ports: {} of {} belongs to the service {}{}", listener.port, shared, other.name,
-                other.stage == ServiceStage::open ? "; choose another port or address" : " until its removal is over");
+                other.stage == ServiceStage::open ? advice : " until its removal is over");
   }
 }
 

@@ -7,7 +7,8 @@
 namespace hover {
 
 bool Warrant::allows(const DrainQuestion& question) const {
-  if (question.deadline_s == of_closing_services) return question.drain == closing;
+  if (question.deadline_s == of_closing_services)
+    return question.drain == closing || former_doors->contains(question.drain);
   if (is_withheld) return false;
   if (question.drain == rebalancing) return is_active;
   if (has_left || question.deadline_s == DrainQuestion::of_boot) return true;
@@ -32,7 +33,13 @@ Warrant Warrants::of(const Backend& entry) const {
           .is_active = entry.state == BackendState::active,
           .drain = entry.drain,
           .grace = deadline_of(entry.drain, fleet_deadline_) - set_.terms_of(entry.id).spread_s * 1s,
-          .closing = closing_};
+          .closing = closing_,
+          .former_doors = set_.former_doors};
+}
+
+bool Warrants::cover_former_doors_of(const SignedSet& earlier) const {
+  const auto is_former = [&](const auto& door) { return set_.former_doors->contains(door.first); };
+  return earlier.former_doors == set_.former_doors || std::ranges::all_of(*earlier.former_doors, is_former);
 }
 
 }  // namespace hover

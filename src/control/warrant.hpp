@@ -13,10 +13,12 @@ struct Warrant {
   uint64_t drain = 0;
   Duration grace{};                 // That drain closes connections from this age on.
   std::optional<uint64_t> closing;  // The name_of_closing() of the services, if any is closing.
+  SharedFormerDoors former_doors;   // It may have missed their closing.
 
   // Whether a quorum may say yes. A rebalance and the end of a boot need more, which is not in the set.
   [[nodiscard]] bool allows(const DrainQuestion& question) const;
-  // Whether it allows all that `earlier` did. A rebalance does not count, since no change calls one off.
+  // Whether it allows all that `earlier` did. A rebalance does not count, since no change calls one off. Nor
+  // do the former doors, which are the same for every gate.
   [[nodiscard]] bool covers(const Warrant& earlier) const;
 };
 
@@ -26,6 +28,8 @@ class Warrants {
   Warrants(const SignedSet& set, Duration fleet_deadline);
 
   [[nodiscard]] Warrant of(const Backend& entry) const;
+  // Whether they allow closing at every former door that those of `earlier` did.
+  [[nodiscard]] bool cover_former_doors_of(const SignedSet& earlier) const;
 
  private:
   const SignedSet& set_;

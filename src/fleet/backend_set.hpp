@@ -95,6 +95,7 @@ struct SignedSet {
   std::vector<MemberTerms> terms;  // By id. Those beyond its end have the defaults.
   SharedServices services;         // Null in format 1, and until the default service has settings. Act on in_force().
   bool has_clashing_services = false;  // A join has left no room for a listener or a service, so it is not listed.
+  SharedFormerDoors former_doors = std::make_shared<FormerDoors>();
   // A balancer adds these two for the builder of its table.
   std::vector<uint16_t> load_weights;  // By id, or empty.
   uint32_t load_serial = 0;            // Rises whenever they change.

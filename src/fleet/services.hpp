@@ -4,6 +4,7 @@
 // and some listeners. A listener is a port, which splits its new connections between pools.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -62,5 +63,10 @@ struct ServiceEntry {
 // port. Versions in which no service differs share one list, so comparing the pointers finds a change cheaply.
 using Services = std::vector<ServiceEntry>;
 using SharedServices = std::shared_ptr<const Services>;
+
+// The addresses and ports of services whose removal is over, unless another has them now. Each is listed by its
+// name_of_door(), with the service's name. Versions share it as they do the services.
+using FormerDoors = std::map<uint64_t, std::string>;
+using SharedFormerDoors = std::shared_ptr<const FormerDoors>;
 
 }  // namespace hover

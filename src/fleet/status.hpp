@@ -153,7 +153,8 @@ struct Status {
   uint64_t unix_ms = 0;              // Only 0.6.0 heeds it.
   std::optional<Digest> wants_time;  // A nonce. A controller answers with `time`.
   std::optional<Signed<FleetTime>> time;
-  uint64_t rebalance = 0;  // Between controllers: names one that the sender runs.
+  uint64_t rebalance = 0;        // Between controllers: names one that the sender runs.
+  std::vector<Address> routers;  // Those that ask the sending balancer by BFD.
 
   static void fields(auto& self, auto& field) {
     field(1, self.hints);
@@ -177,6 +178,7 @@ struct Status {
     field(71, self.wants_time);
     field(72, self.time);
     field.fixed(31, self.rebalance);
+    field(60, self.routers);
   }
 };
 

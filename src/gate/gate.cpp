@@ -89,7 +89,7 @@ void Gate::follow_standing(Instant now) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
     tenancy_.follow(member_.services(), member_.pool(), standing.entry.is_member());
-    service_closing_.follow(member_.services());
+    service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
   }
@@ -204,6 +204,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
         census_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
   } else {
     answer.findings = health_.findings(poll.soundings);
+    answer.findings->testators = heir_.heard(GateFindings::max_testators);
   }
   channel_.reply(message, std::move(answer));
 }

@@ -166,6 +166,16 @@ void Heir::overhear(Ipv4 source, ByteView datagram) {
   }
 }
 
+std::vector<Ipv4> Heir::heard(size_t most) const {
+  std::vector<Ipv4> gates;
+  for (const auto& [boot, estate] : estates_) {
+    if (estate.silent_for <= suspect_after)
+      gates.insert(estate.terms.is_forsaken ? gates.begin() : gates.end(), boot.first);
+  }
+  gates.resize(std::min(gates.size(), most));
+  return gates;
+}
+
 void Heir::tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instant now) {
   std::erase_if(estates_, [&](const auto& one) {
     const Estate& estate = one.second;

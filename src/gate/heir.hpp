@@ -37,6 +37,8 @@ class Heir {
   void overhear(Ipv4 source, ByteView datagram);
   void tick(const absl::btree_set<Ipv4>& balancers, Duration elapsed, Instant now);
 
+  // Up to `most` of the gates that it still hears from, those that nobody polls first.
+  [[nodiscard]] std::vector<Ipv4> heard(size_t most) const;
   // Whether it has work for an early tick.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] uint64_t told() const { return told_; }

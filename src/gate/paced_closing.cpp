@@ -6,6 +6,20 @@ namespace {
 // What is left so near to the deadline goes at this pace, or with the deadline.
 constexpr Duration least_time_left = 100ms;
 
+absl::flat_hash_set<uint64_t> shut_doors_of(const Services& services) {
+  const Service by_default{services.front().ipv4, services.front().ipv6};
+  absl::flat_hash_set<uint64_t> doors;
+  for (const ServiceEntry& service : services) {
+    for (const ServiceListener& listener : service.listeners) {
+      for (const Address& address : {service.ipv4, service.ipv6}) {
+        if (address && !listener.is_open)
+          doors.insert(door_key(called_at(by_default, address), listener.port, !address.is_ipv4()));
+      }
+    }
+  }
+  return doors;
+}
+
 }  // namespace
 
 // A command that fails over can leave two controllers running its rebalance. The gate follows one at a time.
@@ -25,7 +39,9 @@ void PacedClosing::follow(bool may_close, Instant now) {
 void PacedClosing::tick(Duration elapsed, Instant now) {
   if (is_overfull(now)) seeker_.seek_shedding(rebalancer_, now);
   spread_.tick(elapsed);
-  rebalance_.tick(elapsed);
+  if (rebalance_.is_at_work() && std::exchange(services_, member_.services()) != member_.services())
+    shut_doors_ = shut_doors_of(*services_);
+  rebalance_.tick(elapsed, shut_doors_);
 }
 
 void PacedClosing::finish_census(const Census& census) {

@@ -44,7 +44,9 @@ class PacedClosing {
   WordSeeker seeker_;
   Thinning spread_;
   Thinning rebalance_;
-  Ipv4 rebalancer_;  // The controller whose rebalance it takes part in.
+  SharedServices services_;
+  absl::flat_hash_set<uint64_t> shut_doors_;  // Of those. A phone there could not dial again.
+  Ipv4 rebalancer_;                           // The controller whose rebalance it takes part in.
   Instant overfull_until_ = Instant::min();
   bool census_has_silences_ = false;
 };

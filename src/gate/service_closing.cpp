@@ -5,25 +5,51 @@
 #include "fleet/closing_services.hpp"
 
 namespace hover {
+namespace {
 
 // It goes by the address and not by the pool, since the listener may have left this host's pool earlier.
-void ServiceClosing::follow(const SharedServices& services) {
-  if (std::exchange(services_, services) == services) return;
-  name_ = name_of_closing(*services);
-  const HeldAddresses held(gate_);
-  std::vector<uint64_t> doors;
-  for (const ServiceEntry& service : *services) {
+void for_each_held_door(const Services& services, const HeldAddresses& held, const auto& visit) {
+  for (const ServiceEntry& service : services) {
     for (const Address& address : {service.ipv4, service.ipv6}) {
-      if (service.stage != ServiceStage::closing || !held.contains(address)) continue;
-      for (const ServiceListener& listener : service.listeners)
-        doors.push_back(door_key(held.called_at(address), listener.port, !address.is_ipv4()));
+      if (!held.contains(address)) continue;
+      for (const ServiceListener& listener : service.listeners) {
+        visit(service.stage, name_of_door(address, listener.port),
+              door_key(held.called_at(address), listener.port, !address.is_ipv4()));
+      }
     }
   }
-  if (std::exchange(doors_, doors) != doors) doomed_.stop();
+}
+
+std::vector<Sighting> sockets_at(std::span<const uint64_t> doors, const Census& census) {
+  std::vector<Sighting> found;
+  std::ranges::copy_if(census.live(), std::back_inserter(found),
+                       [&](const Sighting& socket) { return std::ranges::count(doors, door_key(socket.flow)) != 0; });
+  return found;
+}
+
+}  // namespace
+
+void ServiceClosing::follow(const SharedServices& services, const SharedFormerDoors& former) {
+  if (services == services_ && former == former_) return;
+  const HeldAddresses held(gate_);
+  auto owed = owed_;
+  if (services_)
+    for_each_held_door(*services_, held, [&](ServiceStage, uint64_t name, uint64_t door) { owed[name] = door; });
+  std::erase_if(owed, [&](const auto& one) { return !former || !former->contains(one.first); });
+  std::vector<uint64_t> doors;
+  for_each_held_door(*services, held, [&](ServiceStage stage, uint64_t, uint64_t door) {
+    if (stage == ServiceStage::closing) doors.push_back(door);
+  });
+  services_ = services;
+  former_ = former;
+  if (const uint64_t old = std::exchange(name_, name_of_closing(*services)); wanted_ == old) wanted_ = name_;
+  if (doors_ != doors || owed_ != owed) doomed_.stop();
+  doors_ = std::move(doors);
+  owed_ = std::move(owed);
 }
 
 void ServiceClosing::tick(Duration elapsed, Instant now) {
-  const Instant until = doomed_.waiting() != 0 ? confirm_(name_, now) : Instant::min();
+  const Instant until = doomed_.waiting() != 0 ? confirm_(wanted_, now) : Instant::min();
   has_word_ = now < until;
   if (has_word_) doomed_.close_all_soon(elapsed, until);
   doomed_.note_closed();
@@ -31,9 +57,13 @@ void ServiceClosing::tick(Duration elapsed, Instant now) {
 
 void ServiceClosing::finish_census(const Census& census) {
   if (!needs_census()) return;
-  std::vector<Sighting> left;
-  std::ranges::copy_if(census.live(), std::back_inserter(left),
-                       [&](const Sighting& socket) { return std::ranges::count(doors_, door_key(socket.flow)) != 0; });
+  std::vector<Sighting> left = sockets_at(doors_, census);
+  wanted_ = name_;
+  for (auto owed = owed_.begin(); left.empty() && owed != owed_.end();) {
+    wanted_ = owed->first;
+    left = sockets_at({&owed->second, 1}, census);
+    if (left.empty()) owed = owed_.erase(owed);
+  }
   doomed_.fill(std::move(left));
 }
 

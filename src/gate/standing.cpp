@@ -43,15 +43,18 @@ Date latest_drain_date(const std::vector<SharedCopy>& copies, Ipv4 member) {
   return latest;
 }
 
-// Whether another copy has a later request about the removal of a service that the set has as closing.
+// Whether another copy has a later request about the removal of a service that the set has as closing or gone.
 bool disputes_closing(const std::vector<SharedCopy>& copies, const SignedSet& set) {
-  return set.services && std::ranges::any_of(*set.services, [&](const ServiceEntry& service) {
-           const auto asked = [&](const SharedCopy& copy) {
-             return service_key(service.name).in(copy->records).removal.date;
-           };
-           return service.stage == ServiceStage::closing &&
-                  std::ranges::any_of(copies, [&](const SharedCopy& copy) { return asked(copy) > asked(set.copy); });
-         });
+  const auto is_disputed = [&](const std::string& service) {
+    const auto asked = [&](const SharedCopy& copy) { return service_key(service).in(copy->records).removal.date; };
+    return std::ranges::any_of(
+        copies, [&](const SharedCopy& copy) { return copy != set.copy && asked(copy) > asked(set.copy); });
+  };
+  const auto is_closing_disputed = [&](const ServiceEntry& service) {
+    return service.stage == ServiceStage::closing && is_disputed(service.name);
+  };
+  return set.services && (std::ranges::any_of(*set.services, is_closing_disputed) ||
+                          std::ranges::any_of(*set.former_doors, is_disputed, &FormerDoors::value_type::second));
 }
 
 }  // namespace
@@ -61,6 +64,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
     : self_(self),
       config_(config),
       life_(life),
+      channel_(channel),
       exchange_(channel, keys.set, self),
       in_force_(in_force(nullptr, config)),
       started_at_(now),
@@ -87,6 +91,8 @@ bool Member::handle(const Received& message, Instant now) {
     services_seeker_.take(*word, exchange_.keys(), now);
   }
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
+  if (std::holds_alternative<Hello>(message.message) && message.from == asked_for_news_)
+    channel_.send(std::exchange(asked_for_news_, {}), SetRequest{.since = version()});  // The first was not let in.
   const bool is_newer = exchange_.handle(message, now);
   if (is_newer && !last_balancer_) last_balancer_ = message.from;
   if (is_newer) follow_set(now);
@@ -97,12 +103,22 @@ void Member::tick(Instant now, bool has_connections) {
   exchange_.tick(now);
   follow_set(now);
   exchange_.offer(config_.controllers, last_balancer_, now);
+  if (is_forsaken(now)) ask_for_news(now);
   if (wants_early_word(now, has_connections)) return seeker_.seek(standing_.entry.drain, grace(), now);
   if (!has_connections || due_drain(now) == 0) return;
   if (has_cause(now) || must_close(now)) return seeker_.seek(due_drain(now), drain_deadline(), now);
   if (now < wonder_at_) return;
   wonder_at_ = now + unwatched_after;
   seeker_.seek(departure, drain_deadline(), now, WordSeeker::Way::direct);
+}
+
+// No poll tells a backend that has left of its removal, or of later services. Its host's own calls depend on both.
+void Member::ask_for_news(Instant now) {
+  if (now < ask_for_news_at_ || version() == Version{} || config_.controllers.empty()) return;
+  ask_for_news_at_ = now + forsaken_after;
+  asked_for_news_ =
+      config_.controllers[(self_.value + now.time_since_epoch() / forsaken_after) % config_.controllers.size()];
+  channel_.send(asked_for_news_, SetRequest{.since = version()});
 }
 
 void Member::hear_of(const DrainAge& age, Instant now) {

@@ -65,6 +65,7 @@ class Member {
   [[nodiscard]] const Service& opening() const { return in_force_.opening; }
   [[nodiscard]] const Service& carried() const { return in_force_.service; }
   [[nodiscard]] const SharedServices& services() const { return in_force_.services; }
+  [[nodiscard]] SharedFormerDoors former_doors() const { return set() ? set()->former_doors : nullptr; }
   // A backend that has left the set stays in its last pool.
   [[nodiscard]] const std::string& pool() const { return pool_; }
   [[nodiscard]] uint32_t mtu() const { return in_force_.mtu; }
@@ -85,7 +86,8 @@ class Member {
   }
   // The same for the word that lets it close them a few at a time, in the last part of a drain that is spread out.
   [[nodiscard]] Instant spread_until(Instant now) const;
-  // The same for the services with that name_of_closing(). It asks for the word, so call it while that is wanted.
+  // The same for the services with that name_of_closing() or name_of_door(). It asks for the word, so call it while
+  // that is wanted.
   [[nodiscard]] Instant confirm_closing(uint64_t services, Instant now);
   [[nodiscard]] Duration time_to_deadline(Instant now) const { return drain_began_ + drain_deadline() - now; }
   // After the first call, it keeps a fresh word for any drain but `told`, from when that drain begins.
@@ -105,6 +107,7 @@ class Member {
 
   [[nodiscard]] uint64_t stored_drain() const { return storing_ ? earlier_drain_ : taken_drain_; }
   void follow_set(Instant now);
+  void ask_for_news(Instant now);
   void hear(const Received& message, const Poll& poll, Instant now);
   void fetch_for_straggler(const Received& message, const Poll& poll, Instant now);
   [[nodiscard]] bool has_drained_for(Duration time, Instant now) const;
@@ -121,6 +124,7 @@ class Member {
   Ipv4 self_;
   FleetConfig config_;
   uint64_t life_;
+  Channel& channel_;
   SetExchange exchange_;
   InForce in_force_;
   std::string pool_{default_name};
@@ -132,6 +136,8 @@ class Member {
   Instant polled_at_;
   Instant watched_at_;  // By a controller.
   Instant wonder_at_;
+  Instant ask_for_news_at_;
+  Ipv4 asked_for_news_;
   News newer_;
   News overdue_;              // Every balancer should have it by now.
   Ipv4 last_balancer_;        // To poll it, or else the node that gave it a set.

@@ -17,13 +17,13 @@ void Thinning::follow(const std::optional<Pace>& pace) {
   if (std::exchange(pace_, pace) && !pace) queue_.stop();
 }
 
-void Thinning::tick(Duration elapsed) {
+void Thinning::tick(Duration elapsed, const absl::flat_hash_set<uint64_t>& spared) {
   queue_.note_closed();
   if (!pace_) return;
   double due = 0;
   owed_ = std::modf(owed_ + pace_->per_s * (std::min(elapsed, longest_step) / 1.0s), &due);
   queue_.close(std::min(static_cast<size_t>(due), surplus()), pace_->until,
-               [&](const Flow& flow) { return claims_.is_open(flow); });
+               [&](const Flow& flow) { return claims_.is_open(flow) && !spared.contains(door_key(flow)); });
 }
 
 void Thinning::finish_census(const Census& census) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 
 #include "gate/closing_queue.hpp"
@@ -23,7 +25,8 @@ class Thinning {
 
   // Without a pace it stops, and closes nothing after it has returned.
   void follow(const std::optional<Pace>& pace);
-  void tick(Duration elapsed);
+  // It leaves alone the connections at the `spared` doors, which are given by door_key().
+  void tick(Duration elapsed, const absl::flat_hash_set<uint64_t>& spared = {});
   void finish_census(const Census& census);
 
   [[nodiscard]] bool is_at_work() const { return pace_.has_value(); }

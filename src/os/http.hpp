@@ -27,6 +27,7 @@ struct HttpRequest {
   Instant received_at;
   std::string target;      // A client sends this, if there is one, as it is and in place of the path and the query.
   bool wants_body = true;  // Otherwise a client returns as soon as it has the status.
+  std::function<bool()> is_wanted;  // If it is set, a client asks it once it has connected, and may then send nothing.
 };
 
 struct HttpResponse {

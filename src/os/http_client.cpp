@@ -78,6 +78,7 @@ class HttpClient::Connection {
   asio::awaitable<HttpResponse> exchange(WireRequest& message, Instant deadline, const HttpRequest& request) {
     // The two times are on different clocks, so only what is left of each can be compared.
     if (!plain_) co_await connect(std::min(deadline - Instant::clock::now(), request.expires - now()));
+    if (request.is_wanted && !request.is_wanted()) throw Error("the request was called off");
     if (request.expires != Instant::max()) {
       message.set(patience_header, std::to_string(std::max(request.expires - now(), Duration{}) / 1ms));
     }

@@ -1,5 +1,6 @@
 // One gate serves the services of its pool and no others, and only a removal's deadline ends a connection.
 #include "daemon/gate/linux_host.hpp"
+#include "fleet/closing_services.hpp"
 #include "fleet/door_names.hpp"
 #include "gate/ownership.hpp"
 #include "gate/service_closing.hpp"
@@ -7,7 +8,6 @@
 #include "os/tcp_sockets.hpp"
 #include "unit/gate_part.hpp"
 #include "unit/kernel_bench.hpp"
-#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -23,6 +23,12 @@ ServiceEntry media(const std::string& pool, ServiceStage stage = ServiceStage::o
 }
 
 SharedServices fleet_of(Services services) { return std::make_shared<const Services>(std::move(services)); }
+
+SharedFormerDoors doors_left_by(const ServiceEntry& service) {
+  const uint16_t port = service.listeners.at(0).port;
+  return std::make_shared<FormerDoors>(
+      FormerDoors{{name_of_door(service.ipv4, port), service.name}, {name_of_door(service.ipv6, port), service.name}});
+}
 
 // A phone that may call any service.
 struct Caller {
@@ -54,7 +60,7 @@ struct GateServices : GatePart {
   void follow(Services services, const std::string& pool = "default") {
     const SharedServices shared = fleet_of(std::move(services));
     tenancy->follow(shared, pool);
-    closing.follow(shared);
+    closing.follow(shared, former);
   }
   void run_for(Duration time) {
     for (const Instant end = bench.now + time; bench.now <= end; bench.now += 1s) {
@@ -68,6 +74,7 @@ struct GateServices : GatePart {
 
   std::optional<Tenancy> tenancy{std::in_place, bench.view(), bench.host};
   Claims claims{bench.tables(), 1, {}, bench.now};
+  SharedFormerDoors former;
   bool has_quorum = true;
   ServiceClosing closing{bench.view(), claims, bench.host,
                          [this](uint64_t /*services*/, Instant now) { return has_quorum ? now + 1s : Instant::min(); }};
@@ -178,9 +185,24 @@ TEST_F(GateServices, AGateThatMissesAllOfClosingStillClosesTheConnections) {
   follow({chat(), media("default")});
   ASSERT_EQ(caller(media("default")).connect(), opened);
   follow({chat(), media("default", ServiceStage::draining)});
+  former = doors_left_by(media("default"));
+  follow({chat()});
+  has_quorum = false;
+  run_for(2 * Tenancy::linger);
+  EXPECT_EQ(closing.closed(), 0);
+  has_quorum = true;
+  run_for(2 * Tenancy::linger);
+  EXPECT_EQ(closing.closed(), 1);
+  EXPECT_FALSE(closing.needs_census());
+}
+
+TEST_F(GateServices, AGateClosesNothingAtAFormerDoorThatItDidNotSeeGo) {
+  tenancy->follow(fleet_of({chat(), media("default")}), "default");
+  ASSERT_EQ(caller(media("default")).connect(), opened);
+  former = doors_left_by(media("default"));
   follow({chat()});
   run_for(2 * Tenancy::linger);
-  KNOWN_ISSUE("Phones that are never told", EXPECT_EQ(closing.closed(), 1));
+  EXPECT_EQ(closing.closed(), 0);
 }
 
 TEST_F(GateServices, AGateKnowsEveryAddressOfTheFleetAndHoldsOnlyItsOwn) {

@@ -371,6 +371,10 @@ HOVER_INLINE int balance_frame(Job job) {
   if (const Packet& packet = one.arrival.packet;
       job.tables.screens.get() != 0 && one.verdict.reason == Drop::none && is_screened(packet, one.label)) {
     one.verdict.reason = static_cast<Drop>(hover_screen(packet.source.head, packet.source.tail, packet.opens()));
+    if (one.verdict.reason == Drop::none && packet.kind == PacketKind::too_big) {
+      const Address sender = sender_of(job.packet(), job.frame.end, packet);
+      one.verdict.reason = static_cast<Drop>(hover_screen(sender.head, sender.tail, 0));
+    }
   }
   if (one.verdict.reason == Drop::none) {
     one.arrival.complete(job.tables.key, one.label);

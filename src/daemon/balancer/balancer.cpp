@@ -197,6 +197,7 @@ class BalancerDaemon {
     balancer_.set_engine(forwarding_.engine_name());
     balancer_.set_fault(forwarding_.fault());
     balancer_.set_has_session(forwarding_.has_session());
+    balancer_.set_bfd_routers(forwarding_.bfd_routers());
     balancer_.set_in_charge(forwarding_.is_in_charge());
     balancer_.tick(time);
     forwarding_.screening().follow(balancer_.whole_set(),

@@ -101,13 +101,19 @@ void Forwarding::describe(Metrics& metrics) const {
   metrics.counter("stalls_total", "Times that it stood still for a second, and so stopped answering the routers.",
                   stalls_);
   screening_->describe(metrics);
-  std::set<std::string> routers;
+  for (const Address& router : bfd_routers()) {
+    metrics.gauge("bfd_session", "A router whose BFD session with it is up.", 1, {{"router", to_string(router)}});
+  }
+}
+
+std::vector<Address> Forwarding::bfd_routers() const {
+  const uint64_t now_ns = monotonic_ns();
+  std::vector<Address> routers;
   for (const Session& session : pulse().sessions) {
-    if (session.asked_within(3s / 1ns, monotonic_ns())) routers.insert(to_string(session.router()));
+    if (session.asked_within(3s / 1ns, now_ns) && std::ranges::count(routers, session.router()) == 0)
+      routers.push_back(session.router());
   }
-  for (const std::string& router : routers) {
-    metrics.gauge("bfd_session", "A router whose BFD session with it is up.", 1, {{"router", router}});
-  }
+  return routers;
 }
 
 std::string_view Forwarding::engine_name() const {

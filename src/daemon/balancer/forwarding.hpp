@@ -41,6 +41,7 @@ class Forwarding {
 
   [[nodiscard]] std::string_view engine_name() const;
   [[nodiscard]] bool has_session() const;
+  [[nodiscard]] std::vector<Address> bfd_routers() const;  // Each once.
   [[nodiscard]] PacketCounts counts();
   void describe(Metrics& metrics) const;
 

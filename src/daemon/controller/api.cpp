@@ -232,9 +232,9 @@ void Api::explain(HttpRequest& request, const Respond& respond) {
   const std::string service = request.query.emplace("service", default_name).first->second;
   const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], *services, service);
   const auto describe = [service, others = services->size() - 1, phone = flows.front().phone](
-                            std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s,
-                            bool knows_time) {
-    boost::json::object object = explain_json(reports, set);
+                            std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s, bool knows_time,
+                            const std::vector<Ipv4>& unreached) {
+    boost::json::object object = explain_json(reports, set, unreached);
     object["service"] = service;
     object["other_services"] = others;
     object["blocks"] = blocks_of(phone, set, unix_s);
@@ -245,10 +245,11 @@ void Api::explain(HttpRequest& request, const Respond& respond) {
   loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
             [this, respond, describe](const Controller& controller, Controller::Answer found, Instant time) {
               if (const auto* failed = std::get_if<Outcome>(&found.result)) return respond(refusal(failed->effect));
-              render(respond,
-                     [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
-                      set = controller.set(), unix_s = controller.unix_ms(time) / 1000,
-                      knows_time = controller.knows_time(time)] { return describe(reports, set, unix_s, knows_time); });
+              render(respond, [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
+                               set = controller.set(), unix_s = controller.unix_ms(time) / 1000,
+                               knows_time = controller.knows_time(time), unreached = controller.unreached_gates(time)] {
+                return describe(reports, set, unix_s, knows_time, unreached);
+              });
             });
 }
 

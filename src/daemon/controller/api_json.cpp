@@ -285,9 +285,11 @@ json::object log_json(std::span<const LogEntry> log) {
   return object;
 }
 
-json::object explain_json(std::span<const FlowReport> reports, const SharedSet& set) {
+json::object explain_json(std::span<const FlowReport> reports, const SharedSet& set,
+                          const std::vector<Ipv4>& unreached_gates) {
   json::object object;
   object["flows"] = list_of(reports, [&](const FlowReport& report) { return flow_json(report, set); });
+  object["unreached_gates"] = list_of(unreached_gates, address_json);
   return object;
 }
 

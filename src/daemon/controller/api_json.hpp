@@ -19,6 +19,7 @@ namespace hover {
 [[nodiscard]] boost::json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv4 etcd_leader);
 
 [[nodiscard]] boost::json::object log_json(std::span<const LogEntry> log);
-[[nodiscard]] boost::json::object explain_json(std::span<const FlowReport> reports, const SharedSet& set);
+[[nodiscard]] boost::json::object explain_json(std::span<const FlowReport> reports, const SharedSet& set,
+                                               const std::vector<Ipv4>& unreached_gates);
 
 }  // namespace hover

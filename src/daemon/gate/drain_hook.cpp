@@ -46,11 +46,15 @@ void DrainHook::run(const std::stop_token& stop) {
   }
 }
 
-void DrainHook::post(const ConfirmedDrain& drain) const {
+void DrainHook::post(const ConfirmedDrain& drain) {
   HttpRequest request = target_.request;
   request.method = "POST";
   request.wants_body = false;
   request.expires = drain.until;
+  request.is_wanted = [&] {
+    const std::scoped_lock lock(mutex_);
+    return drain_ && drain_->id == drain.id && now() < drain_->until;
+  };
   request.body = fmt::format(R"({{"backend":"{}","deadline_in_s":{},"spread_s":{}}})", backend_, drain.left / 1s,
                              drain.spread / 1s);
   try {

@@ -18,14 +18,14 @@ class DrainHook {
 
   DrainHook(ReadyTarget target, Ipv4 backend);
 
-  // Call it at each tick.
+  // Call it at each turn, before the gate says that it has taken a change.
   void follow(const std::optional<ConfirmedDrain>& drain);
   // The last drain that the server has agreed to.
   [[nodiscard]] uint64_t told();
 
  private:
   void run(const std::stop_token& stop);
-  void post(const ConfirmedDrain& drain) const;
+  void post(const ConfirmedDrain& drain);
 
   ReadyTarget target_;
   Ipv4 backend_;

@@ -113,6 +113,7 @@ class GateDaemon {
           wait_readable({control_.fd(), data_.fd(), census_done_.fd(), signals_.fd()}, tick_at_ - now());
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
+      follow_drain(now());
       out_.send(gate_.take_datagrams());  // Answers do not wait for a tick.
       if ((readable & 4) != 0) survive([&] { finish_census(); });
       if ((readable & 8) != 0) stops = handle_signal(signals_, options_, gate_, metrics_);
@@ -211,12 +212,15 @@ class GateDaemon {
     options_alarm_.attempt([&] { programs_.view().tables->host = read_host_options(); });
   }
 
+  void follow_drain(Instant time) {
+    if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(drain_hook_->told(), time));
+  }
+
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
     gate_.set_wired(mender_->ask(wiring_.plan()));
     gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
-    if (drain_hook_) drain_hook_->follow(gate_.confirm_drain(drain_hook_->told(), time));
     tick_at_ = std::min(gate_.tick(time), gate_.taps().tick(time, wall_clock_offset()));
     const std::vector<Ailment> ailments = gate_.ailments();
     health_alarm_.set(fmt::to_string(fmt::join(describe_each(ailments, gate_.services()), ". ")));

@@ -43,6 +43,14 @@ void add_ports(ServiceSettings& settings, const Records& records, std::string_vi
   }
 }
 
+ServiceSettings read_settings(const Records& records, std::string_view service, const ServiceRecord& record) {
+  ServiceSettings settings{.ipv4 = record.ipv4.value, .ipv6 = record.ipv6.value};
+  settings.drain_deadline_s = record.drain_deadline_s.value_or(settings.drain_deadline_s);
+  settings.mtu = fleet_key().in(records).mtu.value_or(settings.mtu);
+  add_ports(settings, records, service, record.listed.date);
+  return settings;
+}
+
 }  // namespace
 
 Membership membership_of(const Records& records, const Row& row) {
@@ -75,11 +83,13 @@ std::optional<Membership> membership_of(const Records& records, std::string_view
 std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service) {
   const ServiceRecord record = service_key(service).in(records);
   if (stage_of(record) == ServiceStage::gone) return std::nullopt;
-  ServiceSettings settings{.ipv4 = record.ipv4.value, .ipv6 = record.ipv6.value};
-  settings.drain_deadline_s = record.drain_deadline_s.value_or(settings.drain_deadline_s);
-  settings.mtu = fleet_key().in(records).mtu.value_or(settings.mtu);
-  add_ports(settings, records, service, record.listed.date);
-  return settings;
+  return read_settings(records, service, record);
+}
+
+std::optional<ServiceSettings> last_settings_of(const Records& records, std::string_view service) {
+  const ServiceRecord record = service_key(service).in(records);
+  if (!record.exists.value || stage_of(record) != ServiceStage::gone) return std::nullopt;
+  return read_settings(records, service, record);
 }
 
 bool is_held(const ServiceRecord& service) {

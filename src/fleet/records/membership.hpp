@@ -27,6 +27,9 @@ struct Membership {
 // Its addresses and TCP ports. Nothing if the service does not exist.
 [[nodiscard]] std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service);
 
+// The same of a service whose removal is over. Nothing for any other.
+[[nodiscard]] std::optional<ServiceSettings> last_settings_of(const Records& records, std::string_view service);
+
 // Whether its removal turned up late. It then drains, but resets nothing until someone asks again.
 [[nodiscard]] bool is_held(const ServiceRecord& service);
 [[nodiscard]] ServiceStage stage_of(const ServiceRecord& service);

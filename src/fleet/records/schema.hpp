@@ -175,6 +175,7 @@ struct MemberRecord {
   Dated<bool> ended;            // Any removal that was asked for up to this date has finished.
   Dated<bool> held;             // Any drain or removal from before this date turned up late, and resets nothing.
   Dated<BackendId> stamped_id;  // The id that its gate stamps with, unless `id` has a later date.
+  Dated<bool> evicted;          // The removal with this date was an eviction.
 
   static void fields(auto& self, auto& field) {
     field(1, self.id);
@@ -189,6 +190,7 @@ struct MemberRecord {
     field(10, self.held);
     field(11, self.stamped_id);
     field(12, self.zone);
+    field(60, self.evicted);
   }
 };
 
@@ -212,7 +214,8 @@ struct RecordKey {
 // The first byte of a record's name within its document.
 enum class RecordKind : char {
   fleet = 'f',
-  receipt = 'r',  // For a set of format 1.
+  receipt = 'r',   // For a set of format 1.
+  ancestor = 'j',  // See fleet/records/lineage.hpp.
   node = 'n',
   boot = 'e',
   service = 'a',

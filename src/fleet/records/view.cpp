@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "fleet/closing_services.hpp"
+
 namespace hover {
 namespace {
 
@@ -116,6 +118,25 @@ bool drop_clashes(Services& services, const Records& records) {
   return !losers.empty();
 }
 
+void read_former_doors(SignedSet& view, const Records& records) {
+  FormerDoors doors;
+  for (const std::string& name : services_in(records)) {
+    const ServiceSettings last = last_settings_of(records, name).value_or(ServiceSettings{});
+    for (const Address& address : {last.ipv4, last.ipv6}) {
+      if (!address) continue;
+      for (const uint16_t port : last.ports) doors[name_of_door(address, port)] = name;
+      for (const uint16_t port : last.removed_ports) doors[name_of_door(address, port)] = name;
+    }
+  }
+  for (const ServiceEntry& service : *view.services) {
+    if (doors.empty()) break;
+    for (const ServiceListener& listener : service.listeners) {
+      for (const Address& address : {service.ipv4, service.ipv6}) doors.erase(name_of_door(address, listener.port));
+    }
+  }
+  if (*view.former_doors != doors) view.former_doors = std::make_shared<FormerDoors>(std::move(doors));
+}
+
 // Reads only the services that differ from those of `view.copy`.
 void read_services(SignedSet& view, const Records& records) {
   std::optional<ServiceEntry> first = entry_of(records, default_name);
@@ -135,6 +156,7 @@ void read_services(SignedSet& view, const Records& records) {
   view.has_clashing_services = drop_clashes(services, records) || services.size() > max_services;
   services.resize(std::min(services.size(), max_services));
   if (!view.services || *view.services != services) view.services = std::make_shared<Services>(std::move(services));
+  read_former_doors(view, records);
 }
 
 }  // namespace

@@ -631,6 +631,12 @@ HOVER_INLINE bool is_screened(const Packet& packet, const Label& label) {
   return label.leg == Leg::to_gate && !is_reply_probe(packet);
 }
 
+// Who sent the packet that begins at `ip`. An ICMP error's `source` is the phone that it quotes, and both are screened.
+HOVER_INLINE Address sender_of(const uint8_t* ip, const uint8_t* end, const Packet& packet) {
+  if (packet.kind != PacketKind::too_big || ip + 24 > end) return packet.source;
+  return packet.destination.is_ipv4() ? Address::from_ipv4(ip + 12) : Address::from_ipv6(ip + 8);
+}
+
 // Decides the bare IP packet in [begin, end), and fills in `arrival`.
 template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
@@ -639,7 +645,9 @@ template <typename View>
   if (fault != Drop::none) return Verdict::drop(fault);
   if (!arrival.recognise(view.tables())) return Verdict::drop(Drop::not_service);
   if (const Packet& packet = arrival.packet; is_screened(packet, label)) {
-    const Drop reason = screen.judge(view.tables().key, packet.source, packet.opens());
+    Drop reason = screen.judge(view.tables().key, packet.source, packet.opens());
+    if (reason == Drop::none && packet.kind == PacketKind::too_big)
+      reason = screen.judge(view.tables().key, sender_of(begin, end, packet), false);
     if (reason != Drop::none) return Verdict::drop(reason);
   }
   arrival.complete(view.tables().key, label);

@@ -6,13 +6,10 @@ import time
 
 from scapy.layers.inet import TCP
 
-from known import known_issue
 from pools_kit import TRIGGER
 from balancer_kit import own_fleet  # noqa: F401
 from puppet import data_of
 from test_real_packets import SMALL_MTU, request_a_blob, too_big
-
-pytestmark = known_issue("Blocks", at="BROKEN")
 
 
 @TRIGGER

@@ -4,10 +4,7 @@ The default service drops port 8883, which never had a client, so that a new ser
 that, even when both steps are forced. In the control, the default service drops another port, and never had 8883.
 """
 
-from known import known_issue
 from routed_kit import IPV4, TRIGGER, A, B, fleet  # noqa: F401
-
-pytestmark = known_issue("Service addresses")
 
 
 @TRIGGER

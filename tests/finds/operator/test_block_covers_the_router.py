@@ -5,9 +5,6 @@ Only `network.routers` is checked, which configuration.md says to leave out for 
 
 from hosts import BALANCERS, NEW_FLEET, OPERATOR, ROUTER
 from commands_kit import CASES, site  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Blocks", at="BROKEN")
 
 
 @CASES

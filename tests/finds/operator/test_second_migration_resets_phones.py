@@ -10,6 +10,7 @@ import pytest
 import hosts
 from conftest import eventually
 from hosts import BACKENDS, IPV4, IPV6, NEW_FLEET, manual
+from known import known_issue
 from operator_kit import MqttPhones
 from test_deploy import old_way_to
 site = hosts.site
@@ -38,5 +39,23 @@ def test_a_second_migration_keeps_the_old_balancers_phones(site, trigger, gates_
         site.type(line)
         if "enable --now windhover-gate" in line:
             time.sleep(OTHER_GATES_TAKE_S)
+    failures = phones.failures("check")
+    assert failures == [], f"BROKEN: {len(failures)} of 20 phones failed: {set(failures)}"
+
+
+@known_issue("Steps that only the manual guards", at="BROKEN")
+def test_a_gate_that_starts_under_a_drain_which_never_emptied_keeps_them_too(site):
+    site.follow(*NEW_FLEET)
+    stamps_off, drain_each, remove_gates = manual()["Take a gate away"]
+    site.type(stamps_off)
+    site.type(drain_each)
+    old_way_to(site, BACKENDS[:1])("add")
+    site.type(remove_gates)
+    site.type(f"hover backend drain {BACKENDS[0]} --deadline-s 1 --force")
+
+    phones = MqttPhones(site, IPV4, IPV6)
+    assert phones.failures("talk 20") == []
+    site.sh(BACKENDS[0], "systemctl enable --now windhover-gate")
+    time.sleep(OTHER_GATES_TAKE_S)
     failures = phones.failures("check")
     assert failures == [], f"BROKEN: {len(failures)} of 20 phones failed: {set(failures)}"

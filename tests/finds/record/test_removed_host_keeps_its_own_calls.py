@@ -9,7 +9,6 @@ import sys
 import time
 
 from calls_kit import TRIGGER, fleet  # noqa: F401
-from known import known_issue
 
 CALL = """
 import contextlib, os, socket
@@ -20,7 +19,6 @@ with contextlib.suppress(TimeoutError):
 """
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_a_removed_backends_calls_do_not_reach_its_own_server(fleet, trigger):  # noqa: F811
     lab = fleet.lab
@@ -37,7 +35,6 @@ def test_a_removed_backends_calls_do_not_reach_its_own_server(fleet, trigger):  
     assert not any(answers), f"BROKEN: 10 s after the removed host booted, its calls were answered: {answers}"
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_nor_do_they_after_an_orderly_removal(fleet, trigger):  # noqa: F811
     fleet.lab.hover("backend", "remove", "10.128.0.3", "--wait" if trigger else "--force")

@@ -6,11 +6,8 @@ import sys
 import time
 
 from conftest import BIN, eventually
-from known import known_issue
 from operator_kit import CASES
 from resets_kit import address, members, server
-
-pytestmark = known_issue("Orders", at="BROKEN")
 
 # Its own call fills its queue, until the first file exists. It notes each request in the second.
 HOOK = """
