@@ -17,12 +17,14 @@ namespace json = boost::json;
 
 constexpr Duration poll_interval = 250ms;
 constexpr Duration report_interval = 1s;
+constexpr Duration longest_confirmation = 15s;
 constexpr size_t most_in_query = 100;
 
 // What the backends that have not finished still hold.
 struct Remainder {
   size_t backends = 0;
   size_t silent = 0;
+  std::vector<std::string> stuck;  // Their gates answer, but have not confirmed the drain.
   uint64_t connections = 0;
   uint64_t handshakes = 0;
   std::set<std::string> unconfirmed;
@@ -49,7 +51,11 @@ Remainder remainder_of(const json::object& listing, const std::set<std::string>&
     (backend.at("drain_left_s").is_null() ? left.unconfirmed : left.confirmed).insert(address);
     if (backend.at("state") == "draining" && backend.at("drained") == true) continue;
     ++left.backends;
-    if (backend.at("health") == "silent") ++left.silent;
+    if (backend.at("health") == "silent") {
+      ++left.silent;
+    } else if (backend.at("drain_left_s").is_null()) {
+      left.stuck.push_back(address);
+    }
     if (const auto& held = backend.at("connections"); !held.is_null()) left.connections += held.to_number<uint64_t>();
     if (const auto& held = backend.at("handshakes"); !held.is_null()) left.handshakes += held.to_number<uint64_t>();
     if (const auto& seconds = backend.at("drain_left_s"); !seconds.is_null()) {
@@ -153,12 +159,20 @@ void wait_until_serving(ApiClient& api, const std::set<std::string>& backends, D
 std::set<std::string> wait_until_empty(ApiClient& api, const std::set<std::string>& backends) {
   std::set<std::string> unconfirmed = backends;
   Instant heard = now();
+  Instant moved = now();
   Instant next_report = now();
   for (;; std::this_thread::sleep_for(poll_interval)) {
     const std::optional<Remainder> left = ask(api, backends);
     if (left) std::erase_if(unconfirmed, [&](const std::string& address) { return left->confirmed.contains(address); });
     if (left && left->backends == 0) break;
     if (left && left->silent < left->backends) heard = now();
+    if (!left || left->stuck.empty() || left->stuck.size() + left->silent < left->backends) moved = now();
+    if (left && now() - moved > longest_confirmation) {
+      throw Error(
+          "the gate of {} answers, but has not confirmed the drain in {} s. It does so once that is on its disk, which "
+          "may be full or faulty; see its log. The change stands",
+          some_of(left->stuck), longest_confirmation / 1s);
+    }
     if (now() - heard > longest_silence) {
       throw Error("{} not answered for {} s, so what is left is unknown. The change stands; see `hover status`",
                   left ? "the remaining gates have" : "the control plane has", longest_silence / 1s);

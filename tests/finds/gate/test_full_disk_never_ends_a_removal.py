@@ -4,9 +4,6 @@ up, and nothing but the gate's own log names the disk.
 """
 
 from gate_kit import TRIGGER, fleet  # noqa: F401
-from known import known_issue
-
-pytestmark = known_issue("Drains", at="BROKEN")
 
 TIMED_OUT = 124
 
