@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "packet/gate/handshake.hpp"
-#include "packet/gate/release.hpp"
+#include "packet/gate/judge.hpp"
 
 namespace hover {
 namespace {
@@ -16,6 +16,7 @@ namespace {
 constexpr Duration first_wait = 1s;
 constexpr Duration time_to_open = 50ms;
 constexpr Duration longest_tick = 200ms;
+constexpr Duration longest_restart = 30s;  // Of a server.
 constexpr double unearned_per_second = 20;
 constexpr double earned_by_handshake = 1.0 / 3;  // Enough for a radio that loses one ACK in four.
 
@@ -144,7 +145,7 @@ void Reminders::tick(Duration elapsed, Instant now) {
   if (!floods_.empty() && budget_ < most_saved / 2) repeat_one_familiar(now);
   // A first repeat that is on time is the likeliest to reach a real phone, so the others leave it half of the budget.
   while (!queue_.empty() && queue_.top().at <= now) {
-    const Due due = queue_.top();
+    Due due = queue_.top();
     queue_.pop();
     const bool is_first = due.next_wait == 2 * first_wait;
     const bool is_floods = due.next_wait != Duration{} && floods_.contains(due.look);
@@ -241,7 +242,7 @@ Handshake Reminders::unfinished(const Due& due) {
 }
 
 // The handshake, if its SYN-ACK is worth repeating.
-Handshake Reminders::pending(const Due& due) {
+Handshake Reminders::pending(Due& due) {
   const uint64_t clock_ms = host_.clock_ms();
   const FlowHash hash = hash_flow(gate_.tables->key, due.flow);
   const bool repeats = due.next_wait != Duration{};
@@ -260,7 +261,19 @@ Handshake Reminders::pending(const Due& due) {
   }
   // Another phone's socket that has proved nothing may be contested, which takes this one's ACKs.
   if (socket.state == SocketState::open && (socket.phone_isn() == due.syn.isn || socket.bytes_acked != 0)) return {};
-  return repeats && service ? cached : Handshake{};
+  if (!repeats || !service) return {};
+  if (!has_lost_server(due, socket)) return cached;
+  gate_.spend(hash, cached.cookie, clock_ms);
+  forget_handshake(gate_, hash, due.syn.isn, clock_ms);
+  host_.send_to_phone(service, due.flow, reset_for(cached.cookie + 1));
+  return {};
+}
+
+// A connected phone outlasts a restart of its server. But one that has stopped listening in a drain has shut down.
+bool Reminders::has_lost_server(Due& due, const SocketView& socket) const {
+  const bool lacks_listener = socket.state == SocketState::none && socket.listener == Listener::none;
+  const bool lacked_listener = std::exchange(due.lacked_listener, lacks_listener);
+  return lacks_listener && (gate_.tables->drain != 0 || (lacked_listener && due.next_wait > longest_restart));
 }
 
 // For one that the cache lacks. A handshake that has finished has spent its cookie.

@@ -59,6 +59,7 @@ class Reminders {
     Instant rank = Instant::min();  // When it began, unless its first repeat was late, as in a flood.
     Handshake known;                // In case the cache loses it.
     Seat* seat = nullptr;
+    bool lacked_listener = false;  // At the last look.
 
     bool operator<(const Due& other) const { return at > other.at; }
   };
@@ -84,7 +85,8 @@ class Reminders {
   void find_floods();
   void allow_notices(double seconds, double opened) const;
   [[nodiscard]] Handshake unfinished(const Due& due);
-  [[nodiscard]] Handshake pending(const Due& due);
+  [[nodiscard]] Handshake pending(Due& due);
+  [[nodiscard]] bool has_lost_server(Due& due, const SocketView& socket) const;
   [[nodiscard]] bool was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const;
   void repeat(Due due, const Handshake& cached, Instant now);
 
