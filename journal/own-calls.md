@@ -33,12 +33,37 @@ The gate hands it to the loopback instead, and only if a socket has that very 4-
 - The far doors of an address that had gone stayed in the map, and stopped a container's calls. A new test showed that.
 - A model tester then found five faults in it, mostly because calls to the host's own server had a new source. They are about [those calls](bugs/calls_to_own_server_pass_for_phones.md), [the readiness check](bugs/ready_check_asks_another_backend.md), [narrow ways](bugs/own_calls_hang_on_a_narrow_way.md), [link-local hosts](bugs/link_local_host_loses_ipv6.md) and [going back](bugs/older_gate_leaves_own_calls_hanging.md).
 
+## Containers
+
+The kernel will not forward a container's packet to one of the host's addresses, and NAT happens only on the way out. The
+packet must still meet the host's firewall, and its connection tracking must see the real address, or open calls break.
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Do the NAT in the filter | It would bypass the firewall |
+| Swap in a stand-in address while the packet is forwarded | The firewall and its open calls know the real one |
+| The same between two nftables hooks | `nft flush ruleset` would end it |
+| A `throw` route in the local table, for one DSCP | IPv6 has none, and phones may use that DSCP |
+| **Make the one rule for the local table `not fwmark`** | Chosen. There is still one rule at priority 0, and unmarked packets see no change |
+
+A filter on each device that may lead to containers marks a call for a far door, and any segment that has no socket here.
+The gate marks a reply that has no socket here. With that mark it cannot be delivered to the host, so the host accepts nothing new.
+
+IPv6 calls hung at first, for two reasons. The gate's rule takes forwarded replies too, so another rule lets them past. And we infer that
+masquerading chose the called address as the source, since Linux prefers that: `use_oif_addrs_only` on the uplink ended the hang.
+
+IPv4 refuses a reply whose source is local. The first form set `src_valid_mark`, so that the mark counted in that check too.
+A model tester showed that this [silences a transparent proxy](bugs/transparent_proxy_loses_its_upstream.md), so replies now come by the loopback.
+The same tester saw `use_oif_addrs_only` move a host's own calls off its address on `lo`. It is now set only where there is no such address.
+
 ## What is left
 
-The kernel will not forward a container's packet to one of the host's addresses, and NAT happens only on the way out. So a
-container's new call to another pool's port is dropped, and its open ones are reset when the host gets the address. For a
-pool with 0%, its new calls reach the host's own server. `tests/finds/gate/test_own_calls.py` has a marked test.
+- A firewall that replaces the mark undoes this. The gate then drops its host's SYN-ACK at another pool's door, but a pool with 0% answers.
+- A container's IPv6 calls hang if they are masqueraded, and the host has a global address on another device than its uplinks, or none on those.
+- The host's own [calls that are bound to a device](bugs/bound_call_hangs_at_a_shared_address.md) hang.
 
 ## What it costs
 
-One hash lookup for each TCP segment on the loopback, and for each that reaches the fleet's device outside a tunnel. That was not timed.
+One hash lookup for each TCP segment on the loopback, and for each that reaches the fleet's device outside a tunnel. The same for each segment from a container. None of that was timed. The record of
+containers' calls takes about 1 MB.

@@ -37,7 +37,19 @@ limit, in case a connection was taken for ended. A phone's RST with a wrong numb
 The SYN cache holds hashes, so it cannot say at which address a handshake began. Keeping every address for a cookie's 35 minutes
 would fill the table of 128 seven times as fast. So an address stays while the cache holds, or may have lost, a handshake that is older than the shutting of its last door.
 
+## The tracepoint
+
+A tracepoint's program runs only while something holds its link. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| systemd's store of descriptors | It is emptied when a unit is stopped, and serves no other supervisor |
+| A perf event that a map of the filters holds | Its kind of program cannot read a socket's splice |
+| A `sock_ops` program on the root cgroup | It would outlive the gate's namespace, and needs a flag on each socket |
+| **Pin the link** | Chosen. A mount unit gives the gate a BPF file system of its own, since only root may enter `/sys/fs/bpf` |
+
+The next process attaches its own before it replaces the pin, so there is no gap.
+
 ## What is left
 
-- The living list is also by hash, so a moved socket holds an address only through the five minutes that any address lingers. A census frees its place under the cap, so restoring it can exceed the cap.
-- The tracepoint still goes with the process. Pinning its link needs a BPF file system that the gate's user may write, which its unit does not give. That was not tried.
+The living list is by hash, so a moved socket holds an address only through the five minutes that any address lingers.

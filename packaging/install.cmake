@@ -7,6 +7,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${packaging}/examples TYPE DOC)
 install(FILES ${packaging}/alerts.yml ${packaging}/bird.conf ${packaging}/gate-sysctl.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/windhover)
 install(FILES ${packaging}/systemd/common.conf DESTINATION lib/systemd/system/windhover-.service.d)
+install(FILES ${packaging}/systemd/run-windhover-pins.mount DESTINATION lib/systemd/system)
 install(FILES ${packaging}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME windhover.conf)
 install(FILES ${packaging}/systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME windhover.conf)
 

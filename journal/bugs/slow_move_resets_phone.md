@@ -7,5 +7,4 @@
 - **Test:** `tests/finds/clients/test_slow_move_resets_phone.py`.
 - **Fix:** A connection that has given no sign of ending is not reset for five minutes after its socket goes. See [moved-sockets](../moved-sockets.md).
   A socket that was timing out had given such a sign, so [TCP's own word](../moved-sockets.md#tcps-own-word) lists it again.
-- **Status:** Open if three things meet: the gate's process is down when the socket is closed, the socket has had two retransmissions unanswered (one, with a `TCP_USER_TIMEOUT`), and the phone comes back during the move.
-  A socket that gives up sends nothing either, so the filters have seen the same packets in both stories, and C4 says that such a phone is reset at once. With a restart of 1 s a week, one move in 600,000 meets the first condition.
+  The tracepoint first went with the gate's process, which left the bug while that was down. It is now [pinned](../still-connected.md#the-tracepoint).

@@ -7,5 +7,4 @@
 - **Cause:** The [list of living connections](../moved-sockets.md) goes by the packets that pass the gate. A socket that goes with none looks the same as one that is closed with `TCP_REPAIR`.
 - **Test:** `tests/finds/clients/test_unseen_end_passes_for_move.py`.
 - **Fix:** [TCP itself says](../moved-sockets.md#tcps-own-word) how each socket closed.
-- **Status:** Open for a socket that ends so while the gate's process is down, since the tracepoint goes with the process. The next process finds the same list and the same sockets as after a move,
-  and a reset needs proof, so it waits five minutes. With a restart of 1 s a week, that is one unseen end in 600,000.
+  The tracepoint first went with the gate's process, which left the bug while that was down. It is now [pinned](../still-connected.md#the-tracepoint).

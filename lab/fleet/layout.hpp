@@ -85,6 +85,7 @@ struct Folder {
   // A tmpfs that only the lab's processes see. Gates keep their state there, since one disk could not sync for
   // thousands of hosts.
   [[nodiscard]] std::filesystem::path memory() const { return disks() / "memory"; }
+  [[nodiscard]] std::filesystem::path pins() const { return memory() / "pins"; }
   [[nodiscard]] std::filesystem::path disk(Node node) const {
     return (node.kind == NodeKind::gate ? memory() : disks()) / name_of(node);
   }

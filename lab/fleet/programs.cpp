@@ -87,7 +87,8 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
   if (!control && !gate) words.insert(words.end(), {"--threads", std::to_string(balancer_threads)});
   // A gate keeps reading /proc/sys/net. In one /proc, each namespace's entries share a hash chain with all the others'.
   if (gate) words.insert(words.begin(), {"unshare", "--mount-proc"});
-  return {words};
+  // The gates of earlier releases would refuse the option.
+  return {words, {{"HOVER_PIN_DIR", folder.pins()}}};
 }
 
 Command Programs::role(std::string_view name, int index) const {

@@ -166,6 +166,8 @@ void Sandbox::supervise(const Folder& folder, int lifeline, const Body& body) {
     require(::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0, "keep its mounts to itself");
     require(::mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr) == 0, "mount its own /proc");
     require(::mount("tmpfs", folder.memory().c_str(), "tmpfs", 0, nullptr) == 0, "mount a tmpfs");
+    fs::create_directory(folder.pins());
+    require(::mount("bpf", folder.pins().c_str(), "bpf", 0, nullptr) == 0, "mount a BPF file system");
     Sandbox sandbox(folder, lifeline);
     require(::unshare(CLONE_NEWNET) == 0, "make a network namespace");
     end(body(sandbox));

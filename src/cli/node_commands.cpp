@@ -17,6 +17,7 @@ struct NodeFlags {
   std::string interface;
   std::string ready_check;
   std::string on_drain;
+  std::string pin_dir;
   bool bootstrap = false;
 
   [[nodiscard]] NodeOptions options() const {
@@ -27,7 +28,8 @@ struct NodeFlags {
             .threads = threads,
             .interface = interface,
             .ready_check = ready_check,
-            .on_drain = on_drain};
+            .on_drain = on_drain,
+            .pin_dir = pin_dir};
   }
 };
 
@@ -71,6 +73,9 @@ void add_node_commands(CLI::App& app) {
   gate.add_option("--on-drain", gate_flags->on_drain,
                   "Post to http://ADDRESS:PORT/PATH when a drain begins, so that the server can say goodbye")
       ->type_name("URL");
+  gate.add_option("--pin-dir", gate_flags->pin_dir,
+                  "A folder in a BPF file system, for what must keep running while this process is down")
+      ->envname("HOVER_PIN_DIR");
   gate.callback([gate_flags] {
     const LogQueue log;
     run_gate(gate_flags->options());

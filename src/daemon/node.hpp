@@ -16,9 +16,10 @@ struct NodeOptions {
   Ipv4 address;
   std::filesystem::path state_dir;
   unsigned threads = 1;
-  std::string interface;    // Where the fleet's packets arrive. If it is empty, that is found from the address.
-  std::string ready_check;  // For a gate: a URL, or nothing.
-  std::string on_drain;     // Likewise.
+  std::string interface;          // Where the fleet's packets arrive. If it is empty, that is found from the address.
+  std::string ready_check;        // For a gate: a URL, or nothing.
+  std::string on_drain;           // Likewise.
+  std::filesystem::path pin_dir;  // For a gate: a folder in a BPF file system, or nothing.
 };
 
 // The default number of packet threads. A balancer has its host to itself, and leaves one core for its control thread.

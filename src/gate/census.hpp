@@ -41,10 +41,10 @@ class Census {
   [[nodiscard]] std::span<const Sighting> live() const { return all().first(live_); }
 
   // Whether no phone is connected, even by a socket that is half closed or is being moved.
-  [[nodiscard]] bool is_empty() const { return live_ == 0 && !has_moving; }
+  [[nodiscard]] bool is_empty() const { return live_ == 0 && moving.empty(); }
 
-  // Some connection's socket is away. It is looked into only if no socket is live.
-  bool has_moving = false;
+  // The hashes of the connections whose sockets are away.
+  std::vector<uint64_t> moving;
   // The addresses at which the host is connected to its own server. Such a call is no phone's, and is not listed.
   std::vector<Address> self_called;
 

@@ -166,16 +166,22 @@ void Claims::finish_census(const Census& census, Instant now) {
   work(now);
 }
 
+// A notice that has come since the census began is the later news.
+void Claims::count(FlowHash hash, State state) {
+  Entry& entry = find_or_claim(hash);
+  if (entry.heard_in != census_) enter(entry, state);
+  entry.heard_in = census_;
+  entry.misses = 0;
+}
+
 void Claims::count_some(size_t& budget) {
   if (!listing_) return;
   for (; budget > 0 && counted_ < listing_->all().size(); --budget) {
     const Sighting& socket = listing_->all()[counted_++];
-    Entry& entry = find_or_claim(hash_flow(tables_.key, socket.flow));
-    if (entry.heard_in != census_) enter(entry, state_of(socket));
-    entry.heard_in = census_;
-    entry.misses = 0;
+    count(hash_flow(tables_.key, socket.flow), state_of(socket));
   }
   if (counted_ < listing_->all().size()) return;
+  for (const uint64_t hash : listing_->moving) count({hash}, State::open);
   listing_.reset();
   find_missing();
 }

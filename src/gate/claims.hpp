@@ -85,6 +85,7 @@ class Claims {
   void load_some(size_t& budget, Instant now);
   void count_some(size_t& budget);
   void retire_some(size_t& budget, Instant now);
+  void count(FlowHash hash, State state);
   void find_missing();
   Entry& find_or_claim(FlowHash hash);
   void note_unstored(uint64_t hash, uint16_t seconds);

@@ -48,8 +48,7 @@ void Drain::forget_handshakes() {
 
 void Drain::finish_census(const Census& census) {
   if (!census_is_final_) return;
-  // A socket that is being moved is waited for only until the deadline, since it cannot be closed.
-  empty_censuses_ = (must_close_ ? census.live().empty() : census.is_empty()) ? empty_censuses_ + 1 : 0;
+  empty_censuses_ = census.is_empty() ? empty_censuses_ + 1 : 0;
   if (!is_closing()) doomed_.fill(census);
 }
 

@@ -27,6 +27,7 @@ class Drain {
 
   // Whether another census could end it.
   [[nodiscard]] bool needs_census() const { return opens_nothing_ && !is_empty() && !is_closing(); }
+  [[nodiscard]] bool must_close() const { return must_close_; }
   [[nodiscard]] bool is_closing() const { return must_close_ && (doomed_.waiting() != 0 || doomed_.pending() != 0); }
   [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !is_empty() && handshakes_ == 0; }
 

@@ -300,7 +300,9 @@ bool Gate::begin_census(Instant now) {
   return in_census_ = true;
 }
 
-void Gate::finish_census(const Census& census, Instant now) {
+void Gate::finish_census(Census census, Instant now) {
+  // A socket that is being moved cannot be closed, so it is waited for only until the deadline.
+  if (drain_.must_close()) census.moving.clear();
   take_notices(now);
   claims_.finish_census(census, now);
   drain_.finish_census(census);

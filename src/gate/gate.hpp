@@ -82,7 +82,7 @@ class Gate {
 
   [[nodiscard]] bool begin_census(Instant now);
   [[nodiscard]] bool census_wants_silences() const { return paced_.wants_silences(); }
-  void finish_census(const Census& census, Instant now);
+  void finish_census(Census census, Instant now);
   // The sockets could not be listed, which says nothing of them.
   void abandon_census();
 

@@ -171,7 +171,7 @@ void Tenancy::finish_census(const Census& census, Instant now) {
   }
   const uint64_t clock_ms = host_.clock_ms();
   const uint64_t oldest_ms = age_of_oldest_handshake_ms(gate_, clock_ms);
-  size_t lacking = census.has_moving ? 0 : lacking_places();
+  size_t lacking = census.live().empty() && !census.moving.empty() ? 0 : lacking_places();
   std::ranges::stable_sort(leftovers_, {}, &Leftover::shut_at_ms);
   const auto may_go = [&](const Leftover& leftover) {
     if (!leftover.empty_since || clock_ms - leftover.shut_at_ms <= oldest_ms + shutting_ms) return false;

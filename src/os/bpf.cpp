@@ -183,6 +183,11 @@ Fd BpfObject::trace_with(const char* program) const {
   return Fd(checked(bpf_raw_tracepoint_open(nullptr, program_fd(program)), "attach a BPF program to a tracepoint"));
 }
 
+void pin_link(const Fd& link, const std::filesystem::path& path) {
+  unlink(path.c_str());
+  checked(bpf_obj_pin(link.get(), path.c_str()), "pin a BPF program at " + path.string());
+}
+
 int BpfObject::map_fd(const char* map) const {
   return checked(bpf_object__find_map_fd_by_name(object_.get(), map), "find a BPF map");
 }

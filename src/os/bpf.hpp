@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstring>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -77,6 +78,10 @@ class BpfObject {
 // Opens an object, has `prepare` set it up, and loads it. The verifier gives up whenever the process is stopped or
 // frozen, as a CPU limiter does many times a second, and then this begins again.
 [[nodiscard]] BpfObject load_object(std::string_view elf, const std::function<void(BpfObject&)>& prepare);
+
+// Keeps an attachment in force after its descriptor is closed, in place of any other that is pinned at `path`. That
+// must be in a BPF file system.
+void pin_link(const Fd& link, const std::filesystem::path& path);
 
 // Runs a traffic-control program so many `times` on `frame`, which it may change, as if on `device`, or else on the
 // loopback. Returns false if there is no such device.

@@ -21,6 +21,8 @@ uint8_t prefix_length(const Address& address) { return address.size() * 8; }
 constexpr uint8_t of_address = RTPROT_STATIC;
 constexpr uint8_t of_source = RTPROT_BOOT;
 
+constexpr uint32_t main_priority = 32'766;
+
 constexpr uint16_t add_flags = NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL;
 
 Address address_in(const nlattr* attribute) {
@@ -35,6 +37,8 @@ struct ListedRule {
   uint32_t table = 0;
   uint32_t priority = 0;
   SourceRule rule;
+  uint32_t mark = 0;
+  bool takes_all = false;
 };
 
 std::vector<ListedRule> list_rules() {
@@ -45,11 +49,15 @@ std::vector<ListedRule> list_rules() {
     const uint8_t family = header_of<fib_rule_hdr>(answer).family;
     if (!is_ip(family)) return;
     const Capture portless = find(FRA_IIFNAME) != nullptr ? Capture::own : Capture::all;
+    const bool takes_all = std::ranges::none_of(
+        std::array<uint16_t, 6>{FRA_SRC, FRA_DST, FRA_IIFNAME, FRA_OIFNAME, FRA_FWMASK, FRA_UID_RANGE}, find);
     rules.push_back({family,
                      number(FRA_TABLE),
                      number(FRA_PRIORITY),
                      {find(FRA_SRC) != nullptr ? address_in(find(FRA_SRC)) : Address{},
-                      find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless, number(FRA_SUPPRESS_IFGROUP)}});
+                      find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless, number(FRA_SUPPRESS_IFGROUP)},
+                     number(FRA_FWMARK),
+                     takes_all});
   });
 }
 
@@ -80,8 +88,22 @@ DefaultWay::Network network_of(const Address& address, uint32_t length) {
 // The three that every host has.
 bool is_standard(const ListedRule& rule) {
   return (rule.table == RT_TABLE_LOCAL && rule.priority == 0) ||
-         (rule.table == RT_TABLE_MAIN && rule.priority == 32'766) ||
+         (rule.table == RT_TABLE_MAIN && rule.priority == main_priority) ||
          (rule.table == RT_TABLE_DEFAULT && rule.priority == 32'767);
+}
+
+// `describe` adds to the request. A rule that is there already, or gone already, is no error.
+void change_rule(uint16_t type, const fib_rule_hdr& header, uint32_t table, uint32_t priority, auto describe) {
+  Netlink netlink(NETLINK_ROUTE);
+  nlmsghdr* request = netlink.begin(type, type == RTM_NEWRULE ? add_flags : NLM_F_ACK, header);
+  mnl_attr_put_u32(request, FRA_TABLE, table);
+  mnl_attr_put_u32(request, FRA_PRIORITY, priority);
+  describe(request);
+  // By default systemd-networkd removes every rule that is neither its own nor the kernel's.
+  if (type == RTM_NEWRULE) mnl_attr_put_u8(request, FRA_PROTOCOL, RTPROT_KERNEL);
+  const int error = netlink.finish();
+  if (error != 0 && error != (type == RTM_NEWRULE ? EEXIST : ENOENT))
+    fail(type == RTM_NEWRULE ? "add a routing rule" : "remove a routing rule", error);
 }
 
 }  // namespace
@@ -115,11 +137,45 @@ std::set<unsigned> devices_to_routers() {
   return {devices.begin(), devices.end()};
 }
 
+bool has_rules_of_its_own(bool ipv4, uint32_t own_table) {
+  return std::ranges::any_of(list_rules(), [&](const ListedRule& rule) {
+    return rule.family == (ipv4 ? AF_INET : AF_INET6) && rule.table != own_table && !is_standard(rule);
+  });
+}
+
+// The new rule comes first, so the host is never without one. Linux removes the earliest rule that fits a request.
+void pass_local_table(bool ipv4, uint32_t mark, uint32_t mask) {
+  const uint8_t family = ipv4 ? AF_INET : AF_INET6;
+  for (const ListedRule& plain : list_rules()) {
+    if (plain.family != family || plain.table != RT_TABLE_LOCAL || !plain.takes_all) continue;
+    change_rule(RTM_NEWRULE, {.family = family, .action = FR_ACT_TO_TBL, .flags = FIB_RULE_INVERT}, RT_TABLE_LOCAL,
+                plain.priority, [&](nlmsghdr* request) {
+                  mnl_attr_put_u32(request, FRA_FWMARK, mark);
+                  mnl_attr_put_u32(request, FRA_FWMASK, mask);
+                });
+    return change_rule(RTM_DELRULE, {.family = family}, RT_TABLE_LOCAL, plain.priority, [](nlmsghdr*) {});
+  }
+}
+
+// The rule names `own_table` only to show whose it is.
+void pass_captures(const Address& source, uint32_t mark, uint32_t own_table) {
+  const std::vector<ListedRule> rules = list_rules();
+  const uint32_t priority = std::max(priority_for(source, own_table, rules), 2U) - 1;
+  const fib_rule_hdr header{.family = family_of(source), .action = FR_ACT_GOTO};
+  const auto describe = [&](nlmsghdr* request) {
+    mnl_attr_put_u32(request, FRA_FWMARK, mark);
+    mnl_attr_put_u32(request, FRA_GOTO, main_priority);
+  };
+  change_rule(RTM_NEWRULE, header, own_table, priority, describe);
+  for (const ListedRule& rule : rules) {
+    if (rule.family == header.family && rule.table == own_table && rule.mark == mark && rule.priority != priority)
+      change_rule(RTM_DELRULE, header, own_table, rule.priority, describe);
+  }
+}
+
 std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool ipv4, uint32_t own_table) {
   const uint8_t family = ipv4 ? AF_INET : AF_INET6;
-  for (const ListedRule& rule : list_rules()) {
-    if (rule.family == family && rule.table != own_table && !is_standard(rule)) return std::nullopt;
-  }
+  if (has_rules_of_its_own(ipv4, own_table)) return std::nullopt;
   bool has_one_path = true;
   const auto ask = [&](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = family}); };
   const auto read = [&](const nlmsghdr& answer, auto& found) {
@@ -301,21 +357,16 @@ void DeviceRouting::keep_only(std::span<const SourceRule> kept, uint32_t table) 
 }
 
 void DeviceRouting::edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority) {
-  const auto& [source, capture, skipped_group] = which;
-  const bool adds = edit == Edit::add;
+  const Address& source = which.source;
   const fib_rule_hdr rule{.family = family_of(source), .src_len = prefix_length(source), .action = FR_ACT_TO_TBL};
-  nlmsghdr* request = netlink_.begin(adds ? RTM_NEWRULE : RTM_DELRULE, adds ? add_flags : NLM_F_ACK, rule);
-  // The two are never joined: Linux would then route a packet that a firewall has changed without its ports.
-  constexpr fib_rule_port_range ports{1, 65'534};
-  if (capture == Capture::by_port) mnl_attr_put(request, FRA_SPORT_RANGE, sizeof ports, &ports);
-  if (capture == Capture::own) mnl_attr_put_strz(request, FRA_IIFNAME, "lo");
-  if (skipped_group != 0) mnl_attr_put_u32(request, FRA_SUPPRESS_IFGROUP, skipped_group);
-  mnl_attr_put(request, FRA_SRC, source.size(), source.data());
-  mnl_attr_put_u32(request, FRA_TABLE, table);
-  mnl_attr_put_u32(request, FRA_PRIORITY, priority);
-  // By default systemd-networkd removes every rule that is neither its own nor the kernel's.
-  mnl_attr_put_u8(request, FRA_PROTOCOL, RTPROT_KERNEL);
-  finish(adds ? "add a routing rule for" : "remove a routing rule for", edit);
+  change_rule(edit == Edit::add ? RTM_NEWRULE : RTM_DELRULE, rule, table, priority, [&](nlmsghdr* request) {
+    // The two are never joined: Linux would then route a packet that a firewall has changed without its ports.
+    constexpr fib_rule_port_range ports{1, 65'534};
+    if (which.capture == Capture::by_port) mnl_attr_put(request, FRA_SPORT_RANGE, sizeof ports, &ports);
+    if (which.capture == Capture::own) mnl_attr_put_strz(request, FRA_IIFNAME, "lo");
+    if (which.skipped_group != 0) mnl_attr_put_u32(request, FRA_SUPPRESS_IFGROUP, which.skipped_group);
+    mnl_attr_put(request, FRA_SRC, source.size(), source.data());
+  });
 }
 
 void DeviceRouting::finish(std::string_view what, Edit edit) {

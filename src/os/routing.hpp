@@ -24,6 +24,16 @@ namespace hover {
 [[nodiscard]] std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool ipv4,
                                                                                           uint32_t own_table);
 
+// Whether the family has a rule beyond the three that every host has, and those for `own_table`.
+[[nodiscard]] bool has_rules_of_its_own(bool ipv4, uint32_t own_table);
+
+// Makes the rule for the host's own addresses pass over packets with this mark. It stays one rule: with a second at its
+// priority, Linux would turn round the order of all later rules that name none.
+void pass_local_table(bool ipv4, uint32_t mark, uint32_t mask);
+
+// Sends packets with this mark straight to the main table, before the rules of `own_table` for `source` can take them.
+void pass_captures(const Address& source, uint32_t mark, uint32_t own_table);
+
 // What a rule takes of all that comes from an address. Neither of the first two takes a program's question for a route,
 // which is asked in a device's name and with no source port.
 enum class Capture : uint8_t {
@@ -86,7 +96,7 @@ class DeviceRouting {
 
   void edit_address(Edit edit, const Address& address);
   void edit_local_route(Edit edit, const CallSource& route, uint8_t protocol);
-  void edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority);
+  static void edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority);
   void finish(std::string_view what, Edit edit = Edit::add);
 
   std::string device_;

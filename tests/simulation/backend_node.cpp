@@ -80,7 +80,7 @@ void BackendNode::tick_gate() {
 // The list is made some time after it is asked for, and read some time after that.
 void BackendNode::take_census() {
   after(world.dice.spell(longest_census / 2), [this] {
-    after(world.dice.spell(longest_census / 2), [this, sockets = host_->kernel().list()] {
+    after(world.dice.spell(longest_census / 2), [this, sockets = host_->kernel().list(host_->tables().tables->key)] {
       gate_->finish_census(sockets, clock.now());
       flush();
     });

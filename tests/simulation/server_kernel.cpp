@@ -185,12 +185,12 @@ SocketView ServerKernel::view(const Flow& flow) const {
   return view;
 }
 
-Census ServerKernel::list() const {
+Census ServerKernel::list(const FlowKey& key) const {
   std::vector<Sighting> sightings;
   sightings.reserve(sockets_.size());
   for (const auto& [flow, entry] : sockets_) sightings.push_back({flow, entry.socket.state() != State::time_wait});
   Census census(std::move(sightings));
-  census.has_moving = census.live().empty() && !away_.empty();
+  for (const auto& [flow, entry] : away_) census.moving.push_back(hash_flow(key, flow).bits);
   return census;
 }
 

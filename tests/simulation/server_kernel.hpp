@@ -24,7 +24,7 @@ class ServerKernel {
   void tick();
 
   [[nodiscard]] SocketView view(const Flow& flow) const;
-  [[nodiscard]] Census list() const;
+  [[nodiscard]] Census list(const FlowKey& key) const;
   [[nodiscard]] bool holds_connections() const;
   bool destroy_socket(const Flow& flow);
 

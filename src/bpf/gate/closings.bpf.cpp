@@ -48,13 +48,19 @@ HOVER_INLINE void note_closing(const sock* socket) {
   if (HOVER_FIELD(host->net_cookie) != own_namespace) return;
   const auto* tables = find_tables();
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
-  if (tables == nullptr || tcp == nullptr) return;
+  if (tables == nullptr || tables->is_abandoned() || tcp == nullptr) return;
   Flow flow;
   const Address own = read_flow(socket, flow);
   if (!is_held(tables->service, own)) return;
   flow.called = called_at(tables->service, own);
   const FlowHash hash = hash_flow(tables->key, flow);
-  if (HOVER_BITS(tcp, repair) == 0) return notify(end_life(hash) ? Notice::Kind::ended : Notice::Kind::none, flow, {});
+  if (HOVER_BITS(tcp, repair) == 0) {
+    // One that was timing out is off the list already, but the process still counts it.
+    const bool was_unanswered =
+        HOVER_FIELD(tcp->inet_conn.icsk_retransmits) != 0 || HOVER_FIELD(tcp->inet_conn.icsk_probes_out) != 0;
+    if (end_life(hash) || was_unanswered) notify(Notice::Kind::ended, flow, {});
+    return;
+  }
   // A listed flow has its splice already, which a socket that has seen no packet may lack.
   if (find_living(hash) == nullptr)
     list_as_living(hash, call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, tcp, 0ULL, 0ULL));
@@ -63,10 +69,12 @@ HOVER_INLINE void note_closing(const sock* socket) {
 }  // namespace
 }  // namespace hover
 
-// It runs for every socket of the machine, in any namespace.
+// It runs for every socket of the machine, in any namespace. If two cores finish one handshake, each makes a socket,
+// and the loser closes its own before it is established. That ends no connection.
 extern "C" [[gnu::section("tp_btf/inet_sock_set_state")]] int hover_gate_shut(const uint64_t* arguments) {
   const auto* change = reinterpret_cast<const hover::StateChange*>(arguments);
-  if (change->to == BPF_TCP_CLOSE && change->from != BPF_TCP_CLOSE && change->from != BPF_TCP_LISTEN)
-    hover::note_closing(change->socket);
+  const bool was_connected =
+      change->from != BPF_TCP_CLOSE && change->from != BPF_TCP_LISTEN && change->from != BPF_TCP_SYN_RECV;
+  if (change->to == BPF_TCP_CLOSE && was_connected) hover::note_closing(change->socket);
   return 0;
 }

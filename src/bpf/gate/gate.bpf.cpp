@@ -25,7 +25,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
 // could make the phone refuse every stamp after it.
 extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   using namespace hover;
-  if (buffer->tc_index == released) return not_ours;
+  if (buffer->tc_index == released || buffer->mark == reply_mark) return not_ours;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
   return let_out(buffer, false);
@@ -45,8 +45,11 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
 // On the loopback, into which the kernel routes the host's own calls to a service's address.
 extern "C" [[gnu::section("tc")]] int hover_gate_call(__sk_buff* buffer) { return hover::route_own_call(buffer); }
 
-// On the other devices that lead to routers, and on bridges.
+// On the other devices that lead to routers.
 extern "C" [[gnu::section("tc")]] int hover_gate_side(__sk_buff* buffer) { return hover::take_from_side(buffer); }
+
+// On the devices that may lead to containers.
+extern "C" [[gnu::section("tc")]] int hover_gate_box(__sk_buff* buffer) { return hover::route_guest_call(buffer); }
 
 // Where segments come out of the merger. They go back to the fleet's device.
 extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {

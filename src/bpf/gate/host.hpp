@@ -37,12 +37,6 @@ struct net {
   netns_packet packet;
   netns_nf nf;
 };
-struct net_device {
-  struct {
-    struct net* net;
-  } nd_net;
-  nf_hook_entries* nf_hooks_ingress;
-};
 struct sk_buff {
   net_device* dev;
   unsigned long _nfct;

@@ -36,6 +36,7 @@ HOVER_STEP(judge_rival) {
   return dispute(gate, work.socket, work.in, work.finish, work.now_us / 1000, work.judgement), 0;
 }
 HOVER_STEP(judge_opening) {
+  work.socket.is_away = work.socket.state == SocketState::none && find_living(work.in.hash) != nullptr;
   return open_socket(gate, work.socket, work.in, work.finish, work.now_us, work.judgement), 0;
 }
 HOVER_STEP(judge_delivery) { return deliver(gate, work.socket, work.in, work.now_us, work.judgement), 0; }
@@ -107,13 +108,15 @@ HOVER_INLINE void follow_life(__sk_buff* buffer, bpf_sock* socket, Splice* splic
 
 // A socket that is timing out learns of a lower MTU only as it retransmits. If an ACK came first, its next segments
 // would be refused as too long, and Linux would give it up if its server has closed it. So that ACK is dropped, and the
-// retransmission draws another (journal/lower-mtu-ends-orphan.md).
+// retransmission draws another (journal/lower-mtu-ends-orphan.md). A socket that is routed by another device than the
+// gate's will never learn that MTU.
 HOVER_INLINE void await_new_mtu(bpf_sock* socket, Work& work) {
   if (!work.socket.may_time_out || work.socket.is_held || work.judgement.action != Action::deliver ||
       work.judgement.replaced || work.in.packet.has(tcp::rst | tcp::syn)) {
     return;
   }
-  if (const uint32_t mtu = device(&GateLocal::own_mtu); mtu != 0 && known_mtu_of(socket) > mtu)
+  if (const uint32_t mtu = device(&GateLocal::own_mtu);
+      mtu != 0 && known_mtu_of(socket, device(&GateLocal::own_device)) > mtu)
     work.judgement.drop(Drop::out_of_order);
 }
 

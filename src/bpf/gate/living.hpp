@@ -6,7 +6,7 @@
 // no socket is *away*: its phone is not reset, and its splice waits here for the new socket.
 //
 // Those signs mislead if a firewall drops them, or if a socket is moved while it retransmits. So TCP's own word
-// overrules them (closings.bpf.cpp), but that comes only while the gate has a process.
+// overrules them (closings.bpf.cpp), and it is pinned so that it comes while the gate has no process too.
 //
 // No packet is delivered on the list's word. The gate's process corrects it after each census
 // (daemon/gate/living_flows.hpp). See journal/moved-sockets.md.

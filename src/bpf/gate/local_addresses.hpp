@@ -15,6 +15,11 @@ enum class Served : uint32_t {
   elsewhere_for_now,
 };
 
+// Marks for the packets of a call that is for another host, although this one has its address. See guest_calls.hpp.
+// They leave alone the bits that well-known firewalls use.
+inline constexpr uint32_t call_mark = 0x1060;
+inline constexpr uint32_t reply_mark = 0x1070;
+
 // Port 0 stands for the address itself.
 HOVER_INLINE uint64_t local_key(const Address& address, uint16_t port = 0) {
   return remix(remix(remix(address.head) ^ address.tail) ^ port);

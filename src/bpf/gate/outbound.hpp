@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/action.hpp"
+#include "bpf/gate/guest_calls.hpp"
 #include "bpf/gate/probe.hpp"
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
@@ -141,12 +142,6 @@ HOVER_STEP(refuse_as_too_big) {
   return replace_own_segment(buffer, work.in.packet, error) ? send_inward(buffer) : TC_ACT_SHOT;
 }
 
-// TCP takes a refusal on the way out for a full queue: it tries twice a second, and gives up in 8 s. So a packet that
-// cannot leave is lost as the network would lose it.
-inline constexpr int lost = TC_ACT_STOLEN;
-
-HOVER_INLINE int lose(Drop reason) { return drop(reason), lost; }
-
 HOVER_INLINE int answer_host(__sk_buff* buffer, Work& work) {
   if (put_next_segment(buffer, work) != TC_ACT_OK) return lost;
   vouch_for_checksum(buffer);
@@ -167,6 +162,7 @@ HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
     fault = static_cast<Drop>(parse_fragment(buffer, work));
   if (fault != Drop::none) return lose(fault);
   if (!may_leave(packet, stamped)) return lose(Drop::not_service);
+  if (!stamped && packet.has(tcp::syn) && hover_answers_stray_guest(buffer) != 0) return lose(Drop::not_service);
   place_outbound(buffer, work);
   if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
   if (!stamped && is_probe(packet.outbound_flow()))

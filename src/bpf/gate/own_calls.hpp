@@ -45,17 +45,23 @@ HOVER_INLINE bool read_plain_segment(__sk_buff* buffer, PlainSegment& segment) {
   return true;
 }
 
-enum class Receiver : uint8_t { none, any_device, one_device };
+enum class Receiver : uint8_t { none, remnant, any_device, one_device };
 
 // Whether a socket of this host, other than a listener, is at the segment's far end.
 HOVER_INLINE Receiver receiver_of(__sk_buff* buffer, const PlainSegment& segment) {
   bpf_sock* socket =
       find_socket(buffer, segment.destination, {segment.source, segment.source_port, segment.destination_port});
   if (socket == nullptr) return Receiver::none;
-  const bool listens = socket->state == BPF_TCP_LISTEN;
+  const uint32_t state = socket->state;
   const bool is_bound = socket->bound_dev_if != 0;
   call<long>(BPF_FUNC_sk_release, socket);
-  return listens ? Receiver::none : is_bound ? Receiver::one_device : Receiver::any_device;
+  if (state == BPF_TCP_LISTEN) return Receiver::none;
+  return state == BPF_TCP_TIME_WAIT ? Receiver::remnant : is_bound ? Receiver::one_device : Receiver::any_device;
+}
+
+// For a caller's segment. A TIME_WAIT is an earlier call's, and would hand a SYN to the listener.
+HOVER_INLINE bool has_server_here(__sk_buff* buffer, const PlainSegment& segment) {
+  return receiver_of(buffer, segment) > Receiver::remnant;
 }
 
 // Whether the socket that sent this has the mark. With BPF_SK_STORAGE_GET_F_CREATE it gets one.
@@ -65,49 +71,77 @@ HOVER_INLINE bool find_home_mark(__sk_buff* buffer, uint64_t flags) {
   return sender != nullptr && call<uint32_t*>(BPF_FUNC_sk_storage_get, &homes_map, sender, 0ULL, flags) != nullptr;
 }
 
+HOVER_INLINE bool is_abandoned() {
+  const GateTables* tables = find_tables();
+  return tables == nullptr || tables->is_abandoned();
+}
+
+HOVER_INLINE bool read_arrival(__sk_buff* buffer, PlainSegment& segment) {
+  return read_plain_segment(buffer, segment) && buffer->pkt_type == PACKET_HOST && buffer->vlan_present == 0 &&
+         !is_abandoned();
+}
+
+// A host with routing rules of its own lets the mark pass its local table. Any other has only its main table to ask.
+HOVER_INLINE bool find_way_out(__sk_buff* buffer, const PlainSegment& segment, bpf_fib_lookup& route) {
+  constexpr uint32_t by_mark = 1U << 5;  // BPF_FIB_LOOKUP_MARK, of Linux 6.10. The mark lies over `smac`.
+  const auto ask = [&](uint32_t flags) __attribute__((always_inline)) -> long {
+    route = {};
+    store(route.smac, call_mark);
+    if (!read_source(buffer, route)) return BPF_FIB_LKUP_RET_UNREACHABLE;
+    return find_route(buffer, device(&GateLocal::own_device), segment.destination, {segment.source_port}, route, flags);
+  };
+  const long found = ask(by_mark);
+  return (found < 0 || found == BPF_FIB_LKUP_RET_NOT_FWDED ? ask(BPF_FIB_LOOKUP_DIRECT) : found) ==
+         BPF_FIB_LKUP_RET_SUCCESS;
+}
+
 }  // namespace detail
 
 // For a frame that is leaving by the loopback. A new call goes where its door is served, and an open one to where its
 // other end is.
 HOVER_INLINE int route_own_call(__sk_buff* buffer) {
   detail::PlainSegment segment;
-  if (!detail::read_plain_segment(buffer, segment) || !is_local(segment.destination)) return not_ours;
+  if (!detail::read_plain_segment(buffer, segment) || !is_local(segment.destination) || detail::is_abandoned())
+    return not_ours;
   const Served* served = segment.opens ? find_served(segment.destination, segment.destination_port) : nullptr;
   // No reply could come back to a service's address, but neither may another pool's call reach this host's server.
   if (is_local(segment.source))
     return served != nullptr && *served == Served::elsewhere ? drop(Drop::not_service) : not_ours;
   if (segment.opens && served == nullptr) return detail::find_home_mark(buffer, BPF_SK_STORAGE_GET_F_CREATE), not_ours;
-  if (detail::find_home_mark(buffer, 0) || detail::receiver_of(buffer, segment) != detail::Receiver::none)
-    return not_ours;
+  if (detail::find_home_mark(buffer, 0) || detail::has_server_here(buffer, segment)) return not_ours;
 
-  alignas(8) bpf_fib_lookup route{};
-  const bool is_routed = read_source(buffer, route) &&
-                         find_route(buffer, device(&GateLocal::own_device), segment.destination, {segment.source_port},
-                                    route, BPF_FIB_LOOKUP_DIRECT) == BPF_FIB_LKUP_RET_SUCCESS;
-  return is_routed ? send_by(buffer, route) : drop(Drop::send_failed);
+  alignas(8) bpf_fib_lookup route;
+  return detail::find_way_out(buffer, segment, route) ? send_by(buffer, route) : lose(Drop::send_failed);
 }
 
 // For a frame that has come in. The kernel and its firewall believe one of the host's own addresses as a source only
-// on the loopback. Nothing is taken there but a segment for a call that is open to another host.
-// NOLINTNEXTLINE(misc-definitions-in-headers)
+// on the loopback. Nothing is delivered there but a segment for a call that is open to another host. One that has no
+// socket may be a container's, so it is marked to be forwarded. NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
   constexpr uint8_t loopbacks_mac[6] = {};
   detail::PlainSegment segment;
-  const bool is_reply = detail::read_plain_segment(buffer, segment) && is_local(segment.source) && !segment.opens &&
-                        !is_local(segment.destination) &&
-                        detail::receiver_of(buffer, segment) == detail::Receiver::any_device &&
-                        detail::receiver_of(buffer, segment.reversed()) == detail::Receiver::none;
-  if (!is_reply || call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, loopbacks_mac, sizeof loopbacks_mac, 0ULL) != 0)
+  if (!detail::read_plain_segment(buffer, segment) || !is_local(segment.source) || segment.opens ||
+      is_local(segment.destination)) {
     return not_ours;
+  }
+  const detail::Receiver caller = detail::receiver_of(buffer, segment);
+  if (caller == detail::Receiver::none) {
+    buffer->mark = reply_mark;
+    const auto* local = only_value<GateLocal>(&local_map);
+    if (local == nullptr || !local->forwards_replies.get() || !segment.source.is_ipv4()) return not_ours;
+  }
+  if (caller == detail::Receiver::one_device || detail::has_server_here(buffer, segment.reversed()) ||
+      call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, loopbacks_mac, sizeof loopbacks_mac, 0ULL) != 0) {
+    return not_ours;
+  }
   return call<int>(BPF_FUNC_redirect, loopback_index, uint64_t{BPF_F_INGRESS});
 }
 
-// For a frame that has come in by another device than the fleet's. The kernel would not forward a container's call to
-// one of the host's addresses, so one for another pool's door is dropped before this host's server can take it.
+// For a frame that has come in by a device that leads to routers, other than the fleet's. A call for another pool's
+// door is dropped before this host's server can take it.
 HOVER_INLINE int take_from_side(__sk_buff* buffer) {
   detail::PlainSegment segment;
-  if (!detail::read_plain_segment(buffer, segment) || buffer->pkt_type != PACKET_HOST || buffer->vlan_present != 0)
-    return not_ours;
+  if (!detail::read_arrival(buffer, segment)) return not_ours;
   if (!segment.opens) return hover_take_reply(buffer);
   const Served* served = find_served(segment.destination, segment.destination_port);
   return served != nullptr && *served == Served::elsewhere ? drop(Drop::not_service) : not_ours;

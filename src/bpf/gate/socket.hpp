@@ -22,7 +22,18 @@ struct request_sock {
 struct request_sock_queue {
   request_sock* rskq_accept_head;
 };
+struct net_device {
+  struct {
+    struct net* net;
+  } nd_net;
+  struct nf_hook_entries* nf_hooks_ingress;
+  int ifindex;
+};
+struct dst_entry {
+  net_device* dev;
+};
 struct sock {
+  dst_entry* sk_dst_cache;
   socket_wq* sk_wq;
   sock_reuseport* sk_reuseport_cb;
   int sk_rcvbuf;
@@ -196,11 +207,16 @@ HOVER_INLINE uint16_t segment_size_of(bpf_sock* socket) {
   return tcp != nullptr ? HOVER_FIELD(tcp->inet_conn.icsk_ack.rcv_mss) : 0;
 }
 
-// The MTU to which it cuts the segments that it is retransmitting. Zero if there are none.
-HOVER_INLINE uint32_t known_mtu_of(bpf_sock* socket) {
+// The MTU to which it cuts the segments that it is retransmitting. Zero if there are none, or if they leave by another
+// device than this.
+HOVER_INLINE uint32_t known_mtu_of(bpf_sock* socket, uint32_t device) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tcp == nullptr || HOVER_FIELD(tcp->inet_conn.icsk_retransmits) == 0) return 0;
-  return HOVER_FIELD(tcp->inet_conn.icsk_pmtu_cookie);
+  const auto* whole = detail::struct_around<sock>(tcp);
+  const dst_entry* route = HOVER_FIELD(whole->sk_dst_cache);
+  const net_device* way_out = HOVER_FIELD(route->dev);
+  const auto index = static_cast<uint32_t>(HOVER_FIELD(way_out->ifindex));  // Zero while it has no route.
+  return index == device || index == 0 ? HOVER_FIELD(tcp->inet_conn.icsk_pmtu_cookie) : 0;
 }
 
 // Whether the socket that sent this is open, and its server has read all that came.

@@ -107,6 +107,12 @@ HOVER_INLINE int drop(Drop reason) {
   return TC_ACT_SHOT;
 }
 
+// TCP takes a refusal on the way out for a full queue: it tries twice a second, and gives up in 8 s. So a packet that
+// cannot leave is lost as the network would lose it.
+inline constexpr int lost = TC_ACT_STOLEN;
+
+HOVER_INLINE int lose(Drop reason) { return drop(reason), lost; }
+
 // NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_seek_timestamp(__sk_buff* buffer, WorkWords* words, uint32_t at) {
   if (words != nullptr) seek_unusual_timestamp(Frame(buffer), at, reinterpret_cast<Work*>(words->words)->in.packet);

@@ -202,8 +202,12 @@ class GateDaemon {
   void hear_closings() {
     try {
       closings_ = programs_.hear_closings();
+      // A BPF file system allows no dot in a name.
+      if (!options_.pin_dir.empty())
+        pin_link(closings_, options_.pin_dir / fmt::format("closings-{:08x}", options_.address.value));
     } catch (const Error& error) {
-      spdlog::warn("{}; so only packets will tell a socket that is being moved from one that has ended", error.what());
+      spdlog::warn("{}; so {}only packets will tell a socket that is being moved from one that has ended", error.what(),
+                   closings_ ? "while this process is down, " : "");
     }
   }
 
@@ -254,7 +258,7 @@ class GateDaemon {
                          [this, held = HeldAddresses(programs_.view()), with_silences = gate_.census_wants_silences()] {
                            const absl::Cleanup ring = [this] { census_done_.ring(); };
                            Census census = TcpSockets().list(held, with_silences);
-                           census.has_moving = census.live().empty() && living_flows_.has_any_beyond(census.all());
+                           census.moving = living_flows_.beyond(census.all());
                            return census;
                          });
     std::move(abandon).Cancel();

@@ -21,7 +21,8 @@ constexpr const char* notices_map = "hover_notices_1";
 constexpr const char* keepsake_map = "hover_former_1";
 constexpr const char* splices_map = "hover_splices_1";
 constexpr std::array socket_maps = {"hover_shifts_1", splices_map,   "hover_ends_1",
-                                    "hover_sizes_1",  "answers_map", GatePrograms::living_map};
+                                    "hover_sizes_1",  "answers_map", GatePrograms::living_map,
+                                    "hover_guests_1"};
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {
@@ -142,6 +143,7 @@ void GatePrograms::look_at_all(std::span<SocketQuestion> questions) const {
 }
 
 Fd GatePrograms::hear_closings() const {
+  tend();
   const auto prepare = [&](BpfObject& closings) {
     for (const char* map :
          {tables_map, notices_map, services_map, living_map, splices_map, "hover_shifts_1", "resets_map"})

@@ -25,6 +25,7 @@ class GatePrograms {
   static constexpr const char* merged = "hover_gate_merged";
   static constexpr const char* call = "hover_gate_call";
   static constexpr const char* side = "hover_gate_side";
+  static constexpr const char* box = "hover_gate_box";
   static constexpr const char* locals_map = "hover_locals_1";
   static constexpr const char* living_map = "hover_living_1";
 
@@ -43,6 +44,8 @@ class GatePrograms {
   [[nodiscard]] int living_fd() const { return first_.map_fd(living_map); }
   [[nodiscard]] int locals_fd() const { return first_.map_fd(locals_map); }
   [[nodiscard]] bool is_loading() const;
+  // See is_abandoned(). Call it once an earlier release's filters are replaced, since they may undo it.
+  void tend() const { view().tables->is_tended.set(1); }
   // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
   [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }
 

@@ -28,11 +28,11 @@ void LivingFlows::correct(std::span<const Sighting> census, Instant now, const s
   }
 }
 
-bool LivingFlows::has_any_beyond(std::span<const Sighting> census) const {
+std::vector<uint64_t> LivingFlows::beyond(std::span<const Sighting> census) const {
   const std::vector<uint64_t> listed = list_keys(programs_.living_fd());
   absl::flat_hash_set<uint64_t> unseen(listed.begin(), listed.end());
   for (const Sighting& socket : census) unseen.erase(hash_flow(programs_.view().tables->key, socket.flow).bits);
-  return !unseen.empty();
+  return {unseen.begin(), unseen.end()};
 }
 
 }  // namespace hover

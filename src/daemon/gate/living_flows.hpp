@@ -21,8 +21,8 @@ class LivingFlows {
   // Any one thread at a time may call it.
   void correct(std::span<const Sighting> census, Instant now, const std::stop_token& stop = {});
 
-  // Whether a connection is listed that has none of these sockets, and so is away. Any thread may ask.
-  [[nodiscard]] bool has_any_beyond(std::span<const Sighting> census) const;
+  // The hashes of the listed connections that have none of these sockets, and so are away. Any thread may ask.
+  [[nodiscard]] std::vector<uint64_t> beyond(std::span<const Sighting> census) const;
 
  private:
   const GatePrograms& programs_;

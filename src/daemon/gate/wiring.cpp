@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bpf/frame.hpp"
+#include "daemon/gate/guests.hpp"
 #include "daemon/gate/source_checks.hpp"
 #include "daemon/host_names.hpp"
 #include "gate/held_addresses.hpp"
@@ -155,6 +156,7 @@ Wiring::Outcome Wiring::set_up() {
     const bool shares_host = shares_host_with_a_balancer();
     programs_.local().shares_host.set(shares_host);
     attach_filters(devices);
+    programs_.tend();
     overtake_filters(devices);
     size_device();
     std::ignore = take_stray_replies();
@@ -186,12 +188,20 @@ void Wiring::hear_own_balancer(std::span<const Link> devices) const {
 void Wiring::carry_own_calls(std::span<const Link> devices) const {
   accept_own_sources("lo");
   attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
-  const bool has_shut_door = plan_.far_doors && !std::ranges::all_of(*plan_.far_doors, &FarDoor::is_open_here);
+  std::vector<Link> uplinks;
+  std::vector<Link> to_guests;
   for (const Link& link : list_links()) {
-    if (!link.is_ethernet || is_among(devices, link)) continue;
-    if (likely_ways_out_.contains(link.index) || (link.kind == "bridge" && has_shut_door))
-      attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::side);
+    const bool is_fleets = is_among(devices, link);
+    if (link.is_ethernet && (is_fleets || likely_ways_out_.contains(link.index))) {
+      uplinks.push_back(link);
+      if (!is_fleets) attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::side);
+    } else if (may_lead_to_guests(link)) {
+      to_guests.push_back(link);
+    }
   }
+  if (plan_.ipv4) programs_.local().forwards_replies.set(let_marks_pass(plan_.ipv4, uplinks, to_guests));
+  if (plan_.ipv6) let_marks_pass(plan_.ipv6, uplinks, to_guests);
+  for (const Link& link : to_guests) attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::box);
 }
 
 // Linux keeps a route whose link has died.

@@ -242,6 +242,8 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   const uint64_t now_ms = now_us / 1000;
   // The phone is connected already, so it waits for room. Its handshake is kept, and its SYN-ACK repeated.
   if (socket.listener != Listener::ready || tables.turnstile.is_full()) return judgement.drop(Drop::not_opened);
+  // Its socket was moved before the gate had seen it, and so before the handshake was struck from the cache.
+  if (socket.is_away && finish.cached.state() == Handshake::State::opening) return judgement.drop(Drop::no_owner);
   // Two cores that each ended the remnant could leave a firewall with the one's handshake, and TCP with the other's.
   const bool has_turn = in.step >= Step::reset_remnant && in.step <= Step::reset_again;
   if (!has_turn && !detail::take_turn(gate, in.hash, finish, packet.ack - 1, now_ms)) {

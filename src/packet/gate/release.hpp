@@ -72,8 +72,8 @@ HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& pa
   } else if (socket.may_end || packet.has(tcp::fin | tcp::rst)) {
     bury(gate, socket, hash, now_ms);
     release.ending = ending_of(socket, packet);
-    if (packet.has(tcp::fin)) release.notice = is_living(socket) ? Notice::Kind::half_closed : Notice::Kind::closing;
-    if (packet.has(tcp::rst) || (socket.finished && !is_living(socket) && socket.recovery.timeouts != 0))
+    if (packet.has(tcp::fin)) release.notice = socket.is_held ? Notice::Kind::half_closed : Notice::Kind::closing;
+    if (packet.has(tcp::rst) || (socket.finished && !socket.is_held && socket.recovery.timeouts != 0))
       release.notice = Notice::Kind::aborted;
   }
 

@@ -105,7 +105,8 @@ struct alignas(64) GateTables {
   alignas(64) Shared<uint64_t> unsure_until_ms;  // Till then, any row may lack a handshake that is under way.
   Credit syn_notices;                            // So that a flood's cannot crowd out the others.
   Credit waits;                      // Turns round a core's queue, for segments whose socket another core is opening.
-  Shared<uint32_t> lost_notice;      // The programs set it, and the next census clears it.
+  Shared<uint16_t> lost_notice;      // The programs set it, and the next census clears it.
+  Shared<uint16_t> is_tended;        // See is_abandoned().
   Credit rare_notices;               // For when `syn_notices` has run out, and the SYN is unlike the flood's.
   Shared<uint64_t> flood_offers[4];  // A bit for each packed offer.
   Turnstile turnstile;
@@ -113,6 +114,10 @@ struct alignas(64) GateTables {
   AnsweredBuckets answered;
   RecentAnswers recent_answers;
   SynRow contests[contest_rows];  // See contest.hpp.
+
+  // Whether a gate of an earlier release has taken the tables back. It replaces only the programs that it knows, so the
+  // others must then do nothing. To it this field is the upper half of `lost_notice`, which it clears as it starts.
+  [[nodiscard]] HOVER_INLINE bool is_abandoned() const { return is_tended.get() == 0; }
 
   // The places may all be held by fakes, so a SYN that has nowhere else to go is answered without one.
   [[nodiscard]] HOVER_INLINE bool lacks_room_for(const Label& syn) const {

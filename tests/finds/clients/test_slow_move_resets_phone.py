@@ -12,7 +12,6 @@ import pytest
 import move_kit
 from clients_kit import TRIGGER, own_wire, take_port, vanish  # noqa: F401
 from conftest import eventually
-from known import known_issue
 
 LOCK = "nft 'table inet lock { chain in { type filter hook input priority 0; tcp sport %d drop; }; }'"
 
@@ -93,7 +92,7 @@ def test_a_socket_that_has_recovered_from_timeouts_may_be_moved(fleet):
     assert not is_reset_for_speaking(phone)
 
 
-@pytest.mark.parametrize("process", ["up", pytest.param("down", marks=known_issue("Backend hosts"))])
+@pytest.mark.parametrize("process", ["up", "down"])
 def test_a_socket_that_is_timing_out_may_be_moved(fleet, process):
     """By its packets it looks like one that has given up, whose phone must be told at once."""
     phone, old = spliced_connection(fleet)

@@ -5,7 +5,6 @@ import time
 
 from conftest import eventually
 from hosts import PHONES, ROUTER
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, fleet  # noqa: F401
 
 SERVER = f"""
@@ -22,7 +21,6 @@ while True:
 """
 
 
-@known_issue("Backend hosts", at="BROKEN")
 @TRIGGER
 def test_an_empty_backend_takes_new_phones(fleet, trigger):  # noqa: F811
     fleet.start(backends=1)

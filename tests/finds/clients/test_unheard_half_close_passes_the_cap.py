@@ -5,7 +5,6 @@ control the phones hear the first FIN."""
 import time
 
 from hosts import PHONES, ROUTER
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, fleet  # noqa: F401
 
 SINK = f"""
@@ -22,7 +21,6 @@ while True:
 """
 
 
-@known_issue("Backend hosts", at="BROKEN")
 @TRIGGER
 def test_a_cap_holds_through_a_short_outage(fleet, trigger):  # noqa: F811
     def welcomed():

@@ -12,7 +12,6 @@ import pytest
 
 from clients_kit import TRIGGER, own_wire, take_port  # noqa: F401
 from conftest import eventually
-from known import known_issue
 from move_kit import FIREWALL, Attended, accept, talk
 
 STRICT = """nft 'table inet strict { chain out { type filter hook output priority 0;
@@ -20,7 +19,7 @@ STRICT = """nft 'table inet strict { chain out { type filter hook output priorit
 
 
 @TRIGGER
-@pytest.mark.parametrize("process", ["up", pytest.param("down", marks=known_issue("Phones that are never told"))])
+@pytest.mark.parametrize("process", ["up", "down"])
 def test_a_phone_is_reset_though_the_firewall_dropped_its_servers_reset(fleet, process, trigger):
     listener = Attended(fleet, *take_port(fleet))
     listener.settimeout(20)

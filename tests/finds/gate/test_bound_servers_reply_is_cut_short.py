@@ -4,7 +4,6 @@ every ACK from then on, so the reply never arrives whole. In the control the lis
 
 import contextlib
 
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, fleet  # noqa: F401
 from hosts import IPV4, IPV6, PHONES, ROUTER, ipv6_of
 
@@ -36,7 +35,6 @@ def count_bytes(phone):
     return count
 
 
-@known_issue("Backend hosts", at="BROKEN")
 @TRIGGER
 def test_a_reply_outlasts_a_short_outage(fleet, trigger):  # noqa: F811
     fleet.start(backends=1)

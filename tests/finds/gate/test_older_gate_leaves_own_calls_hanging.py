@@ -1,7 +1,6 @@
 """A gate that is not yet in the set sends its host's calls to the fleet. If it then goes back to 0.6.0, the filter on
 the loopback stays, with a list that nobody keeps. Even once the backend is added, calls to its own server go to the
-fleet, and their replies are dropped. The manual has a step that removes it. In the control
-the gate was of 0.6.0 all along."""
+fleet, and their replies are dropped. In the control the gate was of 0.6.0 all along."""
 
 import sys
 import time
@@ -32,9 +31,6 @@ def test_a_host_reaches_its_own_server_after_going_back(site, trigger, tmp_path)
     run_gate(BIN / "hover" if trigger else older)
     site.sh(SECOND, "kill $(cat /run/gate.pid); while ss -Huln sport = 6081 | grep -q .; do sleep 0.1; done")
     run_gate(older)
-    if trigger:  # As docs/deploy.md says.
-        site.sh(SECOND, """tc filter del dev lo egress priority 6082
-            for family in -4 -6; do ip $family route flush table local dev hover0 proto boot; done""")
     site.operate(f"backend add {SECOND} --wait")
 
     try:

@@ -8,8 +8,7 @@ from scapy.layers.inet import IP, TCP
 
 from conftest import eventually
 from gate_kit import fates
-from hosts import BACKENDS, BOOT, IPV4, IPV6, PHONES
-from known import known_issue
+from hosts import BACKENDS, BOOT, IPV4, IPV6, PHONES, ipv6_of
 from site_kit import PORT, site  # noqa: F401
 
 CHAT, MEDIA, _ = BACKENDS
@@ -74,7 +73,10 @@ def test_calls_reach_the_right_pool_and_outlive_every_change(fleet, firewall):
     assert fates(calls + at_home) == {"works": len(calls + at_home)}
 
 
-def test_a_packet_from_the_services_address_is_taken_only_for_an_open_call(fleet):
+@pytest.mark.parametrize("guests", ["true", "ip link add boxes up type bridge; sysctl net.ipv4.conf.all.forwarding=1"],
+                         ids=["bare", "containers"])
+def test_a_packet_from_the_services_address_is_taken_only_for_an_open_call(fleet, guests):
+    fleet.sh(MEDIA, guests)
     start_media(fleet)
     fleet.operate(SHARE)
     await_address(fleet, 1)
@@ -116,7 +118,52 @@ def test_a_containers_call_meets_no_server_of_the_wrong_pool(fleet):
     assert found <= {CHAT}
 
 
-@known_issue("Service addresses", at="BROKEN")
 def test_a_containers_calls_outlive_its_hosts_getting_the_address(fleet):
     found = fates(add_container(fleet))
     assert found == {"works": 5}, f"BROKEN: {found}"
+
+
+def test_a_containers_calls_reach_the_right_pool_and_outlive_every_change(fleet):
+    """In both families, behind a firewall that forwards only what it tracks."""
+    add_container(fleet)
+    fleet.sh(MEDIA, """ip address add fd00::1/64 dev boxes nodad; sysctl net.ipv6.conf.all.forwarding=1
+        nft 'table ip6 boxes { chain out { type nat hook postrouting priority 100; iifname boxes masquerade; }; }'
+        nft 'table inet boxes { chain through { type filter hook forward priority 0; policy drop;
+            iifname boxes ct state new,established accept; oifname boxes ct state established accept; }; }'""")
+    fleet.sh("box", "ip address add fd00::2/64 dev eth0 nodad; ip route add default via fd00::1")
+    time.sleep(1)
+    far, at_home = fleet.calls("box", BOTH), fleet.calls("box", BOTH, 8443)
+    fleet.operate("service split default default=100 media=0")
+    time.sleep(1)
+    far += fleet.calls("box", BOTH)
+    fleet.sh(MEDIA, "kill -9 $(cat /run/gate.pid); sleep 0.5")
+    far += fleet.calls("box", BOTH)
+    fleet.launch(MEDIA, "gate")
+    eventually(lambda: "is up" in fleet.sh(MEDIA, "cat /run/windhover-gate.log"))
+    fleet.operate("service split default media=100 --force")
+    eventually(lambda: reached(fleet.calls("box", BOTH)) == {MEDIA})
+    at_home += fleet.calls("box", BOTH)
+    fleet.operate("service split default default=100 --force")
+    eventually(lambda: reached(fleet.calls("box", BOTH)) == {CHAT})
+    assert (reached(far), reached(at_home)) == ({CHAT}, {MEDIA})
+    assert fates(far + at_home) == {"works": 50}
+    for family in "-4", "-6":
+        assert fleet.sh(MEDIA, f"ip {family} rule show table local").count("\n") == 1
+
+
+def test_a_host_with_containers_keeps_its_choice_of_an_ipv6_source(fleet):
+    add_container(fleet)
+    fleet.sh(MEDIA, "sysctl net.ipv6.conf.all.forwarding=1")
+    eventually(lambda: int(fleet.sh(MEDIA, "sysctl -n net.ipv6.conf.eth0.use_oif_addrs_only")) != 0)
+    fleet.sh(MEDIA, f"""ip address add 2001:db8:77::1/128 dev lo
+        ip address change {ipv6_of(MEDIA)}/64 dev eth0 preferred_lft 0""")
+    eventually(lambda: "src 2001:db8:77::1" in fleet.sh(MEDIA, f"ip route get {ipv6_of(PHONES)}"))
+
+
+def test_a_firewall_that_clears_marks_sends_no_containers_call_to_the_wrong_pool(fleet):
+    add_container(fleet)
+    fleet.sh(MEDIA, "nft 'table ip marks { chain in { type filter hook prerouting priority 0; mark set 0; }; }'")
+    [caller] = fleet.sockets("box", [socket.AF_INET])
+    caller.settimeout(2)
+    with pytest.raises(TimeoutError):
+        caller.connect((IPV4, PORT))

@@ -6,7 +6,6 @@ import collections
 import time
 
 from hosts import IPV4, IPV6
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, B, fleet  # noqa: F401
 
 SERVER = f"""
@@ -27,7 +26,6 @@ for address in ["{IPV4}", "{IPV6}"] * 2000:
 """
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_new_calls_follow_a_split(fleet, trigger):  # noqa: F811
     def calls():

@@ -7,13 +7,11 @@ import time
 from site_kit import TRIGGER, site  # noqa: F401
 from gate_kit import fates
 from hosts import BACKENDS, IPV4, IPV6, PHONES, ipv6_of
-from known import known_issue
 
 CHAT, MEDIA, _ = BACKENDS
 GATEWAY = "10.1.0.254"
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_calls_by_a_rule_outlive_a_shared_address(site, trigger):  # noqa: F811
     site.start()

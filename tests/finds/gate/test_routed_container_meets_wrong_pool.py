@@ -6,12 +6,10 @@ import time
 
 from site_kit import PORT, TRIGGER, site  # noqa: F401
 from hosts import BACKENDS, BOOT, IPV4, IPV6
-from known import known_issue
 
 CHAT, MEDIA, _ = BACKENDS
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_a_containers_call_meets_no_server_of_the_wrong_pool(site, trigger):  # noqa: F811
     site.start()

@@ -1,0 +1,57 @@
+#include "daemon/gate/guests.hpp"
+
+#include <algorithm>
+
+#include "bpf/gate/local_addresses.hpp"
+#include "daemon/gate/preflight.hpp"
+#include "os/host_facts.hpp"
+#include "os/routing.hpp"
+
+namespace hover {
+namespace {
+
+std::string setting_of(bool ipv4, std::string_view device, std::string_view name) {
+  return fmt::format("net/{}/conf/{}/{}", ipv4 ? "ipv4" : "ipv6", device, name);
+}
+
+size_t count_ipv6(std::span<const Address> addresses) {
+  return addresses.size() - std::ranges::count_if(addresses, &Address::is_ipv4);
+}
+
+// Masquerading would give an IPv6 call the very address that it calls as its source, unless it must take the uplink's.
+// That holds for the host's own calls too, so it is not asked of a host that has another source to choose.
+void keep_to_uplinks_sources(std::span<const Link> uplinks, std::span<const Link> to_guests) {
+  constexpr long by_gate = 2;  // To the kernel that is 1, which is left to the operator.
+  const auto count_on = [](unsigned device) { return count_ipv6(host_addresses(device)); };
+  std::vector<Address> all = host_addresses();
+  std::erase(all, Address{0, __builtin_bswap64(1)});  // The loopback's.
+  size_t others = count_ipv6(all) - count_on(device_index(gate_device));
+  for (const Link& link : uplinks) others -= count_on(link.index);
+  for (const Link& link : to_guests) others -= count_on(link.index);
+  for (const Link& uplink : uplinks) {
+    const std::string setting = setting_of(false, uplink.name, "use_oif_addrs_only");
+    const long wanted = others == 0 && count_on(uplink.index) != 0 ? by_gate : 0;
+    if (sysctl_value(setting) == by_gate - wanted) set_sysctl(setting, wanted);
+  }
+}
+
+}  // namespace
+
+bool may_lead_to_guests(const Link& link) {
+  const bool is_virtual = link.kind == "bridge" || link.kind == "veth" || link.kind == "netkit" || link.kind == "tun";
+  return is_virtual && link.is_ethernet && link.master == 0 && !link.name.starts_with("hover");
+}
+
+bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::span<const Link> to_guests) {
+  const bool ipv4 = service.is_ipv4();
+  const auto forwards = [&](const Link& link) { return sysctl_value(setting_of(ipv4, link.name, "forwarding")) == 1; };
+  const bool has_guests = std::ranges::any_of(to_guests, forwards);
+  if (!has_guests && !has_rules_of_its_own(ipv4, gate_routing_table)) return false;
+  // IPv4's replies come by the loopback, where the host would take a forged one if it did not pass the local table too.
+  pass_local_table(ipv4, call_mark, ipv4 ? ~(call_mark ^ reply_mark) : ~0U);
+  if (has_guests) pass_captures(service, reply_mark, gate_routing_table);
+  if (has_guests && !ipv4) keep_to_uplinks_sources(uplinks, to_guests);
+  return has_guests;
+}
+
+}  // namespace hover

@@ -1,0 +1,19 @@
+// What a host needs so that its guests, which are containers and virtual machines, can call a service whose address it
+// has. See bpf/gate/guest_calls.hpp.
+#pragma once
+
+#include <span>
+
+#include "os/links.hpp"
+#include "packet/address.hpp"
+
+namespace hover {
+
+[[nodiscard]] bool may_lead_to_guests(const Link& link);
+
+// Lets the kernel route a marked packet as if the host lacked the services' addresses of this one's family. A host with
+// neither guests nor rules of its own has no use for that, and is left as it is. Returns whether it forwards for
+// guests.
+bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::span<const Link> to_guests);
+
+}  // namespace hover
