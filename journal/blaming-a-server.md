@@ -32,7 +32,7 @@ With the rules below, the two scenarios gave 5.0% and 4.7%, and no backend was s
 ## The rules
 
 - **A health check counts neither way.** That is a connection which its client closes first, with no byte in either direction. If it counted as served, it would hide a server that does hang up.
-- **A one-way door serves nobody, and so do all of its pool.** A message that gets no reply looks like a hang-up, so only the comparison can tell them apart. While nine in ten of the last half minute's connections were hung up on, one that lasts does not count as served either. So a stall of up to 3 s puts no other backend behind.
+- **A one-way door serves nobody, and so do all of its pool.** A message that gets no reply looks like a hang-up, so only the comparison can tell them apart. While nine in ten of the last half minute's connections were hung up on, one that lasts unanswered does not count as served either. So a stall of up to 3 s puts no other backend behind.
 - **A stalled queue serves nobody.** Connections do not age while the oldest in the accept queue stays the same.
 - **A door is mute only by its own past** (`gate/mute_watch.hpp`), which a flood cannot change. Either under half of its usual handshakes finish, while it answers fewer than four SYNs for each of those. Or none finishes, for 2 s from an answered SYN and for 16 times its usual gap.
 - **Only a balancer's word ends a trial.**
@@ -56,12 +56,32 @@ A model tester found five faults in the first versions.
 | Give balancers more patience | It would delay every true finding, and a longer delay would still pass it |
 | Count a server that reads and then closes as serving | Proxies do that when their upstream is down, and 0.6.0 finds them |
 
+## Ending the costs
+
+Those rules had three costs against 0.6.0, and it never compared pools.
+
+| Cost | What ends it |
+| --- | --- |
+| After the whole pool had hung up, a server that did not recover cost 223 clients at 400 calls a second, against 57 | A connection that the server has answered counts as served, even at a one-way door |
+| With nine clients in ten one-way, [gates on the two sides of that limit](bugs/mixed_door_leaves_sound_backends_out.md) counted differently | Balancers judge both with and without the doubtful connections |
+| [A backend that lost most replies](bugs/mute_backend_without_a_past_stays.md) stayed in a flood, or if it had no better past | Its unfinished handshakes count once it has been behind for 2 s, nearly alone |
+| [A canary](bugs/canary_that_hangs_up_stays.md) had nobody to be compared with | The pools of a split are compared too |
+
+| Rejected on paper | Why not |
+| --- | --- |
+| Let doubtful connections count for less and less towards the limit | Gates that count a little still put those that count none behind, only later |
+| Excuse a gate that has left some uncounted | It would hide a server that hangs up, if one client in twenty is slow to speak |
+| Judge by the pool only a door that has never kept up with it | A backend that answers only a monitor keeps up while the pool is idle |
+
+A first version forgot to wait 2 s after a door had last passed SYNs on. `test_fake_syns_leave_capped_backend_out.py` failed at once.
+
+A backend without a past cannot be told from a sound one whose replies an outsider ignores while it calls the others. The first hangs its clients for good, and the second only moves them. So that evidence counts, but against a sixteenth of a pool at most.
+
 ## Costs, and what is left
 
 - A failed trial of a server that hangs up lasts about 2 s, where four clients could end it.
   In the tester's 12 runs, a server that hung up cost 62 to 86 clients of 1,500, and 58 to 94 on 0.6.0. Two runs on starved cores cost over 300.
-- After the whole pool has hung up for a while, a server that does not recover is found later. In one run at 400 calls a second it cost 223 clients, against 57 on 0.6.0.
-- A backend that loses most of its replies, but not all, is not left out during a flood, or if it has never served better. 0.6.0 found both.
+- In a flood, or without a better past, a backend that loses most of its replies is found 2 s later than on 0.6.0. Two such backends of a small pool are not found.
 - A door with no real clients can still be shut by an outsider who finishes handshakes elsewhere and floods it. So can one whose usual rate the outsider has first raised. It returns after 5 s.
 - An outsider who makes servers hang up, as by sending garbage, and who favours half of the backends with real connections, can have the rest left out.
 - A health check that ends with a RST counts as served, and so can hide a server that hangs up.

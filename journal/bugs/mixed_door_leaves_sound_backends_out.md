@@ -4,5 +4,6 @@
 - **Promise:** B14, N4.
 - **How it showed:** Four like servers had the same mix: 90% of clients left a note, and 10% asked and stayed. With no fault, in the worst of 11 runs they got 1,050, 856, 5,106 and 4,988 of 12,000 clients. Two gates said that their servers hung up. Five of those runs missed a share by over 10%. In one run of 0.6.0, each got 2,881 to 3,144. The test uses eight servers and several rounds.
 - **Cause:** Each gate decides alone whether its door is one-way (`Outcomes::tick`), and then counts nobody as served. Near the threshold, chance puts some gates on each side. Those that count nobody fall behind the others, and their notes pass for hang-ups.
+- **Fix:** A connection that its server has answered always counts. Gates report the others apart, and a backend is behind only if it is so both with and without them. [Blaming a server](../blaming-a-server.md#ending-the-costs) has the options.
+- **Cost:** A balancer keeps its tallies twice. A one-way door's gate looks at the socket of each connection that lasts.
 - **Test:** `tests/finds/clients/test_mixed_door_leaves_sound_backends_out.py`.
-- **Status:** Open. Any sharp threshold has such a mix. The count could fade gradually, or a gate that withholds its count could ignore being found behind.

@@ -37,6 +37,7 @@ class HealthBoard {
       : tables_(tables), directory_(directory), former_(former) {}
 
   [[nodiscard]] const Condition& of(BackendId id) const { return conditions_[index_of(id)]; }
+  [[nodiscard]] const Directory& directory() const { return directory_; }
   void set(const Backend& backend, Condition condition);
   // Too many packets are lost on every way to the gate, so it is to get no SYNs while others can take them.
   void set_shunned(BackendId id, bool is_shunned);

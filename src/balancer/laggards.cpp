@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <set>
 #include <utility>
 
@@ -18,6 +17,9 @@ constexpr double least_share = 0.5;
 constexpr double shortfall_to_lag = 12;
 constexpr double most_shortfall = 16;
 constexpr double shortfall_on_trial = 8;  // So a backend that comes back unmended is soon out again.
+
+constexpr uint32_t periods_until_left_behind = 5;
+constexpr size_t backends_per_one_left_behind = 16;
 
 }  // namespace
 
@@ -51,16 +53,20 @@ void Laggards::note_served(BackendId gate, std::span<const uint32_t> totals) {
   account.is_heard = true;
 }
 
-void Laggards::tick(Duration round, Instant now) {
+void Laggards::tick(Duration round, Instant now, std::span<const Directory::Entrance> entrances) {
   if (now - closed_at_ < std::max(round + round / 4, shortest_period)) return;
   closed_at_ = now;
   count_slots();
   note_open_doors();
-  std::map<uint32_t, std::vector<Account*>> pools;
+  Pools pools;
   for (size_t id = 0; id < accounts_.size(); ++id) pools[tables_.pool_of[id].get()].push_back(&accounts_[id]);
   for (const auto& [number, pool] : pools) {
     close_period(pool);
     name_laggards(pool);
+  }
+  Parts former = std::exchange(parts_, {});
+  for (const Directory::Entrance& entrance : entrances) {
+    if (entrance.shares.size() > 1) compare_pools(entrance, pools, former);
   }
 }
 
@@ -118,6 +124,7 @@ void Laggards::close_period(std::span<Account* const> pool) {
 void Laggards::name_laggards(std::span<Account* const> pool) {
   size_t in_table = 0;
   size_t keeping_up = 0;
+  size_t lagging = 0;
   for (Account* account : pool) {
     account->doors_behind = 0;
     for (uint32_t door = 0; door < account->doors.size(); ++door) {
@@ -128,12 +135,68 @@ void Laggards::name_laggards(std::span<Account* const> pool) {
     const auto has_left = [](const Tally& door) {
       return door.open_periods == 0 && door.shortfall >= shortfall_on_trial;
     };
-    if (account->doors_behind == 0 && account->whole.open_periods != 0 &&
-        std::ranges::none_of(account->doors, has_left))
+    if (account->doors_behind != 0 || std::ranges::any_of(account->doors, has_left)) {
+      ++lagging;
+    } else if (account->whole.open_periods != 0) {
       ++keeping_up;
+    }
   }
-  if (2 * keeping_up >= in_table) return;
-  for (Account* account : pool) account->doors_behind = 0;
+  const bool are_few = lagging <= std::max<size_t>(in_table / backends_per_one_left_behind, 1);
+  for (Account* account : pool) {
+    if (2 * keeping_up < in_table) account->doors_behind = 0;
+    account->periods_behind = account->doors_behind != 0 ? account->periods_behind + 1 : 0;
+    account->doors_left_behind =
+        are_few && account->periods_behind >= periods_until_left_behind ? account->doors_behind : 0;
+  }
+}
+
+// By the split in use, which has no part for a pool that takes no SYNs. As within a pool, half must keep up, counted
+// by the operator's parts. Otherwise a small canary could be left with everyone.
+void Laggards::compare_pools(const Directory::Entrance& entrance, Pools& pools, Parts& former) {
+  std::map<uint32_t, double> lots;
+  for (uint32_t lot = 0; lot < Split::whole;) {
+    const Split::Way way = tables_.splits[entrance.number].way_for(lot);
+    if (way.end <= lot) return;
+    lots[way.door.pool] += way.end - lot;
+    lot = way.end;
+  }
+  const auto part_of = [&](DoorIndex door) -> Tally& { return parts_[{entrance.number, door.pool}]; };
+  double all_served = 0;
+  double all_lots = 0;
+  for (const auto& [place, door, parts] : entrance.shares) {
+    Tally& part = part_of(door) = former[{entrance.number, door.pool}];
+    bool is_open = false;
+    for (const Account* account : pools[door.pool]) {
+      if (door.value >= account->doors.size()) continue;
+      part.served += account->doors[door.value].unbooked;
+      is_open = is_open || account->doors[door.value].open_periods != 0;
+    }
+    part.open_periods = is_open && lots[door.pool] != 0 ? part.open_periods + 1 : 0;
+    if (!part.was_open()) continue;
+    all_served += part.served;
+    all_lots += lots[door.pool];
+  }
+  int64_t lead = 0;  // Of the parts that keep up over the rest.
+  for (const auto& [place, door, parts] : entrance.shares) {
+    Tally& part = part_of(door);
+    part.close_period(part.was_open() ? all_served * lots[door.pool] / all_lots : 0);
+    lead += part.open_periods != 0 && !part.is_short() ? int64_t{parts} : -int64_t{parts};
+  }
+  for (const auto& [place, door, parts] : entrance.shares) {
+    if (lead < 0 || !part_of(door).is_short()) continue;
+    for (Account* account : pools[door.pool]) account->doors_behind |= door.bit();
+  }
+}
+
+void SureLaggards::note_served(BackendId gate, std::vector<uint32_t> served, std::span<const uint32_t> maybe_served) {
+  without_.note_served(gate, served);
+  for (size_t door = 0; door < std::min(served.size(), maybe_served.size()); ++door) served[door] += maybe_served[door];
+  with_.note_served(gate, served);
+}
+
+void SureLaggards::tick(Duration round, Instant now, std::span<const Directory::Entrance> entrances) {
+  without_.tick(round, now, entrances);
+  with_.tick(round, now, entrances);
 }
 
 }  // namespace hover

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
+#include "balancer/directory.hpp"
 #include "fleet/time.hpp"
 #include "packet/balancer/tables.hpp"
 
@@ -13,6 +15,7 @@ namespace hover {
 //
 // It counts only phones that were served. Fake SYNs add none and take none away, and a carrier's outage lowers all the
 // counts alike. Each door is judged alone, and all of a backend's are judged together, which takes fewer phones.
+// The pools of a split are compared with each other in the same way.
 class Laggards {
  public:
   explicit Laggards(const Tables& tables) : tables_(tables) {}
@@ -20,11 +23,15 @@ class Laggards {
   // A gate's running counts by DoorIndex, from its answer to a poll. One of 0.5.0 has none.
   void note_served(BackendId gate, std::span<const uint32_t> totals);
   // `round` is the time in which every gate is polled once.
-  void tick(Duration round, Instant now);
+  void tick(Duration round, Instant now, std::span<const Directory::Entrance> entrances = {});
 
   // A bit for each DoorIndex.
   [[nodiscard]] uint32_t doors_behind(BackendId gate) const {
     return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_behind : 0;
+  }
+  // Those of them at which it has been behind for seconds, and with hardly any other backend. No delay explains that.
+  [[nodiscard]] uint32_t doors_left_behind(BackendId gate) const {
+    return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_left_behind : 0;
   }
 
  private:
@@ -46,19 +53,47 @@ class Laggards {
     Tally whole;
     uint32_t slots = 0;
     uint32_t doors_behind = 0;
+    uint32_t doors_left_behind = 0;
+    uint32_t periods_behind = 0;  // In a row.
     bool is_heard = false;
   };
+
+  using Pools = std::map<uint32_t, std::vector<Account*>>;
+  using Parts = std::map<std::pair<uint32_t, uint32_t>, Tally>;  // Of splits, by entrance and pool.
 
   void count_slots();
   void note_open_doors();
   static void close_period(std::span<Account* const> pool);
   static void name_laggards(std::span<Account* const> pool);
+  void compare_pools(const Directory::Entrance& entrance, Pools& pools, Parts& former);
 
   const Tables& tables_;
   std::vector<Account> accounts_;
+  Parts parts_;
   Instant closed_at_;
   uint64_t counted_table_ = 0;
   uint32_t periods_since_count_ = 0;
+};
+
+// A gate cannot tell whether some phones were served. Counting them makes a stalled backend put the others behind, and
+// not counting them puts its own behind. So a backend is behind only if it is so both ways.
+class SureLaggards {
+ public:
+  explicit SureLaggards(const Tables& tables) : without_(tables), with_(tables) {}
+
+  void note_served(BackendId gate, std::vector<uint32_t> served, std::span<const uint32_t> maybe_served);
+  void tick(Duration round, Instant now, std::span<const Directory::Entrance> entrances);
+
+  [[nodiscard]] uint32_t doors_behind(BackendId gate) const {
+    return without_.doors_behind(gate) & with_.doors_behind(gate);
+  }
+  [[nodiscard]] uint32_t doors_left_behind(BackendId gate) const {
+    return without_.doors_left_behind(gate) & with_.doors_left_behind(gate);
+  }
+
+ private:
+  Laggards without_;
+  Laggards with_;
 };
 
 }  // namespace hover

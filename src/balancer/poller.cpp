@@ -115,7 +115,7 @@ void Poller::tick(Duration elapsed, Instant now) {
   calm_.resize(calm_miss_share * turns_per_second, std::max(calm_miss_share * turns_per_second, least_spare_burst));
   calm_.earn(elapsed);
   relayed_.earn(elapsed);
-  laggards_.tick(interval(), now);
+  laggards_.tick(interval(), now, health_.directory().entrances());
   rota_.advance(elapsed, gates_.size(), [&](BackendId id) {
     gates_[index_of(id)].has_turn = true;
     pending_[index_of(id)] = 1;
@@ -241,6 +241,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.serial = ++gate.serial;
   request.members = members_.size();
   request.doors_behind = laggards_.doors_behind(id);
+  request.doors_left_behind = laggards_.doors_left_behind(id);
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   request.sealing = tables_.sealing(id);
   if (is_confirmed(gate) && gate.lacks_confirmation) request.confirmed_life = gate.life;
@@ -333,7 +334,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   if (status.id) note_kept_id(*id, status.id);
   note_life(gate, status, now);
   shares_.note_opened(*id, status.opened, now);
-  laggards_.note_served(*id, status.served);
+  laggards_.note_served(*id, status.served, status.maybe_served);
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   const bool came_directly = by_phones_way && !message.via;

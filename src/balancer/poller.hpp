@@ -221,7 +221,7 @@ class Poller {
   HealthBoard& health_;
   ShareKeeper& shares_;
   PathWatch& paths_;
-  Laggards laggards_{tables_};
+  SureLaggards laggards_{tables_};
   Rota rota_;
   CutWatch cuts_{tables_.paths};
   Hearsay hearsay_;

@@ -18,6 +18,7 @@ constexpr double most_factor = 1.0 * LoadWeights::most / LoadWeights::neutral;
 
 constexpr double bound_slack = 1.01;
 constexpr double bound_spare_connections = 2;
+constexpr Duration peak_memory = 3s;
 
 // Whatever load a server reports, it ends up with between half and twice the connections of a typical one.
 constexpr double most_efficiency = 2;
@@ -32,7 +33,8 @@ void smooth(double& average, double latest, Duration elapsed, Duration memory) {
 void Leveller::observe(const Policy& policy, std::span<const BackendView> members, Instant now) {
   policy_ = policy;
   const std::vector<Vessel> before = std::exchange(vessels_, {});
-  for (auto& [name, pool] : pools_) pool = {.arrivals_per_s = pool.arrivals_per_s, .mean = pool.mean};
+  for (auto& [name, pool] : pools_)
+    pool = {.arrivals_per_s = pool.arrivals_per_s, .peak_per_s = pool.peak_per_s, .mean = pool.mean};
   for (const BackendView& member : members) {
     const size_t id = index_of(member.backend.id);
     vessels_.resize(std::max(vessels_.size(), id + 1), {.factor = policy.slow_start_s != 0 ? first_factor : 1});
@@ -41,16 +43,22 @@ void Leveller::observe(const Policy& policy, std::span<const BackendView> member
         is_known ? before[id] : Vessel{.address = member.backend.address, .is_cold = observed_at_.has_value()};
     Pool& pool = pools_[member.terms.pool];
     pool.ids.push_back(id);
-    pool.arrivals += follow(vessels_[id], member);
+    vessels_[id].arrived = follow(vessels_[id], member);
+    pool.arrivals += vessels_[id].arrived;
   }
   const Duration elapsed = now - std::exchange(observed_at_, now).value_or(now);
   std::erase_if(pools_, [](const auto& named) { return named.second.ids.empty(); });
   for (auto& [name, pool] : pools_) {
-    if (elapsed > Duration{})
-      smooth(pool.arrivals_per_s, pool.arrivals / (elapsed / 1.0s), elapsed, LoadWeights::period);
+    if (elapsed > Duration{}) {
+      const double per_s = pool.arrivals / (elapsed / 1.0s);
+      smooth(pool.arrivals_per_s, per_s, elapsed, LoadWeights::period);
+      smooth(pool.peak_per_s, per_s, elapsed, peak_memory);
+      pool.peak_per_s = std::max(pool.peak_per_s, per_s);
+    }
     close_leaks(pool);
     learn_efficiencies(pool, elapsed);
     pour(pool);
+    shield_warming(pool);
   }
 }
 
@@ -179,6 +187,33 @@ void Leveller::pour(Pool& pool) {
     Vessel& vessel = vessels_[id];
     vessel.factor = factor_at(high, depth, vessel);
     vessel.bound = bound_slack * pool.mean * vessel.width() + bound_spare_connections;
+  }
+}
+
+// A gate that warms is the emptiest, so it would keep every SYN that is passed on to it. Its bound therefore rises only
+// by its due. And a SYN that every gate passes on ends by plain weights, so the others' bounds allow for their own age.
+void Leveller::shield_warming(const Pool& pool) {
+  constexpr double age_of_bounds_s = 1.5;
+  constexpr double least_credit_kept = 20;
+  double width = 0;
+  bool any_warms = false;
+  for (const size_t id : pool.ids) {
+    if (!vessels_[id].is_open) continue;
+    width += vessels_[id].width();
+    any_warms = any_warms || vessels_[id].is_warming;
+  }
+  if (!any_warms) return;
+  const double unseen = age_of_bounds_s * pool.peak_per_s;
+  for (const size_t id : pool.ids) {
+    Vessel& vessel = vessels_[id];
+    const double share = vessel.width() / width;
+    vessel.bound += unseen * share;
+    if (!vessel.is_warming || vessel.ceiling >= 1) continue;
+    const double due = share * vessel.ceiling;
+    const double most = least_credit_kept + unseen * due;
+    vessel.credit = std::clamp(vessel.credit + pool.arrivals * due - vessel.arrived, -most, most);
+    const double room = vessel.credit + unseen * due + bound_spare_connections;
+    vessel.bound = std::min(std::max(vessel.connections + room, 1.0), vessel.bound);
   }
 }
 

@@ -37,6 +37,8 @@ class Leveller {
     double ceiling = 1;     // The most that it may get, over its fair share.
     double factor = 1;      // What it does get.
     double bound = 0;
+    double arrived = 0;  // Since the last observation.
+    double credit = 0;   // While it warms: the new connections that were due to it, less those that it took.
 
     [[nodiscard]] double width() const { return weight * efficiency; }
   };
@@ -45,7 +47,8 @@ class Leveller {
     std::vector<size_t> ids;
     double arrivals = 0;  // Since the last observation.
     double arrivals_per_s = 0;
-    double mean = 0;  // In connections for each unit of width.
+    double peak_per_s = 0;  // The highest of the last few seconds.
+    double mean = 0;        // In connections for each unit of width.
   };
 
   // Returns how many connections it has opened since the last call.
@@ -54,6 +57,7 @@ class Leveller {
   void learn_efficiencies(const Pool& pool, Duration elapsed);
   [[nodiscard]] static std::optional<double> mean_of_warm(std::span<const Vessel> vessels);
   void pour(Pool& pool);
+  void shield_warming(const Pool& pool);
   [[nodiscard]] double factor_at(double level, double depth, const Vessel& vessel) const;
 
   Policy policy_;

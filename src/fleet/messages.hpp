@@ -91,6 +91,8 @@ struct Poll {
   uint8_t early_pages = 0;      // So many pages of claims may come ahead of the answer.
   std::vector<Sounding> soundings;
 
+  uint32_t doors_left_behind = 0;  // As in Laggards.
+
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
     field(2, self.version);
@@ -104,6 +106,7 @@ struct Poll {
     field(30, self.is_overfull);
     field(40, self.bound);
     field(20, self.doors_behind);
+    field(21, self.doors_left_behind);
     field(50, self.early_pages);
     field(60, self.soundings, Sounding::max_asked);
   }
@@ -132,6 +135,8 @@ struct GateStatus {
   // If it began to serve under a slow start: how long ago that was.
   std::optional<uint32_t> warming_ms;
   uint64_t more_load = 0;  // What does not fit in `load`.
+  // Like `served`, for those that a one-way server may or may not have taken up. Empty if there are none.
+  std::vector<uint32_t> maybe_served;
 
   [[nodiscard]] double whole_load() const { return load + static_cast<double>(more_load); }
   void set_load(uint64_t whole) {
@@ -160,6 +165,7 @@ struct GateStatus {
     field(22, self.is_unwatched);
     field(23, self.warming_ms);
     field(24, self.more_load);
+    field.fixed(25, self.maybe_served, 2 * Service::max_ports);
   }
 };
 
@@ -180,7 +186,8 @@ struct PollAnswer {
   [[nodiscard]] size_t room_for_claims() const {
     const size_t rare = (status.is_counting || status.rebalanced != 0 ? 3 : 0) +
                         (status.is_unwatched || status.warming_ms || status.more_load != 0 ? 6 : 0);
-    const size_t for_served = status.served.empty() ? 0 : status.served.size() + 2;
+    const auto room_for = [](const std::vector<uint32_t>& counts) { return counts.empty() ? 0 : counts.size() + 2; };
+    const size_t for_served = room_for(status.served) + room_for(status.maybe_served);
     constexpr size_t for_arrivals = path_counters / 4 + 4;
     const auto is_named = [](const Ailment& ailment) { return ailment.door.called != 0; };
     const size_t for_ailments =

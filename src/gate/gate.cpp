@@ -185,7 +185,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   if (!health_.watches(tenancy_.doors())) examine(now);
   take_notices(now);
   doorman_.hear_bound(poll.bound, now);
-  health_.note_behind(poll.doors_behind);
+  health_.note_behind(poll.doors_behind, poll.doors_left_behind);
   seals_.hear_of(poll.sealing, host_.clock_ms());
   if (poll.members == 0 && poll.sealing == Sealing{}) seals_.hear_of_none();  // Only balancers count the members.
   PollAnswer answer{poll.serial, member_.version(), status(now)};
@@ -393,7 +393,8 @@ GateStatus Gate::status(Instant now) const {
           .relays_replies = host_.reply_ways().has_relays(),
           .is_unwatched = member_.is_unwatched(now),
           .warming_ms = warming_.age_ms(host_.clock_ms()),
-          .more_load = stats_.status.more_load};
+          .more_load = stats_.status.more_load,
+          .maybe_served = health_.maybe_served()};
 }
 
 void Gate::watch_replies(Instant now) {
@@ -411,6 +412,7 @@ void Gate::examine(Instant now) {
   const std::optional<Ill> unready = ready_ ? std::nullopt : std::optional(Ill::not_ready);
   health_.set_general(wired_.ipv4 ? unready : Ill::not_wired, wired_.ipv6 ? unready : Ill::not_wired);
   const bool starts_slowly = member_.set() && member_.set()->policy.slow_start_s != 0;
+  if (!tenancy_.doors().empty() && !health_.listens()) warming_.note_no_server();
   warming_.follow(member_.is_active() && health_.serves_any(), starts_slowly, host_.clock_ms());
 }
 

@@ -47,7 +47,10 @@ void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
     // A look shows the end of a fault that it can see, at once and at no phone's cost.
     if (watched.ill()) watched.outcomes.forgive();
     const uint32_t served = watched.outcomes.served();
-    watched.outcomes.tick();
+    watched.outcomes.tick([&](const Flow& flow) {
+      const SocketView socket = host_.socket(watched.at.address, flow);
+      return socket.state == SocketState::open && socket.send_next == socket.own_isn() + 1;
+    });
     ever_served_ += watched.outcomes.served() - served;
   }
 }
@@ -71,9 +74,9 @@ void Health::note_dropped(const Flow& flow) {
   if (Watched* watched = door_of(flow)) watched->outcomes.note_dropped(flow);
 }
 
-void Health::note_behind(uint32_t doors) {
+void Health::note_behind(uint32_t doors, uint32_t left_behind) {
   for (Watched& watched : doors_) {
-    if ((doors >> watched.at.index & 1) != 0) watched.outcomes.note_behind();
+    if ((doors >> watched.at.index & 1) != 0) watched.outcomes.note_behind((left_behind >> watched.at.index & 1) != 0);
   }
 }
 
@@ -83,11 +86,16 @@ void Health::forgive(bool ipv6) {
   }
 }
 
-std::vector<uint32_t> Health::served() const {
+std::vector<uint32_t> Health::maybe_served() const {
+  const auto has_any = [](const Watched& watched) { return watched.outcomes.in_doubt() != 0; };
+  return std::ranges::any_of(doors_, has_any) ? by_door(&Outcomes::in_doubt) : std::vector<uint32_t>();
+}
+
+std::vector<uint32_t> Health::by_door(uint32_t (Outcomes::*count)() const) const {
   std::vector<uint32_t> counts;
   for (const Watched& watched : doors_) {
     counts.resize(std::max<size_t>(counts.size(), watched.at.index + 1));
-    counts[watched.at.index] = watched.outcomes.served();
+    counts[watched.at.index] = (watched.outcomes.*count)();
   }
   return counts;
 }

@@ -24,7 +24,7 @@ class Health {
   void take(const Notice& notice, bool is_new);
   void note_dropped(const Flow& flow);
   // A balancer says that these doors serve far fewer phones than the pool's. Each has the bit of its place in served().
-  void note_behind(uint32_t doors);
+  void note_behind(uint32_t doors, uint32_t left_behind);
   // Whatever kept that family's phones from being served may be over.
   void forgive(bool ipv6);
 
@@ -35,7 +35,9 @@ class Health {
   [[nodiscard]] bool serves_any() const { return ailments().size() < doors_.size(); }
   [[nodiscard]] bool listens() const;
   // Running counts of the phones that were served: for each port, those of IPv4 and then those of IPv6.
-  [[nodiscard]] std::vector<uint32_t> served() const;
+  [[nodiscard]] std::vector<uint32_t> served() const { return by_door(&Outcomes::served); }
+  // The same for those that may have been. Empty if there have been none.
+  [[nodiscard]] std::vector<uint32_t> maybe_served() const;
   // At all the doors that it has ever had.
   [[nodiscard]] uint64_t ever_served() const { return ever_served_; }
   // What it can tell a controller, which may ask about doors that the gate does not have.
@@ -63,6 +65,7 @@ class Health {
     [[nodiscard]] std::optional<Ill> ill() const;
   };
 
+  [[nodiscard]] std::vector<uint32_t> by_door(uint32_t (Outcomes::*count)() const) const;
   [[nodiscard]] Watched* find(Door door);
   [[nodiscard]] Watched* door_of(const Flow& flow) {
     return find({flow.service_port, !flow.phone.is_ipv4(), flow.called});

@@ -64,6 +64,11 @@ bool MuteWatch::has_slumped() const {
          recent_.finished < std::min(recent_.answered, recent_.usual) / 2;
 }
 
+bool MuteWatch::may_be_mute() const {
+  return recent_.answered >= least_judged && recent_.finished < recent_.answered / 2 &&
+         recent_.ticks_since_answer >= longest_round_trip;
+}
+
 bool MuteWatch::is_mute() const {
   return has_stopped() || (has_slumped() && recent_.ticks_since_answer >= longest_round_trip);
 }

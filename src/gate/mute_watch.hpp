@@ -21,6 +21,8 @@ class MuteWatch {
   void restart();
 
   [[nodiscard]] bool is_mute() const;
+  // Whether most SYNs go unfinished, which a flood can cause too.
+  [[nodiscard]] bool may_be_mute() const;
 
  private:
   // The time since the last handshake finished.

@@ -61,13 +61,13 @@ bool Outcomes::forget(const Flow& flow) {
   return std::ranges::any_of(young_, [&](auto& flows) { return flows.erase(flow) != 0; });
 }
 
-void Outcomes::note_behind() {
+void Outcomes::note_behind(bool is_left_behind) {
   if (shut_for_ != 0) return;
   const std::array<std::pair<double, Ill>, 3> causes{
       {{recent_.dropped, Ill::dropping}, {recent_.hung_up, Ill::hanging_up}, {recent_.kept_waiting, Ill::slow}}};
   if (recent_.failed() >= least_failures && recent_.failed() > recent_.opened / 2) {
     shut(std::ranges::max(causes).second);
-  } else if (mute_.is_mute()) {
+  } else if (mute_.is_mute() || (is_left_behind && mute_.may_be_mute())) {
     shut(Ill::unanswered);
   }
 }
@@ -90,14 +90,17 @@ void Outcomes::start_afresh() {
   served_at_return_ = served_;
 }
 
-void Outcomes::tick() {
-  // A connection that lasts only because nobody accepts it has not been served. Nor has one at a one-way door, where
-  // only a stall makes it last. So in a pool of such doors none counts any, and none is ever behind.
+void Outcomes::tick(absl::FunctionRef<bool(const Flow&)> is_unanswered) {
+  // A connection that lasts only because nobody accepts it has not been served. Nor has an unanswered one at a one-way
+  // door, where only a stall makes it last. So in a pool of such doors none counts any, and none is ever behind.
   if (!std::exchange(is_standing_, false)) {
     newest_ = (newest_ + 1) % ticks_until_served;
-    const size_t lasted = std::exchange(young_.at(newest_), {}).size();
-    lasting_ += static_cast<double>(lasted);
-    if (brief_ < brief_until_one_way * lasting_) served_ += lasted;
+    const auto lasted = std::exchange(young_.at(newest_), {});
+    lasting_ += static_cast<double>(lasted.size());
+    const bool is_one_way = brief_ >= brief_until_one_way * lasting_;
+    const size_t in_doubt = is_one_way ? std::ranges::count_if(lasted, is_unanswered) : 0;
+    in_doubt_ += in_doubt;
+    served_ += lasted.size() - in_doubt;
   }
   if (shut_for_ != 0) {
     --shut_for_;

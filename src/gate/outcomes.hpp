@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <optional>
@@ -30,14 +31,18 @@ class Outcomes {
   // The server has accepted nobody for this many ticks, although phones wait.
   void note_queue_stands(uint32_t ticks);
 
-  // A balancer says that this door is far behind its pool.
-  void note_behind();
+  // A balancer says that this door is far behind its pool. If it `is_left_behind`, as in Laggards, unfinished
+  // handshakes count against it whatever its past.
+  void note_behind(bool is_left_behind = false);
   // Something has changed that may be the cure, so the trial begins now.
   void forgive();
 
-  void tick();
+  // `is_unanswered` says whether a connection is open, and its server has sent nothing.
+  void tick(absl::FunctionRef<bool(const Flow&)> is_unanswered = [](const Flow& /*flow*/) { return true; });
 
   [[nodiscard]] uint32_t served() const { return served_; }  // It wraps.
+  // Those that lasted unanswered at a one-way door, where a stall may be the reason. It wraps too.
+  [[nodiscard]] uint32_t in_doubt() const { return in_doubt_; }
   [[nodiscard]] std::optional<Ill> ill() const { return shut_for_ != 0 ? std::optional(ill_) : std::nullopt; }
 
  private:
@@ -61,6 +66,7 @@ class Outcomes {
   std::array<absl::flat_hash_set<Flow>, ticks_until_served> young_;  // By the tick in which they opened.
   size_t newest_ = 0;
   uint32_t served_ = 0;
+  uint32_t in_doubt_ = 0;
   Recent recent_;
   MuteWatch mute_;
   double brief_ = 0;    // Connections of the last half minute that were hung up on,

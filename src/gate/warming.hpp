@@ -12,6 +12,8 @@ class Warming {
  public:
   explicit Warming(GateTables& tables) : tables_(tables), was_serving_(tables.answers_until_ms.get() != 0) {}
 
+  // No server listens. Even a new process is sure of that.
+  void note_no_server() { was_serving_ = false; }
   // `starts_slowly` says that the fleet has a slow start.
   void follow(bool serves, bool starts_slowly, uint64_t clock_ms);
   // As in GateStatus.

@@ -3,12 +3,14 @@
 
 #include <functional>
 #include <random>
+#include <set>
 
 #include "balancer/laggards.hpp"
 #include "fleet/build_packet.hpp"
 #include "gate/outcomes.hpp"
 #include "packet/balancer/relay.hpp"
 #include "packet/gate/reply_ways.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -63,6 +65,11 @@ TEST(Laggards, OneThatServesNobodyIsFoundOnEnoughSamples) {
   EXPECT_GE(found_at(0.5), 20);
 }
 
+TEST(Laggards, SoIsOneThatFailsAThirdOfItsPhones) {
+  const auto found = Pool().first_laggard(200, [](int, uint32_t id, auto) { return id == 0 ? 100 : 150; });
+  KNOWN_ISSUE("Health", EXPECT_TRUE(found));
+}
+
 TEST(Laggards, ALittleUsedDoorIsFoundBesideASoundOne) {
   Pool pool;
   ASSERT_TRUE(
@@ -78,6 +85,77 @@ TEST(Laggards, NoneIsNamedOnceHalfOfThePoolIsOut) {
   Pool pool;
   for (const uint32_t id : {0, 1}) pool.tables->open_doors[id].set(0);
   EXPECT_FALSE(pool.first_laggard(100, [](int, uint32_t id, auto) { return id == 3 ? 100 : 0; }));
+}
+
+TEST(Laggards, OneIsLeftBehindOnlyAfterSecondsAndOnlyAlone) {
+  for (const uint32_t faulty : {1, 2}) {
+    Pool pool;
+    std::array<uint32_t, 4> served{};
+    int first_behind = 0;
+    int first_left_behind = 0;
+    for (int period = 1; period <= 30; ++period) {
+      for (uint32_t id = 0; id < 4; ++id)
+        pool.laggards.note_served(backend_id(id), std::array{served.at(id) += id < faulty ? 5 : 50});
+      pool.laggards.tick(400ms, Instant{period * 500ms});
+      if (first_behind == 0 && pool.laggards.doors_behind(backend_id(0)) != 0) first_behind = period;
+      if (first_left_behind == 0 && pool.laggards.doors_left_behind(backend_id(0)) != 0) first_left_behind = period;
+    }
+    ASSERT_NE(first_behind, 0);
+    EXPECT_EQ(first_left_behind, faulty == 1 ? first_behind + 4 : 0);
+  }
+}
+
+TEST(Laggards, OneIsBehindOnlyIfItIsSoWithAndWithoutThePhonesInDoubt) {
+  using Counts = std::array<uint32_t, 2>;  // Served and in doubt, in each period.
+  const auto is_behind = [](Counts own, Counts others) {
+    const Pool pool;
+    SureLaggards laggards(*pool.tables);
+    for (uint32_t period = 1; period <= 20; ++period) {
+      for (uint32_t id = 0; id < 4; ++id) {
+        const Counts counts = id == 0 ? own : others;
+        laggards.note_served(backend_id(id), {period * counts[0]}, std::array{period * counts[1]});
+      }
+      laggards.tick(400ms, Instant{period * 500ms}, {});
+    }
+    return laggards.doors_behind(backend_id(0)) != 0;
+  };
+  EXPECT_FALSE(is_behind({0, 50}, {50, 0}));
+  EXPECT_FALSE(is_behind({0, 0}, {0, 50}));
+  EXPECT_TRUE(is_behind({0, 4}, {50, 0}));
+}
+
+// Three backends have nine parts of a split in ten, and the fourth is a canary.
+struct Canary : Pool {
+  Canary() {
+    tables->pool_of[3].set(1);
+    tables->splits[0].set(0, {0, 0}, Split::whole / 10 * 9);
+    tables->splits[0].set(1, {0, 1}, Split::whole);
+  }
+
+  // The backends that are ever behind, if each serves so many phones in a period.
+  std::set<uint32_t> laggards_at(double in_main_pool, double in_canary) {
+    const std::vector<Directory::Entrance> entrances{{0, {{0, {0, 0}, 9}, {1, {0, 1}, 1}}}};
+    std::mt19937 dice(entrances.size());
+    std::array<uint32_t, 4> served{};
+    std::set<uint32_t> behind;
+    for (int period = 1; period <= 5'000; ++period) {
+      for (uint32_t id = 0; id < 4; ++id) {
+        const double mean = id == 3 ? in_canary : in_main_pool;
+        served.at(id) += mean > 0 ? std::poisson_distribution<uint32_t>(mean)(dice) : 0;
+        laggards.note_served(backend_id(id), std::array{served.at(id)});
+        if (laggards.doors_behind(backend_id(id)) != 0) behind.insert(id);
+      }
+      laggards.tick(400ms, Instant{period * 500ms}, entrances);
+    }
+    return behind;
+  }
+};
+
+TEST(Laggards, ACanaryIsJudgedByItsSplitButIsNeverLeftWithEveryone) {
+  EXPECT_EQ(Canary().laggards_at(30, 10), std::set<uint32_t>{});
+  EXPECT_EQ(Canary().laggards_at(0.3, 0.1), std::set<uint32_t>{});
+  EXPECT_EQ(Canary().laggards_at(30, 0), std::set<uint32_t>{3});
+  EXPECT_EQ(Canary().laggards_at(0, 10), std::set<uint32_t>{});
 }
 
 TEST(Outcomes, FakeSynsAloneBlameNobodyAndNorDoesBeingSentFew) {
@@ -140,6 +218,32 @@ TEST(Outcomes, AFewHandshakesHideNoDoorWhoseRepliesAreLost) {
   EXPECT_EQ(outcomes.ill(), Ill::unanswered);
 }
 
+TEST(Outcomes, ADoorThatIsLeftBehindNeedsNoBetterPastButMustLeaveHandshakesUnfinished) {
+  Flooded lossy;
+  ASSERT_FALSE(lossy.run(100, 2));
+  lossy.outcomes.note_behind(true);
+  EXPECT_EQ(lossy.outcomes.ill(), Ill::unanswered);
+
+  Outcomes spared;
+  for (uint16_t port = 0; port < 100; ++port) {
+    spared.note_answered();
+    spared.note_opened({.phone_port = port});
+    spared.tick();
+    spared.note_behind(true);
+  }
+  EXPECT_FALSE(spared.ill());
+}
+
+TEST(Outcomes, AServerThatRepliesAgainServesAtOnceHoweverLongItHungUp) {
+  Outcomes outcomes;
+  for (uint16_t tick = 0; tick < 1010; ++tick) {
+    outcomes.note_opened({.phone_port = tick});
+    if (tick < 1000) outcomes.note_hung_up({.phone_port = tick});
+    outcomes.tick([](const Flow& /*flow*/) { return false; });
+  }
+  EXPECT_EQ(outcomes.served(), 8);
+}
+
 TEST(Outcomes, AOneWayServerThatStallsServesNoMoreThanItsPeers) {
   Outcomes outcomes;
   for (uint16_t tick = 0; tick < 1050; ++tick) {
@@ -172,6 +276,20 @@ TEST(Outcomes, StrangersThatTheServerHangsUpOnEndNoTrial) {
     outcomes.tick();
     ASSERT_EQ(outcomes.ill().has_value(), port >= 10 && port < 59) << port;
   }
+}
+
+TEST(Outcomes, NorDoTheyShutADoorThatServesItsOwnPhones) {
+  Outcomes outcomes;
+  for (uint16_t tick = 0; tick < 620; ++tick) {
+    outcomes.note_opened({.phone_port = tick});
+    for (uint16_t stranger = 1; tick >= 600 && stranger <= 5; ++stranger) {
+      outcomes.note_opened({.phone_port = tick, .service_port = stranger});
+      outcomes.note_hung_up({.phone_port = tick, .service_port = stranger});
+    }
+    outcomes.tick();
+  }
+  outcomes.note_behind();  // The strangers have called other backends properly.
+  KNOWN_ISSUE("Health", EXPECT_FALSE(outcomes.ill()));
 }
 
 TEST(Outcomes, AConnectionThatWaitsInTheQueueHasNotBeenServed) {

@@ -4,10 +4,7 @@ and keeps its clients. In the control all three are in one pool."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, backend, fleet_of, outcomes
-
-pytestmark = known_issue("Health", at="BROKEN")
 
 
 @TRIGGER

@@ -4,10 +4,7 @@ weight."""
 
 import time
 
-from known import known_issue
 from pools_kit import TRIGGER, fleet_of, outcomes
-
-pytestmark = known_issue("Shares", at="BROKEN")
 
 
 @TRIGGER

@@ -5,7 +5,6 @@ served. So they fall behind the others and are left out. In the control about ha
 import time
 
 from hosts import IPV4, PHONES
-from known import known_issue
 from routed_kit import PORT, TRIGGER, fleet  # noqa: F401
 
 SERVER = f"""
@@ -38,7 +37,6 @@ asyncio.run(main())
 """
 
 
-@known_issue("Health", at="BROKEN")
 @TRIGGER
 def test_like_servers_all_stay_in(fleet, trigger):  # noqa: F811
     fleet.start(backends=8)

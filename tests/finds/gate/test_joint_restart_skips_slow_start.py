@@ -3,11 +3,9 @@ its predecessor's word that the server was serving, so no slow start begins. In 
 
 import time
 
-from known import known_issue
 from routed_kit import TRIGGER, A, B, fleet  # noqa: F401
 
 
-@known_issue("Shares", at="BROKEN")
 @TRIGGER
 def test_a_restarted_server_starts_slowly(fleet, trigger):  # noqa: F811
     fleet.start(backends=2)
