@@ -20,11 +20,23 @@
 - With a stamp the numbers may be 64 MiB off, and a stranger passes once in 2^34.
 - With every member's no, the line's 5-tuple or the boot's stamp is enough. That is [0.5.0's proof](resetting-phones.md), with the heir in the old gate's place, and it tells stamped phones that were too new to be copied.
 
+## Clearing a line
+
+Before each unprompted reset, the heir asks the balancer that last polled it about up to 32 lines at once. The balancer asks each live gate that claims one. Only this was built.
+
+| Option | Why not |
+| --- | --- |
+| Skip a line that any live gate claims | With 100 M connections, 4.7% of lines match a claim by chance. And a rebooted gate claims all that it has lost |
+| The heir asks the claimants itself | In a lost zone nearly every pair of gates would need a link |
+| Reset unless a balancer objects in time | It needs no answer, but risks live connections just when balancers are overloaded |
+
+A line that a silent member claims is asked about again each second. An answer is used within 1 s of its question, or not at all.
+
 ## What was wrong at first
 
 | Fault | How it showed | Fix |
 | --- | --- | --- |
-| A clone that ran the server passed for a reboot | Reading | The will names its machine by its Ethernet address and firmware, and an heir asks about a reboot only if the new gate names the same. Anything on the disk is cloned with it. A clone that copies those too is, to every observer, a reboot |
+| A clone that ran the server passed for a reboot | Reading | The will names its machine by its Ethernet address and firmware, and an heir asks about a reboot only if the new gate names the same. Anything on the disk is cloned with it. A clone that copies those too [is found out](bugs/clone_passes_for_a_reboot.md) only if both are heard |
 | Each phone was told once | At 5 M connections on six overloaded machines, 10,658 of 1.67 M were never told | Each heir goes through both halves twice. That also removed all talk between the heirs, and gives a reused 5-tuple four draws in place of one |
 | A small will went at 1,000 phones a second, so its four passes ended together | At 200,000 connections on three cores, 11,650 of 66,500 were still untold when they had | The floor is 100 a second |
 | A gate's restart erased the heirs' copies | Reading: at 2 M connections a new copy takes 39 s | Heirs keep the fullest earlier edition until the new one is whole |

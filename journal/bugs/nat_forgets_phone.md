@@ -17,3 +17,11 @@
 - **What helps:** Keepalives that are more frequent than the NAT's timeout, and a `TCP_USER_TIMEOUT` on the phone.
 - **Test:** `tests/finds/clients/test_nat_forgets_phone.py`.
 - **Status:** Open, with no fix that keeps to proof of ownership.
+
+## Two runs
+
+We looked again at resetting a flow that keeps coming, once every member has denied it and a quorum vouches for the set.
+
+In one run a NAT has given the client a new port. In the other, the client's server is up and holds the connection, but is no member: it has yet to be added, or the controllers have lost their disks and will get it back from a backup.
+Every node sees the same packets and the same set. In the second run the connection goes on as soon as that server is added, which may be at any time, so no wait is long enough.
+Nor can the rule be switched off for such times, since no node knows that an operator is about to add a server. A reset there breaks the first promise, and a client that must time out is the lesser harm.

@@ -5,6 +5,7 @@
 #include "daemon/balancer/referral_queue.hpp"
 #include "daemon/balancer/tick_clock.hpp"
 #include "unit/balancer_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -122,6 +123,21 @@ TEST_F(LostZone, AnHeirIsToldWhichTuplesHaveOrMayHaveALiveConnection) {
   EXPECT_EQ(answers[0].serial, 9);
   EXPECT_EQ(answers[0].in_use, 0b0001);
   EXPECT_EQ(answers[0].in_doubt, 0b1100);
+}
+
+TEST_F(LostZone, EvenIfTheConnectionIsNewerThanItsGatesLastPoll) {
+  remove_zone();
+  own(lost, segment(0));
+  uint32_t spared = 0;
+  is_sent = [&](const Received& sent) {
+    if (const Clearance* answer = part_of(sent.message, &Answers::clearance))
+      spared = answer->in_use | answer->in_doubt;
+    return true;
+  };
+  gates[lost].up = false;  // So that no poll fetches the claim first.
+  gates.back().channel.send(balancer_at(0), Query{.ask_clearance = AskClearance{1, {flow_of(segment(0))}}});
+  run_for(1s);
+  KNOWN_ISSUE("Chance", EXPECT_EQ(spared, 1));
 }
 
 TEST(ReferralQueue, StampsOfRemovedBackendsDoNotStandInFrontOfLivePhones) {

@@ -177,6 +177,8 @@ class BalancerRig {
   std::function<std::optional<Duration>(size_t node, size_t bytes)> router_link = [](size_t, size_t) {
     return Duration{};
   };
+  // For a link that is a bundle, by the probe's source port.
+  std::function<bool(size_t node, uint16_t port)> is_on_dead_member = [](size_t, uint16_t) { return false; };
   Duration packets_wait{};  // In a queue that messages bypass.
 
  private:
@@ -238,7 +240,7 @@ class BalancerRig {
     if (ready.empty()) return;
     const size_t node = ready[remix(load16(&probe[40])) % ready.size()];
     const std::optional<Duration> takes = router_link(node, probe.size());
-    if (!takes) return;
+    if (!takes || is_on_dead_member(node, load16(&probe[40]))) return;
     queued_.emplace(now + *takes, [this, node, bytes = std::move(probe)] {
       Arrival arrival;
       const uint8_t* end = std::to_address(bytes.end());

@@ -1,5 +1,6 @@
 // A balancer leaves for a lossy link from its router, and for nothing that only looks like one.
 #include "unit/balancer_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -109,6 +110,11 @@ TEST_F(RouterLinks, NobodyLeavesForABurstOfLossThatHasEnded) {
 TEST_F(RouterLinks, SilenceIsNoLoss) {
   lose(1, 100);
   EXPECT_EQ(withdrawals_in(10s), 0);
+}
+
+TEST_F(RouterLinks, ADeadMemberOfABundleIsALoss) {
+  is_on_dead_member = [](size_t node, uint16_t port) { return node == 0 && port % 2 == 0; };
+  KNOWN_ISSUE("Balancers that stay", EXPECT_EQ(withdrawals_in(25s), 1));
 }
 
 TEST_F(RouterLinks, ARehashIsNoLoss) {
