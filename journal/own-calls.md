@@ -57,6 +57,8 @@ IPv4 refuses a reply whose source is local. The first form set `src_valid_mark`,
 A model tester showed that this [silences a transparent proxy](bugs/transparent_proxy_loses_its_upstream.md), so replies now come by the loopback.
 The same tester saw `use_oif_addrs_only` move a host's own calls off its address on `lo`. It is now set only where there is no such address.
 
+A filter needs a qdisc, and [a container's runtime may want its own](bugs/gate_takes_a_containers_ingress_qdisc.md). So only bridges get a filter, and other devices a pinned tcx link.
+
 ## What is left
 
 - A firewall that replaces the mark undoes this. The gate then drops its host's SYN-ACK at another pool's door, but a pool with 0% answers.

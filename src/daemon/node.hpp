@@ -20,6 +20,11 @@ struct NodeOptions {
   std::string ready_check;        // For a gate: a URL, or nothing.
   std::string on_drain;           // Likewise.
   std::filesystem::path pin_dir;  // For a gate: a folder in a BPF file system, or nothing.
+
+  // This gate's own part of that. A BPF file system allows no dot in a name.
+  [[nodiscard]] std::filesystem::path pins() const {
+    return pin_dir.empty() ? pin_dir : pin_dir / std::to_string(address.value);
+  }
 };
 
 // The default number of packet threads. A balancer has its host to itself, and leaves one core for its control thread.

@@ -184,8 +184,16 @@ Fd BpfObject::trace_with(const char* program) const {
 }
 
 void pin_link(const Fd& link, const std::filesystem::path& path) {
-  unlink(path.c_str());
+  std::error_code ignored;  // Pinning says what is wrong.
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  std::filesystem::remove(path, ignored);
   checked(bpf_obj_pin(link.get(), path.c_str()), "pin a BPF program at " + path.string());
+}
+
+void pin_only(const std::map<unsigned, Fd>& links, const std::filesystem::path& folder) {
+  std::error_code ignored;
+  std::filesystem::remove_all(folder, ignored);
+  for (const auto& [number, link] : links) pin_link(link, folder / std::to_string(number));
 }
 
 int BpfObject::map_fd(const char* map) const {

@@ -202,9 +202,7 @@ class GateDaemon {
   void hear_closings() {
     try {
       closings_ = programs_.hear_closings();
-      // A BPF file system allows no dot in a name.
-      if (!options_.pin_dir.empty())
-        pin_link(closings_, options_.pin_dir / fmt::format("closings-{:08x}", options_.address.value));
+      if (!options_.pin_dir.empty()) pin_link(closings_, options_.pins() / "closings");
     } catch (const Error& error) {
       spdlog::warn("{}; so {}only packets will tell a socket that is being moved from one that has ended", error.what(),
                    closings_ ? "while this process is down, " : "");

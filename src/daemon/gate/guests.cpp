@@ -6,6 +6,7 @@
 #include "daemon/gate/preflight.hpp"
 #include "os/host_facts.hpp"
 #include "os/routing.hpp"
+#include "os/traffic_control.hpp"
 
 namespace hover {
 namespace {
@@ -52,6 +53,21 @@ bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::
   if (has_guests) pass_captures(service, reply_mark, gate_routing_table);
   if (has_guests && !ipv4) keep_to_uplinks_sources(uplinks, to_guests);
   return has_guests;
+}
+
+void GuestFilters::tend(std::span<const Link> to_guests) {
+  const BpfObject& object = programs_.object();
+  std::erase_if(attachments_, [&](const auto& attached) { return find_link(to_guests, attached.first) == nullptr; });
+  for (const Link& link : to_guests) {
+    const FilterPlace place{link.index, Side::ingress, side_filter_priority};
+    if (link.kind == "bridge") {
+      if (attached_filter(place) != object.program_id(GatePrograms::box))
+        attach_filter(place, object.program_fd(GatePrograms::box));
+    } else if (!attachments_.contains(link.index)) {
+      attachments_[link.index] = run_before_filters(place, object.program_fd(GatePrograms::box));
+    }
+  }
+  if (const std::filesystem::path pins = options_.pins(); !pins.empty()) pin_only(attachments_, pins / "guests");
 }
 
 }  // namespace hover

@@ -2,8 +2,11 @@
 // has. See bpf/gate/guest_calls.hpp.
 #pragma once
 
+#include <map>
 #include <span>
 
+#include "daemon/gate/gate_programs.hpp"
+#include "daemon/node.hpp"
 #include "os/links.hpp"
 #include "packet/address.hpp"
 
@@ -15,5 +18,19 @@ namespace hover {
 // neither guests nor rules of its own has no use for that, and is left as it is. Returns whether it forwards for
 // guests.
 bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::span<const Link> to_guests);
+
+// Keeps hover_gate_box on the devices that lead to guests. A bridge gets it as a filter. A guest's own device must stay
+// free for any qdisc that its runtime wants, so there it is attached by tcx, and pinned.
+class GuestFilters {
+ public:
+  GuestFilters(const GatePrograms& programs, const NodeOptions& options) : programs_(programs), options_(options) {}
+
+  void tend(std::span<const Link> to_guests);
+
+ private:
+  const GatePrograms& programs_;
+  const NodeOptions& options_;
+  std::map<unsigned, Fd> attachments_;  // By device.
+};
 
 }  // namespace hover

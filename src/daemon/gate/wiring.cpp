@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "bpf/frame.hpp"
-#include "daemon/gate/guests.hpp"
 #include "daemon/gate/source_checks.hpp"
 #include "daemon/host_names.hpp"
 #include "gate/held_addresses.hpp"
@@ -185,7 +184,7 @@ void Wiring::hear_own_balancer(std::span<const Link> devices) const {
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
 }
 
-void Wiring::carry_own_calls(std::span<const Link> devices) const {
+void Wiring::carry_own_calls(std::span<const Link> devices) {
   accept_own_sources("lo");
   attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
   std::vector<Link> uplinks;
@@ -201,7 +200,7 @@ void Wiring::carry_own_calls(std::span<const Link> devices) const {
   }
   if (plan_.ipv4) programs_.local().forwards_replies.set(let_marks_pass(plan_.ipv4, uplinks, to_guests));
   if (plan_.ipv6) let_marks_pass(plan_.ipv6, uplinks, to_guests);
-  for (const Link& link : to_guests) attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::box);
+  guest_filters_.tend(to_guests);
 }
 
 // Linux keeps a route whose link has died.

@@ -8,6 +8,7 @@
 
 #include "daemon/gate/diverter.hpp"
 #include "daemon/gate/gate_programs.hpp"
+#include "daemon/gate/guests.hpp"
 #include "daemon/gate/own_calls.hpp"
 #include "daemon/gate/preflight.hpp"
 #include "daemon/node.hpp"
@@ -84,7 +85,7 @@ class Wiring {
   void size_device() const;
   [[nodiscard]] bool shares_host_with_a_balancer() const;
   void hear_own_balancer(std::span<const Link> devices) const;
-  void carry_own_calls(std::span<const Link> devices) const;
+  void carry_own_calls(std::span<const Link> devices);
   void attach(const FilterPlace& place, const char* program) const;
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
@@ -98,6 +99,7 @@ class Wiring {
   RouteWatch changes_;
   SysctlSwitch syn_cookies_{"net/ipv4/tcp_syncookies"};
   Diverter diverter_{programs_.locals_fd()};
+  GuestFilters guest_filters_{programs_, options_};
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
   mutable std::mutex routed_mutex_;

@@ -151,6 +151,23 @@ def test_a_containers_calls_reach_the_right_pool_and_outlive_every_change(fleet)
         assert fleet.sh(MEDIA, f"ip {family} rule show table local").count("\n") == 1
 
 
+def test_a_routed_containers_calls_outlive_the_gates_process(fleet):
+    fleet.run("unshare", "--mount", "--net", "sh", "-ec", BOOT, "-", "box")
+    fleet.sh(MEDIA, """ip link add box up type veth peer eth0 netns $(cat /mnt/box/process)
+        ip address add 172.17.0.1/24 dev box; sysctl net.ipv4.conf.all.forwarding=1
+        nft 'table ip boxes { chain out { type nat hook postrouting priority 100; iifname box masquerade; }; }'
+        mkdir /run/pins; mount -t bpf bpf /run/pins""")
+    fleet.sh("box", "ip link set eth0 up; ip address add 172.17.0.2/24 dev eth0; ip route add default via 172.17.0.1")
+    calls = fleet.calls("box", [IPV4] * 5)
+    for _ in range(2):
+        fleet.launch(MEDIA, "gate", "--pin-dir /run/pins")
+        eventually(lambda: "is up" in fleet.sh(MEDIA, "cat /run/windhover-gate.log", check=False), 60)
+        await_address(fleet, 1)
+        fleet.sh(MEDIA, "kill -9 $(cat /run/gate.pid); sleep 0.5; rm /run/windhover-gate.log")
+        calls += fleet.calls("box", [IPV4] * 5)
+    assert (reached(calls), fates(calls)) == ({CHAT}, {"works": 15})
+
+
 def test_a_host_with_containers_keeps_its_choice_of_an_ipv6_source(fleet):
     add_container(fleet)
     fleet.sh(MEDIA, "sysctl net.ipv6.conf.all.forwarding=1")
