@@ -15,7 +15,10 @@ bool keeps_a_vote(const std::vector<Ipv4>& controllers, const std::vector<Ipv4>&
 }
 
 Leavers::Leavers(const Promise& last, std::vector<Ipv4> controllers, bool gives_up)
-    : controllers_(std::move(controllers)), gives_up_(gives_up), lacks_list_(!last.held.has_data()) {
+    : controllers_(std::move(controllers)),
+      listed_in_(last.charter.term),
+      gives_up_(gives_up),
+      lacks_list_(!last.held.has_data()) {
   const Charter& charter = last.charter;
   learn(charter.listed.empty() ? charter.members : charter.listed, charter.controllers);
   if (last.held.term == charter.term) return;
@@ -41,6 +44,14 @@ void Leavers::hear_of(Ipv4 stranger) {
   if (strangers_.contains(stranger)) awaited_.push_back({stranger});
 }
 
+void Leavers::hear_from_peer(const Promise& theirs) {
+  const Charter& later = theirs.charter;
+  if (later.term <= listed_in_ || theirs.held.term != later.term || !theirs.held.has_data()) return;
+  for (Awaited& leaver : awaited_) {
+    if (!later.listed.empty() && std::ranges::count(later.listed, leaver.address) == 0) leaver.has_gone = true;
+  }
+}
+
 std::vector<Ipv4> Leavers::poll(Instant now) {
   std::vector<Ipv4> due;
   for (Awaited& leaver : awaited_) {
@@ -55,7 +66,7 @@ void Leavers::handle_report(Ipv4 from, std::optional<Report> report, Instant now
   if (report && report->promise.held.has_data() && std::exchange(lacks_list_, false))
     learn(report->controllers, report->controllers.size());
   const auto leaver = std::ranges::find(awaited_, from, &Awaited::address);
-  if (leaver->is_leaver && (report ? !report->copy : !gives_up_)) {
+  if (leaver->is_leaver && (report ? !report->copy : !gives_up_ && !leaver->has_gone)) {
     leaver->ask_at = now + 50ms;
     return;
   }

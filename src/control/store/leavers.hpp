@@ -22,6 +22,8 @@ class Leavers {
 
   // A controller that started with no data has lost the old list. It learns that from any that still has it.
   void hear_of(Ipv4 stranger);
+  // This disk may be old. Leavers are not waited for if a peer has since been in a cluster whose list lacked them.
+  void hear_from_peer(const Promise& theirs);
 
   [[nodiscard]] const std::vector<Ipv4>& addresses() const { return addresses_; }
   // Whether each has handed over its copy or been given up.
@@ -42,6 +44,7 @@ class Leavers {
   struct Awaited {
     Ipv4 address;
     bool is_leaver = false;  // Otherwise it is a stranger, which is asked once.
+    bool has_gone = false;
     Instant ask_at;
   };
 
@@ -49,6 +52,7 @@ class Leavers {
   void await(Ipv4 leaver);
 
   std::vector<Ipv4> controllers_;
+  Term listed_in_;
   bool gives_up_;
   bool lacks_list_;
   std::set<Ipv4> strangers_;  // All that it has asked.

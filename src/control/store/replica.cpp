@@ -339,6 +339,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
     peer.gathered = report;
     peer.gathered->copy = std::move(copy);
   }
+  leavers_.hear_from_peer(report->promise);
   note_claim(peer, report->promise, peer.asked_at);
   peer.heard_at = now;
   clocks_.note(from, report->unix_ms, peer.asked_at, now);

@@ -4,10 +4,7 @@ the other two have a quorum and every change. In the control it boots from an em
 
 import re
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 
 def list_controllers(plane, *nodes):
