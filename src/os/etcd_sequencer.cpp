@@ -39,6 +39,7 @@ std::vector<Bytes> EtcdSequencer::send(const replication::SequencerCall& call) {
   std::vector<Bytes> records;
   if (answer.contains("succeeded")) {
     if (!call.record.empty()) records.push_back(call.record);
+    padder_.follow(call.record.size());
     // etcd keeps even deleted values until it is told not to.
     if (call.forget_before > 0)
       gateway_.post("kv/compaction", {{"revision", answer.at("header").at("revision")}}, timeout);

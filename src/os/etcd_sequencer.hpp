@@ -1,14 +1,14 @@
 #pragma once
 
 #include "control/store/protocol.hpp"
-#include "os/etcd_gateway.hpp"
+#include "os/etcd_padder.hpp"
 
 namespace hover {
 
 // Puts the store's records in order, through one member of etcd. It blocks, and is for one thread.
 class EtcdSequencer {
  public:
-  EtcdSequencer(Ipv4 member, const TlsFiles& tls) : gateway_(member, tls) {}
+  EtcdSequencer(Ipv4 member, const TlsFiles& tls) : gateway_(member, tls), padder_(member, tls) {}
 
   [[nodiscard]] replication::SequencerReply call(const replication::SequencerCall& call);
   // The one of `controllers` whose member leads, if that is known.
@@ -18,6 +18,7 @@ class EtcdSequencer {
   [[nodiscard]] std::vector<Bytes> send(const replication::SequencerCall& call);
 
   EtcdGateway gateway_;
+  EtcdPadder padder_;
   size_t failures_ = 0;  // In a row.
   uint64_t leader_id_ = 0;
   Ipv4 leader_;

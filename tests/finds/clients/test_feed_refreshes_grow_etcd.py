@@ -7,10 +7,7 @@ grows. But etcd keeps thousands of Raft entries in memory, whatever their size. 
 import ipaddress
 import random
 
-from known import known_issue
 from routed_kit import TRIGGER, A, fleet  # noqa: F401
-
-pytestmark = known_issue("Stalled changes")
 
 
 @TRIGGER
