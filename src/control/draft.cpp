@@ -72,6 +72,7 @@ Outcome Draft::add(const Change& change) {
             version()};
   }
 
+  if (records_ == base_.records) viewer_.start_from(records_, change.service);
   Records result = records_;
   Effect effect = apply_change(result, change, next_date(), counter_, viewer_, unix_ms_ / 1000);
   if (result.size() > std::max(records_.size(), Archive::full_records) && takes_room(change.op)) {

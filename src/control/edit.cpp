@@ -298,6 +298,12 @@ SharedSet Viewer::view(const Records& records, const std::string& service) {
   return last;
 }
 
+void Viewer::start_from(const Records& committed, const std::string& service) {
+  SharedSet& last = last_[service];
+  if (last && last->copy->records != committed && committed_[service]) last = committed_[service];
+  committed_[service] = view(committed, service);
+}
+
 Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer,
                     uint64_t unix_s) {
   try {

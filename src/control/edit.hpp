@@ -11,9 +11,13 @@ namespace hover {
 class Viewer {
  public:
   [[nodiscard]] SharedSet view(const Records& records, const std::string& service);
+  // Goes on from the last `committed` records that it was given, and not from a draft that may have been given up.
+  // Undoing an add would read every former member.
+  void start_from(const Records& committed, const std::string& service);
 
  private:
   std::map<std::string, SharedSet> last_;
+  std::map<std::string, SharedSet> committed_;
 };
 
 // Applies any change but a restore, as part of the version `counter`. Unless it is done, the records stay as they are.

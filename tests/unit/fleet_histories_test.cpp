@@ -151,6 +151,17 @@ TEST_F(ForgottenRemoval, MakesNoNodeComplainOfACopyThatTheStoreWasRecoveredFrom)
   KNOWN_ISSUE("Lost stores", EXPECT_TRUE(shelf.take_news().empty()));
 }
 
+TEST(Drafts, OneThatIsGivenUpIsNotUndoneByReadingEveryMember) {
+  Requests store;
+  store.add({1}, 3);
+  const Archive archive{store.epoch, store.counter, store.records};
+  Viewer viewer;
+  const SharedSet committed = viewer.view(archive.records, std::string(default_name));
+  Draft(archive, viewer, store.unix_ms, 7).add({.op = Op::add, .targets = {{{9}}}, .force = true});
+  Draft(archive, viewer, store.unix_ms, 7).add({.op = Op::unblock, .prefixes = {{true, 64, 1}}});
+  EXPECT_EQ(viewer.view(archive.records, std::string(default_name)), committed);
+}
+
 Roster roster_after(const std::vector<Change>& changes) {
   Roster roster{{.epoch = 1}};
   for (const Change& change : changes) {

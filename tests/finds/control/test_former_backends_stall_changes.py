@@ -6,10 +6,7 @@ had 14,500, so that ids are not yet reused. No fault."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known import known_issue
 from plane_kit import CASES, fleet, within
-
-pytestmark = known_issue("Stalled changes", at="BROKEN")
 
 
 @CASES
