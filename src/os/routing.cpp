@@ -39,6 +39,7 @@ struct ListedRule {
   SourceRule rule;
   uint32_t mark = 0;
   bool takes_all = false;
+  Address destination;
 };
 
 std::vector<ListedRule> list_rules() {
@@ -57,7 +58,8 @@ std::vector<ListedRule> list_rules() {
                      {find(FRA_SRC) != nullptr ? address_in(find(FRA_SRC)) : Address{},
                       find(FRA_SPORT_RANGE) != nullptr ? Capture::by_port : portless, number(FRA_SUPPRESS_IFGROUP)},
                      number(FRA_FWMARK),
-                     takes_all});
+                     takes_all,
+                     find(FRA_DST) != nullptr ? address_in(find(FRA_DST)) : Address{}});
   });
 }
 
@@ -85,9 +87,9 @@ DefaultWay::Network network_of(const Address& address, uint32_t length) {
   return {address, {leading(bits), leading(std::max(bits, 64U) - 64)}};
 }
 
-// The three that every host has.
+// The three that every host has, and those of keep_local().
 bool is_standard(const ListedRule& rule) {
-  return (rule.table == RT_TABLE_LOCAL && rule.priority == 0) ||
+  return (rule.table == RT_TABLE_LOCAL && (rule.priority == 0 || rule.mark != 0)) ||
          (rule.table == RT_TABLE_MAIN && rule.priority == main_priority) ||
          (rule.table == RT_TABLE_DEFAULT && rule.priority == 32'767);
 }
@@ -154,6 +156,25 @@ void pass_local_table(bool ipv4, uint32_t mark, uint32_t mask) {
                   mnl_attr_put_u32(request, FRA_FWMASK, mask);
                 });
     return change_rule(RTM_DELRULE, {.family = family}, RT_TABLE_LOCAL, plain.priority, [](nlmsghdr*) {});
+  }
+}
+
+void keep_local(bool ipv4, uint32_t mark, std::span<const Address> addresses, uint32_t own_table) {
+  const uint32_t priority = own_table + 1;
+  const auto change = [&](uint16_t type, const Address& to) {
+    const fib_rule_hdr header{.family = family_of(to), .dst_len = prefix_length(to), .action = FR_ACT_TO_TBL};
+    change_rule(type, header, RT_TABLE_LOCAL, priority, [&](nlmsghdr* request) {
+      mnl_attr_put_u32(request, FRA_FWMARK, mark);
+      mnl_attr_put(request, FRA_DST, to.size(), to.data());
+    });
+  };
+  for (const Address& address : addresses) {
+    if (address.is_ipv4() == ipv4) change(RTM_NEWRULE, address);
+  }
+  for (const ListedRule& rule : list_rules()) {
+    const bool is_ours = rule.priority == priority && rule.mark == mark && rule.destination;
+    if (is_ours && rule.destination.is_ipv4() == ipv4 && std::ranges::count(addresses, rule.destination) == 0)
+      change(RTM_DELRULE, rule.destination);
   }
 }
 

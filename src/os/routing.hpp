@@ -31,6 +31,9 @@ namespace hover {
 // priority, Linux would turn round the order of all later rules that name none.
 void pass_local_table(bool ipv4, uint32_t mark, uint32_t mask);
 
+// Undoes that for packets to these addresses, and to no others. The rules come just after those for `own_table`.
+void keep_local(bool ipv4, uint32_t mark, std::span<const Address> addresses, uint32_t own_table);
+
 // Sends packets with this mark straight to the main table, before the rules of `own_table` for `source` can take them.
 void pass_captures(const Address& source, uint32_t mark, uint32_t own_table);
 

@@ -15,6 +15,12 @@ std::string setting_of(bool ipv4, std::string_view device, std::string_view name
   return fmt::format("net/{}/conf/{}/{}", ipv4 ? "ipv4" : "ipv6", device, name);
 }
 
+std::vector<Address> addresses_on(std::span<const Link> links) {
+  std::vector<Address> addresses;
+  for (const Link& link : links) std::ranges::copy(host_addresses(link.index), std::back_inserter(addresses));
+  return addresses;
+}
+
 size_t count_ipv6(std::span<const Address> addresses) {
   return addresses.size() - std::ranges::count_if(addresses, &Address::is_ipv4);
 }
@@ -50,9 +56,14 @@ bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::
   if (!has_guests && !has_rules_of_its_own(ipv4, gate_routing_table)) return false;
   // IPv4's replies come by the loopback, where the host would take a forged one if it did not pass the local table too.
   pass_local_table(ipv4, call_mark, ipv4 ? ~(call_mark ^ reply_mark) : ~0U);
-  if (has_guests) pass_captures(service, reply_mark, gate_routing_table);
-  if (has_guests && !ipv4) keep_to_uplinks_sources(uplinks, to_guests);
-  return has_guests;
+  if (!has_guests) return false;
+  pass_captures(service, reply_mark, gate_routing_table);
+  // A firewall may redirect a guest's call to a proxy on the host, after the call has been marked.
+  std::vector<Address> proxies = addresses_on(uplinks);
+  std::ranges::copy(addresses_on(to_guests), std::back_inserter(proxies));
+  keep_local(ipv4, call_mark, proxies, gate_routing_table);
+  if (!ipv4) keep_to_uplinks_sources(uplinks, to_guests);
+  return true;
 }
 
 void GuestFilters::tend(std::span<const Link> to_guests) {

@@ -148,7 +148,7 @@ def test_a_containers_calls_reach_the_right_pool_and_outlive_every_change(fleet)
     assert (reached(far), reached(at_home)) == ({CHAT}, {MEDIA})
     assert fates(far + at_home) == {"works": 50}
     for family in "-4", "-6":
-        assert fleet.sh(MEDIA, f"ip {family} rule show table local").count("\n") == 1
+        assert fleet.sh(MEDIA, f"ip {family} rule show priority 0").count("\n") == 1
 
 
 def test_a_routed_containers_calls_outlive_the_gates_process(fleet):
