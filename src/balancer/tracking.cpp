@@ -1,5 +1,6 @@
 #include "balancer/tracking.hpp"
 
+#include <algorithm>
 #include <ranges>
 
 namespace hover {
@@ -18,6 +19,14 @@ bool is_claimed(const ClaimIndex& claims, Tracked entry) {
   return claimed;
 }
 
+// What lies between the same gate's last entry and this one is no other backend's, and the phone may send it again.
+Tracked with_slack_since(Tracked last, Tracked fresh) {
+  const auto low_half = static_cast<uint32_t>(fresh.word);
+  const int steps = last && last.backend() == fresh.backend() ? last.seq_steps_to(low_half) : 0;
+  fresh.word ^= low_half ^ (low_half - (static_cast<uint32_t>(std::clamp(steps, 0, Tracked::max_steps)) << 16));
+  return fresh;
+}
+
 }  // namespace
 
 void track(const TableView& view, const ClaimIndex& claims, FlowHash hash, Tracked fresh) {
@@ -27,6 +36,7 @@ void track(const TableView& view, const ClaimIndex& claims, FlowHash hash, Track
     return std::ranges::find_if(ways, [&](uint32_t way) { return test(bucket.get(way)); });
   };
   auto victim = first_that([&](Tracked entry) { return !entry || entry.hash_high() == hash.high(); });
+  if (victim != ways.end()) fresh = with_slack_since(bucket.get(*victim), fresh);
   if (victim == ways.end()) victim = first_that([&](Tracked entry) { return !is_claimed(claims, entry); });
   if (fresh.is_foreign()) view.tables().foreign_flows.add(hash);
   bucket.set(victim == ways.end() ? remix(hash.bits + fresh.word) % TrackingBucket::ways : *victim, fresh);

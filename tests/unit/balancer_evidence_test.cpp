@@ -213,6 +213,20 @@ TEST_F(NextConnection, AnEntryThatIsMadeInMidStreamTakesNoLateSegmentEither) {
   EXPECT_FALSE(ever_arrives(after_move));
 }
 
+TEST_F(ReusedPort, AnEntryThatALeapMakesAnewStillTakesRetransmissions) {
+  own(former, segment(0));
+  run_for(500ms);
+  send(segment(0));
+  Segment leap = segment(0);
+  leap.seq += 200'000;
+  leap.ack += 4 << 20;
+  ASSERT_EQ(receivers_of(leap), std::vector{former});
+  gates[former].up = false;
+  run_for(1s);
+  leap.seq -= 200'000;
+  EXPECT_EQ(send(leap).next_hop, gate_at(former));
+}
+
 // The next connection opens by another balancer, and its numbers fit the last one's entry by chance.
 TEST_F(ReusedPort, AnEntryLeadsNowhereOnceItsConnectionHasEnded) {
   own(former, segment(0));
