@@ -73,10 +73,36 @@ We killed one backend of three under 300 calls a second, 2,400 in all, with Linu
 | 0.6.0, and a balancer crashes too | 2,312 | 88 | | | |
 | Now | 2,048 | 116 | 97 | 75 | 64 |
 
-These phones repeat a SYN every second. One that doubles its timeout from the start waits 7 s where these wait 4, as a model tester measured. A wait of just under 3 s would let its third try pass, but needs a finer clock than whole seconds.
+These phones repeat a SYN every second. One that doubles its timeout from the start waits 7 s where these wait 4, as a model tester measured.
 
 That tester also split a service to a new pool and switched the old one off at once. 59 phones waited 7 s, where none waited on 0.6.0: their SYNs had been offered to a dead gate, and the copies then waited for it.
-An offered SYN need wait only while routers may be moving flows. We have not tried that.
+An offered SYN now waits only while routers may be moving flows.
+
+## A finer clock
+
+A phone whose round trip is under 3 s makes its try at 3 s only if its first SYN drew no answer. So the hold need cover only the tries at 1 and 2 s, and now lasts 2.75 to 2.875 s, on a clock of eighths of a second.
+It counts from the last copy that a gate in service was sent. [Counting from the first](bugs/late_answer_is_not_followed.md) let a drain split the copies when the first was lost.
+So a phone whose second try also goes to a dead gate, before that is found silent, still waits 4 s, or 7 s if it doubles its timeout. The wait for all of a gate's SYNs while flows move now ends after 2 s.
+
+MEASURED
+
+## Asking the peers
+
+A router can move a flow although no balancer has come or gone, as when it changes its seed or hashes IPv6's flow label. If the gate falls silent between the copies, only the balancer that placed the first one knows.
+
+| Option | Verdict |
+| --- | --- |
+| Drop all of a silent gate's SYNs for 2 s | Its whole share of new phones would wait 1 to 3 s at every crash, and at every restart of a gate |
+| Tell the peers of each SYN that went to a gate, once that is silent | It needs a scan of 8 MB for each gate, and races with a peer that notices first |
+| **Hold such a SYN, and ask the peers** | |
+
+Each peer says whether it awaits a gate's answer to that SYN (`src/balancer/syn_search.cpp`). One yes drops it, and the last no places it. A peer that is down, or runs 0.6.0, is waited for for 0.1 s.
+At first only a peer with a yes replied, so each SYN waited 0.1 s, and three tests of the 2 s in promise 5 failed. The questions have a budget of 10,000 a second, which is 200 SYNs with 48 balancers. Beyond it the SYNs are dropped for those 2 s.
+
+## A balancer that starts
+
+It has no former table, and no memory of [where bounced SYNs went](bugs/restarted_balancer_forgets_passed_syns.md). But a gate that has answered a SYN claims its bucket, and a balancer has the claims before it takes traffic.
+So until it is 6 s old it offers each SYN to those claimants. Staying out of service for that long instead would slow every restart, and leave a fleet of one with no balancer.
 
 ## Splits, pools and sizes
 
@@ -88,8 +114,5 @@ That keeps the last four splits and tables whole for 8 s (`src/balancer/former_c
 
 ## What is left
 
-Each of these has a marked test:
-
-- The two sides of a partition, as above.
-- A router moves a flow although no balancer has come or gone, as when it changes its seed or hashes IPv6's flow label, and the gate falls silent between the copies. The second option above would end this, at its price.
-- A balancer starts after a change, and gets a copy within the phone's round trip of it. It has no former table. It could wait 4 s before it takes traffic if its peers have seen a change, which we have not tried.
+The two sides of a partition, as above, which has a marked test. Waiting is no answer there. The partition can last for hours, and a side that dropped the SYNs of every silent gate for that long
+would do the same after each crash. The other bounds are those of memory and time that are listed above.
