@@ -81,6 +81,8 @@ An answer that comes after any packet's life is therefore as fresh as an echo.
 | It wins after 2 s, as before | If three packets are 4 s late | 2 s |
 | It never wins | Never | Until it gives up, after minutes |
 | More challenges | If as many packets are late | Longer for each |
-| **It wins by an answer after 30 s** | If a packet lives for over 30 s | 30 s, and then for its next retransmission |
+| It wins by an answer after 30 s, the life that Linux's TIME_WAIT allows a packet | If a packet lives for over 30 s | Over 30 s |
+| **The same, 8 s after the second challenge** | If a packet lives for about 9 s | 13 to 15 s, by Linux's backoff (calculated) |
 
-30 s is the life that Linux's TIME_WAIT allows a packet. A reset is worse than a wait, so we pay that. It takes a phone without timestamps, and a late first segment of the port's last phone that comes before its own.
+We built 30 s first. `tests/system/test_rival_behind_nat.py` then failed, since it holds a real rival to 20 s. So the bug is narrowed and not ended, and both the reset and the wait have marked tests.
+Not tried: a segment at a random old number, which a phone with duplicate SACKs would echo. Its absence proves nothing, but its presence would spare most real rivals the wait, and the wait could then be 30 s.

@@ -140,9 +140,9 @@ const std::vector<Case> cases = {
     bench.pass(wait);
   }
   if (!next.timestamps) {
-    age_contests(bench, 28s);
+    age_contests(bench, 4s);
     EXPECT_EQ(next.send(next.shifted(5, 0)), dropped(Drop::out_of_order)) << "it may be a late packet";
-    age_contests(bench, 1s);
+    age_contests(bench, 3s);
     EXPECT_EQ(next.send(first), answered);
     EXPECT_EQ(next.send(next.shifted(5, 0)), opened);
     std::ignore = next.hear();
@@ -157,7 +157,7 @@ const std::vector<Case> cases = {
   phone.wait_out_answer();
   Phone next = phone.successor();
   next.connect();
-  for (int ack = 0; ack < 15; ++ack) {
+  for (int ack = 0; ack < 4; ++ack) {
     EXPECT_NE(phone.say(""), opened);
     age_contests(bench, 2s);
   }
@@ -227,11 +227,26 @@ TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) {
   next.dial();
   ASSERT_EQ(gone.say(""), opened);
   bool is_served = false;
-  for (int second = 0; second < 10; ++second) {
+  for (Duration waited{}, timeout = 200ms; waited < 10s; waited += timeout, timeout *= 2) {
     is_served = is_served || next.say("") == opened;
-    bench.pass(1s);
+    bench.pass(timeout);
   }
   KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_served));
+}
+
+TEST(Contest, NoAcksThatAre10sLateTakeASilentPhonesSocket) {
+  ModelBench bench;
+  bench.begin();
+  Phone gone(bench, 1, false);
+  gone.dial();
+  gone.wait_out_answer();
+  Phone next = gone.successor();
+  next.connect();
+  for (const Duration wait : {1s, 9s}) {
+    ASSERT_EQ(gone.say(""), answered);
+    bench.pass(wait);
+  }
+  KNOWN_ISSUE("Handshakes", EXPECT_NE(gone.say(""), opened));
 }
 
 INSTANTIATE_TEST_SUITE_P(Endings, GateCase, ::testing::ValuesIn(cases), ::testing::PrintToStringParamName());

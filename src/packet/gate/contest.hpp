@@ -13,7 +13,7 @@ enum class Contest : uint8_t {
   ask_rival,  // Send the rival something that it must answer.
   challenge,  // Send the socket's phone something that it must answer.
   unopposed,  // The rival has outlasted two challenges that drew nothing, but its packets may all be late ones.
-  outlived,   // It has also outlasted any packet that was on its way when the contest began.
+  outlived,   // It has also outlasted the time that a network is taken to hold a packet.
 };
 
 // Takes a segment that answers `rival`, a cookie that is not the socket's.
@@ -28,7 +28,8 @@ HOVER_INLINE Contest contest(const GateView& gate, const SocketView& socket, Flo
   // Linux answers one challenge in 500 ms, so of two that are further apart it answers at least one.
   constexpr uint32_t first_wait_ms = 700;
   constexpr uint32_t second_wait_ms = 1300;
-  constexpr uint32_t longest_packet_life_ms = 30'000;  // Linux's TIME_WAIT lasts twice as long.
+  // A real rival waits this out, and then for its next retransmission (journal/two-phones.md).
+  constexpr uint32_t longest_packet_life_ms = 8'000;
   SynRow& row = gate.tables->contests[bounded(hash.low() % GateTables::contest_rows, GateTables::contest_rows)];
   const Handshake named = Handshake::named({hash.bits ^ uint64_t{rival} << 32}, socket.own_isn() + socket.segments_in);
   const Handshake held = row.find(named, now_ms);
