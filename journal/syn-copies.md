@@ -84,7 +84,16 @@ A phone whose round trip is under 3 s makes its try at 3 s only if its first SYN
 It counts from the last copy that a gate in service was sent. [Counting from the first](bugs/late_answer_is_not_followed.md) let a drain split the copies when the first was lost.
 So a phone whose second try also goes to a dead gate, before that is found silent, still waits 4 s, or 7 s if it doubles its timeout. The wait for all of a gate's SYNs while flows move now ends after 2 s.
 
-MEASURED
+We killed one backend of three under 300 calls a second, 1,800 in all, from phones that try at 0, 1, 3 and 7 s. Each row is one run on a busy machine:
+
+| Calls that took | under 0.5 s | 1 s | 3 s | 7 s |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 1,728 | 72 | | |
+| With whole seconds | 1,736 | | | 64 |
+| Now | 1,731 | | 69 | |
+| 0.6.0, and a balancer crashes too | 1,699 | 101 | | |
+| With whole seconds | 1,516 | 106 | 133 | 45 |
+| Now | 1,524 | 107 | 169 | |
 
 ## Asking the peers
 
