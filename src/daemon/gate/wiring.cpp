@@ -341,13 +341,20 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
 void Wiring::route_services(const OwnCalls& calls, HostFaults& faults, std::vector<std::string>& lesser) {
   std::vector<SourceRule> rules;
   std::vector<Address> routed;
+  HostFaults refused;
   for (const Address& address : plan_.addresses) {
     const bool ipv4 = address.is_ipv4();
     rules.push_back(ipv4 ? SourceRule{address, Capture::own, decoy_group} : SourceRule{address, plan_.ipv6_capture});
-    attempt(ipv4 ? faults.ipv4 : faults.ipv6, [&] {
+    attempt(ipv4 ? refused.ipv4 : refused.ipv6, [&] {
       route_service(rules.back(), calls);
       routed.push_back(address);
     });
+  }
+  // An address that the host lacks keeps only its own doors shut, so a family fails only if it has none.
+  for (const bool ipv4 : {true, false}) {
+    auto& family = ipv4 ? faults.ipv4 : faults.ipv6;
+    const bool has_any = std::ranges::count(routed, ipv4, &Address::is_ipv4) != 0;
+    std::ranges::copy(ipv4 ? refused.ipv4 : refused.ipv6, std::back_inserter(has_any ? lesser : family));
   }
   attempt(lesser, [&] {
     DeviceRouting(gate_device).keep_only(rules, gate_routing_table);
