@@ -21,6 +21,17 @@ constexpr double shortfall_on_trial = 8;  // So a backend that comes back unmend
 constexpr uint32_t periods_until_left_behind = 5;
 constexpr size_t backends_per_one_left_behind = 16;
 
+std::map<uint32_t, double> lots_by_pool(const Split& split) {
+  std::map<uint32_t, double> lots;
+  uint32_t lot = 0;
+  for (Split::Way way = split.way_for(lot); way.end > lot; way = split.way_for(lot)) {
+    lots[way.door.pool] += way.end - lot;
+    lot = way.end;
+    if (lot >= Split::whole) break;
+  }
+  return lots;
+}
+
 }  // namespace
 
 // Gates are polled at different times, so a burst may be in one's count a period before or after it is in another's.
@@ -153,13 +164,7 @@ void Laggards::name_laggards(std::span<Account* const> pool) {
 // By the split in use, which has no part for a pool that takes no SYNs. As within a pool, half must keep up, counted
 // by the operator's parts. Otherwise a small canary could be left with everyone.
 void Laggards::compare_pools(const Directory::Entrance& entrance, Pools& pools, Parts& former) {
-  std::map<uint32_t, double> lots;
-  for (uint32_t lot = 0; lot < Split::whole;) {
-    const Split::Way way = tables_.splits[entrance.number].way_for(lot);
-    if (way.end <= lot) return;
-    lots[way.door.pool] += way.end - lot;
-    lot = way.end;
-  }
+  std::map<uint32_t, double> lots = lots_by_pool(tables_.splits[entrance.number]);
   const auto part_of = [&](DoorIndex door) -> Tally& { return parts_[{entrance.number, door.pool}]; };
   double all_served = 0;
   double all_lots = 0;

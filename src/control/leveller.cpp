@@ -197,12 +197,15 @@ void Leveller::shield_warming(const Pool& pool) {
   constexpr double least_credit_kept = 20;
   double width = 0;
   bool any_warms = false;
+  bool any_open = false;
   for (const size_t id : pool.ids) {
-    if (!vessels_[id].is_open) continue;
-    width += vessels_[id].width();
-    any_warms = any_warms || vessels_[id].is_warming;
+    const Vessel& vessel = vessels_[id];
+    const bool warms = vessel.is_warming && !vessel.is_cold;  // It fills so slowly that it may pass for a leak.
+    width += vessel.is_open || warms ? vessel.width() : 0;
+    any_warms = any_warms || warms;
+    any_open = any_open || vessel.is_open;
   }
-  if (!any_warms) return;
+  if (!any_warms || !any_open) return;
   const double unseen = age_of_bounds_s * pool.peak_per_s;
   for (const size_t id : pool.ids) {
     Vessel& vessel = vessels_[id];
