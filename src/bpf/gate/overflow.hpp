@@ -32,6 +32,7 @@ extern "C" {
 }  // extern "C"
 // NOLINTEND(misc-definitions-in-headers)
 
+#ifdef __bpf__
 namespace hover {
 
 HOVER_INLINE Recall recall_in_overflow(const GateView& /*gate*/, uint64_t name, uint32_t cookie, uint64_t now_ms) {
@@ -43,3 +44,4 @@ HOVER_INLINE void keep_in_overflow(const GateView& /*gate*/, uint64_t name, uint
 HOVER_INLINE void erase_in_overflow(const GateView& /*gate*/, uint64_t name) { hover_erase_handshake(name); }
 
 }  // namespace hover
+#endif
