@@ -70,8 +70,8 @@ class Writer:
             if status not in (0, 503) or done.wait(0.05):
                 break
             unsure = True
-        assert status in (200, 404) or done.is_set(), (status, body)
-        if status == 200:
+        assert status in (200, 202, 404) or done.is_set(), (status, body)
+        if status in (200, 202):  # Both are committed.
             self.allowed[name] = {value}
             self.acknowledged += 1
         elif unsure or status != 404:
