@@ -48,6 +48,17 @@ Every node that is up has the same disk and gets the same bytes in both, so it a
 There are no odds to this: given those four faults at once the backend takes its full share, until one poll or greeting from a node that knows of the drain reaches it. Its phones are served, and are drained again then.
 The second test of `tests/finds/gate/test_old_disk_on_an_island.py` stays marked.
 
+## The strict rule, measured
+
+`experiments/unconfirmed-boots-wait.patch` sends no SYN to an unconfirmed boot, whatever share has booted. After a power cut there is no quorum until every controller is back, since rebooted ones cannot trust their disks. So one dead controller is enough to confirm nobody.
+
+| One run each | As it is | With the patch |
+| --- | --- | --- |
+| A power cut, and no quorum: clients served, of 60 | 60 | 0 |
+| An old disk on an island, where both backends have rebooted | The drained one takes clients | The sound one serves nobody either |
+
+So the patch turns two ordinary faults into a total outage, to spare some clients a second drain after four. It is not applied. `tests/finds/gate/test_power_cut_lets_phones_in.py` holds the first row.
+
 ## A boot that follows an unwatched one
 
 The rule above cost promise 5 after two ordinary faults: the controllers are down, and a backend crashes. `lab/scenarios/shares/no-controllers.toml` missed a share by 43% on 0.6.0.

@@ -163,6 +163,9 @@ void GateWatch::follow_entry(size_t index, bool skipped, Instant now) {
   const Backend& backend = set_->set.backends[index];
   Gate& gate = gates_[index];
   if (gate.backend.address != backend.address || !gate.backend.is_member()) start_over(index, backend.address);
+  // A gate that has left gets no more turns, so one last poll tells it.
+  if (gate.backend.address == backend.address && gate.backend.is_member() && !backend.is_member())
+    hurry(backend.address);
   if (gate.backend.drain != backend.drain) gate.drain_seen = now;
   if (skipped || backend.state != BackendState::active) gate.well_since.reset();
   gate.drain_before = skipped ? 0 : gate.backend.drain;

@@ -216,7 +216,9 @@ TEST_F(CopyExchange, ALostSetOfFormatOneIsOfferedUntilItIsImported) {
 
 TEST_F(CopyExchange, ACopyFromBeyondTheHorizonIsRefusedAloud) {
   store.add(gate_address, 2);
-  gate.exchange.adopt(store.copy());
+  Requests lost = store.recovered();
+  lost.add({0x0a090909});
+  gate.exchange.adopt(lost.copy());
   store.force_out({2});
   store = store.recovered(2 * tombstone_life_us / 1000);
   store.commit(without_old_tombstones(store.records, store.date(), 0));

@@ -148,7 +148,16 @@ TEST_F(ForgottenRemoval, MakesNoNodeComplainOfACopyThatTheStoreWasRecoveredFrom)
   shelf.add(lost.copy());
   shelf.add(store.copy());
   ASSERT_EQ(shelf.version(), store.copy()->version);
-  KNOWN_ISSUE("Lost stores", EXPECT_TRUE(shelf.take_news().empty()));
+  EXPECT_TRUE(shelf.take_news().empty());
+}
+
+TEST_F(ForgottenRemoval, StillMakesANodeComplainOfACopyThatWentOnAfterwards) {
+  lost.add({0x0a090909});
+  Shelf shelf(true);
+  shelf.add(lost.copy());
+  shelf.add(store.copy());
+  ASSERT_EQ(shelf.version(), store.copy()->version);
+  EXPECT_EQ(shelf.take_news().size(), 1);
 }
 
 TEST(Drafts, OneThatIsGivenUpIsNotUndoneByReadingEveryMember) {

@@ -2,6 +2,7 @@
 
 #include "fleet/drain.hpp"
 #include "fleet/records/blocks.hpp"
+#include "fleet/records/lineage.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/records/view.hpp"
 
@@ -184,7 +185,7 @@ Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uin
   for (const std::string& service : changed_services(ours, records)) {
     records = Findings(ours, theirs, records, service, date).make();
   }
-  return records.with({fleet_key().row({.touched = {true, date}})});
+  return with_lineage(records, ours, theirs, founding).with({fleet_key().row({.touched = {true, date}})});
 }
 
 Records with_counter(const Records& before, const Records& after, uint64_t counter) {

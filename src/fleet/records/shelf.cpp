@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "fleet/records/lineage.hpp"
 #include "fleet/records/schema.hpp"
 #include "fleet/records/tombstones.hpp"
 
@@ -65,7 +66,8 @@ void Shelf::keep_if_needed(SharedCopy copy) {
 bool Shelf::refuse_if_too_old(const SharedCopy& copy) {
   if (copy->version >= version() || !is_beyond_horizon(records(), copy->records)) return false;
   if (!covers(records(), joinable_part(records(), copy->records))) return false;
-  if (have_same_founding(copy->version, version()) || news_.size() >= max_remembered) return true;
+  if (have_same_founding(copy->version, version()) || descends_from(records(), copy->records)) return true;
+  if (news_.size() >= max_remembered) return true;
   news_.push_back(fmt::format(
       "backend set {}.{} is refused: it is older than the oldest removal that the fleet still remembers, so "
       "any backend, service or port that only it holds must be asked for again",

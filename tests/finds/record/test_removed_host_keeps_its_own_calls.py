@@ -41,3 +41,10 @@ def test_nor_do_they_after_an_orderly_removal(fleet, trigger):  # noqa: F811
     time.sleep(10)
     answer = fleet.lab.exec("backend:2", sys.executable, "-Sc", CALL).stdout.strip()
     assert not answer, f"BROKEN: 10 s after the host was removed, its call was answered: {answer}"
+
+
+def test_a_host_that_is_up_learns_of_its_removal_at_once(fleet):  # noqa: F811
+    fleet.lab.hover("backend", "remove", "10.128.0.3", "--wait")
+    time.sleep(2)
+    answer = fleet.lab.exec("backend:2", sys.executable, "-Sc", CALL).stdout.strip()
+    assert not answer, f"BROKEN: 2 s after the host was removed, its call was answered: {answer}"

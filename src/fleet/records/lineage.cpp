@@ -1,0 +1,36 @@
+#include "fleet/records/lineage.hpp"
+
+#include "fleet/records/tombstones.hpp"
+
+namespace hover {
+namespace {
+
+struct AncestorRecord {
+  Dated<bool> is_taken_in;  // Up to this date.
+
+  static void fields(auto& self, auto& field) { field(1, self.is_taken_in); }
+};
+
+RecordKey<AncestorRecord> ancestor_key(uint64_t founding) {
+  return {keys_of(fleet_document(), RecordKind::ancestor) + std::to_string(founding)};
+}
+
+}  // namespace
+
+Records with_lineage(const Records& joined, const Records& ours, const Records& theirs, uint64_t founding) {
+  std::vector<Row> rows;
+  for (const Records* taken : {&ours, &theirs}) {
+    if (!taken->is_whole() || is_beyond_horizon(ours, *taken)) continue;  // Only a part of it has come in.
+    const Date last = taken->latest();
+    if (last.clock >= Date::least_clock && last.founding != founding)
+      rows.push_back(ancestor_key(last.founding).row({{true, last}}));
+  }
+  return joined.with(std::move(rows));
+}
+
+bool descends_from(const Records& ours, const Records& theirs) {
+  const Date last = theirs.latest();
+  return ancestor_key(last.founding).in(ours).is_taken_in.date >= last;
+}
+
+}  // namespace hover

@@ -1,0 +1,16 @@
+// How much of each earlier founding's history the records have taken in. One founding has one history, so a date of its
+// own says all that a copy of it holds.
+#pragma once
+
+#include "fleet/records/schema.hpp"
+
+namespace hover {
+
+// `joined`, noting that the store of `founding` has taken in both of the records that it was made from.
+[[nodiscard]] Records with_lineage(const Records& joined, const Records& ours, const Records& theirs,
+                                   uint64_t founding);
+
+// Whether `ours` is known to have taken in all of `theirs`, even if it has forgotten some of that since.
+[[nodiscard]] bool descends_from(const Records& ours, const Records& theirs);
+
+}  // namespace hover
