@@ -173,7 +173,7 @@ json::object ApiClient::call(const Compose& compose, Duration head_start, Durati
     if (result->settled()) {
       preferred_ = result->controller;
       if (result->status == 412) throw Overtaken("{}", result->error);
-      if (result->status != 200 && result->status != 202) throw Error("{}", result->error);
+      if (result->status / 100 != 2) throw Error("{}", result->error);
       result->body.erase("error");  // The commands judge a 202 by its lists, since a wait may yet confirm it.
       return std::move(result->body);
     }

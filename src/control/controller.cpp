@@ -389,7 +389,7 @@ void Controller::collect_finished(Instant now) {
       outcome.effect.ruling = Ruling::unavailable;
     } else if (change && outcome.effect.ruling == Ruling::undecided) {
       gates_.hurry_unknown();
-      if (set()) gates_.sound(*change);
+      gates_.sound(*change);
       unsurveyed_.push_back({ticket, std::move(*change), arrived, now + survey_interval});
       continue;
     }

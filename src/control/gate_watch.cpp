@@ -396,6 +396,7 @@ void GateWatch::hurry_unknown() {
 }
 
 void GateWatch::sound(const Change& change) {
+  if (!services_) return;
   auto doors = new_doors_by_pool(change, *services_);
   if (doors.empty()) return;
   absl::flat_hash_map<Ipv4, std::string> moved;

@@ -45,6 +45,17 @@ TEST_F(Doors, PortThatABackendNeverServedIsNoFault) {
   EXPECT_THAT(controller().take_news(), testing::IsEmpty());
 }
 
+TEST_F(Doors, GateThatAnswersButSeldomExaminesItsServerIsStillOnTrial) {
+  GateFindings& findings = gate(web).findings.emplace();
+  run(5s);
+  findings.looks = 12;
+  run(1s);
+  EXPECT_FALSE(seen(web).serving) << "it could not have found a frozen server yet";
+  findings.looks = 30;
+  run(1s);
+  EXPECT_TRUE(seen(web).serving);
+}
+
 TEST_F(Doors, DeadServerBesideALiveOneIsShownAndLoggedOnceEachWay) {
   ail(both, {{mqtt, Ill::no_listener}});
   EXPECT_EQ(seen(both).health, GateHealth::ailing);

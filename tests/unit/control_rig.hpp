@@ -24,6 +24,7 @@ class ControlRig {
     GateStatus status{.accepting = true, .listening = true, .life = 1};
     bool stubborn = false;
     std::optional<Checkup> checkup;
+    std::optional<GateFindings> findings;
   };
 
   using StoreLink = std::function<StoreReply(size_t controller, const StoreCall&)>;
@@ -154,8 +155,10 @@ class ControlRig {
       puppet.status.drain = poll->drain;
       puppet.status.accepting = poll->drain.drain == 0;
     }
-    puppet.channel.reply(received,
-                         PollAnswer{.serial = poll->serial, .status = puppet.status, .checkup = puppet.checkup});
+    puppet.channel.reply(
+        received,
+        PollAnswer{
+            .serial = poll->serial, .status = puppet.status, .checkup = puppet.checkup, .findings = puppet.findings});
   }
 
   uint64_t seed_ = 100;

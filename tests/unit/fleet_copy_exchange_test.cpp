@@ -219,6 +219,7 @@ TEST_F(CopyExchange, ACopyFromBeyondTheHorizonIsRefusedAloud) {
   Requests lost = store.recovered();
   lost.add({0x0a090909});
   gate.exchange.adopt(lost.copy());
+  store.unix_ms = lost.unix_ms + 1000;
   store.force_out({2});
   store = store.recovered(2 * tombstone_life_us / 1000);
   store.commit(without_old_tombstones(store.records, store.date(), 0));
