@@ -109,7 +109,7 @@ refuses_to_replace() { ! /var/lib/dpkg/info/windhover.preinst upgrade "$1"; }
 lacks_sys_admin() {
   local held
   held=$(awk '/^CapPrm/ { print $2 }' "/proc/$(systemctl show --value -p MainPID "$1")"/task/*/status | sort -u)
-  (((0x$held >> 21 & 1) == 0))
+  [ -n "$held" ] && for set in $held; do (((0x$set >> 21 & 1) == 0)) || return; done
 }
 
 restart_each() {
