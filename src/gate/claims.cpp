@@ -23,6 +23,9 @@ constexpr Duration stored_times_interval = 1min;
 // A listing can skip a socket when others come and go beside it.
 constexpr uint8_t misses_until_gone = 2;
 
+// A server can also close with TCP_REPAIR to drop a phone without a word, and that place must not be held for long.
+constexpr Duration longest_counted_move = 15s;
+
 // Polls and lookups wait for a step, which takes about 5 ms.
 constexpr size_t claims_per_step = 8192;
 
@@ -161,7 +164,11 @@ bool Claims::is_open(const Flow& flow) const {
 }
 
 void Claims::finish_census(const Census& census, Instant now) {
+  absl::flat_hash_map<uint64_t, Instant> away;
+  for (const uint64_t hash : census.moving) away[hash] = away_since_.try_emplace(hash, now).first->second;
+  away_since_ = std::move(away);
   listing_ = census;
+  std::erase_if(listing_->moving, [&](uint64_t hash) { return now - away_since_.at(hash) >= longest_counted_move; });
   counted_ = 0;
   work(now);
 }

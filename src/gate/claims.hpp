@@ -97,6 +97,7 @@ class Claims {
   GateTables& tables_;
   ClaimLog log_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
+  absl::flat_hash_map<uint64_t, Instant> away_since_;  // Since the first census that found it so.
   std::deque<Gone> gone_;
   size_t most_gone_;
   std::map<uint16_t, std::vector<uint64_t>> unloaded_;  // Stored hashes, by the seconds for which to claim them.

@@ -17,6 +17,7 @@ void Drain::follow(uint64_t drain) {
   count_at_ = {};
   must_close_ = opens_nothing_ = census_is_final_ = false;
   empty_censuses_ = 0;
+  awaited_ = 0;
   doomed_.stop();
 }
 

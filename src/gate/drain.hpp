@@ -24,9 +24,11 @@ class Drain {
 
   void begin_census() { census_is_final_ = opens_nothing_; }
   void finish_census(const Census& census);
+  // So many sockets are away after the deadline. Each is to be closed as soon as it is restored.
+  void watch_for(size_t sockets) { awaited_ = sockets; }
 
   // Whether another census could end it.
-  [[nodiscard]] bool needs_census() const { return opens_nothing_ && !is_empty() && !is_closing(); }
+  [[nodiscard]] bool needs_census() const { return opens_nothing_ && (!is_empty() || awaited_ != 0) && !is_closing(); }
   [[nodiscard]] bool must_close() const { return must_close_; }
   [[nodiscard]] bool is_closing() const { return must_close_ && (doomed_.waiting() != 0 || doomed_.pending() != 0); }
   [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !is_empty() && handshakes_ == 0; }
@@ -52,6 +54,7 @@ class Drain {
   bool opens_nothing_ = false;
   bool census_is_final_ = false;
   uint32_t empty_censuses_ = 0;
+  size_t awaited_ = 0;
   ClosingQueue doomed_;  // It is filled before the deadline, since listing a dense backend takes seconds.
 };
 

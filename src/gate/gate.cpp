@@ -302,7 +302,7 @@ bool Gate::begin_census(Instant now) {
 
 void Gate::finish_census(Census census, Instant now) {
   // A socket that is being moved cannot be closed, so it is waited for only until the deadline.
-  if (drain_.must_close()) census.moving.clear();
+  if (drain_.must_close()) drain_.watch_for(std::exchange(census.moving, {}).size());
   take_notices(now);
   claims_.finish_census(census, now);
   drain_.finish_census(census);
