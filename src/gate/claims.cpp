@@ -169,6 +169,7 @@ void Claims::finish_census(const Census& census, Instant now) {
   away_since_ = std::move(away);
   listing_ = census;
   std::erase_if(listing_->moving, [&](uint64_t hash) { return now - away_since_.at(hash) >= longest_counted_move; });
+  recount_at_ = listing_->moving.empty() ? Instant::max() : now + longest_counted_move;
   counted_ = 0;
   work(now);
 }

@@ -40,6 +40,9 @@ class Claims {
   void begin_census() { ++census_; }
   void finish_census(const Census& census, Instant now);
 
+  // Whether it counts a socket that was away, and whose time for that is up.
+  [[nodiscard]] bool needs_census(Instant now) const { return now >= recount_at_; }
+
   [[nodiscard]] bool is_busy() const { return !unloaded_.empty() || listing_ || !missing_.empty(); }
   void work(Instant now);
 
@@ -113,6 +116,7 @@ class Claims {
   bool unstored_ = false;
   bool stored_times_are_old_ = false;
   Instant stored_at_;
+  Instant recount_at_ = Instant::max();
 };
 
 }  // namespace hover

@@ -287,7 +287,7 @@ Instant Gate::tick(Instant now) {
 bool Gate::begin_census(Instant now) {
   if (in_census_ || drain_.is_closing()) return false;
   const bool urgent = drain_.needs_census() || paced_.needs_census() || service_closing_.needs_census() ||
-                      tenancy_.needs_census() || tables_.lost_notice.get() != 0;
+                      tenancy_.needs_census() || claims_.needs_census(now) || tables_.lost_notice.get() != 0;
   if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
     return false;
   }

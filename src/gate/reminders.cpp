@@ -269,11 +269,11 @@ Handshake Reminders::pending(Due& due) {
   return {};
 }
 
-// A connected phone outlasts a restart of its server. But one that has stopped listening in a drain has shut down.
-bool Reminders::has_lost_server(Due& due, const SocketView& socket) const {
+// A connected phone outlasts a restart of its server, so it takes two looks that are over half a minute apart.
+bool Reminders::has_lost_server(Due& due, const SocketView& socket) {
   const bool lacks_listener = socket.state == SocketState::none && socket.listener == Listener::none;
   const bool lacked_listener = std::exchange(due.lacked_listener, lacks_listener);
-  return lacks_listener && (gate_.tables->drain != 0 || (lacked_listener && due.next_wait > longest_restart));
+  return lacks_listener && lacked_listener && due.next_wait / 2 > longest_restart;
 }
 
 // For one that the cache lacks. A handshake that has finished has spent its cookie.

@@ -86,7 +86,7 @@ class Reminders {
   void allow_notices(double seconds, double opened) const;
   [[nodiscard]] Handshake unfinished(const Due& due);
   [[nodiscard]] Handshake pending(Due& due);
-  [[nodiscard]] bool has_lost_server(Due& due, const SocketView& socket) const;
+  [[nodiscard]] static bool has_lost_server(Due& due, const SocketView& socket);
   [[nodiscard]] bool was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const;
   void repeat(Due due, const Handshake& cached, Instant now);
 

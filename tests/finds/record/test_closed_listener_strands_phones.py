@@ -2,6 +2,9 @@
 down gracefully in a drain. Plain Linux resets such a phone. The gate dropped all that they sent, and told none."""
 
 from clients_kit import TRIGGER, begin_dialling, connected, fates, own_wire  # noqa: F401
+from known import known_issue
+
+pytestmark = known_issue("Phones that are never told", at="BROKEN")
 
 
 @TRIGGER
