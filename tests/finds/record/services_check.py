@@ -1106,9 +1106,6 @@ class Record:
                 return "crash"
         if call["caller"] and self.faults(call["t"], until + 1, call["caller"], DEATHS):
             return "caller"
-        if any(held.get("how") == "ECONNABORTED" for held in call["sockets"]) and any(
-                each["began"] < gone < each["t"] + REBALANCE_STOPS_S for each in self.entries["rebalance"]):
-            return "rebalance"
         for kind, orders in [("deadline", self.drains[node]) for node in call["nodes"]] + [
                 ("closing", self.removals[call["site"]])]:
             for order in orders:
@@ -1120,7 +1117,25 @@ class Record:
                     or order.get("force") and kind == "deadline" and call["sockets"][0]["how"] != "ECONNABORTED"
                 if order["deadline"] <= min(gone, order["undone"]) and call["t"] < order["undone"] and is_in_time:
                     return "removal" if kind == "deadline" and order.get("force") else kind
+        return "rebalance" if self.rebalance_of(call) else None
+
+    def rebalance_of(self, call):
+        """The one that may have closed it. A rebalance closes only at the open doors of active backends."""
+        for held in (held for held in call["sockets"] if held.get("how") == "ECONNABORTED"):
+            for each in self.entries["rebalance"]:
+                if each["began"] < held["gone"] < each["t"] + REBALANCE_STOPS_S and any(
+                        (call["to"], call["to_port"]) in change["doors"]
+                        and change["state"]["backends"][held["node"]]["state"] == "active"
+                        for change in self.between(held["gone"] - SPREADS_S, held["gone"])):
+                    return each
         return None
+
+    def check_rebalances(self):
+        closers = [self.rebalance_of(call) for call in self.calls.values()
+                   if self.ending(call, min(call["ended"], self.over)) == "rebalance"]
+        for each in self.entries["rebalance"]:
+            if (closed := closers.count(each)) > REBALANCE_RATE * (each["t"] + REBALANCE_STOPS_S - each["began"]):
+                self.breaks("N10 rebalanced too fast", each["began"], f"{closed} closed")
 
     def describe(self, call):
         sockets = ", ".join(f"{held['socket']} ({held.get('how', 'held')})" for held in call["sockets"])
@@ -1464,7 +1479,7 @@ class Record:
         for entry in self.entries["crash"]:
             self.breaks("a node ended by itself", entry["t"], entry["text"])
         for check in (self.check_drains, self.check_caps, self.check_relays, self.check_api, self.check_spread,
-                      self.check_shares):
+                      self.check_shares, self.check_rebalances):
             check()
         return self
 
