@@ -49,7 +49,7 @@ class Bench {
   // Leaves an active backend that remembers nothing, on a host with Linux's defaults.
   void begin() {
     std::memset(static_cast<void*>(&tables()), 0, view().layout.size());
-    programs.tend();
+    tables().is_tended.set(1);
     std::memset(static_cast<void*>(view().overflow), 0, Overflow::size_for(view().layout.rows));
     GateTables& fresh = tables();
     fresh.key = {3, 4};
