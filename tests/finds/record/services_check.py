@@ -1270,8 +1270,10 @@ class Record:
                 self.breaks("N5 idle phone not told", death["t"], self.describe(call))
 
     def is_capped(self, call, until):
-        """A connected phone waits for a place at a full backend."""
-        return any(change["state"]["backends"][node]["cap"] for node in call["nodes"]
+        """A connected phone waits for a place at a full backend. That takes as many sockets meanwhile as its cap."""
+        held = collections.Counter(each["node"] for each in self.sockets.values()
+                                   if each["t"] < until and each["until"] > call["t"] - SPREADS_S)
+        return any(0 < change["state"]["backends"][node]["cap"] <= held[node] for node in call["nodes"]
                    for change in self.between(call["t"] - SPREADS_S, until))
 
     def check_waits(self, call):
