@@ -58,6 +58,14 @@ TEST_F(Reminding, APhoneWhoseServerSpeaksFirstIsAskedAgainAsLinuxWouldAndThenUnt
   EXPECT_THAT(reminded_within(2h, phone), ElementsAre(1, 5, 13, 29, 61, 125, 253, 509, 1021, 2045));
 }
 
+TEST_F(Reminding, APhoneWhoseServerStaysAwayIsResetAfterAMinute) {
+  Phone phone = next_phone();
+  phone.dial();
+  bench.set_listener(Listener::none);
+  EXPECT_THAT(reminded_within(2h, phone), ElementsAre(1, 3, 7, 15, 31, 63));
+  EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::rst);
+}
+
 TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
   Phone waiting = next_phone();
   Phone connected = next_phone();
