@@ -8,12 +8,10 @@ import time
 from calls_kit import TRIGGER, fleet  # noqa: F401
 from clients_kit import Radio, begin_dialling, connected, fates
 from conftest import eventually
-from known import known_issue
 
 PHONES, CAP = 200, 100
 
 
-@known_issue("Handshakes", at="BROKEN")
 @TRIGGER
 def test_an_undrain_and_a_rehash_break_no_phone_whose_syn_was_passed_on(fleet, trigger):  # noqa: F811
     fleet.activate(0)
