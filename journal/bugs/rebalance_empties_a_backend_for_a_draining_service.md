@@ -1,8 +1,8 @@
-# A rebalance resets an even service's clients to make up for those that it spares
+# A rebalance reset an even service to make up for connections that it spared
 
-- **Found by:** A model tester.
-- **Promise:** N10.
-- **How it showed:** The default service had 100 clients on each of two backends. One backend also held 300 of a service that was being removed. A rebalance made 170 resets among the 200, left them all on the other backend, and exited with 1.
-- **Cause:** A rebalance [passes over connections](rebalance_resets_a_draining_service.md) at ports that take no new ones. But `Thinning::surplus` and the `Rebalancer` still count them, so the gate sheds every other connection in their place.
+- **Found by:** A model tester, trying [the fix that spares them](rebalance_resets_a_draining_service.md).
+- **How it showed:** Two backends had 100 clients each, and one also had 300 of a service that was being removed. A rebalance reset that one's 100 again and again, and ended at 0 and 200.
+- **Cause:** The spared connections still counted towards its share.
+- **Fix:** A gate counts them at each census and tells the controllers. Both sides leave them out.
 - **Test:** `tests/finds/resets/test_rebalance_empties_a_backend_for_a_draining_service.py`.
-- **Status:** Open. No fix has been tried.
+- **Cost:** One census whenever a port shuts or reopens. The count is as old as the last census, so a gate whose spared clients are leaving can look emptier than it is, for up to 20 s, or 5 minutes if it is dense.

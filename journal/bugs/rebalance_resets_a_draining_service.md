@@ -5,4 +5,4 @@
 - **Cause:** A gate shed any of its connections. That moves a client only if its port still takes new ones.
 - **Fix:** A rebalance passes over connections at ports that are dropped or being removed.
 - **Test:** `tests/finds/resets/test_rebalance_resets_a_draining_service.py`.
-- **Cost:** A backend whose surplus is all at such ports stays over its share, and the rebalance gives up.
+- **What that broke:** It [still counted them](rebalance_empties_a_backend_for_a_draining_service.md).

@@ -146,7 +146,7 @@ std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceReq
   if (gates_.hears_none()) return Effect{Ruling::unavailable, "this controller hears no gate"};
   if (set()->policy.balance == Balance::load)
     return Effect{Ruling::conflict, "a rebalance evens out connections, which would undo `--balance load`"};
-  const std::vector<BackendView> backends = gates_.view(now);
+  const std::vector<BackendView> backends = gates_.movable_view(now);
   for (const BackendView& one : backends) {
     if (one.is_heard_elsewhere && one.backend.state == BackendState::active) {
       return Effect{Ruling::unavailable, fmt::format("this controller cannot count the connections of {}, which "

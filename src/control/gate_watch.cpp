@@ -273,6 +273,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
                        answer.status.accepting && answer.status.applied >= gate->backend.changed_at &&
                        gate->has_tried_every_door() && !is_spare(*gate);
   const GateFindings findings = answer.findings.value_or(GateFindings{});
+  gate->spared = findings.spared;
   gate->soundings.hear(answer.serial, findings.unready, now);
   if (!gate->well_since || findings.looks < gate->looks_when_well) gate->looks_when_well = findings.looks;
   gate->looks = answer.findings ? std::optional(findings.looks) : std::nullopt;
@@ -489,6 +490,15 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
                               gate.reached_at - std::max(gate.status_at, gate.entry_seen) > slowest_notice;
     view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
     if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
+  }
+  return views;
+}
+
+std::vector<BackendView> GateWatch::movable_view(Instant now) const {
+  std::vector<BackendView> views = view(now);
+  for (BackendView& one : views) {
+    if (std::optional<GateStatus>& status = one.status)
+      status->connections -= std::min(status->connections, gates_[index_of(one.backend.id)].spared);
   }
   return views;
 }

@@ -79,6 +79,8 @@ class GateWatch {
 
   // The members, in the order of their ids.
   [[nodiscard]] std::vector<BackendView> view(Instant now) const;
+  // The same, without the connections that a rebalance leaves alone.
+  [[nodiscard]] std::vector<BackendView> movable_view(Instant now) const;
   // Whether the gates have had time to answer since the first set came.
   [[nodiscard]] bool has_surveyed(Instant now) const;
   [[nodiscard]] size_t members() const { return members_; }
@@ -128,6 +130,7 @@ class GateWatch {
     BootWatch boots;
     DoorWatch doors;
     Soundings soundings;
+    uint32_t spared = 0;            // As in GateFindings.
     std::optional<uint32_t> looks;  // As in GateFindings, which a gate of 0.6.0 does not send.
     uint32_t looks_when_well = 0;   // At `well_since`.
     HealthSurvey::Entry logged;

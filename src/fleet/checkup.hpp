@@ -113,11 +113,13 @@ struct GateFindings {
   uint32_t looks = 0;           // How often this process has examined its servers. It wraps.
   uint32_t unready = 0;         // A bit for each of the poll's soundings that found no server.
   std::vector<Ipv4> testators;  // Gates whose wills it holds, and which it still hears.
+  uint32_t spared = 0;          // Connections at doors that take no new ones, which a rebalance leaves alone.
 
   static void fields(auto& self, auto& field) {
     field(1, self.looks);
     field(2, self.unready);
     field(3, self.testators, max_testators);
+    field(4, self.spared);
   }
 };
 

@@ -204,6 +204,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
         census_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
   } else {
     answer.findings = health_.findings(poll.soundings);
+    answer.findings->spared = paced_.spared();
     answer.findings->testators = heir_.heard(GateFindings::max_testators);
   }
   channel_.reply(message, std::move(answer));

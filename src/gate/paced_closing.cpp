@@ -39,12 +39,17 @@ void PacedClosing::follow(bool may_close, Instant now) {
 void PacedClosing::tick(Duration elapsed, Instant now) {
   if (is_overfull(now)) seeker_.seek_shedding(rebalancer_, now);
   spread_.tick(elapsed);
-  if (rebalance_.is_at_work() && std::exchange(services_, member_.services()) != member_.services())
-    shut_doors_ = shut_doors_of(*services_);
+  if (std::exchange(services_, member_.services()) != member_.services()) {
+    const auto before = std::exchange(shut_doors_, shut_doors_of(*services_));
+    has_new_doors_ = has_new_doors_ || before != shut_doors_;
+  }
   rebalance_.tick(elapsed, shut_doors_);
 }
 
 void PacedClosing::finish_census(const Census& census) {
+  const auto is_spared = [&](const Sighting& socket) { return shut_doors_.contains(door_key(socket.flow)); };
+  spared_ = shut_doors_.empty() ? 0 : std::ranges::count_if(census.live(), is_spared);
+  has_new_doors_ = false;
   if (!census_has_silences_) return;
   spread_.finish_census(census);
   rebalance_.finish_census(census);
@@ -61,7 +66,7 @@ std::optional<Pace> PacedClosing::pace_of_spread(Instant now) const {
 std::optional<Pace> PacedClosing::pace_of_rebalance(Instant now) const {
   if (!is_overfull(now) || !seeker_.has_word(rebalancing, now)) return std::nullopt;
   const Shedding& part = seeker_.shedding();
-  return Pace{static_cast<double>(part.per_1000_s) / 1000, part.keep, seeker_.good_until()};
+  return Pace{static_cast<double>(part.per_1000_s) / 1000, part.keep + spared_, seeker_.good_until()};
 }
 
 }  // namespace hover

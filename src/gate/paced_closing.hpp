@@ -23,7 +23,9 @@ class PacedClosing {
   void follow(bool may_close, Instant now);
   void tick(Duration elapsed, Instant now);
 
-  [[nodiscard]] bool needs_census() const { return spread_.needs_census() || rebalance_.needs_census(); }
+  [[nodiscard]] bool needs_census() const {
+    return has_new_doors_ || spread_.needs_census() || rebalance_.needs_census();
+  }
   void begin_census() { census_has_silences_ = spread_.is_at_work() || rebalance_.is_at_work(); }
   // Whether the census that has begun must say how long each socket has been silent.
   [[nodiscard]] bool wants_silences() const { return census_has_silences_; }
@@ -32,6 +34,8 @@ class PacedClosing {
   [[nodiscard]] bool would_bunch_in(Duration time) const {
     return spread_.would_bunch_in(time) || rebalance_.would_bunch_in(time);
   }
+  // The connections that a rebalance leaves alone, as of the last census.
+  [[nodiscard]] uint32_t spared() const { return spared_; }
   [[nodiscard]] uint64_t closed_by_spreads() const { return spread_.closed(); }
   [[nodiscard]] uint64_t closed_by_rebalances() const { return rebalance_.closed(); }
 
@@ -46,7 +50,9 @@ class PacedClosing {
   Thinning rebalance_;
   SharedServices services_;
   absl::flat_hash_set<uint64_t> shut_doors_;  // Of those. A phone there could not dial again.
-  Ipv4 rebalancer_;                           // The controller whose rebalance it takes part in.
+  bool has_new_doors_ = false;                // Since the last census.
+  uint32_t spared_ = 0;
+  Ipv4 rebalancer_;  // The controller whose rebalance it takes part in.
   Instant overfull_until_ = Instant::min();
   bool census_has_silences_ = false;
 };

@@ -3,11 +3,9 @@ being removed. A rebalance spares those 300 but counts them, so it resets the de
 again, until none is left. In the control the second service stays, and the rebalance moves its phones."""
 
 import pytest
-from known import known_issue
 from resets_kit import Phones, address, server, within
 
 
-@known_issue("Shares", at="BROKEN")
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_rebalance_leaves_an_even_service_even(lab, trigger):
     lab = lab(balancers=1, backends=1, spare_backends=1, serve=server())
