@@ -438,7 +438,6 @@ Fitness Balancer::fitness() const {
     own.loss_percent = std::max(percent, router_link_.seen_percent());
     own.is_sound = percent < Losses::least_percent;
   }
-  own.barred = self_check_.host_fault().barred;
   own.cut_to_fit();
   return own;
 }
@@ -521,10 +520,6 @@ void Balancer::withdraw(Instant now) {
 }
 
 void Balancer::set_fault(HostFault fault) {
-  if (fault.extent == HostFault::Extent::none && fault.barred && peers_.half_bar_fewer(*fault.barred, last_ran_)) {
-    fault.extent = HostFault::Extent::some_doors;
-    fault.text = fault.barred_text;
-  }
   if (fault == self_check_.host_fault()) return;
   self_check_.set_host_fault(std::move(fault));
   tell_of_change();

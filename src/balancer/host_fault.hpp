@@ -3,8 +3,6 @@
 #include <cstdint>
 #include <string>
 
-#include "fleet/fitness.hpp"
-
 namespace hover {
 
 // What keeps a balancer's host from carrying all of the service's packets.
@@ -18,9 +16,6 @@ struct HostFault {
 
   Extent extent = Extent::none;
   std::string text;
-  // This is a fault only if half of the balancers bar fewer.
-  std::optional<BarredDoors> barred;
-  std::string barred_text;
 
   friend bool operator==(const HostFault&, const HostFault&) = default;
 };

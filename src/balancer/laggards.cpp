@@ -162,7 +162,8 @@ void Laggards::name_laggards(std::span<Account* const> pool) {
 }
 
 // By the split in use, which has no part for a pool that takes no SYNs. As within a pool, half must keep up, counted
-// by the operator's parts. Otherwise a small canary could be left with everyone.
+// by the operator's parts. Otherwise a small canary could be left with everyone. Only a pool that replies keeps up,
+// since a one-way pool that has slowed down seems to serve more.
 void Laggards::compare_pools(const Directory::Entrance& entrance, Pools& pools, Parts& former) {
   std::map<uint32_t, double> lots = lots_by_pool(tables_.splits[entrance.number]);
   const auto part_of = [&](DoorIndex door) -> Tally& { return parts_[{entrance.number, door.pool}]; };
@@ -185,7 +186,9 @@ void Laggards::compare_pools(const Directory::Entrance& entrance, Pools& pools, 
   for (const auto& [place, door, parts] : entrance.shares) {
     Tally& part = part_of(door);
     part.close_period(part.was_open() ? all_served * lots[door.pool] / all_lots : 0);
-    lead += part.open_periods != 0 && !part.is_short() ? int64_t{parts} : -int64_t{parts};
+    const auto replies = [bit = door.bit()](const Account* account) { return (account->doors_that_reply & bit) != 0; };
+    const bool keeps_up = part.open_periods != 0 && !part.is_short() && std::ranges::any_of(pools[door.pool], replies);
+    lead += keeps_up ? int64_t{parts} : -int64_t{parts};
   }
   for (const auto& [place, door, parts] : entrance.shares) {
     if (lead < 0 || !part_of(door).is_short()) continue;

@@ -22,6 +22,8 @@ class Laggards {
 
   // A gate's running counts by DoorIndex, from its answer to a poll. One of 0.5.0 has none.
   void note_served(BackendId gate, std::span<const uint32_t> totals);
+  // Call it after that. The bits are as in GateStatus.
+  void note_replies(BackendId gate, uint32_t doors) { accounts_[index_of(gate)].doors_that_reply = doors; }
   // `round` is the time in which every gate is polled once.
   void tick(Duration round, Instant now, std::span<const Directory::Entrance> entrances = {});
 
@@ -54,6 +56,7 @@ class Laggards {
     uint32_t slots = 0;
     uint32_t doors_behind = 0;
     uint32_t doors_left_behind = 0;
+    uint32_t doors_that_reply = 0;
     uint32_t periods_behind = 0;  // In a row.
     bool is_heard = false;
   };
@@ -82,6 +85,9 @@ class SureLaggards {
   explicit SureLaggards(const Tables& tables) : without_(tables), with_(tables) {}
 
   void note_served(BackendId gate, std::vector<uint32_t> served, std::span<const uint32_t> maybe_served);
+  void note_replies(BackendId gate, uint32_t doors) {
+    for (Laggards* one : {&without_, &with_}) one->note_replies(gate, doors);
+  }
   void tick(Duration round, Instant now, std::span<const Directory::Entrance> entrances);
 
   [[nodiscard]] uint32_t doors_behind(BackendId gate) const {

@@ -154,15 +154,6 @@ size_t Peers::count_better(const Losses& losses, Instant now) const {
   });
 }
 
-bool Peers::half_bar_fewer(const BarredDoors& own, Instant now) const {
-  const size_t fewer = std::ranges::count_if(peers_, [&](const auto& entry) {
-    const Fitness* fitness = entry.second.fitness.at(now);
-    return fitness != nullptr && fitness->barred && fitness->barred->doors == own.doors &&
-           fitness->barred->count < own.count;
-  });
-  return 2 * fewer > peers_.size();
-}
-
 size_t Peers::told_better(Instant now) const {
   size_t most = 0;
   for (const auto& [referee, told] : better_) {

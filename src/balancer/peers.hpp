@@ -49,8 +49,6 @@ class Peers {
 
   // How many in service do better, by their own word.
   [[nodiscard]] size_t count_better(const Losses& losses, Instant now) const;
-  // Whether half of all the balancers have tried the same doors, and bar fewer.
-  [[nodiscard]] bool half_bar_fewer(const BarredDoors& own, Instant now) const;
   // The most that a controller or a gate has lately counted.
   [[nodiscard]] size_t told_better(Instant now) const;
 

@@ -241,6 +241,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   request.serial = ++gate.serial;
   request.members = members_.size();
   request.doors_behind = laggards_.doors_behind(id);
+  request.clears = true;
   request.doors_left_behind = laggards_.doors_left_behind(id);
   request.drain = DrainAge::since(gate.drain, gate.drain_began, now);
   request.sealing = tables_.sealing(id);
@@ -335,6 +336,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   note_life(gate, status, now);
   shares_.note_opened(*id, status.opened, now);
   laggards_.note_served(*id, status.served, status.maybe_served);
+  laggards_.note_replies(*id, status.doors_that_reply);
   note_status(*id, status, by_phones_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
   const bool came_directly = by_phones_way && !message.via;

@@ -55,18 +55,6 @@ struct Losses {
   }
 };
 
-// How many doors of further services a balancer's firewall bars to its own probes.
-struct BarredDoors {
-  uint64_t doors = 0;  // A digest of all that it tried.
-  uint32_t count = 0;
-
-  friend bool operator==(const BarredDoors&, const BarredDoors&) = default;
-  static void fields(auto& self, auto& field) {
-    field.fixed(1, self.doors);
-    field(2, self.count);
-  }
-};
-
 struct Fitness {
   static constexpr Duration lifetime = 5s;
 
@@ -80,7 +68,6 @@ struct Fitness {
   bool is_ready = false;
   uint16_t more_unproven = 0;    // How many did not fit.
   uint8_t loss_beside_more = 0;  // Then this stands for `loss_percent`, with which 0.6.0 would take the list for whole.
-  std::optional<BarredDoors> barred;
 
   // Cuts `unproven` to what a message holds. Call it last.
   void cut_to_fit() {
@@ -121,7 +108,6 @@ struct Fitness {
     field(7, self.is_ready);
     field(8, self.more_unproven);
     field(9, self.loss_beside_more);
-    field(20, self.barred);
   }
 };
 

@@ -92,6 +92,7 @@ struct Poll {
   std::vector<Sounding> soundings;
 
   uint32_t doors_left_behind = 0;  // As in Laggards.
+  bool clears = false;             // The sender answers AskClearance, which a balancer of 0.6.0 does not.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -107,6 +108,7 @@ struct Poll {
     field(40, self.bound);
     field(20, self.doors_behind);
     field(21, self.doors_left_behind);
+    field(22, self.clears);
     field(50, self.early_pages);
     field(60, self.soundings, Sounding::max_asked);
   }
@@ -137,6 +139,7 @@ struct GateStatus {
   uint64_t more_load = 0;  // What does not fit in `load`.
   // Like `served`, for those that a one-way server may or may not have taken up. Empty if there are none.
   std::vector<uint32_t> maybe_served;
+  uint32_t doors_that_reply = 0;  // A bit for each at which the server answers most of the connections that last.
 
   [[nodiscard]] double whole_load() const { return load + static_cast<double>(more_load); }
   void set_load(uint64_t whole) {
@@ -166,6 +169,7 @@ struct GateStatus {
     field(23, self.warming_ms);
     field(24, self.more_load);
     field.fixed(25, self.maybe_served, 2 * Service::max_ports);
+    field(26, self.doors_that_reply);
   }
 };
 
@@ -187,7 +191,8 @@ struct PollAnswer {
     const size_t rare = (status.is_counting || status.rebalanced != 0 ? 3 : 0) +
                         (status.is_unwatched || status.warming_ms || status.more_load != 0 ? 6 : 0);
     const auto room_for = [](const std::vector<uint32_t>& counts) { return counts.empty() ? 0 : counts.size() + 2; };
-    const size_t for_served = room_for(status.served) + room_for(status.maybe_served);
+    const size_t for_served =
+        room_for(status.served) + room_for(status.maybe_served) + (status.doors_that_reply != 0 ? 2 : 0);
     constexpr size_t for_arrivals = path_counters / 4 + 4;
     const auto is_named = [](const Ailment& ailment) { return ailment.door.called != 0; };
     const size_t for_ailments =

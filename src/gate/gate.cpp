@@ -395,7 +395,8 @@ GateStatus Gate::status(Instant now) const {
           .is_unwatched = member_.is_unwatched(now),
           .warming_ms = warming_.age_ms(host_.clock_ms()),
           .more_load = stats_.status.more_load,
-          .maybe_served = health_.maybe_served()};
+          .maybe_served = health_.maybe_served(),
+          .doors_that_reply = health_.doors_that_reply()};
 }
 
 void Gate::watch_replies(Instant now) {

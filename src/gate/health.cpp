@@ -86,6 +86,12 @@ void Health::forgive(bool ipv6) {
   }
 }
 
+uint32_t Health::doors_that_reply() const {
+  uint32_t doors = 0;
+  for (const Watched& watched : doors_) doors |= watched.outcomes.replies() ? 1U << watched.at.index : 0;
+  return doors;
+}
+
 std::vector<uint32_t> Health::maybe_served() const {
   const auto has_any = [](const Watched& watched) { return watched.outcomes.in_doubt() != 0; };
   return std::ranges::any_of(doors_, has_any) ? by_door(&Outcomes::in_doubt) : std::vector<uint32_t>();

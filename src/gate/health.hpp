@@ -38,6 +38,8 @@ class Health {
   [[nodiscard]] std::vector<uint32_t> served() const { return by_door(&Outcomes::served); }
   // The same for those that may have been. Empty if there have been none.
   [[nodiscard]] std::vector<uint32_t> maybe_served() const;
+  // As in GateStatus.
+  [[nodiscard]] uint32_t doors_that_reply() const;
   // At all the doors that it has ever had.
   [[nodiscard]] uint64_t ever_served() const { return ever_served_; }
   // What it can tell a controller, which may ask about doors that the gate does not have.

@@ -102,6 +102,15 @@ void Heir::take(Ipv4 from, const Successor& successor, Instant now) {
   }
 }
 
+void Heir::note_poll(const Received& message, const Poll& poll, Instant now) {
+  if (poll.clears) {
+    balancer_ = message.from;
+    via_ = message.via;
+    clears_until_ = now + 2 * Poll::longest_round;
+  }
+  has_only_old_balancers_ = now >= clears_until_;
+}
+
 void Heir::handle(const Received& received, std::span<const VerifyingKey> keys, Instant now) {
   if (const DrainStands* word = part_of(received.message, &Quorum::drain_stands)) {
     for (Estate& estate : estates_of({word->question.gate, word->question.drain})) {
@@ -109,10 +118,8 @@ void Heir::handle(const Received& received, std::span<const VerifyingKey> keys, 
       estate.reboot.take(*word, keys, now);
     }
   }
-  if (const Poll* poll = std::get_if<Poll>(&received.message); poll != nullptr && poll->wants_claims) {
-    balancer_ = received.from;
-    via_ = received.via;
-  }
+  if (const Poll* poll = std::get_if<Poll>(&received.message); poll != nullptr && poll->wants_claims)
+    note_poll(received, *poll, now);
   if (const Clearance* answer = part_of(received.message, &Answers::clearance)) {
     for (auto& [boot, estate] : estates_) estate.clearances.take(*answer);
   }
@@ -251,9 +258,13 @@ void Heir::choose_lines(Estate& estate, Duration elapsed, Instant now) {
       --estate.tellings_due;
     }
   }
-  if (!balancer_) return;
-  for (AskClearance& question : estate.clearances.take_questions(now))
-    channel_.send(balancer_, Query{.ask_clearance = std::move(question)}, via_);
+  for (AskClearance& question : estate.clearances.take_questions(now)) {
+    if (has_only_old_balancers_) {
+      estate.clearances.take({question.serial});
+    } else if (balancer_) {
+      channel_.send(balancer_, Query{.ask_clearance = std::move(question)}, via_);
+    }
+  }
 }
 
 // A phone that has spoken has a user who is waiting, so it goes first.

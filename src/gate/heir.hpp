@@ -83,6 +83,7 @@ class Heir {
   [[nodiscard]] Estate* estate_for(const Boot& boot, const Will& will);
   void take(Ipv4 from, const Will& will, Instant now);
   void take(Ipv4 from, const Successor& successor, Instant now);
+  void note_poll(const Received& message, const Poll& poll, Instant now);
   void recall(const Received& message, const Lookup& question);
   void inquire(const Boot& boot, Estate& estate, Instant now);
   void index(Estate& estate) const;
@@ -102,6 +103,8 @@ class Heir {
   std::multimap<Boot, Estate> estates_;
   Ipv4 balancer_;  // The last that polled this gate, and its relay if it had one.
   Ipv4 via_;
+  Instant clears_until_ = Instant::min();
+  bool has_only_old_balancers_ = false;  // Those of 0.6.0 clear nothing, so every line passes for cleared.
   uint64_t told_ = 0;
   bool is_busy_ = false;
 };

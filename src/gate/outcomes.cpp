@@ -1,6 +1,7 @@
 #include "gate/outcomes.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace hover {
@@ -20,6 +21,7 @@ constexpr double kept_of_stands = 0.98;
 // A door is one-way while nine connections in ten are brief. So that outlasts a stall of about 3 s.
 constexpr double brief_until_one_way = 9;
 constexpr double kept_of_habit = 0.9967;
+constexpr double weight_of_a_sample = 0.125;
 
 constexpr uint32_t shortest_spell = 50;
 constexpr uint32_t longest_spell = 600;
@@ -100,6 +102,11 @@ void Outcomes::tick(absl::FunctionRef<bool(const Flow&)> is_unanswered) {
     const bool is_one_way = brief_ >= brief_until_one_way * lasting_;
     const size_t in_doubt = is_one_way ? std::ranges::count_if(lasted, is_unanswered) : 0;
     in_doubt_ += in_doubt;
+    if (!lasted.empty()) {
+      const auto order = [](const Flow& flow) { return std::pair(flow.phone_port, flow.phone.tail); };
+      const bool is_answered = !is_unanswered(std::ranges::min(lasted, {}, order));
+      answered_share_ = std::lerp(answered_share_, is_answered ? 1.0 : 0.0, weight_of_a_sample);
+    }
     served_ += lasted.size() - in_doubt;
   }
   if (shut_for_ != 0) {

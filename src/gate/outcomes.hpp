@@ -43,6 +43,8 @@ class Outcomes {
   [[nodiscard]] uint32_t served() const { return served_; }  // It wraps.
   // Those that lasted unanswered at a one-way door, where a stall may be the reason. It wraps too.
   [[nodiscard]] uint32_t in_doubt() const { return in_doubt_; }
+  // Whether the server answers most of the connections that last.
+  [[nodiscard]] bool replies() const { return answered_share_ > 0.5; }
   [[nodiscard]] std::optional<Ill> ill() const { return shut_for_ != 0 ? std::optional(ill_) : std::nullopt; }
 
  private:
@@ -73,6 +75,7 @@ class Outcomes {
   double lasting_ = 0;  // and those that were not.
   double stands_ = 0;   // Recent ticks at which the queue stood.
   bool is_standing_ = false;
+  double answered_share_ = 0;  // Of a sample of those that lasted.
 
   Ill ill_ = Ill::unanswered;
   uint32_t shut_for_ = 0;

@@ -94,7 +94,7 @@ struct WillRig {
         carry(displaced->address, displaced->process->channel);
       }
       if (std::exchange(polled_in_, now.time_since_epoch() / 250ms) != now.time_since_epoch() / 250ms) {
-        for (const Node& node : nodes) quorum.send(node.address, Poll{.wants_claims = true});
+        for (const Node& node : nodes) quorum.send(node.address, Poll{.wants_claims = true, .clears = true});
       }
       carry(controller, quorum);
     }

@@ -143,6 +143,7 @@ struct Canary : Pool {
         const double mean = id == 3 ? in_canary : in_main_pool;
         served.at(id) += mean > 0 ? std::poisson_distribution<uint32_t>(mean)(dice) : 0;
         laggards.note_served(backend_id(id), std::array{served.at(id)});
+        laggards.note_replies(backend_id(id), mean > 0 ? 1 : 0);
         if (laggards.doors_behind(backend_id(id)) != 0) behind.insert(id);
       }
       laggards.tick(400ms, Instant{period * 500ms}, entrances);

@@ -23,16 +23,24 @@ namespace {
 constexpr uint32_t service_mtu = 9216;
 static_assert(service_mtu <= PacketBuffers::capacity);
 
+// Replies go round a balancer, so a stateful firewall sees a SYN, an ACK that no answer came before, and an ACK with no
+// SYN. Each probe's sequence number says which it is, and for which port.
+struct Probe {
+  uint16_t port;
+  uint8_t flags;
+};
+constexpr std::array<Probe, 3> probes = {{{6080, tcp::syn}, {6080, tcp::ack}, {6081, tcp::ack}}};
 constexpr int most_lossy_rounds = 4;
 
 bool is_captured(const Address& address) {
   return route_to_address(address).value_or(RouteFacts{}).device == service_device;
 }
 
-bool has_filter(const Link& link) { return attached_filter({link.index, Side::ingress, divert_filter_priority}) != 0; }
-
 // A gate makes the address the host's own. Its filter then brings the packets here, past the routes and the firewall.
 bool is_diverted(const Address& address, std::span<const Link> entrances) {
+  const auto has_filter = [](const Link& link) {
+    return attached_filter({link.index, Side::ingress, divert_filter_priority}) != 0;
+  };
   return route_to_address(address).value_or(RouteFacts{}).local && std::ranges::all_of(entrances, has_filter);
 }
 
@@ -44,13 +52,6 @@ void require_forwarding_to(const Address& address, std::span<const Link> entranc
     if (sysctl_value("net/ipv4/conf/" + entrance.name + "/forwarding") == 0)
       throw Error("IP forwarding is off on {0}. Run: sysctl net/ipv4/conf/{0}/forwarding=1", entrance.name);
   }
-}
-
-std::string firewall_complaint(const auto& destination) {
-  return fmt::format(
-      "a firewall drops what is forwarded to {}. Accept all that is forwarded into {}, from any device and in any "
-      "state",
-      destination, service_device);
 }
 
 void lay_route(const Address& address) {
@@ -113,20 +114,7 @@ HostFault ServiceDevice::tend(const Service& service, std::span<const Link> entr
     any_sound = true;
   }
   if (!fault.text.empty()) fault.extent = any_sound ? HostFault::Extent::some_doors : HostFault::Extent::every_door;
-  try_other_doors(entrances, overflowed, fault);
   return fault;
-}
-
-// Probes show nothing on a gate's host, or behind a firewall that takes none.
-void ServiceDevice::try_other_doors(std::span<const Link> entrances, bool overflowed, HostFault& fault) {
-  if (!followed_ || followed_->size() < 2 || ipv4_.bars_probes || ipv6_.bars_probes ||
-      std::ranges::any_of(entrances, has_filter))
-    return;
-  for (const Bytes& probe : trials_.play_round(overflowed)) std::ignore = queues_.front().write(probe);
-  const std::optional<DoorTrials::Result>& result = trials_.result();
-  if (!result) return;
-  fault.barred = result->barred;
-  fault.barred_text = firewall_complaint(result->example);
 }
 
 void ServiceDevice::set_services(const SharedServices& services) {
@@ -136,7 +124,6 @@ void ServiceDevice::set_services(const SharedServices& services) {
 
 size_t ServiceDevice::follow_services() {
   if (const std::scoped_lock lock(services_mutex_); std::exchange(followed_, services_) == services_) return 0;
-  trials_.follow(*followed_);
   std::set<std::pair<uint64_t, uint64_t>> fresh;
   for (const ServiceEntry& service : *followed_) {
     for (const Address& address : {service.ipv4, service.ipv6}) {
@@ -177,14 +164,12 @@ void ServiceDevice::mend(const Address& address) {
     throw Error("{0} is routed elsewhere than into {1}. Remove what `ip route get {0}` shows", address, service_device);
 }
 
-// Has the kernel forward segments from the address to itself, as it must a phone's. Each one's sequence number says
-// which kind it is, and for which port.
+// Has the kernel forward segments from the address to itself, as it must a phone's.
 void ServiceDevice::probe(const Service& service, const Address& address, bool overflowed) {
   Family& family = address.is_ipv4() ? ipv4_ : ipv6_;
   const uint64_t arrived = family.probes.exchange(0);
   // A firewall may take nothing but what comes from the network.
   const bool are_barred = family.segments.exchange(false) && arrived == 0;
-  family.bars_probes = arrived == 0 && (family.bars_probes || (are_barred && family.sent != 0));
   if (std::exchange(family.address, address) != address || are_barred) family.sent = 0;
   const uint64_t lost = family.sent & ~arrived & (family.lossy_rounds == 0 ? UINT64_MAX : family.lost);
   if (lost == 0) {
@@ -195,17 +180,20 @@ void ServiceDevice::probe(const Service& service, const Address& address, bool o
   }
 
   family.sent = 0;
-  for (uint32_t number = 0; number < Service::max_ports * forward_probes.size(); ++number) {
-    const uint16_t port = service.ports[number / forward_probes.size()];
-    const ForwardProbe& kind = forward_probes.at(number % forward_probes.size());
+  for (uint32_t number = 0; number < Service::max_ports * probes.size(); ++number) {
+    const uint16_t port = service.ports[number / probes.size()];
+    const Probe& kind = probes.at(number % probes.size());
     if (port == 0) break;
     family.sent |= uint64_t{1} << number;
-    if (number % forward_probes.size() == 0 && (family.lost >> number) % (1U << forward_probes.size()) == 0)
+    if (number % probes.size() == 0 && (family.lost >> number) % (1U << probes.size()) == 0)
       family.has_sound_port = true;
     std::ignore = queues_.front().write(build_from_phone(service, {address, kind.port, port}, number, kind.flags));
   }
   if (family.lossy_rounds < most_lossy_rounds) return;
-  throw Error("{}", firewall_complaint(address));
+  throw Error(
+      "a firewall drops what is forwarded to {}. Accept all that is forwarded into {}, from any device and "
+      "in any state",
+      address, service_device);
 }
 
 Forwarded classify_forwarded(ByteView packet) {
@@ -229,13 +217,8 @@ bool ServiceDevice::takes(ByteView packet) {
   const bool ipv4 = packet[0] >> 4 == 4;
   Family& family = ipv4 ? ipv4_ : ipv6_;
   if (kind == Forwarded::segment && !family.segments) family.segments = true;
-  if (const size_t seq_at = ipv4 ? 24 : 44; kind == Forwarded::probe && packet.size() >= seq_at + 4) {
-    if (const uint32_t seq = load32(&packet[seq_at]); seq < DoorTrials::first_seq) {
-      family.probes |= uint64_t{1} << seq;
-    } else {
-      trials_.note_arrival(seq);
-    }
-  }
+  if (const size_t seq_at = ipv4 ? 24 : 44; kind == Forwarded::probe && packet.size() >= seq_at + 4)
+    family.probes |= uint64_t{1} << load32(&packet[seq_at]) % 64;
   return kind == Forwarded::probe || kind == Forwarded::redirect;
 }
 

@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "balancer/host_fault.hpp"
-#include "daemon/balancer/door_trials.hpp"
 #include "daemon/host_names.hpp"
 #include "fleet/fleet_config.hpp"
 #include "fleet/services.hpp"
@@ -51,7 +50,6 @@ class ServiceDevice {
     uint64_t lost = 0;  // Those that were lost in each of the last `lossy_rounds`.
     int lossy_rounds = 0;
     bool has_sound_port = false;
-    bool bars_probes = false;  // And yet passes phones.
   };
 
   // These two throw an Error with the fix.
@@ -63,8 +61,6 @@ class ServiceDevice {
   // Returns what is wrong with any address of the other services'.
   [[nodiscard]] std::string tend_others(std::span<const Link> entrances, bool is_running);
 
-  void try_other_doors(std::span<const Link> entrances, bool overflowed, HostFault& fault);
-
   struct Other {
     Address address;
     std::string fault;
@@ -75,7 +71,6 @@ class ServiceDevice {
   SharedServices services_;
   SharedServices followed_;
   std::deque<Other> others_;  // The next to be looked over is first.
-  DoorTrials trials_;
   Family ipv4_;
   Family ipv6_;
   uint64_t overflows_ = 0;

@@ -3,10 +3,11 @@ control all three have that rule, as for a service that is meant for a few clien
 
 import time
 
-from conftest import eventually
+from known import known_issue
 from routed_kit import SECOND4, TRIGGER, A, fleet  # noqa: F401
 
 
+@known_issue("Balancers that stay", at="BROKEN")
 @TRIGGER
 def test_a_balancer_that_alone_bars_a_service_leaves(fleet, trigger):  # noqa: F811
     fleet.start(backends=1, balancers=3)
@@ -19,14 +20,7 @@ def test_a_balancer_that_alone_bars_a_service_leaves(fleet, trigger):  # noqa: F
         fleet.sh(host, "nft 'table inet wall { chain out { type filter hook forward priority 0; "
                        f"ip daddr {SECOND4} drop; }}; }}'")
 
-    def states():
-        return [[line for line in fleet.log(host).splitlines() if "with backend set" in line][-1]
-                for host in fleet.balancers]
-
-    if trigger:
-        eventually(lambda: "out of service" in states()[0] and f"port 1883 of {SECOND4}" in states()[0], 15)
-        assert all("is ready" in state for state in states()[1:])
-        fleet.sh(first, "nft delete table inet wall")
-    else:
-        time.sleep(12)
-    eventually(lambda: all("is ready" in state for state in states()), 15 if trigger else 1)
+    time.sleep(12)
+    states = [[line for line in fleet.log(host).splitlines() if "with backend set" in line][-1]
+              for host in fleet.balancers]
+    assert ["is ready" in state for state in states] == [not trigger, True, True], f"BROKEN: {states}"
