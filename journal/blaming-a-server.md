@@ -65,7 +65,7 @@ Those rules had three costs against 0.6.0, and it never compared pools.
 | After the whole pool had hung up, a server that did not recover cost 223 clients at 400 calls a second, against 57 | A connection that the server has answered counts as served, even at a one-way door |
 | With nine clients in ten one-way, [gates on the two sides of that limit](bugs/mixed_door_leaves_sound_backends_out.md) counted differently | Balancers judge both with and without the doubtful connections |
 | [A backend that lost most replies](bugs/mute_backend_without_a_past_stays.md) stayed in a flood, or if it had no better past | Its unfinished handshakes count once it has been behind for 2 s, nearly alone |
-| [A canary](bugs/canary_that_hangs_up_stays.md) had nobody to be compared with | The pools of a split are compared too |
+| [A canary](bugs/canary_that_hangs_up_stays.md) had nobody to be compared with | The pools of a split are compared too, [if their servers reply](bugs/slow_pool_shuts_a_sound_one.md) |
 
 | Rejected on paper | Why not |
 | --- | --- |

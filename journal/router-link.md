@@ -52,4 +52,4 @@ An earlier run of each, at a load of 170 on 32 cores, had p99.9 waits of 3.9 and
 - A balancer that shares its host with a gate cannot send probes as plain IP.
 - In a flood or an overload, only a loss that spares all small probes is believed.
 - A probe also crosses the link towards the router, so a loss there counts too.
-- Only the default service's addresses are probed through the router. The host's own firewall [is tried for all](bugs/firewall_on_a_second_service_goes_unseen.md).
+- Only the default service's addresses are probed, and [the host's own firewall is tried only for those](bugs/firewall_on_a_second_service_goes_unseen.md).
