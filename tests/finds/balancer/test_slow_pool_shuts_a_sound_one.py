@@ -1,5 +1,5 @@
-"""N4, N26. A port is split evenly between two pools, and its clients leave notes that need no answer. One pool's servers
-still accept, but take 3 s over each note, as when their database is slow. Those connections last, and so count as
+"""N4, N26. A port is split evenly between two pools, and its clients leave notes that need no answer. One pool
+still accepts, but takes 3 s over each note, as when its database is slow. Those connections last, and so count as
 served. The sound pool seems to serve nobody, and all of it is left out. In the control both pools are quick."""
 
 from hosts import IPV4, PHONES
