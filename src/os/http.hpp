@@ -22,8 +22,7 @@ struct HttpRequest {
   std::string body;
   // When the client gives up, on the clock of the side that holds this. The server's is never later than the client's.
   Instant expires = Instant::max();
-  // When the server's kernel had the last of it. A connection's first request is dated from the connection's start,
-  // since the network may have held it up ever since.
+  // When the server's kernel had its head. If that came with the handshake's end, it is the connection's start.
   Instant received_at;
   std::string target;      // A client sends this, if there is one, as it is and in place of the path and the query.
   bool wants_body = true;  // Otherwise a client returns as soon as it has the status.

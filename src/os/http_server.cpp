@@ -37,7 +37,7 @@ struct Connection {
   // The client writes its next request after this, since it waits for TLS's handshake or for the last response.
   // It is by now(), as a request's expiry is. Beast's timers go by a clock that stops while the host is suspended.
   Instant spoken_at = now();
-  bool is_reused = false;
+  Instant shaken_at;  // When its TLS handshake ended, until its first request has been answered.
 };
 
 // One request, from its first byte until its response has been sent.
@@ -198,6 +198,7 @@ class HttpServer::Listener {
     TlsStream secure(plain, *tls);
     plain.expires_after(patience);
     co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    connection->shaken_at = now();
     co_await serve(secure, *connection);
   }
 
@@ -214,7 +215,7 @@ class HttpServer::Listener {
       // A place bounds memory, so a client that is slow to read a small answer need not hold one.
       if (response.body.size() <= small_body_bytes) exchange.place.reset();
       connection.spoken_at = now();
-      connection.is_reused = true;
+      connection.shaken_at = {};
       co_await write_response(stream, std::move(response), keep_alive);
     }
   }
@@ -233,6 +234,9 @@ class HttpServer::Listener {
     if (error) co_return explain(error);
     auto head = read_head(parser.get());
     if (!head) co_return error_response(400, "the request's target is not a valid path");
+    head->received_at = last_received_at(connection.plain.socket());
+    // It was sent with the end of the handshake, so whatever held that up has held it up too.
+    if (head->received_at < connection.shaken_at + 100ms) head->received_at = connection.spoken_at;
     const auto larger = options_.larger_bodies.find(head->path);
     const size_t limit = larger != options_.larger_bodies.end() ? larger->second : options_.max_body_bytes;
     const auto too_large = [&] { return error_response(413, fmt::format("the body must be {} bytes at most", limit)); };
@@ -267,7 +271,6 @@ class HttpServer::Listener {
                                                 "or from its start; send the request on a new one",
                                                 patience_header));
     }
-    head->received_at = connection.is_reused ? last_received_at(connection.plain.socket()) : connection.spoken_at;
     exchange.request = std::move(*head);
     exchange.request.body = std::move(parser.get().body());
     co_return std::nullopt;

@@ -2,7 +2,10 @@
 controller drain that backend. That is acknowledged. The first controller wakes, and commits the old `undrain`."""
 
 import json
+import select
 import signal
+import socket
+import threading
 import time
 
 import pytest
@@ -34,21 +37,46 @@ def test_an_acknowledged_drain_is_not_undone_by_an_earlier_request(founded, trig
     assert state == "draining", f"BROKEN: the last request was an acknowledged drain, and the backend is {state}"
 
 
+def relay(client, address, passes, cuts_handshake):
+    """Carries one connection, and holds the client's bytes while `passes` is clear."""
+    with client, socket.create_connection((address, 6082)) as server:
+        while ready := select.select([client, server], [], [], 10)[0]:
+            source, sink = (server, client) if server in ready else (client, server)
+            if source is server and cuts_handshake:
+                passes.clear()
+            if source is client and not passes.is_set():
+                cuts_handshake = False
+                passes.wait(10)
+            if not (data := source.recv(65536)):
+                return
+            sink.sendall(data)
+
+
 @TRIGGER
-@pytest.mark.parametrize("connection", ["new", pytest.param("reused", marks=known_issue("Lost changes", at="BROKEN"))])
-def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, connection, trigger):  # noqa: F811
-    """The last byte of an `undrain` comes a second late, after a drain. In the control it comes before the drain."""
+@pytest.mark.parametrize("held", [
+    "handshake", "body", pytest.param("whole_request", marks=known_issue("Lost changes", at="BROKEN"))])
+def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, held, trigger):  # noqa: F811
+    """Part of an `undrain` comes a second late, after a drain. In the control it comes before the drain."""
     def finish():
-        link.send(body[-1:])
+        passes.set()
         return link.getresponse().status
 
-    plane, target = founded, backend(0)
+    plane, target, passes = founded, backend(0), threading.Event()
     plane.change("add", [backend(number) for number in range(3)])
+    near, far = socket.socketpair()
+    passes.set()
+    threading.Thread(target=relay, args=(far, plane.addresses[0], passes, held == "handshake"), daemon=True).start()
     link, body = plane.connect(0), json.dumps({"op": "undrain", "backends": [target]}).encode()
-    if connection == "reused":
+    link.sock = plane.tls.wrap_socket(near, server_hostname=plane.addresses[0])
+    link.sock.settimeout(10)
+    if held != "handshake":
         assert plane.ask(0, "/v1/backends", connection=link)[0] == 200
-    headers = {"Authorization": f"Bearer {plane.token}", "Content-Length": len(body)}
-    link.request("POST", "/v1/changes", body[:-1], headers)
+    if held == "whole_request":
+        passes.clear()
+    link.request("POST", "/v1/changes", None, {"Authorization": f"Bearer {plane.token}", "Content-Length": len(body)})
+    time.sleep(0.3)
+    passes.clear()
+    link.send(body)
     time.sleep(1)
     assert trigger or finish() == 200
     plane.change("drain", [target])
@@ -56,3 +84,12 @@ def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, connec
     link.close()
     state = plane.members()[target]["state"]
     assert state == "draining", f"BROKEN: the last request was an acknowledged drain, and the backend is {state}"
+
+
+def test_a_prompt_request_on_a_connection_that_was_opened_ahead_succeeds(founded):  # noqa: F811
+    founded.change("add", [backend(number) for number in range(3)])
+    spare = founded.connect(0)
+    spare.connect()
+    time.sleep(1)
+    founded.change("drain", [backend(0)])
+    assert founded.ask(0, "/v1/changes", {"op": "undrain", "backends": [backend(0)]}, connection=spare)[0] == 200
