@@ -70,6 +70,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |
 | [spent-cookies](spent-cookies.md) | A cookie opens one connection, in one boot |
+| [overflow](overflow.md) | A gate remembers the handshakes that a flood pushes out of its cache |
 | [who-is-asked-again](who-is-asked-again.md) | Repeats of a SYN-ACK outlive the process, and go first to SYNs unlike the flood's |
 | [reverse-path](reverse-path.md) | A decoy route lets a firewall's reverse-path check pass |
 | [gate-wiring](gate-wiring.md) | Where its programs sit |
@@ -117,6 +118,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [commands](commands.md) | A command overtakes a silent controller |
 | [metrics](metrics.md) | Metrics are gathered on demand |
 | [fleet-time](fleet-time.md) | Which clock the fleet believes, and how it orders two histories |
+| [blocks-that-lag](blocks-that-lag.md) | A backend change does not wait for a block list |
 | [warrants](warrants.md) | One function says what a gate may close |
 | [guards-by-effect](guards-by-effect.md) | A change is guarded and reported by its effect, not its kind |
 
@@ -136,6 +138,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [loosened-checks](loosened-checks.md) | Which looser rules were right, and which are strict again |
 | [one-release-back](one-release-back.md) | Only the last release's programs run beside this one |
 | [record-checks](record-checks.md) | Every run of the record check, by seed |
+| [scenario-survey](scenario-survey.md) | One run of each scenario that no test runs |
 | [procedures](procedures.md) | The operator's procedures, run as written and interrupted |
 | [review](review.md) | What reading the code taught |
 | [gate-sources](gate-sources.md) | The gate's programs against Linux and the RFCs |
@@ -215,3 +218,8 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [syns-and-path-rows](syns-and-path-rows.md) | `xdp_builds.cpp`, `syn-early-reads.patch`, `bucket-early-exit.patch` |
 | [dense-gates](dense-gates.md) | `closing_sockets.cpp`, `dense-look-ahead.patch` |
 | [xdp](xdp.md) | `usual-segment.patch` |
+| [unconfirmed-boots](unconfirmed-boots.md) | `unconfirmed-boots-wait.patch` |
+| [firewall_on_a_second_service_goes_unseen](bugs/firewall_on_a_second_service_goes_unseen.md) | `firewall-of-every-service.patch` |
+| [reply-paths](reply-paths.md) | `probe-back-off.patch` |
+| [measured-paths](measured-paths.md) | `stateless-paths.patch`, `reordering.py`, `reordering.toml` |
+| [wills](wills.md) | `dense_will.cpp` |

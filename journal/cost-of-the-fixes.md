@@ -52,3 +52,21 @@ They were measured together.
 | With 1% foreign timestamps | 222, 210, 203, 205 | 212, 204, 222, 223 | within the noise |
 | A fake SYN at a backend, µs | 2.88, 2.78, 2.71, 2.78 | 3.04, 3.02, 2.98, 3.02 | 1.09 times |
 | A connection at a backend, µs | 52, 51, 50, 63 | 54, 56, 55, 56 | 1.06 times, but inside 0.5.0's range |
+
+## The fixes of 0.6.1
+
+`hover-lab bench --quick --rounds 3` on a quiet machine, three times for each build in turn. These are the first fixes, up to 6f187247. The differences are within the noise.
+
+| | 0.6.0 | 6f187247 |
+| --- | --- | --- |
+| The mix, ns a packet, with the harness | 206, 218, 220 | 198, 239, 219 |
+| A message and its reply, times a decapsulator's | 1.65, 1.53, 1.70 | 1.67, 1.74, 1.68 |
+| A short connection, the same | 1.45, 1.48, 1.00 | 1.37, 1.53, 1.45 |
+| A short connection behind a firewall | 2.02, 1.67, 1.65 | 1.84, 2.10, 2.11 |
+
+Memory is calculated, and not measured. A balancer needs 8 MB more. A gate of the default size needs about 22 MB more, nearly all for [the overflow](overflow.md).
+
+| Availability | 0.6.0 | 0.6.1 |
+| --- | --- | --- |
+| Clients that dial a backend as it crashes, of 1,800 calls in one run | 72 wait 1 s | 69 wait 3 s |
+| A client without timestamps whose port's last client has a late segment | Waits 2 s | [Waits about 15 s](two-phones.md#outliving-every-late-packet) |

@@ -129,5 +129,21 @@ Three model testers, none of whom wrote the changes, read the changed tests. Tho
 | The tests of frozen leavers, of a full backend's handshake and of a silent gate's SYN | They demand the opposite | The old ones demanded bugs |
 | Three tests of spent cookies | Gates got more room, so 60,000 connections no longer overran it | Weaker until they were raised to 96,000 |
 | The lab's final check | It [waits for its own router](bugs/lab_final_check.md) | As strict |
-| `test_old_addresses_crowd_out_a_service` | Its set-up forces an `apply` that gives ports to pools with no gate, which is now refused | No second reader yet. The assertion is unchanged |
-| `test_older_gate_leaves_own_calls_hanging` | It takes the manual's new step for going back | No second reader yet. Weaker than the tester's first form |
+| `test_old_addresses_crowd_out_a_service` | Its set-up forces an `apply` that gives ports to pools with no gate, which is now refused | The old set-up was wrong. A later reader saw it still fail on 0.6.0 |
+| `test_older_gate_leaves_own_calls_hanging` | It took a manual step for going back | Weaker, until a fix let the step go again |
+
+Three more read the later changes, and the three files that the first had not seen.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TheLastPhonesLateSynAndSegmentOnlyDelayTheNextPhone` | A client without timestamps gets its socket 7 s later | **Weaker.** The old test was right. The wait is the price of [keeping a live socket](bugs/silent_phone_loses_contest.md), and has a marked test |
+| `services_check.py`, with rebalances | It excused every close during one | **Weaker, and narrowed** to open doors, active backends and the rate. It does not check the share |
+| The same, with caps | It excused any wait at a capped backend | **Weaker, and narrowed** to one that had that many sockets meanwhile. Churn can still pass for fullness |
+| The same, with eviction | It excuses a missing backend after any fault of over 5 s | **Weaker.** Only silence should do that |
+| Every gate of the lab pins its tracepoint, as the unit's do | | The same assertions, but those tests no longer cover a gate without a folder for pins |
+| `ForgottenRemoval` | A forgotten backend may come back draining and held | Less than the marked test asked. To drop it would be a guess |
+| `test_restore_finishes_an_upgrade` | A refusal that says what to do passes | As strict. It still fails without the fix |
+| The simulation's controllers send a SYN again after 1 s | | The old model was wrong |
+| Its last check of shares waits for new weights by load, if a backend has a cap | | Only in seeds with services, and that delay is in the manual |
+| `test_a_window_that_opens_is_heard_of` waits for either timer | | The old wait was wrong |
+| The kits take 202 for an acknowledgement | | As strict, since that answer was a 200 |

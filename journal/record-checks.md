@@ -346,3 +346,34 @@ Another ran the script unchanged for 100 s a seed, on builds from the middle of 
 | 32004, with each node drawn from 0.6.0 and the new build | Held |
 | 32000 | One phone was "never greeted" by a backend that was paused throughout. The checker lacks that excuse |
 | 32007, mixed like 32004 | One phone was not reset after a reboot. One that connected as a cut of 12 s began, before a SYN flood, went ungreeted for 30 s. That is untraced |
+
+A third gave the script a Linux NAT with round trips of up to 2.7 s, backends that call the services, rebalances, balancing by load, an eviction and an upgrade from 0.6.0. Its 22 seeds had 563,853 calls, 353 faults and 1,447 changes.
+None showed a wrong byte, a double read, a stray, a lost change or a new connection on a draining backend. The machine's load often passed 100.
+
+| Seeds, on 6f187247 and from 41030 on a later build | Result |
+| --- | --- |
+| 41000, 41001, 41002, 41028, 41030 | Held |
+| 41004, 41016 | Mistakes of the checker's, since mended. 41004 also had second answers after forced removals |
+| 41010, 41011, 41015, 41020 | Second answers, at round trips over 3 s or after forced removals. Three also had [own calls at the wrong pool](bugs/own_calls_follow_time_wait.md) |
+| 41012, 41024, with upgrades | Only own calls that were answered at home. No open connection broke |
+| 41035, with an upgrade | Two phones hung when a change met a balancer's restart |
+| 41026 | [A restarted balancer's second answers](bugs/restarted_balancer_forgets_passed_syns.md), and [a removed host's own calls](bugs/removed_host_keeps_its_own_calls.md) |
+| 41013, 41022, 41033 | Second answers under overlapping faults, not traced one by one, and the same own calls. One call in each is untraced |
+| 41029, 41031, 41032 | Stalls behind the NAT. 41031 had plain Linux backends |
+| 41037 | One missing reset of a known kind, and a slow phone that met the checker's own deadline |
+
+**The stalls on reused ports are the NAT's.** Four traces showed a RST for the port's last connection crossing the NAT between the new SYN and its answer, after which the NAT drops the phone's packets.
+Under the same load, plain Linux backends had 14 stalls and 8 late greetings, and Windhover had 9 and 7, and one hang.
+
+A fourth ran it while the fixes for those landed.
+
+| Seeds | Result |
+| --- | --- |
+| 42003, 42005, 42008, and 42009 with an upgrade | Held |
+| 42000 | Under 52 overlapping faults: phones not reset, second answers, four hangs and three own calls at the wrong pool. It broke on 6f187247 too |
+| 42001, with an upgrade | One stall of 23.7 s, which fits TCP's backoff |
+| 42002 | Five own calls at the wrong pool, before that was fixed |
+| 42004, with an upgrade | Eight hangs after [second answers](bugs/moved_slot_forgets_passed_syns.md). Also what 0.6.0 does to own calls, and phones not reset |
+| 42006 | Four phones not reset, three of them answered twice after a forced removal |
+| 42007, with an upgrade | Second answers and stalls. **Two established connections hung for good as a backend's firewall came back on.** Two attempts did not repeat that |
+| 42010 | Three aborted phones were never reset after their backends lost their disks. Three second answers, and two late greetings |
