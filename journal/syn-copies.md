@@ -124,4 +124,4 @@ That keeps the last four splits and tables whole for 8 s (`src/balancer/former_c
 ## What is left
 
 The two sides of a partition, as above, which has a marked test. Waiting is no answer there. The partition can last for hours, and a side that dropped the SYNs of every silent gate for that long
-would do the same after each crash. The other bounds are those of memory and time that are listed above.
+would do the same after each crash. A SYN that was [passed on for a share or a full queue](bugs/moved_slot_forgets_passed_syns.md) can also miss its witness, by reading. The other bounds are those of memory and time that are listed above.

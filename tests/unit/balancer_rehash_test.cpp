@@ -1,5 +1,6 @@
 // When very many flows need a lookup at once, each must cost less and not more.
 #include "unit/balancer_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -30,6 +31,17 @@ TEST_F(Rehash, QuestionsForOneGateShareDatagrams) {
   const size_t named_by_chance = total(&ScriptedGate::asked) - gates[0].asked.size();
   EXPECT_LE(queries, phones / Questions::per_datagram + named_by_chance);
   EXPECT_LT(named_by_chance, 10);
+}
+
+// Each that is dropped waits for TCP's backoff.
+TEST_F(Rehash, NoPacketIsDroppedIfFlowsComeFasterThanAnswers) {
+  constexpr uint32_t crowd = 50'000;
+  for (uint32_t phone = phones; phone < crowd; ++phone) gates[0].claims.hold(claim_of(segment(phone)));
+  run_for(5s);
+  for (uint32_t phone = 0; phone < crowd; ++phone) offer(segment(phone));
+  run_for(1s);
+  ASSERT_GE(gates[0].packets.size(), phones);
+  KNOWN_ISSUE("Rehashes", EXPECT_EQ(gates[0].packets.size(), crowd));
 }
 
 TEST_F(Rehash, LateAnswersDrawFewQuestionsToOtherGates) {
