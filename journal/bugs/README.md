@@ -110,7 +110,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [common_hang_up_hides_a_faulty_server](common_hang_up_hides_a_faulty_server.md) | A hang-up of the whole pool hid a server that did not recover |
 | [connect_by_the_wrong_clock](connect_by_the_wrong_clock.md) | The command's connection timed out by the wrong clock |
-| [container_loses_its_calls](container_loses_its_calls.md) | A container loses its calls when its host gets their address |
+| [own_calls](own_calls.md) | A container loses its calls when its host gets their address |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
 | [controller_restart_ends_slow_start](controller_restart_ends_slow_start.md) | A controller's restart ended a slow start |
