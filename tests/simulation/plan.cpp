@@ -84,18 +84,20 @@ Plan::Plan(const Settings& settings, Dice& dice)
   }
   moves_sockets = settings.moves;
   has_services = settings.services;
-  if (has_services) {
-    backends = hosts(20, dice.between(4, 7));
-    media = dice.chance(0.3) ? fleet.service : own_media;
-    media.ports[0] = media.ipv4 == own_media.ipv4 && dice.chance(0.5) ? first_port : media_port;
-    in_format_1 = gates_come_late = changes_settings = false;
-  }
+  if (has_services) draw_services(dice);
   balances = !in_format_1 && sabotage == Sabotage::none && Dice(keys.flow.first, 36).chance(0.25);
   if (!partition && !sick_paths) return;
   balances = false;
   least_round = {};
   changes_settings = false;  // Or some phones would dial a port that nobody has opened.
   longest_silence = 4s;
+}
+
+void Plan::draw_services(Dice& dice) {
+  backends = hosts(20, dice.between(4, 7));
+  media = dice.chance(0.3) ? fleet.service : own_media;
+  media.ports[0] = media.ipv4 == own_media.ipv4 && dice.chance(0.5) ? first_port : media_port;
+  in_format_1 = gates_come_late = changes_settings = false;
 }
 
 }  // namespace hover::sim
