@@ -20,6 +20,17 @@ An answer waits until each gate concerned has applied that version, or 3 s have 
 
 A controller that skips a version cannot know what it held, so it assumes the worst, but only for the gates that a request names. Otherwise each restore into a new store would wait for every dead gate.
 
+## After a service has gone
+
+A gate can [miss all of a service's closing](bugs/gate_misses_a_services_closing.md).
+
+| Option | Verdict |
+| --- | --- |
+| Stay in `closing` until every gate has confirmed | One dead host would keep the address and port from any other service |
+| Reset whatever is at an address and port that no service has | It needs no order, and would hit an address that was changed by mistake |
+| One word for all the removed services, as for the closing ones | Each later removal would void it, and make every answer wait for dead gates |
+| One word for each former address and port, until another service takes it | Chosen |
+
 ## The last instant
 
 A gate looks at the clock and then makes one system call to close a batch. If it is paused between the two, it would close that batch however late it woke.
