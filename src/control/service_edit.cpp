@@ -169,7 +169,7 @@ std::vector<std::string> differences(const ServiceEntry& before, const ServiceEn
       parts.push_back(fmt::format("{} {} -> {}", name, old.empty() ? "none" : old, now.empty() ? "none" : now));
   };
   compare("state", [](const ServiceEntry& one) { return one.stage == ServiceStage::gone ? "" : to_string(one.stage); });
-  if (after.stage != ServiceStage::open) return parts;
+  if (after.stage != ServiceStage::open && after.stage != before.stage) return parts;
   if (after.name != default_name) {
     compare("ipv4", [](const ServiceEntry& one) { return one.ipv4 ? to_string(one.ipv4) : ""; });
     compare("ipv6", [](const ServiceEntry& one) { return one.ipv6 ? to_string(one.ipv6) : ""; });

@@ -4,6 +4,7 @@
 #include "control/last_server.hpp"
 #include "control/service_removals.hpp"
 #include "daemon/controller/api_requests.hpp"
+#include "fleet/pool_doors.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/service_text.hpp"
 #include "fleet/text.hpp"
@@ -315,6 +316,104 @@ TEST_F(ServiceEdits, NoUnforcedChangeLeavesAPortUnservedAndEachIsReportedAsItWas
       }
     }
   }
+}
+
+// Half of these are of the kinds that any_request() leaves out.
+std::string any_wider_request(std::mt19937& random) {
+  const auto one_of = [&](std::vector<std::string> choices) { return choices[random() % choices.size()]; };
+  const std::string pool = one_of({"default", "stable", "canary"});
+  const std::string request = one_of(
+      {fmt::format(R"("op":"settings", "{}":[80])", one_of({"add_ports", "remove_ports"})),
+       fmt::format(R"("op":"settings", "{}":{})", one_of({"slow_start_s", "drain_deadline_s"}), 10 + random() % 2),
+       fmt::format(R"("op":"stamps", "enabled":{})", random() % 2 == 0),
+       fmt::format(R"("op":"add", "backends":[{{"address":"10.0.0.2", "zone":"{}"}}])", one_of({"east", "west"})),
+       fmt::format(R"("op":"{}", "backends":["10.0.0.1", "10.0.1.1"])", one_of({"add", "drain", "undrain", "remove"})),
+       fmt::format(R"("op":"apply", "pool":"{}", "backends":["10.0.1.1", "10.0.3.1"])", pool),
+       fmt::format(R"("op":"apply", "backends":["10.0.0.1", {{"address":"10.0.1.1", "pool":"{0}"}}], "services":[
+                   {{"name":"media", "ipv4":"192.0.2.2", "ports":[443], "pool":"{0}"}}])",
+                   pool),
+       fmt::format(R"("op":"split", "service":"media", "ports":[443], "split":{{"{}":100, "empty":0}})", pool),
+       fmt::format(R"("op":"add_service", "service":"media", "pool":"{}")", pool),
+       fmt::format(R"("op":"{}", "prefixes":["198.51.100.0/24"])", one_of({"exempt", "unexempt", "unblock"}))});
+  const std::string chosen = random() % 2 == 0 ? request : any_request(random);
+  const bool may_force = chosen.find(R"("deadline_s")") == std::string::npos;
+  return chosen + (may_force && random() % 10 == 0 ? R"(, "force":true)" : "");
+}
+
+// Which servers listen at which ports, and what a controller would have heard of that.
+struct Servers {
+  [[nodiscard]] bool listens(const Backend& backend, uint16_t port) const {
+    return remix(luck ^ backend.address.value ^ uint64_t{port} << 32) % 4 != 0;
+  }
+
+  [[nodiscard]] HealthSurvey survey(const SignedSet& view) const {
+    HealthSurvey survey{.is_final = true};
+    for (const Backend& backend : view.set.backends) {
+      HealthSurvey::Entry& entry = survey.backends[backend.address] = {GateHealth::up};
+      std::vector<Door> tried;
+      for (const DoorShare& part : door_shares_of(*view.services)) {
+        const Door door = part.at.door;
+        entry.sounded.push_back({{part.at.address, door.port}, listens(backend, door.port)});
+        if (part.share->pool != view.terms_of(backend.id).pool) continue;
+        tried.push_back(door);
+        if (!listens(backend, door.port)) entry.ailments.push_back({door, Ill::no_listener});
+      }
+      entry.tried = std::make_shared<std::vector<Door>>(tried);
+    }
+    return survey;
+  }
+
+  // Whether each open port has a share for an active backend that listens there.
+  [[nodiscard]] std::map<std::pair<std::string, uint16_t>, bool> served_ports(const SignedSet& view) const {
+    std::map<std::pair<std::string, uint16_t>, bool> ports;
+    for (const DoorShare& part : door_shares_of(*view.services)) {
+      const auto serves = [&](const Backend& backend) {
+        return backend.state == BackendState::active && view.terms_of(backend.id).pool == part.share->pool &&
+               part.share->parts > 0 && listens(backend, part.at.door.port);
+      };
+      ports[{part.service->name, part.at.door.port}] |= std::ranges::any_of(view.set.backends, serves);
+    }
+    return ports;
+  }
+
+  uint64_t luck = 0;
+};
+
+TEST_F(ServiceEdits, TheSameHoldsForEveryKindOfChangeWhileServersComeAndGo) {
+  const Archive first = archive;
+  const auto rest_of = [](const SignedSet& view) {
+    return std::tuple(*view.services, view.service, view.policy, view.set.settings.stamps,
+                      service_key("media").in(view.copy->records).removal.value);
+  };
+  size_t made = 0;
+  for (uint32_t step = 0; step < 5000; ++step) {
+    if (step % 100 == 0) archive = first;
+    std::mt19937 random(step);
+    const std::string request = any_wider_request(random);
+    SCOPED_TRACE(fmt::format("step {}: {}", step, request));
+    const Servers servers{random()};
+    const SharedSet before = set();
+    Change change = parse_change("{" + request + "}", {});
+    if (needs_survey(change)) change.survey = std::make_shared<HealthSurvey>(servers.survey(*before));
+    change.dry_run = true;
+    Effect rehearsed = ask(change);
+    change.dry_run = false;
+    const Effect effect = ask(change);
+    const SharedSet after = set();
+    if (!change.prefixes.empty()) rehearsed.count = 0;  // The API gives that as `added`.
+    ASSERT_EQ(encode(rehearsed), encode(effect));
+    if (effect.ruling != Ruling::done || !change.prefixes.empty()) continue;
+
+    ++made;
+    auto had_server = servers.served_ports(*before);
+    for (const auto& [port, has_server] : servers.served_ports(*after))
+      ASSERT_TRUE(has_server || !had_server[port] || change.force);
+    ASSERT_EQ(effect.count, backends_that_differ(*before, *after));
+    const bool is_news = effect.count > 0 || !effect.reason.empty() || effect.stamps_before != effect.stamps_after;
+    ASSERT_EQ(is_news, effect.count > 0 || rest_of(*before) != rest_of(*after)) << effect.reason;
+    ASSERT_TRUE(!is_news || encode(archive.log.entries().back().effect) == encode(effect));
+  }
+  EXPECT_GT(made, 2000);
 }
 
 TEST(ServiceList, NamesTheLineOfEachMistake) {
