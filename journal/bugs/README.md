@@ -25,6 +25,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [forged_syns_use_up_a_clients_limit](forged_syns_use_up_a_clients_limit.md) | Forged SYNs use up a client's allowance (open) |
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [garbage_shuts_a_sound_backend](garbage_shuts_a_sound_backend.md) | An outsider's garbage can have a sound backend left out (open) |
+| [gate_misses_a_services_closing](gate_misses_a_services_closing.md) | A gate that missed all of `closing` never reset that service's clients |
 | [late_request_undoes_a_later_drain](late_request_undoes_a_later_drain.md) | A request that waited through a pause undoes a later drain |
 | [lookups_need_the_process](lookups_need_the_process.md) | Lookups wait while a gate's process is down |
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
@@ -110,7 +111,6 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [common_hang_up_hides_a_faulty_server](common_hang_up_hides_a_faulty_server.md) | A hang-up of the whole pool hid a server that did not recover |
 | [connect_by_the_wrong_clock](connect_by_the_wrong_clock.md) | The command's connection timed out by the wrong clock |
-| [own_calls](own_calls.md) | A container loses its calls when its host gets their address |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
 | [controller_restart_ends_slow_start](controller_restart_ends_slow_start.md) | A controller's restart ended a slow start |
@@ -219,7 +219,6 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gate_answers_stale_lookups](gate_answers_stale_lookups.md) | A starved gate answered every lookup too late |
 | [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
 | [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |
-| [gate_misses_a_services_closing](gate_misses_a_services_closing.md) | A gate that missed all of `closing` never reset that service's clients |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
 | [gate_takes_a_containers_ingress_qdisc](gate_takes_a_containers_ingress_qdisc.md) | A gate takes the qdisc that a container's runtime needs |
 | [gate_withdraws_its_hosts_balancer](gate_withdraws_its_hosts_balancer.md) | A gate made its host's balancer withdraw |
@@ -286,6 +285,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [leaps_stall_downloads](leaps_stall_downloads.md) | Fast downloads without stamps stalled while their gate's process was down |
 | [leavers_are_not_asked](leavers_are_not_asked.md) | The controller that stays does not always ask the leavers |
 | [leaving_address_resets_other_backends_phones](leaving_address_resets_other_backends_phones.md) | Such a gate also resets them when it joins another pool |
+| [left_in_the_store](left_in_the_store.md) | Small bugs of the store that have no test |
 | [link_local_host_loses_ipv6](link_local_host_loses_ipv6.md) | A host with only link-local IPv6 never gets a shared address |
 | [link_returns_without_ipv6](link_returns_without_ipv6.md) | A balancer whose link returns never announces IPv6 again |
 | [listener_segment_size](listener_segment_size.md) | A server's segment size was ignored |
@@ -373,6 +373,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [other_pools_weights_refuse_a_backend](other_pools_weights_refuse_a_backend.md) | Other pools' weights had a backend refused |
 | [overfull_set_splits_tables](overfull_set_splits_tables.md) | Balancers built two tables from one version of an overfull set |
 | [own_backup_is_called_foreign](own_backup_is_called_foreign.md) | A backup that is taken without a quorum can be refused as another fleet's |
+| [own_calls](own_calls.md) | A container loses its calls when its host gets their address |
 | [own_calls_end_without_a_route](own_calls_end_without_a_route.md) | Ten seconds without a route end a host's own calls |
 | [own_calls_follow_time_wait](own_calls_follow_time_wait.md) | A host's new calls reach the old pool through TIME_WAIT |
 | [own_calls_hang_on_a_narrow_way](own_calls_hang_on_a_narrow_way.md) | A host's own long messages hang on a narrow way |
@@ -521,6 +522,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [source_routes_ignored](source_routes_ignored.md) | Replies ignored the host's rules for the service's address |
 | [split_from_a_stopped_pool_delays_clients](split_from_a_stopped_pool_delays_clients.md) | Clients wait when a pool is switched off just after a split |
 | [split_lets_two_backends_answer](split_lets_two_backends_answer.md) | A change of pools let two backends answer one SYN |
+| [split_of_a_removed_service_reads_as_no_change](split_of_a_removed_service_reads_as_no_change.md) | A split of a service that was being removed read as no change |
 | [split_segment_hides_damage](split_segment_hides_damage.md) | A balancer gives damaged bytes a new checksum |
 | [split_strands_silent_phone](split_strands_silent_phone.md) | A split strands a phone whose last ACK was lost |
 | [split_to_a_drained_canary](split_to_a_drained_canary.md) | A split to a drained canary was accepted |
