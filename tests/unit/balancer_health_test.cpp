@@ -215,6 +215,15 @@ TEST_F(HealthTest, ASilentGatesSynWaitsOnlyIfAPeerHasSentItACopy) {
   EXPECT_TRUE(is_placed(syns[0]));
 }
 
+TEST_F(HealthTest, NoneOfTheSynsOfTwoBusySecondsIsForgotten) {
+  constexpr uint32_t phones = 3'000;
+  for (uint32_t phone = 0; phone < phones; ++phone) send(segment(phone, tcp::syn));
+  run_for(2s);
+  const RecentSyns& syns = nodes[0].view.tables().recent_syns;
+  for (uint32_t phone = 0; phone < phones; ++phone)
+    EXPECT_TRUE(syns.find(hash_of(segment(phone)), segment(phone).seq).is_awaited) << phone;
+}
+
 TEST_F(HealthTest, ARelayDropsTheCopyOfASynThatItTookToAGateThatIsNowSilent) {
   const Bytes syn = build_segment(segment(0, tcp::syn));
   const auto relay = [&] {

@@ -37,6 +37,12 @@ TEST_F(PassedSyn, ACopyByAnotherBalancerIsDroppedForUnderFourSeconds) {
   }
 }
 
+TEST_F(PassedSyn, NoneOfAThousandPushesAnotherOut) {
+  for (isn = 0; isn < 1'000; ++isn) ASSERT_EQ(send(first, Evidence::table, false), Action::bounce);
+  now_ms += 2'000;
+  for (isn = 0; isn < 1'000; ++isn) EXPECT_EQ(send(second, Evidence::table), Action::drop) << isn;
+}
+
 TEST_F(PassedSyn, TheNextSynOnThatFlowIsAnswered) {
   ASSERT_EQ(send(first, Evidence::surplus), Action::bounce);
   ++isn;

@@ -2,10 +2,11 @@
 #pragma once
 
 #include "packet/balancer/moves.hpp"
+#include "packet/dated_row.hpp"
 
 namespace hover {
 
-// Each SYN pushes out whatever was in its cell. One SYN in 2^32 is taken for the one that it finds there.
+// Each SYN pushes out the older of two. One SYN in 2^31 is taken for one that it finds in its row.
 class RecentSyns {
  public:
   struct Memory {
@@ -21,21 +22,22 @@ class RecentSyns {
 
   [[nodiscard]] HOVER_INLINE Memory find(FlowHash hash, uint32_t seq) const {
     const FlowHash syn = name_of(hash, seq);
-    const uint64_t held = cells_[bounded(syn.high() % size, size)].get();
+    const uint64_t held = rows_[bounded(syn.high() % size, size)].word_for(syn.low(), beat_.get());
     const auto age = static_cast<uint16_t>(beat_.get() - (held >> 16));
     if (held >> 32 != syn.low() || age > known_beats) return {};
     return {backend_id(held), true, age < recent_beats, (held & offered_bit) != 0, age < awaited_beats};
   }
   HOVER_INLINE void add(FlowHash hash, uint32_t seq, BackendId gate, bool offered = false) {
     const FlowHash syn = name_of(hash, seq);
-    cells_[bounded(syn.high() % size, size)].set(uint64_t{syn.low()} << 32 | beat_.get() << 16 |
-                                                 (offered ? offered_bit : 0) | index_of(gate));
+    rows_[bounded(syn.high() % size, size)]
+        .cell_for(syn.low(), beat_.get())
+        .set(uint64_t{syn.low()} << 32 | beat_.get() << 16 | (offered ? offered_bit : 0) | index_of(gate));
   }
 
   void set_clock(uint64_t now_ms) { beat_.set(now_ms / beat_ms); }
 
  private:
-  static constexpr uint32_t size = 1U << 20;
+  static constexpr uint32_t size = 1U << 19;
   static constexpr uint32_t known_beats = 130'000 / beat_ms;  // No phone repeats a SYN for longer.
   // These two count from the last copy that a gate in service was sent, since the earlier ones may have been lost.
   // A phone that is still unanswered after its try at 3 s is better off elsewhere.
@@ -45,7 +47,7 @@ class RecentSyns {
   static constexpr uint32_t offered_bit = 1U << 15;
 
   Shared<uint32_t> beat_;
-  Shared<uint64_t> cells_[size];  // | the SYN's tag: 32 | beat: 16 | offered: 1 | unused: 1 | backend: 14 |
+  DatedRow<2, 32, 16, 16> rows_[size];  // | the SYN's tag: 32 | beat: 16 | offered: 1 | unused: 1 | backend: 14 |
 };
 
 }  // namespace hover

@@ -4,6 +4,7 @@
 // follow that one and the phone the first (journal/syn-copies.md).
 #pragma once
 
+#include "packet/dated_row.hpp"
 #include "packet/gate/judge.hpp"
 
 namespace hover {
@@ -14,7 +15,7 @@ struct SynSender {
   Evidence evidence = Evidence::table;
 };
 
-// Zeroed memory is empty. Each SYN pushes out whatever was in its cell.
+// Zeroed memory is empty. Each SYN pushes out the oldest in its row.
 class PassedSyns {
  public:
   // Call these two for a SYN, before and after it is judged.
@@ -38,12 +39,14 @@ class PassedSyns {
     if (first.balancer != 0 && (are_offers || first.evidence != Evidence::tracked)) return;
     const uint64_t name = name_of(in);
     empty_from_ms_.set(now_ms + life_ms);
-    cells_[bounded(name % size, size)].set(name >> 40 << 40 | uint64_t{tag_of(sender.balancer)} << 24 |
-                                           static_cast<uint64_t>(sender.evidence) % 4 << 22 | now_ms / tick_ms % ticks);
+    rows_[bounded(name % size, size)]
+        .cell_for(name >> 40, now_ms / tick_ms)
+        .set(name >> 40 << 40 | uint64_t{tag_of(sender.balancer)} << 24 |
+             static_cast<uint64_t>(sender.evidence) % 4 << 22 | now_ms / tick_ms % ticks);
   }
 
  private:
-  static constexpr uint32_t size = 1U << 15;
+  static constexpr uint32_t size = 1U << 13;
   static constexpr uint64_t life_ms = 3'840;  // Just short of a phone's try at 4 s.
   static constexpr uint64_t tick_ms = 64;
   static constexpr uint64_t ticks = 1U << 22;
@@ -63,13 +66,13 @@ class PassedSyns {
   [[nodiscard]] HOVER_INLINE Mark find(const Inbound& in, uint64_t now_ms) const {
     if (now_ms >= empty_from_ms_.get()) return {};  // That spares most SYNs a cache miss.
     const uint64_t name = name_of(in);
-    const uint64_t held = cells_[bounded(name % size, size)].get();
+    const uint64_t held = rows_[bounded(name % size, size)].word_for(name >> 40, now_ms / tick_ms);
     if ((held ^ name) >> 40 != 0 || (now_ms / tick_ms - held) % ticks >= life_ms / tick_ms) return {};
     return {static_cast<uint16_t>(held >> 24), static_cast<Evidence>(held >> 22 & 3)};
   }
 
   Shared<uint64_t> empty_from_ms_;
-  Shared<uint64_t> cells_[size];  // | the SYN's tag: 24 | its balancer's: 16 | evidence: 2 | time in ticks: 22 |
+  DatedRow<4, 40, 0, 22> rows_[size];  // | the SYN's tag: 24 | its balancer's: 16 | evidence: 2 | time in ticks: 22 |
 };
 
 }  // namespace hover
