@@ -38,6 +38,7 @@ import fcntl
 import hashlib
 import http.client
 import ipaddress
+import itertools
 import json
 import math
 import os
@@ -836,6 +837,11 @@ def upgrade(hover_lab, folder, log):
     log("upgraded")
 
 
+def silences(action, words):
+    """Whether a backend's fault keeps every balancer from hearing it."""
+    return action in (*DEATHS, "zone") or "from=balancer:0-2" in words
+
+
 def make_faults(hover_lab, me, folder, log):
     plan = plan_of(folder)
     draw, busy, threads, faults_end = random.Random(f"{plan['seed']} faults"), {}, [], plan["faults_end"]
@@ -939,8 +945,7 @@ def make_faults(hover_lab, me, folder, log):
             continue
         if (action, node) == ("lose", backend) and "overlaps" not in plan["without"]:
             seconds = 9
-        if node == backend and "eviction" not in plan["without"] and (action in (*DEATHS, "zone")
-                                                                      or "from=balancer:0-2" in words):
+        if node == backend and "eviction" not in plan["without"] and silences(action, words):
             if busy.get(f"silent {node}", 0) > now():
                 continue
             seconds, busy[f"silent {node}"] = min(seconds, 1.5), now() + 8
@@ -1130,9 +1135,29 @@ class Record:
                     return each
         return None
 
+    def was_over_its_share(self, node, at):
+        """At some moment that its gate's orders can date from. A backend that is faulty or has a cap may be out of the
+        controllers' sums, so it counts as empty."""
+        lately = [held for held in self.sockets.values() if held["t"] < at and held["until"] > at - SPREADS_S
+                  and held["address"] not in (address_of(held["node"]), held["to"])]
+        for moment in (at - SPREADS_S * step / 30 for step in range(1, 31)):
+            counts = collections.Counter(held["node"] for held in lately if held["t"] < moment < held["until"])
+            for backends in (change["state"]["backends"] for change in self.between(moment - SPREADS_S, moment)):
+                pool = {name: each for name, each in backends.items()
+                        if each["pool"] == backends[node]["pool"] and each["state"] == "active"}
+                total = sum(counts[name] for name, each in pool.items()
+                            if not each["cap"] and not self.faults(moment - 5, moment, (name, gate_of(name))))
+                if counts[node] * sum(each["weight"] for each in pool.values()) > total * backends[node]["weight"]:
+                    return True
+        return False
+
     def check_rebalances(self):
-        closers = [self.rebalance_of(call) for call in self.calls.values()
-                   if self.ending(call, min(call["ended"], self.over)) == "rebalance"]
+        closed_calls = [call for call in self.calls.values()
+                        if self.ending(call, min(call["ended"], self.over)) == "rebalance"]
+        closers = [*map(self.rebalance_of, closed_calls)]
+        for held in (held for call in closed_calls for held in call["sockets"] if held.get("how") == "ECONNABORTED"):
+            if not self.was_over_its_share(held["node"], held["gone"]):
+                self.breaks("N10 rebalanced under its share", held["gone"], held["socket"])
         for each in self.entries["rebalance"]:
             if (closed := closers.count(each)) > REBALANCE_RATE * (each["t"] + REBALANCE_STOPS_S - each["began"]):
                 self.breaks("N10 rebalanced too fast", each["began"], f"{closed} closed")
@@ -1270,11 +1295,16 @@ class Record:
                 self.breaks("N5 idle phone not told", death["t"], self.describe(call))
 
     def is_capped(self, call, until):
-        """A connected phone waits for a place at a full backend. That takes as many sockets meanwhile as its cap."""
-        held = collections.Counter(each["node"] for each in self.sockets.values()
-                                   if each["t"] < until and each["until"] > call["t"] - SPREADS_S)
-        return any(0 < change["state"]["backends"][node]["cap"] <= held[node] for node in call["nodes"]
-                   for change in self.between(call["t"] - SPREADS_S, until))
+        """A connected phone waits for a place at a full backend. A call holds a place from its SYN to its end."""
+        def most_at_once(node):
+            steps = sorted(step for each in self.calls.values() if node in (each["node"], *each["syns"])
+                           if (end := max([held["until"] for held in each["sockets"]] or [each["ended"]]))
+                           > call["t"] - SPREADS_S and each["t"] < until for step in ((each["t"], 1), (end, -1)))
+            return max(itertools.accumulate(change for _, change in steps), default=0)
+
+        caps = {(node, change["state"]["backends"][node]["cap"]) for node in call["nodes"]
+                for change in self.between(call["t"] - SPREADS_S, until)}
+        return any(0 < cap <= most_at_once(node) for node, cap in caps)
 
     def check_waits(self, call):
         """Delay is not promised, but a long one with the backend up and within reach shows that something is stuck."""
@@ -1379,7 +1409,8 @@ class Record:
             if shown and entry["held"] and any(each["state"] == "out" for each in allowed):
                 continue
             if not shown and "eviction" not in self.entries["run"][0]["run"]["without"] and any(
-                    fault["t"] - fault["began"] > 5 for fault in self.faults(request["t"] - 10, request["t"], node)):
+                    fault["t"] - fault["began"] > 5 and silences(fault["action"], fault["words"])
+                    for fault in self.faults(request["t"] - 10, request["t"], node)):
                 continue  # A slow lab has kept it silent for long enough.
             if shown not in allowed and (shown or not any(each["state"] in ("leaving", "out") for each in allowed)):
                 self.breaks("B11/A1 wrong list of backends", request["t"], f"{node} is {shown}, not one of {allowed}")
@@ -1545,6 +1576,12 @@ def doctor(folder):
     def setting(node, **terms):
         return lambda change: change["state"]["backends"][node].update(terms) or change
 
+    def outweighing(change):
+        for node in {held["node"] for held in record.sockets.values() if held.get("how") == "ECONNABORTED"
+                     and any(0 < held["gone"] - each["began"] < 4 for each in record.entries["rebalance"])}:
+            change["state"]["backends"][node]["weight"] = 1000
+        return change
+
     def later(op, field):
         return lambda change: {**change, "body": {**change["body"],
                                                   field: 1000}} if change["body"]["op"] == op else change
@@ -1564,6 +1601,7 @@ def doctor(folder):
         "B11/A1 wrong list of backends": with_changes(setting(NODES[2], weight=9)),
         "B8/D2/D4 reset in a drain": with_changes(later("drain", "deadline_s")),
         "N28 removal too early": with_changes(later("remove_service", "deadline_s")),
+        "N10 rebalanced under its share": with_changes(outweighing),
         "N32 passed a block": with_changes(later("block", "for_s")), "B14/N26 share": with_changes(never_split)}
 
     def count(broken, promise):
