@@ -64,6 +64,16 @@ They were measured together.
 | A short connection, the same | 1.45, 1.48, 1.00 | 1.37, 1.53, 1.45 |
 | A short connection behind a firewall | 2.02, 1.67, 1.65 | 1.84, 2.10, 2.11 |
 
+The same for the later fixes, up to 87014d3a. They were timed together, and those to the store and to a gate's census were not timed.
+
+| | 0.6.0 | 87014d3a |
+| --- | --- | --- |
+| The mix, ns a packet, with the harness | 217, 204, 213 | 214, 205, 217 |
+| A message and its reply, times a decapsulator's | 1.62, 1.63, 1.57 | 1.63, 1.65, 1.62 |
+| A short connection, the same | 1.51, 1.44, 1.49 | 1.43, 1.42, 1.47 |
+| A short connection behind a firewall | 2.06, 1.89, 1.60 | 1.95, 1.95, 1.90 |
+| A fake SYN | 0.72, 0.68, 0.70 | 0.68, 0.68, 0.76 |
+
 Memory is calculated, and not measured. A balancer needs 8 MB more. A gate of the default size needs about 22 MB more, nearly all for [the overflow](overflow.md).
 
 | Availability | 0.6.0 | 0.6.1 |
