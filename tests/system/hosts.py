@@ -33,7 +33,10 @@ process=$(cat "/mnt/$1/process") && shift && exec nsenter --target "$process" --
 END
 chmod +x /mnt/bin/ssh
 echo ready
-read -r _
+read -r _ || true
+# The runner learns a daemon's CPU time only if this shell reaps it. Those that end with the namespace go uncounted.
+pkill -KILL --parent 1 || true
+sleep 0.3
 """
 
 BOOT = """
