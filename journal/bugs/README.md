@@ -61,6 +61,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | Bug | What happened |
 | --- | --- |
 | [201_dead_backends_stop_withdrawals](201_dead_backends_stop_withdrawals.md) | With over 200 silent backends, no balancer withdrew |
+| [abandoned_lists_pile_up](abandoned_lists_pile_up.md) | Answers that nobody awaited were still written, and kept readers out |
 | [abandoned_syn_breaks_next_call](abandoned_syn_breaks_next_call.md) | A late SYN of an abandoned call hangs the next one behind a NAT |
 | [add_wait_forgets_a_port](add_wait_forgets_a_port.md) | `add --wait` forgot the ports of a removed backend |
 | [add_wait_passes_a_moved_backend](add_wait_passes_a_moved_backend.md) | `add --pool --wait` passed a backend that served nothing |

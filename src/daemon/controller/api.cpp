@@ -289,6 +289,7 @@ void Api::read(const Respond& respond, Copy copy) {
 
 void Api::render(const Respond& respond, Render render) {
   boost::asio::post(respond.is_urgent ? urgent_writers_ : writers_, [respond, render = std::move(render)] {
+    if (now() > respond.awaited_until) return;  // The server has given up, and this would only hold up the next.
     try {
       respond(render());
     } catch (const std::exception& error) {

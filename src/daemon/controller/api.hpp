@@ -29,6 +29,7 @@ class Api {
   struct Respond {
     HttpServer::Respond send;
     bool is_urgent = false;
+    Instant awaited_until = now() + HttpServer::patience;
 
     void operator()(HttpResponse response) const { send(std::move(response)); }
   };

@@ -12,12 +12,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import control_plane
+import pytest
 from control_plane import backend
 from limits_kit import TRIGGER
 
 plane = control_plane.founded
 
 
+@pytest.mark.apart
 @TRIGGER
 def test_readers_of_a_long_list_do_not_keep_the_operator_out(plane, trigger, monkeypatch):
     plane.change("add", [backend(0), backend(1)])
