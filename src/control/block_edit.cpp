@@ -26,7 +26,10 @@ void check_spares_fleet(const SignedSet& view, const Change& change) {
   std::vector<Prefix> own;
   own.reserve(change.nodes.size());
   for (const Ipv4 node : change.nodes) own.push_back(Prefix::of(Address::of(node)));
-  for (const Address& router : change.bfd_routers) own.push_back(Prefix::of(router));
+  // Nothing is forwarded from a link-local address, and every list of bogons covers those.
+  for (const Address& router : change.bfd_routers) {
+    if (!is_link_local(router)) own.push_back(Prefix::of(router));
+  }
   for (const Backend& backend : view.set.backends) {
     if (backend.is_member()) own.push_back(Prefix::of(Address::of(backend.address)));
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "fleet/prefix.hpp"
 #include "fleet/service_settings.hpp"
 #include "fleet/text.hpp"
 #include "os/udp.hpp"
@@ -59,9 +60,7 @@ std::string format_nodes(const std::vector<Ipv4>& nodes) {
 }
 
 bool may_be_service(const Address& address) {
-  const uint8_t* bytes = address.data();
-  const bool link_local = address.is_ipv4() ? load16(bytes) == 0xa9fe : load16(bytes) >> 6 == 0xfe80 >> 6;
-  return may_be_phone(address) && !link_local && (!address.is_ipv4() || bytes[0] != 0);
+  return may_be_phone(address) && !is_link_local(address) && (!address.is_ipv4() || address.data()[0] != 0);
 }
 
 }  // namespace

@@ -17,6 +17,11 @@ Prefix Prefix::cut_to(uint8_t bits) const {
   return {is_ipv6, bits, high & ~shape.free_high(), low & ~shape.free_low()};
 }
 
+bool is_link_local(const Address& address) {
+  const uint16_t first = load16(address.data());
+  return address.is_ipv4() ? first == 0xa9fe : first >> 6 == 0xfe80 >> 6;
+}
+
 Prefix parse_prefix(std::string_view text) {
   const size_t slash = text.find('/');
   const std::optional<Address> address = parse_address(text.substr(0, slash));

@@ -43,6 +43,8 @@ struct Prefix {
   }
 };
 
+[[nodiscard]] bool is_link_local(const Address& address);
+
 // Reads a prefix or a bare address. Throws Error, with the text and the fix.
 [[nodiscard]] Prefix parse_prefix(std::string_view text);
 [[nodiscard]] std::string to_string(const Prefix& prefix);

@@ -27,9 +27,9 @@ struct Store : Requests {
     std::ranges::sort(prefixes);
     Viewer viewer;
     Records after = records;
-    Effect effect = apply_change(
-        after, {.op = op, .nodes = {*parse_ipv4("10.0.1.1")}, .as_of = as_of, .prefixes = prefixes, .for_s = for_s},
-        date(), counter + 1, viewer, unix_ms / 1000);
+    Change change{.op = op, .nodes = {*parse_ipv4("10.0.1.1")}, .as_of = as_of, .prefixes = prefixes, .for_s = for_s};
+    change.bfd_routers = bfd_routers;
+    Effect effect = apply_change(after, change, date(), counter + 1, viewer, unix_ms / 1000);
     commit(after);
     return effect;
   }
@@ -38,6 +38,8 @@ struct Store : Requests {
   }
   [[nodiscard]] RangeTable table() const { return build_ranges(records, unix_ms / 1000); }
   [[nodiscard]] bool blocks(std::string_view address) const { return is_blocked(table(), *parse_address(address)); }
+
+  std::vector<Address> bfd_routers;
 };
 
 TEST(PrefixLists, CommentsAreSkippedAndAMistakeNamesItsLine) {
@@ -103,6 +105,14 @@ TEST(Blocks, OneThatCoversTheFleetIsRefusedWithItsWholeRequest) {
   for (const std::string own : {"10.0.1.1", "10.128.0.0/9", "203.0.113.0/24", "2001:db8::/32", "::/0"})
     EXPECT_THAT(store.change(Op::block, "192.0.2.1\n" + own).reason, HasSubstr("a node or a service")) << own;
   EXPECT_FALSE(store.blocks("192.0.2.1"));
+}
+
+TEST(Blocks, AListOfBogonsMayCoverARoutersLinkLocalAddress) {
+  Store store;
+  store.bfd_routers = {*parse_address("fe80::1"), *parse_address("169.254.0.1"), *parse_address("198.51.100.1")};
+  store.change(Op::block, "fe80::/10\n169.254.0.0/16\n192.0.2.0/24");
+  EXPECT_TRUE(store.blocks("192.0.2.1"));
+  EXPECT_THAT(store.change(Op::block, "198.51.100.0/24").reason, HasSubstr("a router"));
 }
 
 TEST(Blocks, ARemovalSaysIfAWiderBlockRemainsAndALateRequestCannotUndoIt) {
