@@ -44,6 +44,9 @@ class Doorman {
   uint32_t opened_;  // These two are the turnstiles' counts at the last tick.
   uint32_t booked_;
   std::deque<Booking> awaited_;  // Oldest first.
+  double finished_ = 0;          // Of the last second's bookings, or so.
+  double lapsed_ = 0;
+  Instant counted_at_;
   uint32_t cap_ = 0;
   bool has_recounted_ = false;
   uint32_t bound_ = 0;

@@ -105,6 +105,22 @@ TEST_F(Room, HandshakesUnderWayCountAgainstTheBound) {
   }
 }
 
+TEST_F(Room, AFloodPutsNoGateOverItsBoundAndExcusesNoneThatIs) {
+  for (const auto& [connections, passes_on] : {std::pair{500, false}, {1100, true}}) {
+    for (Instant now{connections * 1s}; now < Instant{connections * 1s + 6s}; now += 100ms) {
+      doorman.hear_bound(1000, now);
+      doorman.keep_cap(0, connections, false, now);
+      doorman.keep_bound(connections, now);
+      admit(10);
+      for (int syn = 0; syn < 1000; ++syn) {
+        bookings.push_through();
+        crowding.count_answer();
+      }
+    }
+    EXPECT_EQ(rounds_passed_on() != 0, passes_on) << connections;
+  }
+}
+
 TEST_F(Room, ABoundLapsesWithoutAController) {
   doorman.hear_bound(1000, {});
   doorman.hear_bound(0, Instant(4s));
