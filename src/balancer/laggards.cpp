@@ -19,6 +19,7 @@ constexpr double most_shortfall = 16;
 constexpr double shortfall_on_trial = 8;  // So a backend that comes back unmended is soon out again.
 
 constexpr uint32_t periods_until_left_behind = 5;
+constexpr uint32_t periods_until_steady = 10;
 constexpr size_t backends_per_one_left_behind = 16;
 
 std::map<uint32_t, double> lots_by_pool(const Split& split) {
@@ -94,7 +95,10 @@ void Laggards::count_slots() {
     const auto [first, size] = tables_.slots_of(pool, live);
     for (uint32_t slot = first; slot < first + size; ++slot) ++slots[index_of(tables_.in_slot(live.buffer, slot))];
   }
-  for (size_t id = 0; id < accounts_.size(); ++id) accounts_[id].slots = slots[id];
+  for (size_t id = 0; id < accounts_.size(); ++id) {
+    const uint32_t before = std::exchange(accounts_[id].slots, slots[id]);
+    if (slots[id] > before + before / 4) accounts_[id].steady_periods = 0;
+  }
 }
 
 void Laggards::note_open_doors() {
@@ -103,6 +107,8 @@ void Laggards::note_open_doors() {
     Account& account = accounts_[id];
     const uint32_t open = std::exchange(account.is_heard, false) ? tables_.open_doors[id].get() : 0;
     note(account.whole, open != 0);
+    const bool is_steady = std::exchange(account.open_doors, open) == open && open != 0;
+    account.steady_periods = is_steady ? account.steady_periods + 1 : 0;
     for (uint32_t door = 0; door < account.doors.size(); ++door)
       note(account.doors[door], (open & DoorIndex{door}.bit()) != 0);
   }
@@ -156,8 +162,9 @@ void Laggards::name_laggards(std::span<Account* const> pool) {
   for (Account* account : pool) {
     if (2 * keeping_up < in_table) account->doors_behind = 0;
     account->periods_behind = account->doors_behind != 0 ? account->periods_behind + 1 : 0;
-    account->doors_left_behind =
-        are_few && account->periods_behind >= periods_until_left_behind ? account->doors_behind : 0;
+    const bool is_no_delay =
+        account->periods_behind >= periods_until_left_behind || account->steady_periods >= periods_until_steady;
+    account->doors_left_behind = are_few && is_no_delay ? account->doors_behind : 0;
   }
 }
 

@@ -31,7 +31,8 @@ class Laggards {
   [[nodiscard]] uint32_t doors_behind(BackendId gate) const {
     return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_behind : 0;
   }
-  // Those of them at which it has been behind for seconds, and with hardly any other backend. No delay explains that.
+  // The same, if hardly any other backend is behind and no delay explains it. Served phones are counted late, so a
+  // backend whose share has just risen must stay behind for seconds.
   [[nodiscard]] uint32_t doors_left_behind(BackendId gate) const {
     return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_left_behind : 0;
   }
@@ -57,7 +58,9 @@ class Laggards {
     uint32_t doors_behind = 0;
     uint32_t doors_left_behind = 0;
     uint32_t doors_that_reply = 0;
+    uint32_t open_doors = 0;
     uint32_t periods_behind = 0;  // In a row.
+    uint32_t steady_periods = 0;  // In a row, in which it was heard, had those doors open, and gained few slots.
     bool is_heard = false;
   };
 

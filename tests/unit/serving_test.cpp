@@ -105,6 +105,27 @@ TEST(Laggards, OneIsLeftBehindOnlyAfterSecondsAndOnlyAlone) {
   }
 }
 
+TEST(Laggards, OneIsLeftBehindAtOnceUnlessItsShareHasJustRisen) {
+  enum Change : uint8_t { none, door_opens, slots_double };
+  for (const Change change : {none, door_opens, slots_double}) {
+    Pool pool;
+    if (change == door_opens) pool.tables->open_doors[0].set(1);
+    std::array<uint32_t, 4> served{};
+    for (int period = 1; pool.laggards.doors_behind(backend_id(0)) == 0; ++period) {
+      ASSERT_LT(period, 30);
+      if (period == 20) pool.tables->open_doors[0].set(3);
+      if (period == 20 && change == slots_double) {
+        pool.tables->maglev[0][4].set(backend_id(0));
+        pool.tables->live_table.set(LiveTable{.counter = 2, .size = 5}.pack());
+      }
+      for (uint32_t id = 0; id < 4; ++id)
+        pool.laggards.note_served(backend_id(id), std::array{served.at(id) += id == 0 && period > 20 ? 5 : 50});
+      pool.laggards.tick(400ms, Instant{period * 500ms});
+    }
+    EXPECT_EQ(pool.laggards.doors_left_behind(backend_id(0)) != 0, change == none) << change;
+  }
+}
+
 TEST(Laggards, OneIsBehindOnlyIfItIsSoWithAndWithoutThePhonesInDoubt) {
   using Counts = std::array<uint32_t, 2>;  // Served and in doubt, in each period.
   const auto is_behind = [](Counts own, Counts others) {
@@ -291,6 +312,26 @@ TEST(Outcomes, NorDoTheyShutADoorThatServesItsOwnPhones) {
   }
   outcomes.note_behind();  // The strangers have called other backends properly.
   KNOWN_ISSUE("Health", EXPECT_FALSE(outcomes.ill()));
+}
+
+// Each tick brings one phone from a new network. For the last 2 s, it also brings five calls from one stranger.
+bool is_shut_beside_garbage(uint16_t one_phone_served_in) {
+  Outcomes outcomes;
+  for (uint16_t tick = 0; tick < 620; ++tick) {
+    for (uint16_t call = 0; call <= (tick >= 600 ? 5 : 0); ++call) {
+      const Flow flow{Address::of({0x64000000U + (call == 0 ? tick << 12 : 0)}), tick, call};
+      outcomes.note_opened(flow);
+      if (call != 0 || (tick >= 600 && tick % one_phone_served_in != 0)) outcomes.note_hung_up(flow);
+    }
+    outcomes.tick();
+  }
+  outcomes.note_behind();
+  return outcomes.ill().has_value();
+}
+
+TEST(Outcomes, OneNetworksGarbageShutsNoDoorThatServesTheOthersAndHidesNoneThatFailsThem) {
+  EXPECT_FALSE(is_shut_beside_garbage(1));
+  EXPECT_TRUE(is_shut_beside_garbage(2));
 }
 
 TEST(Outcomes, AConnectionThatWaitsInTheQueueHasNotBeenServed) {

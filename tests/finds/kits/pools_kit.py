@@ -17,8 +17,8 @@ PORT = 5222
 
 def serve(folder, *ports):
     """Answers each line with the node's name. A line that starts with `note` gets no answer, as in syslog or Graphite.
-    It closes a connection when the client has. While `folder` has the file hang-up-NODE it closes each at once, and
-    while it has stall-NODE it does nothing."""
+    It closes a connection when the client has, or says `junk`. While `folder` has the file hang-up-NODE it closes each
+    at once, and while it has stall-NODE it does nothing."""
     node, poller, held = os.environ["HOVER_NODE"], select.epoll(), {}
     listeners = {}
     for port in ports:
@@ -39,7 +39,7 @@ def serve(folder, *ports):
                 poller.register(client, select.EPOLLIN)
                 continue
             with contextlib.suppress(OSError):
-                if data := held[fd].recv(65536):
+                if (data := held[fd].recv(65536)) and data != b"junk\n":
                     if data.startswith(b"note"):
                         with open(f"{folder}/notes", "a") as notes:
                             print(time.monotonic(), node, file=notes)
