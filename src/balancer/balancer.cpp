@@ -149,7 +149,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.is_starved) peers_.note_starved(from, now);
   if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
-  if (status.better_balancers) peers_.note_better(from, *status.better_balancers, now);
+  if (status.better_balancers) peers_.note_better(from, {*status.better_balancers, status.better_with_room}, now);
   if (status.time) fleet_clock_.hear(*status.time, exchange_.keys(), now);
   if (status.roll) peers_.hear(*status.roll, now);
   if (status.probes_data_port) self_check_.expect_at(data_port);
@@ -432,7 +432,8 @@ Fitness Balancer::fitness() const {
               .still_relays = !is_fit() && can_relay() && !self_check_.is_deaf(),
               .version = exchange_.version(),
               .unproven = poller_.unproven(last_ran_),
-              .is_ready = ready()};
+              .is_ready = ready(),
+              .has_room = withdrawal_.has_room() && !self_check_.is_starved()};
   if (last_ran_ >= started_at_ + time_to_try_host) {
     const uint8_t percent = handicap().loss_percent;
     own.loss_percent = std::max(percent, router_link_.seen_percent());
@@ -455,6 +456,8 @@ void Balancer::review_standing(Instant now) {
   cut_off_ = hears_nobody && (cut_off_ || poller_.any_silent()) && peers_.count() != 0;
 
   Withdrawal::Measurements measured{poller_.losses(), handicap(), poller_.regained(), poller_.interval()};
+  const DropCounts& drops = engine_counts_.drops;
+  measured.packets = std::reduce(std::begin(drops.by_reason), std::end(drops.by_reason), engine_counts_.forwarded);
   measured.losses.members = poller_.members();
   measured.losses.more_gates = std::max(poller_.unreached(), Losses::max_gates) - Losses::max_gates;
   const uint8_t percent = measured.handicap.loss_percent;

@@ -57,9 +57,9 @@ void Peers::hear(const Roll& roll, Instant now) {
   }
 }
 
-void Peers::note_better(Ipv4 referee, uint16_t balancers, Instant now) {
+void Peers::note_better(Ipv4 referee, Betters betters, Instant now) {
   absl::erase_if(better_, [&](const auto& entry) { return now >= entry.second.good_until; });
-  better_[referee] = {balancers, now + count_lifetime};
+  better_[referee] = {betters, now + count_lifetime};
 }
 
 void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
@@ -148,16 +148,18 @@ bool Peers::can_relay(Ipv4 peer, Instant now) const {
   return found != peers_.end() && now < found->second.relays_until;
 }
 
-size_t Peers::count_better(const Losses& losses, Instant now) const {
-  return std::ranges::count_if(peers_, [&](const auto& entry) {
-    return is_in_service(entry.second, now) && entry.second.fitness.does_better_than(losses, now);
-  });
+Betters Peers::count_better(const Losses& losses, Instant now) const {
+  Betters betters;
+  for (const auto& [address, peer] : peers_) {
+    if (is_in_service(peer, now)) betters.consider(peer.fitness.at(now), losses);
+  }
+  return betters;
 }
 
-size_t Peers::told_better(Instant now) const {
-  size_t most = 0;
+Betters Peers::told_better(Instant now) const {
+  Betters most;
   for (const auto& [referee, told] : better_) {
-    if (now < told.good_until) most = std::max(most, told.number);
+    if (now < told.good_until) most = most.at_least(told.betters);
   }
   return most;
 }

@@ -16,7 +16,7 @@ class Peers {
   void hear(const Roll& roll, Instant now);
   void note_watcher(Ipv4 peer, Instant now);
   void hear(Ipv4 peer, const Fitness& fitness, Instant now);
-  void note_better(Ipv4 referee, uint16_t balancers, Instant now);
+  void note_better(Ipv4 referee, Betters betters, Instant now);
   void note_deaf(Ipv4 peer, Instant now);
   void note_starved(Ipv4 peer, Instant now);
 
@@ -48,9 +48,9 @@ class Peers {
   [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
 
   // How many in service do better, by their own word.
-  [[nodiscard]] size_t count_better(const Losses& losses, Instant now) const;
+  [[nodiscard]] Betters count_better(const Losses& losses, Instant now) const;
   // The most that a controller or a gate has lately counted.
-  [[nodiscard]] size_t told_better(Instant now) const;
+  [[nodiscard]] Betters told_better(Instant now) const;
 
   [[nodiscard]] bool reaches(Ipv4 peer, BackendId backend, Instant now) const;
 
@@ -84,9 +84,9 @@ class Peers {
     [[nodiscard]] bool reaches(BackendId backend, Instant now) const;
   };
 
-  // A number that a controller or a gate has given.
+  // What a controller or a gate has counted.
   struct Told {
-    size_t number = 0;
+    Betters betters;
     Instant good_until;
   };
 

@@ -26,6 +26,8 @@ struct Standing {
 // Applies must_leave() over time. What peers say is a little old, and they may be about to find the same trouble. So a
 // balancer leaves only once the rule has held for a while. It returns as soon as the rule does not hold, but a
 // link that keeps turning lossy is taken to be so for a while longer.
+//
+// The phones of a lost gate get nothing through. So for them it also leaves to fewer peers, while those have room.
 class Withdrawal {
  public:
   struct Measurements {
@@ -33,6 +35,7 @@ class Withdrawal {
     Handicap handicap;
     uint64_t regained = 0;  // How many times a lost gate has come back.
     Duration round{};       // Of polls.
+    uint64_t packets = 0;   // All that have come, fakes too.
   };
 
   explicit Withdrawal(const Peers& peers) : peers_(peers) {}
@@ -47,6 +50,9 @@ class Withdrawal {
   // Whether it has left, or will if nothing changes.
   [[nodiscard]] bool is_behind() const { return has_left_ || behind_for_ > Duration{}; }
 
+  // As in Fitness.
+  [[nodiscard]] bool has_room() const;
+
   // What to ask controllers and gates about.
   [[nodiscard]] const Losses& losses() const { return losses_; }
 
@@ -55,12 +61,16 @@ class Withdrawal {
 
  private:
   void note_handicap(Handicap handicap, Instant now);
+  void count_packets(uint64_t packets, Duration elapsed);
+  [[nodiscard]] bool fits_into(size_t peers_with_room) const;
 
   const Peers& peers_;
   Losses losses_;
   Handicap handicap_;
   HoldDown lossy_link_;
   uint64_t regained_ = 0;
+  uint64_t packets_ = 0;
+  double packets_per_s_ = 0;
   Instant reviewed_at_;
   Duration behind_for_{};
   Duration steady_for_{};  // Since a lost gate last came back.

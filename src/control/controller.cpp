@@ -203,7 +203,11 @@ void Controller::handle_status(const Received& message, const Status& status, In
   if (status.served_doors) gates_.handle(*status.served_doors, now);
 
   Status reply;
-  if (status.losses) reply.better_balancers = balancers_.better_than(from, *status.losses, now);
+  if (status.losses) {
+    const Betters betters = balancers_.better_than(from, *status.losses, now);
+    reply.better_balancers = betters.all;
+    reply.better_with_room = betters.with_room;
+  }
   if (status.wants_roll) reply.roll = balancers_.roll_for(from, now);
   if (status.wants_time && knows_time(now)) {
     reply.time = Signed<FleetTime>::by(signing_, {*status.wants_time, unix_ms(now)});

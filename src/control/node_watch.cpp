@@ -158,10 +158,12 @@ Roll NodeWatch::roll_for(Ipv4 asker, Instant now) const {
   return roll;
 }
 
-uint16_t NodeWatch::better_than(Ipv4 asker, const Losses& losses, Instant now) const {
-  return std::ranges::count_if(nodes_, [&](const auto& entry) {
-    return entry.first != asker && entry.second.ready(now) && entry.second.fitness.does_better_than(losses, now);
-  });
+Betters NodeWatch::better_than(Ipv4 asker, const Losses& losses, Instant now) const {
+  Betters betters;
+  for (const auto& [address, node] : nodes_) {
+    if (address != asker && node.ready(now)) betters.consider(node.fitness.at(now), losses);
+  }
+  return betters;
 }
 
 absl::flat_hash_set<Ipv4> NodeWatch::blocked_gates(Instant now) const {

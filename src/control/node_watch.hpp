@@ -48,7 +48,7 @@ class NodeWatch {
   [[nodiscard]] Roll roll_for(Ipv4 asker, Instant now) const;
   // Whether some node has run, and each that is up says which gates it reaches.
   [[nodiscard]] bool all_tell_reach(Instant now) const;
-  [[nodiscard]] uint16_t better_than(Ipv4 asker, const Losses& losses, Instant now) const;
+  [[nodiscard]] Betters better_than(Ipv4 asker, const Losses& losses, Instant now) const;
   [[nodiscard]] bool all_heard() const;
   // Whether every listed node, up or not, has said that it holds `version` or a later one.
   [[nodiscard]] bool all_hold(const Version& version) const;

@@ -68,6 +68,7 @@ struct Fitness {
   bool is_ready = false;
   uint16_t more_unproven = 0;    // How many did not fit.
   uint8_t loss_beside_more = 0;  // Then this stands for `loss_percent`, with which 0.6.0 would take the list for whole.
+  bool has_room = false;         // It gets so few packets that any host could carry them.
 
   // Cuts `unproven` to what a message holds. Call it last.
   void cut_to_fit() {
@@ -108,6 +109,23 @@ struct Fitness {
     field(7, self.is_ready);
     field(8, self.more_unproven);
     field(9, self.loss_beside_more);
+    field(10, self.has_room);
+  }
+};
+
+// How many balancers do better than one that has some losses.
+struct Betters {
+  uint16_t all = 0;
+  uint16_t with_room = 0;
+
+  // For each balancer in service. `fitness` is null if it has not lately said.
+  void consider(const Fitness* fitness, const Losses& losses) {
+    if (fitness == nullptr || !fitness->does_better_than(losses)) return;
+    ++all;
+    if (fitness->has_room) ++with_room;
+  }
+  [[nodiscard]] Betters at_least(const Betters& other) const {
+    return {std::max(all, other.all), std::max(with_room, other.with_room)};
   }
 };
 
@@ -124,9 +142,6 @@ class HeardFitness {
 
   [[nodiscard]] bool lacks_router(Instant now) const {
     return at(now) != nullptr && fitness_.router == RouterSign::none;
-  }
-  [[nodiscard]] bool does_better_than(const Losses& other, Instant now) const {
-    return at(now) != nullptr && fitness_.does_better_than(other);
   }
 
  private:

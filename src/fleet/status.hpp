@@ -142,6 +142,7 @@ struct Status {
   std::vector<Reach> reach;
   std::optional<Losses> losses;  // A controller or a gate answers with `better_balancers`.
   std::optional<uint16_t> better_balancers;
+  uint16_t better_with_room = 0;      // Of those, as in Betters.
   std::optional<Version> wants_roll;  // The sender's version. A controller answers with `roll`.
   std::optional<Roll> roll;
   std::optional<ServedDoors> served_doors;
@@ -179,6 +180,7 @@ struct Status {
     field(72, self.time);
     field.fixed(31, self.rebalance);
     field(60, self.routers);
+    field(49, self.better_with_room);
   }
 };
 

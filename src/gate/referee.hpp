@@ -20,11 +20,12 @@ class Referee {
     if (status.is_deaf) deaf_until_[message.from] = now + lifetime;
     if (status.fitness) balancers_[message.from] = {*status.fitness, now + lifetime};
     if (!status.losses) return;
-    const auto better = std::ranges::count_if(balancers_, [&, &losses = *status.losses](const auto& entry) {
-      const auto& [fitness, good_until] = entry.second;
-      return entry.first != message.from && now < good_until && fitness.is_ready && fitness.does_better_than(losses);
-    });
-    channel_.reply(message, Status{.better_balancers = static_cast<uint16_t>(better)});
+    Betters betters;
+    for (const auto& [balancer, heard] : balancers_) {
+      if (balancer != message.from && now < heard.good_until && heard.fitness.is_ready)
+        betters.consider(&heard.fitness, *status.losses);
+    }
+    channel_.reply(message, Status{.better_balancers = betters.all, .better_with_room = betters.with_room});
   }
 
   void tick(Instant now) {

@@ -81,13 +81,13 @@ class Partition {
   }
 
   // From themselves, or from one controller or gate.
-  [[nodiscard]] bool hears_that_half_are_whole(Ipv4 balancer) const {
-    const auto half_reach = [&](Ipv4 listener) {
+  [[nodiscard]] bool hears_of_a_whole_one(Ipv4 balancer) const {
+    const auto one_reaches = [&](Ipv4 listener) {
       const auto tells = [&](Ipv4 other) { return is_whole(other) && network_.passes(other, listener); };
-      return 2 * std::ranges::count_if(balancers_, tells) >= std::ssize(balancers_);
+      return std::ranges::any_of(balancers_, tells);
     };
-    const auto tells_it = [&](Ipv4 node) { return network_.joins(balancer, node) && half_reach(node); };
-    return half_reach(balancer) || std::ranges::any_of(world_.plan.fleet.controllers, tells_it) ||
+    const auto tells_it = [&](Ipv4 node) { return network_.joins(balancer, node) && one_reaches(node); };
+    return one_reaches(balancer) || std::ranges::any_of(world_.plan.fleet.controllers, tells_it) ||
            std::ranges::any_of(gates_, tells_it);
   }
 
@@ -96,7 +96,7 @@ class Partition {
     const auto loses = [&](Ipv4 balancer) { return is_routed(balancer) && !has_way(balancer, gate); };
     if (std::ranges::none_of(balancers_, carries)) return false;
     const bool owed =
-        std::ranges::all_of(balancers_, [&](Ipv4 one) { return !loses(one) || hears_that_half_are_whole(one); });
+        std::ranges::all_of(balancers_, [&](Ipv4 one) { return !loses(one) || hears_of_a_whole_one(one); });
     ++world_.tally[!owed ? "backends that a balancer lacks and has no grounds to yield for"
                    : std::ranges::any_of(balancers_, loses) ? "backends that a balancer must yield for"
                                                             : "backends to which every routed balancer has a way"];

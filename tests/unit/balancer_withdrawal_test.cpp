@@ -8,7 +8,16 @@ struct Withdrawal : ::testing::Test, BalancerRig {
   Withdrawal() : BalancerRig(4, 8) { let_gates_count(); }
 
   size_t ready_after(Duration time) {
-    run_for(time);
+    for (; time > Duration{}; time -= tick_interval) {
+      for (size_t node = 0; node < nodes.size(); ++node) {
+        if (nodes[node].machine->ready()) counts.at(node).forwarded += packets_per_s * tick_interval / 1s / ready();
+        nodes[node].machine->set_engine_counts(counts.at(node));
+      }
+      run_for(tick_interval);
+    }
+    return ready();
+  }
+  [[nodiscard]] size_t ready() const {
     return std::ranges::count_if(nodes, [](const Node& node) { return node.machine->ready(); });
   }
   void afflict(size_t count, HostFault::Extent extent) {
@@ -36,6 +45,9 @@ struct Withdrawal : ::testing::Test, BalancerRig {
   void expect_all_stay() {
     for (int spell = 0; spell < 200; ++spell) ASSERT_EQ(ready_after(100ms), 4);
   }
+
+  uint64_t packets_per_s = 0;  // In the whole fleet.
+  std::array<PacketCounts, 4> counts;
 };
 
 TEST_F(Withdrawal, AFaultOfOneFamilyTakesOutAtMostHalfOfTheBalancers) {
@@ -97,8 +109,20 @@ TEST_F(Withdrawal, OneThatLacksAGateAndADetourLeavesWhileOthersGetTraffic) {
   EXPECT_EQ(ready_after(1s), 4);
 }
 
-TEST_F(Withdrawal, MostBalancersDoNotLeaveForOneGate) {
+TEST_F(Withdrawal, MostBalancersOfABusyFleetDoNotLeaveForOneGate) {
+  packets_per_s = 12'000;
   cut_off(3, 1);
+  expect_all_stay();
+}
+
+TEST_F(Withdrawal, InAQuietFleetTheyDoUntilItGetsBusy) {
+  packets_per_s = 8'000;
+  cut_off(3, 1);
+  EXPECT_EQ(ready_after(6s), 1);
+  packets_per_s = 18'000;
+  for (int spell = 0; spell < 100; ++spell) ASSERT_EQ(ready_after(100ms), 1);
+  packets_per_s = 200'000;
+  EXPECT_EQ(ready_after(2s), 4);
   expect_all_stay();
 }
 
