@@ -100,6 +100,7 @@ class Inquiry {
   [[nodiscard]] std::optional<BackendId> testator() const { return testator_; }
   [[nodiscard]] bool is_wide() const { return wide_; }
   [[nodiscard]] const Lookup& question() const { return question_; }
+  [[nodiscard]] uint32_t echo() const { return echo_; }
   [[nodiscard]] FlowHash hash() const { return hash_; }
   [[nodiscard]] std::span<Candidate> candidates() { return candidates_; }
 

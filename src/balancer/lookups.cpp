@@ -18,6 +18,7 @@ constexpr std::array<uint8_t, Inquiry::max_asks> rounds_until_ask = {0, 1, 12}; 
 constexpr size_t max_rounds_per_tick = 2'048;
 constexpr size_t max_orphans_rounds_per_tick = 1'024;
 constexpr Duration longest_gathering = 50ms;
+constexpr Duration longest_idle_tick = 20ms;  // A thread that comes later has no time to spare.
 
 // By then the phone has sent the packet again, and its connection may have ended. Only a pause holds one so long.
 constexpr Duration longest_hold = 3s;
@@ -359,7 +360,7 @@ void Lookups::ask(Pending& pending, bool is_new_round) {
 
 void Lookups::take(BackendId gate, const LookupAnswer& answer, Instant now) {
   const auto found = pending_.find(answer.serial >> edition_bits);
-  if (found == pending_.end()) return;
+  if (found == pending_.end()) return former_ports_.take(gate, answer);
   if (answer.ownership == Ownership::established) return finish(found, gate, now);
 
   // A SYN and its retransmission can reach two backends, so a half-open owner waits for the others' answers.
@@ -395,6 +396,7 @@ void Lookups::answer_recall(const Received& message, const Lookup& question) {
 void Lookups::tick(Duration elapsed, Instant now) {
   for (Budget* budget : {&repeats_, &impatience_, &proofs_, &long_shots_, &recalls_, &leaps_}) budget->earn(elapsed);
   obituaries_.tick(elapsed, now);
+  if (elapsed < longest_idle_tick) former_ports_.tick();
   if (now >= next_second_) {
     next_second_ = now + 1s;
     std::ranges::fill(by_flow_, 0);
@@ -524,6 +526,10 @@ void Lookups::expire(PendingMap::iterator found, Instant now) {
   if (!owner && !pending.is_referred && pending.inquiry.expects_reply() && pending.inquiry.all_answered() &&
       !poller_.any_silent())
     obituaries_.refer_to_all(pending.inquiry.orphan());
+  if (!owner && pending.inquiry.expects_reply() && !pending.inquiry.any(&Candidate::has_evidence)) {
+    const Lookup& question = pending.inquiry.question();
+    former_ports_.suspect({question.flow, question.seq, question.ack, pending.inquiry.echo()});
+  }
   if (owner || pending.inquiry.all_answered() || !pending.latecomer) return finish(found, owner, now);
   const uint64_t key = found->first;
   const auto [errand, arrival, place] = *pending.latecomer;

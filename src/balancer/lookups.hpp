@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "balancer/former_ports.hpp"
 #include "balancer/inquiry.hpp"
 #include "balancer/obituaries.hpp"
 #include "balancer/outbox.hpp"
@@ -136,6 +137,7 @@ class Lookups {
   Channel& channel_;
   Outbox& outbox_;
   Obituaries obituaries_{channel_};
+  FormerPorts former_ports_{view_.tables(), claims_, poller_};
   PendingMap pending_;
   Questions questions_{poller_};
   Instant questions_sent_at_;
