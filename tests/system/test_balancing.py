@@ -3,6 +3,7 @@
 import collections
 import json
 import subprocess
+import time
 
 from conftest import BIN, eventually
 
@@ -104,6 +105,7 @@ def test_a_server_that_reports_more_load_gets_fewer_connections(lab, tmp_path):
                     "--ready-check", f"http://127.0.0.1:8080/load-{number}")
     eventually(lambda: [(one["health"], one["load"]) for one in fleet.hover("status")["backends"]]
                == [("up", 0.8), ("up", 0.4), ("up", 0.4)])
+    time.sleep(2)  # The balancers poll for themselves, and a burst before they have would all go to one or two.
     held, busy = dial(900), fleet.address("backend:0")
     fleet.hover("settings", "--balance", "load")
     assert fleet.hover("status")["loads_missing"] == 0
