@@ -93,6 +93,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [blocked_address_still_sends_icmp](blocked_address_still_sends_icmp.md) | A blocked address can still send ICMP errors |
 | [blocked_control_port_empties_ecmp](blocked_control_port_empties_ecmp.md) | Blocking UDP 6081 on every balancer withdrew them all |
 | [blocked_log_stops_a_node](blocked_log_stops_a_node.md) | A log that blocks stops a node |
+| [bogon_list_is_refused](bogon_list_is_refused.md) | A list of bogons was refused where BFD is link-local |
 | [bounced_syns_keep_to_a_dead_path](bounced_syns_keep_to_a_dead_path.md) | Bounced SYNs kept to a dead path |
 | [bound_servers_reply_is_cut_short](bound_servers_reply_is_cut_short.md) | A short outage cuts the reply of a server that is bound to a device |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
@@ -190,6 +191,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [first_message_read_after_each_timeout](first_message_read_after_each_timeout.md) | A first message was read again after each timeout of its socket |
 | [five_syns_let_a_message_be_read_twice](five_syns_let_a_message_be_read_twice.md) | Five unfinished SYNs let a message be read twice |
 | [flipped_bit_in_database](flipped_bit_in_database.md) | A member with a flipped bit served for ever |
+| [flood_cancels_a_slow_start](flood_cancels_a_slow_start.md) | A SYN flood cancelled a slow start |
 | [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
 | [flood_leaves_phones_unaccepted](flood_leaves_phones_unaccepted.md) | A small flood left connected phones unaccepted |
 | [flood_on_removed_service_is_charged_to_default](flood_on_removed_service_is_charged_to_default.md) | A flood on a service that was being removed was charged to the default one |
@@ -290,6 +292,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [link_local_host_loses_ipv6](link_local_host_loses_ipv6.md) | A host with only link-local IPv6 never gets a shared address |
 | [link_returns_without_ipv6](link_returns_without_ipv6.md) | A balancer whose link returns never announces IPv6 again |
 | [listener_segment_size](listener_segment_size.md) | A server's segment size was ignored |
+| [load_test_races_the_polls](load_test_races_the_polls.md) | The test of balancing by load took from 6 to 38 s |
 | [local_redirect_passes_health](local_redirect_passes_health.md) | A redirect to another local port passed for healthy |
 | [lodger_drops_firewalls_reset](lodger_drops_firewalls_reset.md) | A gate on a balancer's host drops its firewall's reset |
 | [log_hides_a_services_removal](log_hides_a_services_removal.md) | `hover log` hid a service's removal |
@@ -540,6 +543,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [stamped_acks_block_lookups](stamped_acks_block_lookups.md) | One sender's bounced fakes filled the room for lookups |
 | [starved_balancer_loses_passed_syns](starved_balancer_loses_passed_syns.md) | A starved balancer lost the SYNs that gates passed on |
 | [status_lacks_ready_column](status_lacks_ready_column.md) | Status did not show which controllers were ready |
+| [steady_mute_backend_is_found_late](steady_mute_backend_is_found_late.md) | A backend that lost most replies in a flood was found 2 s later than by 0.6.0 |
 | [stopped_balancer_fails_removals](stopped_balancer_fails_removals.md) | `remove --wait` failed with "not an object" |
 | [strict_filter_returns](strict_filter_returns.md) | A strict reverse-path filter comes back under a running gate |
 | [surplus_syn_finds_no_backend](surplus_syn_finds_no_backend.md) | A SYN that was passed on for the shares' sake was never answered |

@@ -3,20 +3,22 @@
 - **Found by:** A model tester.
 - **How it showed:** A NAT gave 20 idle phones new ports. Plain Linux resets such a phone at once. Behind the fleet they retransmit until they time out.
 - **Cause:** A reset needs evidence that some backend opened the connection, and none opened this 5-tuple.
-- **Why there is no fix:** Every kind of evidence is keyed by the flow's hash, which the new port changes. The stamp's check and the cookie's mask then read as noise, and no claim, entry or grave is found.
+- **Fix, for clients with stamps:** If a segment that nothing speaks for comes again, its balancer tries the echo under all 65,536 ports (`balancer/former_ports.cpp`). It looks for one under which the echo is the stamp of a gate that claims that 5-tuple, and asks that gate whether the segment's numbers are its connection's. If so, that gate resets the client at its new port. All 20 are now reset within about 2 s.
+  A stranger would have to match a stamp, a claim and both numbers of a connection from its own address. No message is new, so gates of 0.6.0 take part.
+- **Cost:** A search takes a quarter of the ports in each tick that is on time, so a balancer tells 25 clients a second. A flood that repeats its fakes can use that up, but can take no more CPU.
+- **What is left:** A client without stamps, or with a new address, or whose server has closed the connection meanwhile. Every kind of evidence is keyed by the flow's hash, which the new port changes. The stamp's check and the cookie's mask then read as noise, and no claim, entry or grave is found.
 
   | Tried on paper | Why not |
   | --- | --- |
   | Reset when every gate has said no | A live connection looks the same if it is on a server that has yet to join the fleet, as in a migration, or on one that left it. So does every fake ACK, whose RST would go to the forged address |
   | The same, but only for a flow that has kept coming for 15 s | That phone counts as broken already, and fakes that come once draw nothing. But a flood can repeat itself, and a backend that a lost store has dropped from the set would lose connections that promise 1 covers |
   | Try the stamp under each of the 65,536 ports | A stamp has 24 bits. With 1,800 backends, seven ports pass for any timestamp |
-  | The same, and ask for a claim too | It costs 65,536 hashes for each unknown packet, misses a new address and phones without stamps, and lets a flood use up the balancer |
   | Look the socket up by its two numbers | That needs a second copy of every socket's numbers, kept current, and a question to every gate |
   | The same, now that [wills](../wills.md) are that copy | Nothing in the packet says whose will to search, so each unknown ACK still costs 1,800 questions. A balancer's 20,000 a second would tell 11 phones, and 11 fakes would use them up |
 
 - **What helps:** Keepalives that are more frequent than the NAT's timeout, and a `TCP_USER_TIMEOUT` on the phone.
-- **Test:** `tests/finds/clients/test_nat_forgets_phone.py`.
-- **Status:** Open, with no fix that keeps to proof of ownership.
+- **Test:** `tests/finds/clients/test_nat_forgets_phone.py`, whose case without timestamps is marked, and `NewPort.*`.
+- **Status:** Open for those clients.
 
 ## Two runs
 
