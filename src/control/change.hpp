@@ -123,8 +123,8 @@ struct Change {
   Duration waited{};  // Since it was first sent. A drain's deadline counts from then.
   // Its sender gives up then, and may go on to ask for the opposite. So it is not taken to the store any later.
   Instant expires = Instant::max();
-  uint64_t as_of = UINT64_MAX;         // The latest date that its sender had seen.
-  std::optional<Instant> received_at;  // By this host's kernel, which goes on while the controller is paused.
+  uint64_t as_of = UINT64_MAX;        // The latest date that its sender had seen.
+  std::optional<Instant> sent_after;  // The earliest that it can have left its sender.
 
   std::string service{default_name};
   // For `add` and `apply`: the pool of each target that names none. A list then leaves the other pools alone.

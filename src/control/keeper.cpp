@@ -4,6 +4,7 @@ namespace hover {
 namespace {
 
 constexpr Duration longest_election = 2s;
+constexpr Duration least_patience = 500ms;  // No sender is expected to give up sooner.
 constexpr size_t max_waiting = 4096;
 
 Outcome unavailable(std::string reason) { return {.effect = {Ruling::unavailable, std::move(reason)}}; }
@@ -53,6 +54,19 @@ std::string Keeper::why_unavailable(Instant now) const {
   if (current(now) && !why.empty()) return why;
   return fmt::format("no quorum of controllers answered in time; send the request again with the same request_id{}",
                      why.empty() ? "" : " (" + why + ")");
+}
+
+std::optional<uint64_t> Keeper::fence_for(const Change& change, Instant now) const {
+  const bool is_guarded = change.as_of != UINT64_MAX || change.expires != Instant::max();
+  if (is_guarded || !change.sent_after || now - *change.sent_after < least_patience) return std::nullopt;
+  return milestones_.reached_at(*change.sent_after);
+}
+
+Outcome Keeper::as_late(Outcome outcome) {
+  if (outcome.effect.ruling != Ruling::overtaken) return outcome;
+  return unavailable(
+      "the request or its connection has waited, and it could undo a change that was made meanwhile; send it again if "
+      "it stands, or give as_of");
 }
 
 std::string Keeper::new_request_id() { return fmt::format("{:016x}/{}", seed_, ++requests_made_); }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "control/milestones.hpp"
 #include "control/request_log.hpp"
 #include "fleet/records/copy.hpp"
 
@@ -86,11 +87,17 @@ class Keeper {
   }
   // Answers the requests that have an outcome, if `is_confirmed` says so. The others lose theirs.
   void finish(const std::function<bool(const Request&)>& is_confirmed);
+  // A request that gives neither `as_of` nor its patience may be so old that its sender has asked for the opposite
+  // since. If so, this is how far the store had come when it can first have been sent. It may undo nothing later.
+  [[nodiscard]] std::optional<uint64_t> fence_for(const Change& change, Instant now) const;
+  // Explains an outcome that such a fence has caused.
+  [[nodiscard]] static Outcome as_late(Outcome outcome);
   [[nodiscard]] std::string new_request_id();
   [[nodiscard]] std::string why_unavailable(Instant now) const;
 
   uint64_t seed_;
   std::deque<Request> waiting_;
+  Milestones milestones_;
   bool has_committed_ = false;
   bool may_found_ = false;                // An empty store under a fleet that has no set gets an empty set.
   bool lost_ = false;                     // A confirmed read has left the store behind the fleet.

@@ -11,23 +11,6 @@ constexpr size_t max_targets = 2048;
 // A copy of which nothing has come in this time may have a retired key, and never come. A restore is then the only way
 // on.
 constexpr Duration fetch_patience = 5s;
-// A sender may give up on a request that waits this long, and ask another controller for the opposite.
-constexpr Duration least_patience = 500ms;
-
-// A request that gives neither `as_of` nor its patience may then alter nothing that was asked for after it came.
-Outcome add_unless_late(Draft& draft, const Change& change, uint64_t unix_ms, Instant now) {
-  const bool is_guarded = change.as_of != UINT64_MAX || change.expires != Instant::max();
-  if (is_guarded || !change.received_at || now - *change.received_at < least_patience) return draft.add(change);
-  Change late = change;
-  late.as_of = (unix_ms - std::min<uint64_t>(unix_ms, (now - *change.received_at) / 1ms)) * 1000;
-  Outcome outcome = draft.add(late);
-  if (outcome.effect.ruling == Ruling::overtaken) {
-    outcome.effect = {
-        Ruling::unavailable,
-        "the request was held up, and a later one has changed the same thing; send it again if it stands"};
-  }
-  return outcome;
-}
 
 Archive fold(const CopyParts& parts) {
   Archive archive;
@@ -102,6 +85,7 @@ std::string_view RecordKeeper::trouble(Instant now) const {
 }
 
 void RecordKeeper::tick(const FleetWitness& fleet, Instant now) {
+  milestones_.note(archive_.records.latest().clock, now);
   replica_.recall_time(archive_.records.latest().clock / 1000);
   unix_ms_ = replica_.unix_ms(now);
   failing_since_ = current(now) ? std::optional<Instant>() : failing_since_.value_or(now);
@@ -136,7 +120,13 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
     const bool is_restore = request.change->op == Op::restore;
     if (lost_ && (!is_restore || now < level_at_ + fetch_patience)) continue;
     if (!is_restore && (archive_.is_empty() || !replica_.clocks_agree())) continue;
-    request.outcome = add_unless_late(draft, *request.change, unix_ms_, now);
+    if (const std::optional<uint64_t> fence = fence_for(*request.change, now)) {
+      Change fenced = *request.change;
+      fenced.as_of = *fence;
+      request.outcome = as_late(draft.add(fenced));
+    } else {
+      request.outcome = draft.add(*request.change);
+    }
     targets += is_restore ? max_targets : request.change->targets.size();
     ++taken;
   }

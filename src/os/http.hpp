@@ -22,8 +22,9 @@ struct HttpRequest {
   std::string body;
   // When the client gives up, on the clock of the side that holds this. The server's is never later than the client's.
   Instant expires = Instant::max();
-  // When the server's kernel had its head. If that came with the handshake's end, it is the connection's start.
-  Instant received_at;
+  // The earliest that the client can have sent it. A request that the network held up looks like one that came after a
+  // rest, so this is the connection's start or its last response.
+  Instant sent_after;
   std::string target;      // A client sends this, if there is one, as it is and in place of the path and the query.
   bool wants_body = true;  // Otherwise a client returns as soon as it has the status.
   std::function<bool()> is_wanted;  // If it is set, a client asks it once it has connected, and may then send nothing.

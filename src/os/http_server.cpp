@@ -37,7 +37,6 @@ struct Connection {
   // The client writes its next request after this, since it waits for TLS's handshake or for the last response.
   // It is by now(), as a request's expiry is. Beast's timers go by a clock that stops while the host is suspended.
   Instant spoken_at = now();
-  Instant shaken_at;  // When its TLS handshake ended, until its first request has been answered.
 };
 
 // One request, from its first byte until its response has been sent.
@@ -198,7 +197,6 @@ class HttpServer::Listener {
     TlsStream secure(plain, *tls);
     plain.expires_after(patience);
     co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-    connection->shaken_at = now();
     co_await serve(secure, *connection);
   }
 
@@ -215,7 +213,6 @@ class HttpServer::Listener {
       // A place bounds memory, so a client that is slow to read a small answer need not hold one.
       if (response.body.size() <= small_body_bytes) exchange.place.reset();
       connection.spoken_at = now();
-      connection.shaken_at = {};
       co_await write_response(stream, std::move(response), keep_alive);
     }
   }
@@ -234,9 +231,8 @@ class HttpServer::Listener {
     if (error) co_return explain(error);
     auto head = read_head(parser.get());
     if (!head) co_return error_response(400, "the request's target is not a valid path");
-    head->received_at = last_received_at(connection.plain.socket());
-    // It was sent with the end of the handshake, so whatever held that up has held it up too.
-    if (head->received_at < connection.shaken_at + 100ms) head->received_at = connection.spoken_at;
+    // A client that pipelines its requests does not wait for the last response.
+    head->sent_after = std::min(connection.spoken_at, last_received_at(connection.plain.socket()));
     const auto larger = options_.larger_bodies.find(head->path);
     const size_t limit = larger != options_.larger_bodies.end() ? larger->second : options_.max_body_bytes;
     const auto too_large = [&] { return error_response(413, fmt::format("the body must be {} bytes at most", limit)); };

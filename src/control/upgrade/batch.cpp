@@ -97,7 +97,7 @@ Batch::Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool 
       footing_(ledger.footing()),
       counter_(roster_.set.counter + 1) {}
 
-Outcome Batch::add(const Change& change) {
+Outcome Batch::add(const Change& change, std::optional<uint64_t> fence) {
   if (!change.only_service.empty()) {
     return {.effect = {Ruling::forbidden,
                        "token: it is limited to one service, which needs format 2; run `hover upgrade finish` first"}};
@@ -115,6 +115,9 @@ Outcome Batch::add(const Change& change) {
     Roster scratch = roster_;
     return {.effect = apply_change(scratch, change, counter_)};
   }
+
+  if (fence && change.op != Op::restore && (*fence != ledger_.head().sequence || !log_.empty()))
+    return {.effect = {Ruling::overtaken}};
 
   // Even "already so" must not be undone by a set from before.
   if (footing_.loss != StoreLoss::none && change.op != Op::restore && would_succeed(change)) {

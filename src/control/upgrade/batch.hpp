@@ -16,7 +16,8 @@ class Batch {
   Batch(const Ledger& ledger, SharedSet fleet, uint64_t unix_seconds, bool blind = false);
 
   // The outcome's version has no hash of the content, which is known only after the commit.
-  Outcome add(const Change& change);
+  // This format does not say all that a request named, so one with a `fence` may follow no record but that one.
+  Outcome add(const Change& change, std::optional<uint64_t> fence = std::nullopt);
 
   // A restore without a backup, which opens an epoch even if the batch is blind.
   void open_epoch(const std::string& request_id);

@@ -37,7 +37,7 @@ std::optional<StoreCall> Committer::poll_call(const FleetWitness& fleet, Instant
   size_t taken = 0;
   for (Request& request : waiting_) {
     if (!ready(request)) continue;
-    request.outcome = request.change ? batch.add(*request.change) : Outcome{};
+    request.outcome = request.change ? as_late(batch.add(*request.change, fence_for(*request.change, now))) : Outcome{};
     if (++taken == max_batch) break;
   }
   if (first_settings_ && (new_epoch || catch_up || may_commit({.op = Op::settings}, fleet)))

@@ -28,7 +28,7 @@ class Committer : public Keeper {
 
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
 
-  void tick(const FleetWitness& /*fleet*/, Instant /*now*/) override {}
+  void tick(const FleetWitness& /*fleet*/, Instant now) override { milestones_.note(ledger_.head().sequence, now); }
   [[nodiscard]] Version version() const override {
     return {ledger_.roster().set.epoch, ledger_.roster().set.counter, ledger_.head().record};
   }

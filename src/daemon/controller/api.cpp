@@ -259,7 +259,7 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   change.who = token->name;
   change.only_service = token->service;
   change.expires = request.expires;
-  change.received_at = request.received_at;
+  change.sent_after = request.sent_after;
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome,
                                                                    const std::vector<Ipv4>& silent) {
     if (outcome.effect.ruling != Ruling::done) return refusal(outcome.effect);

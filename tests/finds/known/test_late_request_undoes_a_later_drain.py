@@ -10,8 +10,9 @@ import time
 
 import pytest
 
-from control_plane import backend, founded  # noqa: F401
-from known import known_issue
+from control_plane import HOVER, backend, founded  # noqa: F401
+from operator_kit import Plane
+from releases import last_program
 from stream_kit import TRIGGER
 
 
@@ -53,15 +54,27 @@ def relay(client, address, passes, cuts_handshake):
 
 
 @TRIGGER
-@pytest.mark.parametrize("held", [
-    "handshake", "body", pytest.param("whole_request", marks=known_issue("Lost changes", at="BROKEN"))])
+@pytest.mark.parametrize("held", ["handshake", "body", "whole_request", "first_request"])
 def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, held, trigger):  # noqa: F811
+    check_held_request(founded, held, trigger)
+
+
+@TRIGGER
+def test_nor_does_one_in_format_1(tmp_path, trigger):
+    with Plane(tmp_path / "plane") as plane:
+        plane.program = last_program(tmp_path)
+        plane.bootstrap()
+        plane.restart_on(HOVER)
+        check_held_request(plane, "whole_request", trigger)
+
+
+def check_held_request(plane, held, trigger):
     """Part of an `undrain` comes a second late, after a drain. In the control it comes before the drain."""
     def finish():
         passes.set()
         return link.getresponse().status
 
-    plane, target, passes = founded, backend(0), threading.Event()
+    target, passes = backend(0), threading.Event()
     plane.change("add", [backend(number) for number in range(3)])
     near, far = socket.socketpair()
     passes.set()
@@ -69,9 +82,11 @@ def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, held, 
     link, body = plane.connect(0), json.dumps({"op": "undrain", "backends": [target]}).encode()
     link.sock = plane.tls.wrap_socket(near, server_hostname=plane.addresses[0])
     link.sock.settimeout(10)
-    if held != "handshake":
+    if held == "first_request":
+        time.sleep(0.2)
+    elif held != "handshake":
         assert plane.ask(0, "/v1/backends", connection=link)[0] == 200
-    if held == "whole_request":
+    if held.endswith("request"):
         passes.clear()
     link.request("POST", "/v1/changes", None, {"Authorization": f"Bearer {plane.token}", "Content-Length": len(body)})
     time.sleep(0.3)
@@ -86,10 +101,21 @@ def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, held, 
     assert state == "draining", f"BROKEN: the last request was an acknowledged drain, and the backend is {state}"
 
 
-def test_a_prompt_request_on_a_connection_that_was_opened_ahead_succeeds(founded):  # noqa: F811
-    founded.change("add", [backend(number) for number in range(3)])
-    spare = founded.connect(0)
-    spare.connect()
+def test_a_connection_that_has_rested_costs_at_most_one_retry(founded):  # noqa: F811
+    """Its request looks just like one that was held up, so it is refused if it would undo a change made meanwhile."""
+    def undrain(link, number, **fields):
+        return founded.ask(0, "/v1/changes", {"op": "undrain", "backends": [backend(number)], **fields},
+                           connection=link)[0]
+
+    founded.change("add", [backend(number) for number in range(5)])
+    links = [founded.connect(0) for _ in range(4)]
+    founded.change("drain", [backend(0)], nodes=[0])
+    for link in links:
+        link.connect()
+    assert founded.ask(0, "/v1/changes", {"op": "drain", "backends": [backend(1)]}, connection=links[1])[0] == 200
     time.sleep(1)
-    founded.change("drain", [backend(0)])
-    assert founded.ask(0, "/v1/changes", {"op": "undrain", "backends": [backend(0)]}, connection=spare)[0] == 200
+    founded.change("drain", [backend(2), backend(3)])
+    assert undrain(links[0], 0) == 200, "the drain came before the connection"
+    assert undrain(links[1], 1) == 200, "the drain came on this connection"
+    assert undrain(links[2], 2, as_of=founded.read("/v1/status")["date"]) == 200
+    assert [undrain(links[3], 3), undrain(links[3], 3)] == [503, 200]
