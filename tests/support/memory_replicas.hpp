@@ -56,6 +56,7 @@ class MemoryReplicas {
     bool etcd_fails = false;
     bool etcd_cut_off = false;
     uint64_t clock_ms = 1'800'000'000'000;  // At Instant{}.
+    Duration lost{};                        // Its clocks are so far behind, since it went back to a snapshot.
     size_t bytes_written = 0;
   };
 
@@ -73,7 +74,7 @@ class MemoryReplicas {
     std::erase_if(questions_, [&](const auto& one) {
       const auto [from, to, broken] = one.second;
       if (!broken && joins(from, to)) return false;
-      hosts[from].replica->handle_report(to, std::nullopt, now);
+      hosts[from].replica->handle_report(to, std::nullopt, now - hosts[from].lost);
       return true;
     });
     for (auto& [address, host] : hosts) {
@@ -94,7 +95,8 @@ class MemoryReplicas {
     return from == to || (!hosts.at(from).cut_off && !hosts.at(to).cut_off);
   }
 
-  void serve(Ipv4 address, Host& host, Instant now) {
+  void serve(Ipv4 address, Host& host, Instant true_now) {
+    const Instant now = true_now - host.lost;
     Replica::Work work = host.replica->poll(now, host.clock_ms + now.time_since_epoch() / 1ms);
     if (work.write) {
       if (!host.disk_fails) host.disk.write(*work.write);
@@ -115,11 +117,13 @@ class MemoryReplicas {
     }
     for (const auto& [to, question] : work.questions) {
       questions_[++last_ticket_] = {address, to, !joins(address, to)};
-      if (joins(address, to)) hosts[to].replica->handle_question(last_ticket_, question, now);
+      if (joins(address, to)) hosts[to].replica->handle_question(last_ticket_, question, true_now - hosts[to].lost);
     }
     for (auto& [ticket, report] : work.answers) {
-      if (const auto asked = questions_.extract(ticket))
-        hosts[asked.mapped().from].replica->handle_report(address, std::move(report), now);
+      const auto asked = questions_.extract(ticket);
+      if (!asked) continue;
+      const Host& asker = hosts[asked.mapped().from];
+      asker.replica->handle_report(address, std::move(report), true_now - asker.lost);
     }
   }
 

@@ -54,7 +54,7 @@ class Plane {
   static Ipv4 address(size_t node) { return {static_cast<uint32_t>(node + 1)}; }
   MemoryReplicas::Host& host(size_t node) { return rig.hosts[address(node)]; }
   Replica* replica(size_t node) { return host(node).replica; }
-  bool serves(size_t node) { return replica(node) != nullptr && replica(node)->has_quorum(now); }
+  bool serves(size_t node) { return replica(node) != nullptr && replica(node)->has_quorum(now - host(node).lost); }
   const Numbers& numbers(size_t node) { return nodes_[node].contents.numbers; }
 
   void stop(size_t node) { rig.stop(address(node)); }
@@ -70,6 +70,18 @@ class Plane {
   void boot(size_t node, Bytes file, bool bootstrap = false) {
     host(node).disk = {std::move(file)};
     start(node, bootstrap);
+  }
+
+  // Saves the whole machine, which must be idle. The result takes it back, with its clocks.
+  auto snapshot(size_t node) {
+    return [this, node, at = now, machine = host(node), memory = *replica(node), contents = nodes_[node].contents] {
+      stop(node);
+      nodes_[node].contents = contents;
+      nodes_[node].replica = std::make_unique<Replica>(memory);
+      host(node) = machine;
+      host(node).replica = nodes_[node].replica.get();
+      host(node).lost += now - at;
+    };
   }
 
   bool propose(size_t node) {
@@ -160,6 +172,38 @@ TEST(Store, OldDiskDoesNotVoteWithOneThatLags) {
 
 // A snapshot of a whole machine brings back the proof that its disk is current, too.
 TEST(Store, ResumedSnapshotDoesNotVoteWithOneThatLags) {
+  Plane plane;
+  ASSERT_TRUE(plane.add(0));
+  const auto resume = plane.snapshot(1);
+  const auto etcd = plane.rig.clusters;
+  plane.stop(2);
+  ASSERT_TRUE(plane.add(0));
+  plane.run(5s);
+  plane.stop(0);
+  plane.rig.clusters = etcd;
+  resume();
+  plane.run(1s);
+  plane.start(2);
+  plane.run(30s);
+  EXPECT_FALSE(plane.serves(1) || plane.serves(2));
+  plane.start(0);
+  plane.run(10s);
+  for (size_t node = 0; node < 3; ++node) EXPECT_TRUE(plane.serves(node) && plane.numbers(node).contains(2));
+}
+
+TEST(Store, NeitherASetClockNorAFastOneNorAPausePassesForASnapshot) {
+  Plane plane;
+  plane.stop(0);
+  plane.host(2).clock_ms += 3'600'000;
+  plane.run(1s);
+  plane.now += 100s;
+  plane.host(2).lost = -8s;
+  plane.run(1s);
+  EXPECT_TRUE(plane.serves(1) && plane.serves(2));
+}
+
+// To both that are left, this is a run in which one was restarted and the third made no change.
+TEST(Store, NorDoesASnapshotVoteWhoseClockHasRunOn) {
   Plane plane;
   ASSERT_TRUE(plane.add(0));
   const auto snapshot = plane.host(1).disk;

@@ -135,7 +135,8 @@ struct Report {
   uint64_t unix_ms = 0;
   // If it was wanted: in this term unless the asker's covers it, or from a controller that has been dropped.
   std::optional<Copy> copy;
-  uint64_t size = 0;  // Of its copy, roughly and in bytes.
+  uint64_t size = 0;       // Of its copy, roughly and in bytes.
+  uint64_t steady_ms = 0;  // Since its boot.
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);
@@ -147,6 +148,7 @@ struct Report {
     field(7, self.unix_ms);
     field(8, self.copy);
     field(9, self.size);
+    field(10, self.steady_ms);
   }
 };
 

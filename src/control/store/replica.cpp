@@ -291,7 +291,8 @@ Report Replica::report(Instant now) const {
           .bootstrap = options_.bootstrap,
           .serving = has_quorum(now) ? serving : 0,
           .unix_ms = own_unix_ms_,
-          .size = copy_.size()};
+          .size = copy_.size(),
+          .steady_ms = static_cast<uint64_t>(now.time_since_epoch() / 1ms)};
 }
 
 Reports Replica::reports(Instant now) const {
@@ -329,7 +330,9 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
 
   // That peer no longer counts this controller's vote, so their majorities need not overlap.
   peer.omits_us = std::ranges::count(report->controllers, options_.address) == 0;
-  if (peer.omits_us) {
+  // A peer that is not sure may be another machine, with another clock.
+  const bool has_lost_time = lost_time_.note(from, report->steady_ms, peer.asked_at, now) && report->promise.sure;
+  if (peer.omits_us || has_lost_time) {
     seated_ = false;
     copy_.doubt();
   }

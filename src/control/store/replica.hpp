@@ -5,6 +5,7 @@
 #include "control/store/clocks.hpp"
 #include "control/store/leavers.hpp"
 #include "control/store/local_copy.hpp"
+#include "control/store/lost_time.hpp"
 
 namespace hover::replication {
 
@@ -134,6 +135,7 @@ class Replica {
   std::vector<Asked> asked_;
 
   Clocks clocks_;
+  LostTime lost_time_;
   uint64_t own_unix_ms_ = 0;  // As of the last poll.
   Leavers leavers_;
   Founder founder_;
