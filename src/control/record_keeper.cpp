@@ -79,6 +79,8 @@ bool RecordKeeper::has_offers() const {
 
 std::string_view RecordKeeper::trouble(Instant now) const {
   if (!current(now)) return replica_.trouble(now);
+  if (replica_.clocks_agree() && replica_.time_may_be_behind())
+    return "cannot time a block, because the clocks of the two controllers differ by more than 2 s. Set them alike";
   if (replica_.clocks_agree()) return {};
   return "cannot date a change, because the clocks of the controllers that it hears differ by more than 2 s. Set them "
          "alike, or start the missing controller";
@@ -120,6 +122,7 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
     const bool is_restore = request.change->op == Op::restore;
     if (lost_ && (!is_restore || now < level_at_ + fetch_patience)) continue;
     if (!is_restore && (archive_.is_empty() || !replica_.clocks_agree())) continue;
+    if (request.change->for_s && replica_.time_may_be_behind()) continue;
     if (const std::optional<uint64_t> fence = fence_for(*request.change, now)) {
       Change fenced = *request.change;
       fenced.as_of = *fence;

@@ -415,15 +415,16 @@ TEST(Store, AFleetOfTwoGoesByTheClockThatIsNearerToItsLatestDate) {
   }
 }
 
-TEST(Store, AQuietFleetOfTwoDoesNotGoByAClockThatIsAnHourBehind) {
+TEST(Store, AQuietFleetOfTwoTimesNothingByAClockThatIsAnHourBehind) {
   Plane plane(2);
   const uint64_t right = plane.host(1).clock_ms;
   plane.host(0).clock_ms = right - 3'600'000;
   plane.run(1s);
   Replica& replica = *plane.replica(1);
   replica.recall_time(right - 86'400'000);
-  const uint64_t expected = right + plane.now.time_since_epoch() / 1ms;
-  KNOWN_ISSUE("Clocks", EXPECT_TRUE(!replica.clocks_agree() || replica.unix_ms(plane.now) + 2000 > expected));
+  EXPECT_TRUE(replica.time_may_be_behind());
+  replica.recall_time(right + plane.now.time_since_epoch() / 1ms);
+  EXPECT_FALSE(replica.time_may_be_behind()) << "a fresh date rules the slow clock out";
 }
 
 TEST(Store, EmptyDiskTakesTheCopiesOfLeaversThatItHearsOfLate) {

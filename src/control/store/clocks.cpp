@@ -37,6 +37,12 @@ bool Clocks::agree() const {
   return bounds && bounds->width() <= tolerance;
 }
 
+bool Clocks::may_be_behind() const {
+  const std::optional<Bounds> bounds = median();
+  const auto is_ahead = [&](const auto& one) { return one.second.least > bounds->most + tolerance; };
+  return controllers_ == 2 && bounds && std::ranges::any_of(read_, is_ahead);
+}
+
 uint64_t Clocks::unix_ms(Instant now) const {
   if (!read_.contains(self_)) return 0;
   Duration offset = read_.at(self_).least;

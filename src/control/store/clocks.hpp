@@ -25,7 +25,9 @@ class Clocks {
 
   // Whether the clocks that it has read fix the fleet's time to within the tolerance.
   [[nodiscard]] bool agree() const;
-  // If they do not, this is the earliest that it can be, since a date in the future cannot be taken back.
+  // Whether it goes by the earlier of two clocks that differ. Setting that one would make the fleet's time leap.
+  [[nodiscard]] bool may_be_behind() const;
+  // If they do not agree, this is the earliest that it can be, since a date in the future cannot be taken back.
   [[nodiscard]] uint64_t unix_ms(Instant now) const;
 
  private:

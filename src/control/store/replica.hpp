@@ -59,6 +59,7 @@ class Replica {
   // The fleet's time, which is only a guess unless the clocks agree.
   [[nodiscard]] uint64_t unix_ms(Instant now) const { return clocks_.unix_ms(now); }
   [[nodiscard]] bool clocks_agree() const { return clocks_.agree(); }
+  [[nodiscard]] bool time_may_be_behind() const { return clocks_.may_be_behind(); }
   void recall_time(uint64_t unix_ms) { clocks_.recall(unix_ms); }
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.
