@@ -41,6 +41,7 @@ void Archive::apply(Commit commit) {
   epoch = commit.epoch;
   counter = commit.counter;
   records = *patched;
+  if (commit.tenure) tenure = std::move(*commit.tenure);
   for (auto* entries : {&commit.recovered_log, &commit.log}) std::ranges::for_each(*entries, &LogEntry::abridge);
   if (!commit.recovered_log.empty()) log.weave(commit.recovered_log);
   for (LogEntry& entry : commit.refusals) refusals.append(std::move(entry));
@@ -58,7 +59,13 @@ const LogEntry* Archive::find(const Digest& request) const {
 Bytes Archive::whole() const {
   if (is_empty()) return {};
   const auto all = [](const RequestLog& one) { return std::vector(one.entries().begin(), one.entries().end()); };
-  return write_commit({epoch, counter, {records.rows()}, {}, all(log), all(refusals)});
+  return write_commit({epoch,
+                       counter,
+                       {records.rows()},
+                       {},
+                       all(log),
+                       all(refusals),
+                       tenure != Tenure{} ? std::optional(tenure) : std::nullopt});
 }
 
 }  // namespace hover

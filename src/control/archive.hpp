@@ -6,6 +6,17 @@
 
 namespace hover {
 
+// What a store knows only for as long as no recovery can have missed a change. No other store takes it over.
+struct Tenure {
+  static constexpr size_t max_foundings = 64;
+
+  // Those that have dated its requests. It has had the majority since, so any history that it lacks is earlier.
+  std::vector<uint64_t> foundings;
+
+  friend bool operator==(const Tenure&, const Tenure&) = default;
+  static void fields(auto& self, auto& field) { field.fixed(1, self.foundings, max_foundings); }
+};
+
 // The difference that one commit makes. A whole store, and so a backup, is the difference from nothing.
 struct Commit {
   static constexpr uint32_t format = 0x57485202;  // "WHR", then 2. The encoded fields follow these four bytes.
@@ -16,6 +27,7 @@ struct Commit {
   std::vector<LogEntry> recovered_log;  // Entries of another history.
   std::vector<LogEntry> log;
   std::vector<LogEntry> refusals;  // Of a whole store, or of another history.
+  std::optional<Tenure> tenure;    // If it has changed.
 
   static void fields(auto& self, auto& field) {
     field(1, self.epoch);
@@ -24,6 +36,7 @@ struct Commit {
     field(4, self.recovered_log);
     field(5, self.log, RequestLog::max_size);
     field(6, self.refusals);
+    field(7, self.tenure);
   }
 };
 
@@ -43,6 +56,7 @@ struct Archive {
   Records records;
   RequestLog log;
   RequestLog refusals;  // They have a log of their own, so that no number of them pushes out a change.
+  Tenure tenure;
 
   // From a whole store, or from no bytes. Throws as apply() does.
   [[nodiscard]] static Archive from(ByteView whole);

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "control/store/clocks.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/text.hpp"
@@ -56,6 +57,13 @@ std::optional<std::string> left_out(const Records& before, const Records& joined
 
 }  // namespace
 
+void Draft::hold_office() {
+  std::vector<uint64_t>& foundings = tenure_.foundings;
+  if (std::ranges::count(foundings, token_) > 0) return;
+  if (foundings.size() == Tenure::max_foundings) foundings.erase(foundings.begin());
+  foundings.push_back(token_);
+}
+
 Outcome Draft::add(const Change& change) {
   LogEntry entry = entry_for(change, unix_ms_ / 1000);
   if (const LogEntry* earlier = find(entry.request)) return earlier->answer_to(entry);
@@ -90,11 +98,11 @@ void Draft::open_epoch() { log_own_restore(adopt(absorb(records_, {}, unix_ms_, 
 
 void Draft::take_late(const Archive& theirs, Source source) {
   if (is_beyond_horizon(records_, theirs.records)) {
-    const Records joined = absorb(records_, joinable_part(records_, theirs.records), unix_ms_, token_);
+    const Records joined = joined_with(theirs, joinable_part(records_, theirs.records), source);
     adopt(joined, {theirs.epoch, theirs.counter}, source);
     return log_own_restore(too_old());
   }
-  const Records joined = absorb(records_, theirs.records, unix_ms_, token_);
+  const Records joined = joined_with(theirs, theirs.records, source);
   const std::optional<std::string> missing = left_out(records_, joined, viewer_);
   Effect effect = adopt(joined, theirs, source);
   if (missing) effect.reason += fmt::format("{}no room for {}", effect.reason.empty() ? "" : "; ", *missing);
@@ -124,6 +132,16 @@ bool Draft::is_stranger(const Archive& backup) const {
   return !ours.empty() && std::ranges::none_of(ours, is_saved) && std::ranges::none_of(backup.log.entries(), is_known);
 }
 
+// Two stores can run side by side if their lists of controllers differ, and then only clocks order them. So the tenure
+// overrules the dates only of a listed controller's copy, or of one that is from the future.
+Records Draft::joined_with(const Archive& theirs, const Records& part, Source source) const {
+  const bool is_from_future = part.latest().clock / 1000 > unix_ms_ + replication::Clocks::tolerance / 1ms;
+  const bool is_earlier =
+      (source == Source::store || is_from_future) &&
+      std::ranges::find_first_of(theirs.tenure.foundings, tenure_.foundings) == theirs.tenure.foundings.end();
+  return absorb(records_, part, unix_ms_, token_, is_earlier ? tenure_.foundings : Foundings{});
+}
+
 // Going back to a backup's own records would cut off every backend added since, so it is joined in.
 Effect Draft::restore(const Change& change) {
   const Archive backup = Archive::from(change.backup);
@@ -132,7 +150,7 @@ Effect Draft::restore(const Change& change) {
             "data: this backup does not name its fleet, and has no backend or change in common with this one"};
   }
   if (is_beyond_horizon(records_, backup.records)) return too_old();
-  const Records joined = absorb(records_, backup.records, unix_ms_, token_);
+  const Records joined = joined_with(backup, backup.records, Source::backup);
   if (const std::optional<std::string> missing = left_out(records_, joined, viewer_)) {
     return {Ruling::conflict,
             fmt::format("data: with the backup's changes there is no room for {}; remove some first", *missing)};
@@ -186,7 +204,8 @@ std::optional<Commit> Draft::commit() const {
                 delta_between(base_.records, with_counter(base_.records, kept, counter_)),
                 recovered_log_,
                 log_,
-                recovered_refusals_};
+                recovered_refusals_,
+                tenure_ != base_.tenure ? std::optional(tenure_) : std::nullopt};
 }
 
 }  // namespace hover

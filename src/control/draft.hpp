@@ -13,6 +13,9 @@ class Draft {
   Draft(const Archive& base, Viewer& viewer, uint64_t unix_ms, uint64_t token)
       : base_(base), viewer_(viewer), unix_ms_(unix_ms), token_(token) {}
 
+  // Says that the token's founding has the majority, and so belongs to the store's tenure.
+  void hold_office();
+
   // The outcome's version has no hash of the content, which is known only after the commit.
   Outcome add(const Change& change);
 
@@ -35,6 +38,7 @@ class Draft {
   [[nodiscard]] Version version() const { return {epoch_, records_ == base_.records ? base_.counter : counter_}; }
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
   [[nodiscard]] bool is_stranger(const Archive& backup) const;
+  [[nodiscard]] Records joined_with(const Archive& theirs, const Records& part, Source source) const;
   Effect restore(const Change& change);
   Effect adopt(const Records& joined, const Archive& theirs, Source source);
   Outcome conclude(LogEntry entry, Effect effect);
@@ -45,6 +49,7 @@ class Draft {
   uint64_t unix_ms_;
   uint64_t token_;
   Records records_ = base_.records;
+  Tenure tenure_ = base_.tenure;
   uint64_t epoch_ = base_.epoch;
   uint64_t counter_ = base_.counter + 1;
   std::vector<LogEntry> recovered_log_;

@@ -43,6 +43,7 @@ void RecordKeeper::apply(ByteView edit, bool mine) {
 
 Bytes RecordKeeper::join(std::span<const CopyParts> copies, Doubt doubt) const {
   Archive archive = fold(copies.front());
+  if (doubt != Doubt::none) archive.tenure = {};
   Viewer viewer;
   Draft draft(archive, viewer, unix_ms_, seed_);
   for (const CopyParts& parts : copies.subspan(1)) {
@@ -113,6 +114,7 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
   if (!fleet.settled) return;
 
   Draft draft(archive_, viewer_, unix_ms_, replica_.token());
+  draft.hold_office();
   const bool is_joining = catch_up(draft, fleet);
   size_t taken = 0;
   size_t targets = 0;

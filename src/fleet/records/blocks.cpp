@@ -31,12 +31,15 @@ bool is_bundle(const Row& row) {
 Records lists_in(const Records& records) { return Records(page_at(records.root(), KeyPrefix::starting(all_keys()))); }
 
 // Leaves each prefix only in the latest bundle that names it.
-Records without_overruled(const Records& records, PrefixList list, const Date& date) {
+Records without_overruled(const Records& records, PrefixList list, const Date& date, Foundings later) {
   RecordsDelta delta;
   absl::flat_hash_set<Prefix> named_later;
   std::vector<std::pair<std::string, BundleRecord>> bundles;
   for (const Row& row : bundles_in(records, list)) bundles.emplace_back(row.key, record_in<BundleRecord>(row));
-  std::ranges::stable_sort(bundles, std::greater{}, [](const auto& one) { return one.second.until_s.date; });
+  std::ranges::stable_sort(bundles, std::greater{}, [&](const auto& one) {
+    const Date& asked = one.second.until_s.date;
+    return std::pair(is_of(later, asked), asked);
+  });
   for (auto& [key, bundle] : bundles) {
     std::vector<Prefix> kept = bundle.prefixes();
     const size_t overruled = std::erase_if(kept, [&](const Prefix& one) { return !named_later.insert(one).second; });
@@ -111,7 +114,8 @@ bool has_erased_bundle(const Records& records, const Row& row) {
   return made && mark_key(made.founding).in(records).asked.date >= made;
 }
 
-Records without_lifted(const Records& joined, const Records& ours, const Records& theirs, const Date& date) {
+Records without_lifted(const Records& joined, const Records& ours, const Records& theirs, const Date& date,
+                       Foundings later) {
   RecordsDelta delta;
   for_each_difference(lists_in(ours), lists_in(theirs), [&](const Row* our, const Row* their) {
     if (our == nullptr || their == nullptr) {
@@ -129,7 +133,7 @@ Records without_lifted(const Records& joined, const Records& ours, const Records
   Records records = joined.patched(delta).value_or(joined);
   if (lists_in(records) == lists_in(ours) || lists_in(records) == lists_in(theirs)) return records;
   for (const PrefixList list : {PrefixList::blocked, PrefixList::exempt})
-    records = without_overruled(records, list, date);
+    records = without_overruled(records, list, date, later);
   return records;
 }
 

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "fleet/prefix.hpp"
-#include "fleet/records/schema.hpp"
+#include "fleet/records/lineage.hpp"
 
 namespace hover {
 
@@ -63,7 +63,8 @@ struct MarkRecord {
 // Whether this row, which `records` lack, is a bundle that they have erased.
 [[nodiscard]] bool has_erased_bundle(const Records& records, const Row& row);
 // Takes out of the join of two histories every prefix that either has taken off, or named again later.
+// The requests of the `later` foundings come after all others.
 [[nodiscard]] Records without_lifted(const Records& joined, const Records& ours, const Records& theirs,
-                                     const Date& date);
+                                     const Date& date, Foundings later);
 
 }  // namespace hover

@@ -2,7 +2,7 @@
 
 #include "fleet/drain.hpp"
 #include "fleet/records/blocks.hpp"
-#include "fleet/records/lineage.hpp"
+#include "fleet/records/precedence.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/records/view.hpp"
 
@@ -178,10 +178,10 @@ class Findings {
 
 }  // namespace
 
-Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding) {
-  Records records = join(ours, without_forgotten(ours, theirs));
+Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding, Foundings later) {
+  Records records = join(ours, without_forgotten(ours, theirs)).with(reasserted(ours, theirs, later));
   const Date date = records.latest().next(unix_ms, founding);
-  records = with_lists_applied(without_lifted(records, ours, theirs, date));
+  records = with_lists_applied(without_lifted(records, ours, theirs, date, later));
   for (const std::string& service : changed_services(ours, records)) {
     records = Findings(ours, theirs, records, service, date).make();
   }

@@ -1,7 +1,7 @@
 // What a controller does to records before it commits them.
 #pragma once
 
-#include "fleet/records/records.hpp"
+#include "fleet/records/lineage.hpp"
 
 namespace hover {
 
@@ -13,8 +13,10 @@ namespace hover {
 //   connections (gate/gate.cpp), and its record says so.
 // - A service that would be left with no address or no port keeps those that it has in `ours`.
 //
-// Only those findings are dated, and the fleet's `touched`. Ask is_beyond_horizon() first.
-[[nodiscard]] Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding);
+// Only those findings are dated, and the fleet's `touched`. Ask is_beyond_horizon() first. The requests of the `later`
+// foundings are known to be later than all of `theirs`, whatever their dates say.
+[[nodiscard]] Records absorb(const Records& ours, const Records& theirs, uint64_t unix_ms, uint64_t founding,
+                             Foundings later = {});
 
 // Sets `changed_at` in each row that differs from `before`. A member that means what it did keeps its own, so a request
 // that alters nothing makes no gate fetch anything.

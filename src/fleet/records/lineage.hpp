@@ -6,6 +6,12 @@
 
 namespace hover {
 
+// The tokens of some foundings, which stand for the requests that those dated.
+using Foundings = std::span<const uint64_t>;
+[[nodiscard]] inline bool is_of(Foundings foundings, const Date& date) {
+  return std::ranges::count(foundings, date.founding) > 0;
+}
+
 // `joined`, noting that the store of `founding` has taken in both of the records that it was made from.
 [[nodiscard]] Records with_lineage(const Records& joined, const Records& ours, const Records& theirs,
                                    uint64_t founding);

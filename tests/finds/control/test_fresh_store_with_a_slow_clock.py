@@ -1,13 +1,12 @@
 """P4. Two controllers lose their disks and start afresh without the third, and one of their clocks is behind. Trigger:
 they are asked for a change before the backup is restored. If they date it before the old store's, that undoes it on its
-return. So two whose clocks differ may refuse until the third is back. Two that are equally behind cannot know."""
+return. So two whose clocks differ may refuse until the third is back. If they are equally behind, it must last."""
 
 import time
 import uuid
 
 import pytest
 from control_plane import backend
-from known import known_issue
 from recovery_kit import YEARS_BEHIND, SkewedPlane
 
 HOUR = 1 / 8760
@@ -15,7 +14,7 @@ HOUR = 1 / 8760
 
 @pytest.mark.parametrize("years, restores_first", [
     pytest.param((0, 0, -HOUR), False, id="trigger"),
-    pytest.param((0, -HOUR, -HOUR), False, id="equally_behind", marks=known_issue("Clocks", at="BROKEN")),
+    pytest.param((0, -HOUR, -HOUR), False, id="equally_behind"),
     pytest.param((0, 0, -HOUR), True, id="control"),
     pytest.param((0, 7, YEARS_BEHIND), False, id="both_wrong"),
     pytest.param((7, -7, -7), True, id="all_wrong")])

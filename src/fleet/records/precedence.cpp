@@ -1,0 +1,122 @@
+#include "fleet/records/precedence.hpp"
+
+#include "fleet/drain.hpp"
+#include "fleet/records/membership.hpp"
+
+namespace hover {
+namespace {
+
+// One record as both histories have it, and those of our fields that need a new date.
+template <typename T>
+struct Rivalry {
+  Rivalry(const Row& row, const Records& others, Foundings foundings)
+      : key{row.key}, ours(record_in<T>(row)), theirs(key.in(others)), later(foundings) {}
+
+  // A whole list of theirs is a rival too, since it leaves out whatever is older.
+  template <typename Value>
+  void keep(Dated<Value> T::* field, const Date& listed = {}) {
+    const auto& [value, date] = ours.*field;
+    const Date rival = std::max((theirs.*field).date, listed);
+    if (date && date < rival && is_of(later, date)) kept.*field = {value, rival.next(0, date.founding)};
+  }
+  void keep_each(auto... fields) { (keep(fields), ...); }
+
+  // A finding that has answered the request still does.
+  void carry(Dated<bool> T::* finding, auto request) {
+    const Date& date = (kept.*request).date;
+    if (date && (ours.*finding).date >= (ours.*request).date) kept.*finding = {(ours.*finding).value, date};
+  }
+
+  [[nodiscard]] Row row() const { return key.row(kept); }
+
+  RecordKey<T> key;
+  T ours;
+  T theirs;
+  Foundings later;
+  T kept;
+};
+
+Row of_member(const Row& row, const Records& ours, const Records& theirs, Foundings later) {
+  Rivalry<MemberRecord> member(row, theirs, later);
+  const std::string_view service = service_in(row.key);
+  const Membership now = membership_of(ours, row);
+  const Date listed =
+      std::max(list_key(service).in(theirs).members.date, pool_key(service, now.terms.pool).in(theirs).listed.date);
+  const bool is_left_out = member.ours.presence.value == Presence::in && now.backend.state > BackendState::draining;
+  if (!is_left_out) member.keep(&MemberRecord::presence, listed);
+  member.carry(&MemberRecord::ended, &MemberRecord::presence);
+  member.keep_each(&MemberRecord::drain, &MemberRecord::weight, &MemberRecord::pool, &MemberRecord::max_connections,
+                   &MemberRecord::zone);
+  return member.row();
+}
+
+Row of_service(const Row& row, const Records& theirs, Foundings later) {
+  Rivalry<ServiceRecord> service(row, theirs, later);
+  service.keep(&ServiceRecord::exists, list_key(default_name).in(theirs).services.date);
+  service.keep_each(&ServiceRecord::ipv4, &ServiceRecord::ipv6, &ServiceRecord::stamps,
+                    &ServiceRecord::drain_deadline_s, &ServiceRecord::balance, &ServiceRecord::slow_start_s,
+                    &ServiceRecord::evict_silent_after_s, &ServiceRecord::syns_per_source, &ServiceRecord::removal);
+  service.carry(&ServiceRecord::closing, &ServiceRecord::removal);
+  service.carry(&ServiceRecord::ended, &ServiceRecord::removal);
+  return service.row();
+}
+
+Row of_listener(const Row& row, const Records& ours, const Records& theirs, Foundings later) {
+  Rivalry<ListenerRecord> listener(row, theirs, later);
+  const RecordKey<ServiceRecord> service = service_key(service_in(row.key));
+  if (listener.ours.state.date < service.in(ours).listed.date && listener.ours.state.value == Listening::open)
+    listener.ours.state.value = Listening::closed;
+  listener.keep(&ListenerRecord::state, service.in(theirs).listed.date);
+  listener.keep(&ListenerRecord::split);
+  return listener.row();
+}
+
+// What a whole list of ours would have written, had it known of this row of theirs. The lists keep their own dates,
+// since a later one would also leave out what they name.
+Row left_out(const Row& row, const Records& ours, const Records& theirs, Foundings later) {
+  const std::string_view service = service_in(row.key);
+  const auto after = [&](const Date& listed, const Date& rival) {
+    return listed && listed < rival && is_of(later, listed) ? rival.next(0, listed.founding) : Date{};
+  };
+  if (kind_in(row.key) == RecordKind::listener) {
+    const auto [state, asked] = record_in<ListenerRecord>(row).state;
+    const Date date = state == Listening::open ? after(service_key(service).in(ours).listed.date, asked) : Date{};
+    return date ? RecordKey<ListenerRecord>{row.key}.row({.state = {Listening::closed, date}}) : Row{};
+  }
+  if (kind_in(row.key) == RecordKind::service && service != default_name) {
+    const auto record = record_in<ServiceRecord>(row);
+    if (stage_of(record) != ServiceStage::open) return {};
+    const Date date =
+        after(list_key(default_name).in(ours).services.date, std::max(record.exists.date, record.removal.date));
+    const DrainOrder order{drain_counter(date.clock | 1), max_drain_deadline_s};
+    return date ? service_key(service).row({.removal = {order, date}}) : Row{};
+  }
+  if (kind_in(row.key) != RecordKind::member) return {};
+  const Membership member = membership_of(theirs, row);
+  if (member.backend.state > BackendState::draining) return {};
+  const Date listed =
+      std::max(list_key(service).in(ours).members.date, pool_key(service, member.terms.pool).in(ours).listed.date);
+  const Date date = after(listed, record_in<MemberRecord>(row).presence.date);
+  return date ? RecordKey<MemberRecord>{row.key}.row({.presence = {Presence::leaving, date}}) : Row{};
+}
+
+}  // namespace
+
+std::vector<Row> reasserted(const Records& ours, const Records& theirs, Foundings later) {
+  if (later.empty()) return {};
+  Rivalry<FleetRecord> fleet(fleet_key().row(fleet_key().in(ours)), theirs, later);
+  fleet.keep(&FleetRecord::mtu);
+  std::vector<Row> rows = {fleet.row()};
+  for (const Row& row : ours.rows(all_service_documents())) {
+    const RecordKind kind = kind_in(row.key);
+    if (kind == RecordKind::member) rows.push_back(of_member(row, ours, theirs, later));
+    if (kind == RecordKind::service) rows.push_back(of_service(row, theirs, later));
+    if (kind == RecordKind::listener) rows.push_back(of_listener(row, ours, theirs, later));
+  }
+  for (const Row& row : theirs.rows(all_service_documents())) {
+    if (!ours.find(row.key)) rows.push_back(left_out(row, ours, theirs, later));
+  }
+  return rows;
+}
+
+}  // namespace hover
