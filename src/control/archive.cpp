@@ -1,13 +1,21 @@
 #include "control/archive.hpp"
 
 #include "control/upgrade/import_store.hpp"
+#include "fleet/records/view.hpp"
 
 namespace hover {
 namespace {
 
+constexpr size_t least_ids_skipped = 512;
+
 [[noreturn]] void refuse_as_damaged() { throw Error("the stored data is damaged; restore an intact backup"); }
 
 }  // namespace
+
+void Tenure::skip_ids(const Records& records, uint64_t random) {
+  const size_t used = backends_of(records, default_name).backends.size();
+  least_id = used + least_ids_skipped + random % least_ids_skipped;
+}
 
 Bytes write_commit(const Commit& commit) {
   Bytes bytes = encode(Commit::format);

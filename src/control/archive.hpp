@@ -12,9 +12,17 @@ struct Tenure {
 
   // Those that have dated its requests. It has had the majority since, so any history that it lacks is earlier.
   std::vector<uint64_t> foundings;
+  // A history that it lacks will have given out the next ids, so new members get none below this.
+  uint32_t least_id = 0;
+
+  // Call this when `records` may lack members. Two stores that lack the same ones differ by `random`.
+  void skip_ids(const Records& records, uint64_t random);
 
   friend bool operator==(const Tenure&, const Tenure&) = default;
-  static void fields(auto& self, auto& field) { field.fixed(1, self.foundings, max_foundings); }
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.foundings, max_foundings);
+    field(2, self.least_id);
+  }
 };
 
 // The difference that one commit makes. A whole store, and so a backup, is the difference from nothing.

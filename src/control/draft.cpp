@@ -82,7 +82,7 @@ Outcome Draft::add(const Change& change) {
 
   if (records_ == base_.records) viewer_.start_from(records_, change.service);
   Records result = records_;
-  Effect effect = apply_change(result, change, next_date(), counter_, viewer_, unix_ms_ / 1000);
+  Effect effect = apply_change(result, change, next_date(), counter_, viewer_, unix_ms_ / 1000, tenure_.least_id);
   if (result.size() > std::max(records_.size(), Archive::full_records) && takes_room(change.op)) {
     result = records_;
     effect = {Ruling::conflict, "the store is as large as can be recovered; remove some blocks or services first"};
@@ -111,6 +111,7 @@ void Draft::take_late(const Archive& theirs, Source source) {
 
 void Draft::resume_from(const Archive& newest) {
   log_own_restore(adopt(absorb(newest.records, {}, unix_ms_, token_), newest, Source::fleet));
+  tenure_.least_id = 0;
 }
 
 void Draft::seed(const ServiceSettings& first) {
@@ -163,7 +164,10 @@ Effect Draft::restore(const Change& change) {
 Effect Draft::adopt(const Records& joined, const Archive& theirs, Source source) {
   const std::string service(default_name);
   const SharedSet before = viewer_.view(records_, service);
-  Effect effect = compare_views(*before, *viewer_.view(joined, service));
+  const SharedSet after = viewer_.view(joined, service);
+  // Where some members were missing, more may be.
+  if (after->set.backends.size() > before->set.backends.size()) tenure_.skip_ids(joined, token_);
+  Effect effect = compare_views(*before, *after);
   effect.source = theirs.version() > base_.version() ? source : Source::store;
   records_ = joined;
   epoch_ = std::max({epoch_, base_.epoch + 1, theirs.epoch + 1});

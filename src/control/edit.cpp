@@ -20,14 +20,15 @@ namespace {
 // Turns one change into rows, and throws if it has to be refused.
 class Edit {
  public:
-  Edit(const SignedSet& before, const Change& change, const Date& date, uint64_t counter)
+  Edit(const SignedSet& before, const Change& change, const Date& date, uint64_t counter, size_t least_id)
       : before_(before),
         records_(before.copy->records),
         set_(before.set),
         settings_(before.service),
         change_(change),
         date_(date),
-        counter_(counter) {}
+        counter_(counter),
+        least_id_(least_id) {}
 
   std::vector<Row> rows() && {
     for (const Target& target : change_.targets) edit(target);
@@ -143,7 +144,7 @@ class Edit {
 
   void admit_newcomers() {
     if (newcomers_.empty()) return;
-    std::vector<BackendId> ids = spare_ids(set_, newcomers_.size() + returning_.size());
+    std::vector<BackendId> ids = spare_ids(set_, newcomers_.size() + returning_.size(), least_id_);
     std::erase_if(ids, [&](BackendId id) { return returning_.contains(id); });
     if (ids.size() < newcomers_.size()) refuse_as_full(max_backends);
     for (size_t i = 0; i < newcomers_.size(); ++i) {
@@ -214,6 +215,7 @@ class Edit {
   const Change& change_;
   Date date_;
   uint64_t counter_;
+  size_t least_id_;
   std::vector<const Target*> newcomers_;
   absl::flat_hash_set<BackendId> returning_;  // Former members take these ids back.
   std::vector<Row> rows_;
@@ -305,11 +307,11 @@ void Viewer::start_from(const Records& committed, const std::string& service) {
 }
 
 Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer,
-                    uint64_t unix_s) {
+                    uint64_t unix_s, size_t least_id) {
   try {
     const SharedSet before = viewer.view(records, change.service);
     if (edits_prefixes(change.op)) return edit_prefixes(records, *before, change, date, unix_s);
-    const Records result = records.with(Edit(*before, change, date, counter).rows());
+    const Records result = records.with(Edit(*before, change, date, counter, least_id).rows());
     const SharedSet after = viewer.view(result, change.service);
     if (!change.only_service.empty()) check_within_service(change, *before, *after);
     if (records.latest().clock > change.as_of) check_not_overtaken(change, records, result);

@@ -21,9 +21,9 @@ class Viewer {
 };
 
 // Applies any change but a restore, as part of the version `counter`. Unless it is done, the records stay as they are.
-// Blocks count from `unix_s`, since a date may have run ahead of the time.
+// Blocks count from `unix_s`, since a date may have run ahead of the time. New members' ids start at `least_id`.
 Effect apply_change(Records& records, const Change& change, const Date& date, uint64_t counter, Viewer& viewer,
-                    uint64_t unix_s);
+                    uint64_t unix_s, size_t least_id = 0);
 
 // Whether the member's drain has emptied it, and its gate has gone silent since. Any connection that the host has after
 // that did not come through the gate, so the drain must not end it. That holds until the drain is asked for again.

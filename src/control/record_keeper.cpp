@@ -43,7 +43,10 @@ void RecordKeeper::apply(ByteView edit, bool mine) {
 
 Bytes RecordKeeper::join(std::span<const CopyParts> copies, Doubt doubt) const {
   Archive archive = fold(copies.front());
-  if (doubt != Doubt::none) archive.tenure = {};
+  if (doubt != Doubt::none) {
+    archive.tenure = {};
+    archive.tenure.skip_ids(archive.records, seed_);
+  }
   Viewer viewer;
   Draft draft(archive, viewer, unix_ms_, seed_);
   for (const CopyParts& parts : copies.subspan(1)) {

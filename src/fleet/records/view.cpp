@@ -189,9 +189,12 @@ std::vector<std::string> changed_services(const Records& before, const Records& 
   return {names.begin(), names.end()};
 }
 
-std::vector<BackendId> spare_ids(const BackendSet& set, size_t count) {
+std::vector<BackendId> spare_ids(const BackendSet& set, size_t count, size_t least) {
   std::vector<BackendId> ids;
-  for (size_t id = set.backends.size(); id < max_backends && ids.size() < count; ++id) ids.push_back(backend_id(id));
+  const size_t used = set.backends.size();
+  least = std::clamp<size_t>(least, used, max_backends);
+  for (size_t id = least; id < max_backends && ids.size() < count; ++id) ids.push_back(backend_id(id));
+  for (size_t id = used; id < least && ids.size() < count; ++id) ids.push_back(backend_id(id));
   if (ids.size() == count) return ids;
 
   std::vector<std::tuple<BackendState, uint64_t, BackendId>> former;

@@ -18,6 +18,7 @@ namespace hover {
 
 // The next `count` ids for new members, or all that are free if there are fewer: the unused, then the removed, and last
 // the abandoned. Of each kind, the one that has been free the longest comes first.
-[[nodiscard]] std::vector<BackendId> spare_ids(const BackendSet& set, size_t count);
+// Unused ids below `least` come after the other unused ones.
+[[nodiscard]] std::vector<BackendId> spare_ids(const BackendSet& set, size_t count, size_t least = 0);
 
 }  // namespace hover
