@@ -51,6 +51,7 @@ void Archive::apply(Commit commit) {
   records = *patched;
   if (commit.tenure) tenure = std::move(*commit.tenure);
   for (auto* entries : {&commit.recovered_log, &commit.log}) std::ranges::for_each(*entries, &LogEntry::abridge);
+  for (const uint64_t tag : commit.expired) log.expire(tag);
   if (!commit.recovered_log.empty()) log.weave(commit.recovered_log);
   for (LogEntry& entry : commit.refusals) refusals.append(std::move(entry));
   for (LogEntry& entry : commit.log) {
@@ -73,7 +74,8 @@ Bytes Archive::whole() const {
                        {},
                        all(log),
                        all(refusals),
-                       tenure != Tenure{} ? std::optional(tenure) : std::nullopt});
+                       tenure != Tenure{} ? std::optional(tenure) : std::nullopt,
+                       {log.expired().begin(), log.expired().end()}});
 }
 
 }  // namespace hover

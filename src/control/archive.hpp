@@ -36,6 +36,7 @@ struct Commit {
   std::vector<LogEntry> log;
   std::vector<LogEntry> refusals;  // Of a whole store, or of another history.
   std::optional<Tenure> tenure;    // If it has changed.
+  std::vector<uint64_t> expired;   // The tags of requests that have left a whole store's log, or another history's.
 
   static void fields(auto& self, auto& field) {
     field(1, self.epoch);
@@ -45,6 +46,7 @@ struct Commit {
     field(5, self.log, RequestLog::max_size);
     field(6, self.refusals);
     field(7, self.tenure);
+    field.fixed(8, self.expired, RequestLog::max_expired);
   }
 };
 

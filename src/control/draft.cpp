@@ -79,6 +79,10 @@ Outcome Draft::add(const Change& change) {
              "and make a new request if need be"},
             version()};
   }
+  if (base_.log.has_expired(entry.request)) {
+    return {{Ruling::conflict, "request_id: a change with this id was carried out long ago; make a new one for each"},
+            version()};
+  }
 
   if (records_ == base_.records) viewer_.start_from(records_, change.service);
   Records result = records_;
@@ -182,6 +186,12 @@ Effect Draft::adopt(const Records& joined, const Archive& theirs, Source source)
   };
   std::ranges::copy_if(theirs.log.entries(), std::back_inserter(recovered_log_), is_new);
   std::ranges::copy_if(theirs.refusals.entries(), std::back_inserter(recovered_refusals_), is_new);
+  if (!theirs.log.expired().empty()) {
+    const absl::flat_hash_set<uint64_t> known(base_.log.expired().begin(), base_.log.expired().end());
+    recovered_tags_.clear();
+    std::ranges::copy_if(theirs.log.expired(), std::back_inserter(recovered_tags_),
+                         [&](uint64_t tag) { return !known.contains(tag); });
+  }
   return effect;
 }
 
@@ -209,7 +219,8 @@ std::optional<Commit> Draft::commit() const {
                 recovered_log_,
                 log_,
                 recovered_refusals_,
-                tenure_ != base_.tenure ? std::optional(tenure_) : std::nullopt};
+                tenure_ != base_.tenure ? std::optional(tenure_) : std::nullopt,
+                recovered_tags_};
 }
 
 }  // namespace hover

@@ -54,6 +54,7 @@ class Draft {
   uint64_t counter_ = base_.counter + 1;
   std::vector<LogEntry> recovered_log_;
   std::vector<LogEntry> recovered_refusals_;
+  std::vector<uint64_t> recovered_tags_;
   std::vector<LogEntry> log_;
 };
 

@@ -55,6 +55,8 @@ Digest content_of(const Change& change) {
   return digest(bytes);
 }
 
+uint64_t tag_of(const Digest& request) { return load<uint64_t>(request.data()); }
+
 }  // namespace
 
 LogEntry entry_for(const Change& change, uint64_t unix_seconds) {
@@ -93,14 +95,26 @@ void RequestLog::append(LogEntry entry) {
   entries_.push_back(std::move(entry));
   if (entries_.size() <= max_size) return;
   places_.erase(entries_.front().request);
+  if (const LogEntry& oldest = entries_.front(); oldest.effect.ruling == Ruling::done && !is_finding(oldest.op))
+    expire(tag_of(oldest.request));
   entries_.pop_front();
   ++dropped_;
+}
+
+void RequestLog::expire(uint64_t tag) {
+  expired_.push_back(tag);
+  if (expired_.size() > max_expired) expired_.pop_front();
+}
+
+bool RequestLog::has_expired(const Digest& request) const {
+  return std::ranges::find(expired_, tag_of(request)) != expired_.end();
 }
 
 // A clock may have gone back, so neither log need be sorted by time, as std::merge would require.
 void RequestLog::weave(std::span<const LogEntry> others) {
   const auto age = [](const LogEntry& entry) { return std::tie(entry.unix_seconds, entry.epoch, entry.counter); };
   RequestLog own = std::exchange(*this, {});
+  expired_ = std::move(own.expired_);
   auto other = others.begin();
   for (LogEntry& entry : own.entries_) {
     while (other != others.end() && age(*other) <= age(entry)) append(*other++);

@@ -50,14 +50,19 @@ struct LogEntry {
 class RequestLog {
  public:
   static constexpr size_t max_size = 10'000;
+  // Of so many earlier requests it keeps only a tag, by which it knows a retry.
+  static constexpr size_t max_expired = 250'000;
 
   // The oldest entry makes room.
   void append(LogEntry entry);
   // Takes in another history's entries by their times. Each history keeps its own order.
   void weave(std::span<const LogEntry> others);
+  void expire(uint64_t tag);
 
   [[nodiscard]] const std::deque<LogEntry>& entries() const { return entries_; }
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
+  [[nodiscard]] const std::deque<uint64_t>& expired() const { return expired_; }
+  [[nodiscard]] bool has_expired(const Digest& request) const;
   // Whether the entry of a request that was made in this span of time may have had to make room.
   [[nodiscard]] bool may_have_dropped(uint64_t from_unix_s, uint64_t to_unix_s) const;
   // The last entries that altered something or made a version, oldest first. In format 2 every request that is logged
@@ -66,6 +71,7 @@ class RequestLog {
 
  private:
   std::deque<LogEntry> entries_;
+  std::deque<uint64_t> expired_;
   uint64_t dropped_ = 0;
   absl::flat_hash_map<Digest, uint64_t> places_;  // Counted from the first entry ever.
 };

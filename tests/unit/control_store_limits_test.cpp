@@ -1,6 +1,7 @@
 // What the store does when it is full, and when a retry comes late.
 #include "fleet/text.hpp"
 #include "unit/edits.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -28,7 +29,30 @@ TEST_F(StoreLimits, ARetryThatIsOlderThanTheLogIsRefused) {
   EXPECT_THAT(ask(retry).reason, HasSubstr("waited_ms"));
   EXPECT_EQ(member(first).backend.weight, 1);
   retry.waited = 400s;
+  retry.request_id = "never arrived";
   EXPECT_EQ(ask(retry).ruling, Ruling::done) << "the log would still hold an attempt that recent";
+}
+
+TEST_F(StoreLimits, NorIsOneCarriedOutAgainThatDoesNotSayHowOldItIs) {
+  const Change retried{.op = Op::add, .targets = {{first, 7}}, .request_id = "retried"};
+  ask(retried);
+  for (size_t request = 0; request < RequestLog::max_size; ++request) weigh(1);
+  EXPECT_THAT(ask(retried).reason, HasSubstr("long ago"));
+  const Bytes backup = archive.whole();
+  found();
+  restore(backup);
+  EXPECT_THAT(ask(retried).reason, HasSubstr("long ago"));
+  EXPECT_EQ(member(first).backend.weight, 1);
+}
+
+TEST_F(StoreLimits, NorOneAfterAQuarterOfAMillionOtherChanges) {
+  const Change retried{.op = Op::add, .targets = {{first, 7}}, .request_id = "retried"};
+  ask(retried);
+  weigh(1);
+  for (size_t other = 0; other < RequestLog::max_size + RequestLog::max_expired; ++other)
+    archive.log.append({.request = digest(encode(other))});
+  ask(retried);
+  KNOWN_ISSUE("Lost changes", EXPECT_EQ(member(first).backend.weight, 1));
 }
 
 TEST_F(StoreLimits, AFullStoreTakesDrainsAndRemovalsButNothingNew) {
