@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "control/store/clocks.hpp"
+#include "control/store/leavers.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/text.hpp"
@@ -122,6 +123,13 @@ void Draft::seed(const ServiceSettings& first) {
   if (epoch_ != 0 && !service_key(default_name).in(records_).exists.date) {
     records_ = records_.with(first_rows(first, unix_ms_));
   }
+}
+
+void Draft::note_controllers(const std::vector<Ipv4>& listed) {
+  const std::vector<Ipv4> noted = fleet_key().in(records_).controllers.value;
+  const bool has_shrunk = !noted.empty() && !replication::keeps_a_vote(listed, noted, noted.size());
+  if (noted == listed || (records_ == base_.records && !has_shrunk)) return;
+  records_ = records_.with({fleet_key().row({.controllers = {listed, records_.latest().next(0, token_)}})});
 }
 
 const LogEntry* Draft::find(const Digest& request) const {

@@ -30,6 +30,9 @@ class Draft {
   // Gives the default service these settings, unless it has had some. Nobody asked for that, so it is not logged.
   void seed(const ServiceSettings& first);
 
+  // Records this list, if there is a version to make anyway or the last list's majority has left. Nor is that logged.
+  void note_controllers(const std::vector<Ipv4>& listed);
+
   // Nothing if there is nothing to write.
   [[nodiscard]] std::optional<Commit> commit() const;
 

@@ -98,6 +98,8 @@ void RecordKeeper::tick(const FleetWitness& fleet, Instant now) {
   lost_ = behind(fleet.newest);
   if (!lost_ || !current(now) || fleet.is_fetching) level_at_ = now;
   review_offers(fleet.copies, now);
+  if (archive_.is_empty() && current(now) && !offers_.empty())
+    replica_.recall_list(fleet_key().in(offers_.front().copy->records).controllers.value);
   if (replica_.can_propose()) plan(fleet, now);
 
   // A change that has an outcome but needs no commit, such as a retry or a dry run, is as good as a read.
@@ -139,6 +141,7 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
     ++taken;
   }
   if (first_settings_ && !lost_) draft.seed(*first_settings_);
+  if (!lost_) draft.note_controllers(replica_.controllers());
   if (const std::optional<Commit> commit = draft.commit()) replica_.propose(write_commit(*commit));
 }
 

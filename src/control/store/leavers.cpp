@@ -44,6 +44,10 @@ void Leavers::hear_of(Ipv4 stranger) {
   if (strangers_.contains(stranger)) awaited_.push_back({stranger});
 }
 
+void Leavers::recall(const std::vector<Ipv4>& old_list) {
+  if (!gives_up_ && !old_list.empty() && !std::exchange(has_recalled_, true)) learn(old_list, old_list.size());
+}
+
 void Leavers::hear_from_peer(const Promise& theirs) {
   const Charter& later = theirs.charter;
   if (later.term <= listed_in_ || theirs.held.term != later.term || !theirs.held.has_data()) return;

@@ -22,6 +22,8 @@ class Leavers {
 
   // A controller that started with no data has lost the old list. It learns that from any that still has it.
   void hear_of(Ipv4 stranger);
+  // If they are all silent, it learns that from a node's copy of the set.
+  void recall(const std::vector<Ipv4>& old_list);
   // This disk may be old. Leavers are not waited for if a peer has since been in a cluster whose list lacked them.
   void hear_from_peer(const Promise& theirs);
 
@@ -55,6 +57,7 @@ class Leavers {
   Term listed_in_;
   bool gives_up_;
   bool lacks_list_;
+  bool has_recalled_ = false;
   std::set<Ipv4> strangers_;  // All that it has asked.
   std::vector<Ipv4> addresses_;
   std::vector<Awaited> awaited_;

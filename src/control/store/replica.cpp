@@ -201,6 +201,11 @@ void Replica::handle_exit(const Term& ended) {
   unfit_ = sequenced_until_ == Instant{};
 }
 
+void Replica::recall_list(const std::vector<Ipv4>& old_list) {
+  leavers_.recall(old_list);
+  if (!leavers_.have_left()) seated_ = false;
+}
+
 // Each founding pauses the others, so an etcd that has failed to start must first show that it runs alone.
 std::optional<Replica::Launch> Replica::next_launch(Instant now) {
   if (is_member()) return std::exchange(launch_, std::nullopt);

@@ -61,6 +61,7 @@ class Replica {
   [[nodiscard]] bool clocks_agree() const { return clocks_.agree(); }
   [[nodiscard]] bool time_may_be_behind() const { return clocks_.may_be_behind(); }
   void recall_time(uint64_t unix_ms) { clocks_.recall(unix_ms); }
+  [[nodiscard]] const std::vector<Ipv4>& controllers() const { return options_.controllers; }
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.
   [[nodiscard]] Bytes salvage() const;
@@ -76,6 +77,8 @@ class Replica {
   void handle_question(uint64_t ticket, const Question& question, Instant now);
   // A node that the list lacks says that it is a controller. Only its answer to a question is believed.
   void hear_of(Ipv4 stranger) { leavers_.hear_of(stranger); }
+  // The list of controllers that the nodes' copy names. Call this while the store is known to be empty.
+  void recall_list(const std::vector<Ipv4>& old_list);
   // The member of etcd that was launched for this term has ended.
   void handle_exit(const Term& ended);
 

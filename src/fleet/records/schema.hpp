@@ -14,11 +14,13 @@ struct FleetRecord {
   Dated<uint16_t> mtu;
   Dated<bool> touched;      // Dating this concerns every gate, so all fetch the next version. A new key needs that.
   Dated<uint64_t> horizon;  // Tombstones from before this clock reading have been erased.
+  Dated<std::vector<Ipv4>> controllers;  // Sorted. It tells one with an empty disk whom its list has dropped.
 
   static void fields(auto& self, auto& field) {
     field(1, self.mtu);
     field(2, self.touched);
     field(3, self.horizon);
+    field(30, self.controllers);
   }
 };
 
