@@ -4,7 +4,6 @@
 
 #include <bit>
 
-#include "control/store/clocks.hpp"
 #include "control/store/leavers.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"
@@ -61,7 +60,7 @@ std::optional<std::string> left_out(const Records& before, const Records& joined
 void Draft::hold_office() {
   std::vector<uint64_t>& foundings = tenure_.foundings;
   if (std::ranges::count(foundings, token_) > 0) return;
-  if (foundings.size() == Tenure::max_foundings) foundings.erase(foundings.begin());
+  if (foundings.size() == Tenure::max_foundings) foundings.erase(foundings.begin() + 1);  // Copies name the first.
   foundings.push_back(token_);
 }
 
@@ -103,11 +102,11 @@ void Draft::open_epoch() { log_own_restore(adopt(absorb(records_, {}, unix_ms_, 
 
 void Draft::take_late(const Archive& theirs, Source source) {
   if (is_beyond_horizon(records_, theirs.records)) {
-    const Records joined = joined_with(theirs, joinable_part(records_, theirs.records), source);
+    const Records joined = joined_with(joinable_part(records_, theirs.records));
     adopt(joined, {theirs.epoch, theirs.counter}, source);
     return log_own_restore(too_old());
   }
-  const Records joined = joined_with(theirs, theirs.records, source);
+  const Records joined = joined_with(theirs.records);
   const std::optional<std::string> missing = left_out(records_, joined, viewer_);
   Effect effect = adopt(joined, theirs, source);
   if (missing) effect.reason += fmt::format("{}no room for {}", effect.reason.empty() ? "" : "; ", *missing);
@@ -125,11 +124,13 @@ void Draft::seed(const ServiceSettings& first) {
   }
 }
 
-void Draft::note_controllers(const std::vector<Ipv4>& listed) {
+void Draft::note_office() {
   const std::vector<Ipv4> noted = fleet_key().in(records_).controllers.value;
-  const bool has_shrunk = !noted.empty() && !replication::keeps_a_vote(listed, noted, noted.size());
-  if (noted == listed || (records_ == base_.records && !has_shrunk)) return;
-  records_ = records_.with({fleet_key().row({.controllers = {listed, records_.latest().next(0, token_)}})});
+  const bool has_shrunk = !noted.empty() && !replication::keeps_a_vote(controllers_, noted, noted.size());
+  if (records_ == base_.records && !has_shrunk) return;
+  if (noted == controllers_ && has_heard_of(records_, tenure_.foundings)) return;
+  const Date date = records_.latest().next(0, token_);
+  records_ = with_own_lineage(records_.with({fleet_key().row({.controllers = {controllers_, date}})}));
 }
 
 const LogEntry* Draft::find(const Digest& request) const {
@@ -145,14 +146,12 @@ bool Draft::is_stranger(const Archive& backup) const {
   return !ours.empty() && std::ranges::none_of(ours, is_saved) && std::ranges::none_of(backup.log.entries(), is_known);
 }
 
-// Two stores can run side by side if their lists of controllers differ, and then only clocks order them. So the tenure
-// overrules the dates only of a listed controller's copy, or of one that is from the future.
-Records Draft::joined_with(const Archive& theirs, const Records& part, Source source) const {
-  const bool is_from_future = part.latest().clock / 1000 > unix_ms_ + replication::Clocks::tolerance / 1ms;
-  const bool is_earlier =
-      (source == Source::store || is_from_future) &&
-      std::ranges::find_first_of(theirs.tenure.foundings, tenure_.foundings) == theirs.tenure.foundings.end();
-  return absorb(records_, part, unix_ms_, token_, is_earlier ? tenure_.foundings : Foundings{});
+// A store of other controllers can have run beside this one, and then only clocks order them. One that has heard of
+// this tenure is later, which shows that these machines have gone back to snapshots.
+Records Draft::joined_with(const Records& theirs) const {
+  const bool is_earlier = !controllers_.empty() && fleet_key().in(theirs).controllers.value == controllers_ &&
+                          !has_heard_of(theirs, tenure_.foundings);
+  return absorb(records_, theirs, unix_ms_, token_, is_earlier ? tenure_.foundings : Foundings{});
 }
 
 // Going back to a backup's own records would cut off every backend added since, so it is joined in.
@@ -163,7 +162,7 @@ Effect Draft::restore(const Change& change) {
             "data: this backup does not name its fleet, and has no backend or change in common with this one"};
   }
   if (is_beyond_horizon(records_, backup.records)) return too_old();
-  const Records joined = joined_with(backup, backup.records, Source::backup);
+  const Records joined = joined_with(backup.records);
   if (const std::optional<std::string> missing = left_out(records_, joined, viewer_)) {
     return {Ruling::conflict,
             fmt::format("data: with the backup's changes there is no room for {}; remove some first", *missing)};

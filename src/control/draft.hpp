@@ -9,9 +9,9 @@ namespace hover {
 // they make one version at most. Nothing that a draft says holds until the store has committed it.
 class Draft {
  public:
-  // The time and the token are those of the store, and date the requests.
-  Draft(const Archive& base, Viewer& viewer, uint64_t unix_ms, uint64_t token)
-      : base_(base), viewer_(viewer), unix_ms_(unix_ms), token_(token) {}
+  // The time and the token are those of the store, and date the requests. Its controllers are in order.
+  Draft(const Archive& base, Viewer& viewer, uint64_t unix_ms, uint64_t token, std::vector<Ipv4> controllers = {})
+      : base_(base), viewer_(viewer), unix_ms_(unix_ms), token_(token), controllers_(std::move(controllers)) {}
 
   // Says that the token's founding has the majority, and so belongs to the store's tenure.
   void hold_office();
@@ -30,8 +30,9 @@ class Draft {
   // Gives the default service these settings, unless it has had some. Nobody asked for that, so it is not logged.
   void seed(const ServiceSettings& first);
 
-  // Records this list, if there is a version to make anyway or the last list's majority has left. Nor is that logged.
-  void note_controllers(const std::vector<Ipv4>& listed);
+  // Call this last. It records the controllers and the tenure, if there is a version to make anyway or the last
+  // list's majority has left. Nor is that logged.
+  void note_office();
 
   // Nothing if there is nothing to write.
   [[nodiscard]] std::optional<Commit> commit() const;
@@ -41,7 +42,7 @@ class Draft {
   [[nodiscard]] Version version() const { return {epoch_, records_ == base_.records ? base_.counter : counter_}; }
   [[nodiscard]] const LogEntry* find(const Digest& request) const;
   [[nodiscard]] bool is_stranger(const Archive& backup) const;
-  [[nodiscard]] Records joined_with(const Archive& theirs, const Records& part, Source source) const;
+  [[nodiscard]] Records joined_with(const Records& theirs) const;
   Effect restore(const Change& change);
   Effect adopt(const Records& joined, const Archive& theirs, Source source);
   Outcome conclude(LogEntry entry, Effect effect);
@@ -51,6 +52,7 @@ class Draft {
   Viewer& viewer_;
   uint64_t unix_ms_;
   uint64_t token_;
+  std::vector<Ipv4> controllers_;
   Records records_ = base_.records;
   Tenure tenure_ = base_.tenure;
   uint64_t epoch_ = base_.epoch;

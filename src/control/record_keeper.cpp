@@ -12,6 +12,11 @@ constexpr size_t max_targets = 2048;
 // on.
 constexpr Duration fetch_patience = 5s;
 
+std::vector<Ipv4> sorted(std::vector<Ipv4> addresses) {
+  std::ranges::sort(addresses, std::less{});
+  return addresses;
+}
+
 Archive fold(const CopyParts& parts) {
   Archive archive;
   for (const Bytes& part : parts) {
@@ -24,7 +29,10 @@ Archive fold(const CopyParts& parts) {
 
 RecordKeeper::RecordKeeper(const Replica::Options& options, SavedCopy saved,
                            std::optional<ServiceSettings> first_settings)
-    : Keeper(options.seed), first_settings_(std::move(first_settings)), replica_(options, std::move(saved), *this) {
+    : Keeper(options.seed),
+      first_settings_(std::move(first_settings)),
+      controllers_(sorted(options.controllers)),
+      replica_(options, std::move(saved), *this) {
   may_found_ = options.bootstrap;
 }
 
@@ -48,7 +56,7 @@ Bytes RecordKeeper::join(std::span<const CopyParts> copies, Doubt doubt) const {
     archive.tenure.skip_ids(archive.records, seed_);
   }
   Viewer viewer;
-  Draft draft(archive, viewer, unix_ms_, seed_);
+  Draft draft(archive, viewer, unix_ms_, seed_, controllers_);
   for (const CopyParts& parts : copies.subspan(1)) {
     const Archive late = fold(parts);
     if (late.version() > archive.version() || !covers(archive.records, late.records)) {
@@ -118,7 +126,7 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
   for (Request& request : waiting_) request.outcome.reset();
   if (!fleet.settled) return;
 
-  Draft draft(archive_, viewer_, unix_ms_, replica_.token());
+  Draft draft(archive_, viewer_, unix_ms_, replica_.token(), controllers_);
   draft.hold_office();
   const bool is_joining = catch_up(draft, fleet);
   size_t taken = 0;
@@ -141,7 +149,7 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
     ++taken;
   }
   if (first_settings_ && !lost_) draft.seed(*first_settings_);
-  if (!lost_) draft.note_controllers(replica_.controllers());
+  if (!lost_ || is_joining || taken > 0) draft.note_office();
   if (const std::optional<Commit> commit = draft.commit()) replica_.propose(write_commit(*commit));
 }
 

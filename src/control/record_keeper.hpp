@@ -48,6 +48,7 @@ class RecordKeeper : public Keeper, private Contents {
   [[nodiscard]] bool catch_up(Draft& draft, const FleetWitness& fleet) const;
 
   std::optional<ServiceSettings> first_settings_;
+  std::vector<Ipv4> controllers_;
   Archive archive_;
   Viewer viewer_;
   std::vector<Offer> offers_;

@@ -16,14 +16,12 @@ constexpr Ipv4 third{0x0a800003};
 constexpr int64_t hour_ms = 3'600'000;
 
 struct SlowClocks : Edits {
+  SlowClocks() { controllers = {{1}, {2}, {3}}; }
+
   void start_afresh(int64_t error_ms = -hour_ms) {
     old = archive;
     unix_ms += error_ms;
     found();
-    commit([](Draft& draft) {
-      draft.hold_office();
-      draft.open_epoch();
-    });
   }
   void list(Op op) { ask({.op = op, .prefixes = {Prefix::of(*parse_address("198.51.100.1"))}}); }
   void serve(std::vector<uint16_t> ports, const char* address) {
@@ -73,13 +71,32 @@ TEST_F(SlowClocks, AServiceAndALiftedBlockStayAsTheyWereLastAskedToBe) {
     EXPECT_FALSE(record_in<BundleRecord>(row).is_in_force(0));
 }
 
-TEST_F(SlowClocks, WithRightClocksAStoreThatRanAlongsideKeepsItsLaterRequest) {
+TEST_F(SlowClocks, ARequestLastsThoughTheClocksHaveBeenSetSince) {
   ask({.op = Op::add, .targets = {{first, 1}}});
   start_afresh();
   ask({.op = Op::add, .targets = {{first, 2}}});
-  unix_ms += hour_ms;
+  unix_ms += 24 * hour_ms;
+  restore(old.whole());
+  EXPECT_EQ(member(first).backend.weight, 2);
+}
+
+TEST_F(SlowClocks, OnlyClocksOrderAStoreOfOtherControllers) {
+  ask({.op = Op::add, .targets = {{first, 1}}});
+  controllers = {{1}};
+  start_afresh();
+  ask({.op = Op::add, .targets = {{first, 2}}});
   restore(old.whole());
   EXPECT_EQ(member(first).backend.weight, 1);
+}
+
+TEST_F(SlowClocks, AStoreThatHasGoneBackToASnapshotYieldsToItsOwnFuture) {
+  ask({.op = Op::add, .targets = {{first, 1}}});
+  const Archive snapshot = archive;
+  unix_ms += hour_ms;
+  archive.tenure = {};
+  ask({.op = Op::add, .targets = {{first, 2}}});
+  restore(std::exchange(archive, snapshot).whole());
+  EXPECT_EQ(member(first).backend.weight, 2);
 }
 
 TEST_F(SlowClocks, AListLeavesOutWhatOnlyTheOldStoreHad) {

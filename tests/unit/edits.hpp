@@ -18,8 +18,10 @@ class Edits : public testing::Test {
   }
 
   void commit(const std::function<void(Draft&)>& fill) {
-    Draft draft(archive, viewer, unix_ms, unix_ms);
+    Draft draft(archive, viewer, unix_ms, unix_ms, controllers);
+    if (!controllers.empty()) draft.hold_office();
     fill(draft);
+    if (!controllers.empty()) draft.note_office();
     const std::optional<Commit> made = draft.commit();
     written = made ? write_commit(*made).size() : 0;
     if (made) archive.apply(*made);
@@ -38,6 +40,7 @@ class Edits : public testing::Test {
     return membership_of(archive.records, service, address).value_or(Membership{});
   }
 
+  std::vector<Ipv4> controllers;  // Without any, the store has no tenure.
   Archive archive;
   Viewer viewer;
   uint64_t unix_ms = 1'800'000'000'000;

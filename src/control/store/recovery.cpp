@@ -36,11 +36,7 @@ Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
   Record origin{.at = {.term = term_of(reports.front()), .sequence = 1, .id = id}};
   for (const Report& report : reports) origin.joined.push_back(report.address);
   Doubt doubt = is_majority(reports, has_data) ? Doubt::possible : Doubt::likely;
-  // Controllers that the list has dropped may have been a majority of their own meanwhile.
-  const auto is_listed = [&](const Report& one) { return std::ranges::count(reports[0].controllers, one.address) > 0; };
-  if (is_majority(reports, [](const Report& one) { return is_sure(one) && has_data(one); }) &&
-      std::ranges::all_of(reports, is_listed))
-    doubt = Doubt::none;
+  if (is_majority(reports, [](const Report& one) { return is_sure(one) && has_data(one); })) doubt = Doubt::none;
 
   std::vector<Copy> copies;
   for (Report& report : reports) {

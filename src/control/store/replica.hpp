@@ -61,7 +61,6 @@ class Replica {
   [[nodiscard]] bool clocks_agree() const { return clocks_.agree(); }
   [[nodiscard]] bool time_may_be_behind() const { return clocks_.may_be_behind(); }
   void recall_time(uint64_t unix_ms) { clocks_.recall(unix_ms); }
-  [[nodiscard]] const std::vector<Ipv4>& controllers() const { return options_.controllers; }
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.
   [[nodiscard]] Bytes salvage() const;

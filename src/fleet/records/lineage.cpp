@@ -28,6 +28,14 @@ Records with_lineage(const Records& joined, const Records& ours, const Records& 
   return joined.with(std::move(rows));
 }
 
+Records with_own_lineage(const Records& records) {
+  return records.with({ancestor_key(records.latest().founding).row({{true, records.latest()}})});
+}
+
+bool has_heard_of(const Records& records, Foundings any) {
+  return std::ranges::any_of(any, [&](uint64_t one) { return records.find(ancestor_key(one).text).has_value(); });
+}
+
 bool descends_from(const Records& ours, const Records& theirs) {
   const Date last = theirs.latest();
   return ancestor_key(last.founding).in(ours).is_taken_in.date >= last;

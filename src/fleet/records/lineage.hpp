@@ -16,6 +16,10 @@ using Foundings = std::span<const uint64_t>;
 [[nodiscard]] Records with_lineage(const Records& joined, const Records& ours, const Records& theirs,
                                    uint64_t founding);
 
+// `records`, noting that they hold their latest founding's history. Every copy that descends from them says so too.
+[[nodiscard]] Records with_own_lineage(const Records& records);
+[[nodiscard]] bool has_heard_of(const Records& records, Foundings any);
+
 // Whether `ours` is known to have taken in all of `theirs`, even if it has forgotten some of that since.
 [[nodiscard]] bool descends_from(const Records& ours, const Records& theirs);
 
