@@ -10,6 +10,7 @@
 #include "fleet/records/tombstones.hpp"
 #include "fleet/text.hpp"
 #include "packet/balancer/screen.hpp"
+#include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
 
 namespace hover {
@@ -204,6 +205,22 @@ TEST(Blocks, ThoseThatHaveEndedTakeBoundedRoom) {
   store.change(Op::block, "192.0.2.1");
   EXPECT_LT(store.records.size(), max_ended_bytes * 11 / 10);
   EXPECT_EQ(store.table().blocked, 1);
+}
+
+// Once the store has forgotten the lifting, its records say nothing of either prefix.
+TEST(Blocks, ALostHistoryBringsBackItsBlocksButNoneThatWasLiftedLongAgo) {
+  Store lost;
+  Store store{lost.recovered()};
+  lost.change(Op::block, "192.0.2.1\n192.0.2.2");
+  store.change(Op::unblock, "192.0.2.1");
+  std::vector<Prefix> others;
+  others.reserve(200'000);
+  for (uint32_t host = 0; host < 200'000; ++host) others.push_back(Prefix::of(Address::of({1U << 24 | host})));
+  store.change(Op::unblock, others);
+  store.change(Op::block, "192.0.2.3");
+  store.absorb(lost.records);
+  EXPECT_TRUE(store.blocks("192.0.2.2"));
+  KNOWN_ISSUE("Lost changes", EXPECT_FALSE(store.blocks("192.0.2.1")));
 }
 
 struct SynLimit : ::testing::Test {

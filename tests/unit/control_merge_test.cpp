@@ -7,6 +7,7 @@
 
 #include "control/upgrade/batch.hpp"
 #include "fleet/text.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -350,6 +351,21 @@ TEST(Merge, LastRequestWinsAfterAFoundingAndAPowerCut) {
       world.step();
     }
   }
+}
+
+TEST(Merge, LastRequestWinsBetweenTwoLostHistories) {
+  size_t undone = 0;
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    World world(seed);
+    for (const int requests : {30, 5}) {
+      for (int step = 0; step < requests; ++step) world.ask();
+      world.back_up();
+      world.found();
+    }
+    for (int step = 0; step < 6; ++step) world.restore();
+    undone += world.holds() ? 0 : 1;
+  }
+  KNOWN_ISSUE("Lost stores", EXPECT_EQ(undone, 0));
 }
 
 TEST(Merge, LastRequestWinsAfterALossThatNothingShows) {

@@ -1,4 +1,5 @@
 // What the store does when it is full, and when a retry comes late.
+#include "fleet/records/tombstones.hpp"
 #include "fleet/text.hpp"
 #include "unit/edits.hpp"
 #include "unit/known_issue.hpp"
@@ -53,6 +54,31 @@ TEST_F(StoreLimits, NorOneAfterAQuarterOfAMillionOtherChanges) {
     archive.log.append({.request = digest(encode(other))});
   ask(retried);
   KNOWN_ISSUE("Lost changes", EXPECT_EQ(member(first).backend.weight, 1));
+}
+
+TEST_F(StoreLimits, ABackendThatALateCopyAddsToAFullSetIsNotLost) {
+  ask(Op::add, first);
+  const Archive lost = archive;
+  found();
+  Change fill;
+  for (uint32_t host = 0; host < max_backends; ++host) fill.targets.push_back({{0x0b000000 + host}});
+  ask(fill);
+  commit([&](Draft& draft) { draft.take_late(lost, Source::fleet); });
+  ASSERT_THAT(archive.log.entries().back().effect.reason, HasSubstr("no room"));
+  const SharedSet view = viewer.view(archive.records, std::string(default_name));
+  KNOWN_ISSUE("Lost stores", EXPECT_NE(view->set.find(first), nullptr));
+}
+
+TEST_F(StoreLimits, ABackendThatOnlyACopyFromBeforeTheHorizonHasIsNotLost) {
+  ask(Op::add, first);
+  const Archive lost = archive;
+  found();
+  ask(Op::add, second);
+  ask({.op = Op::remove, .targets = {{second}}, .force = true});
+  archive.records = without_old_tombstones(archive.records, archive.records.latest().next(0, 1), 0);
+  ASSERT_TRUE(is_beyond_horizon(archive.records, lost.records));
+  commit([&](Draft& draft) { draft.take_late(lost, Source::fleet); });
+  KNOWN_ISSUE("Lost stores", EXPECT_TRUE(member(first).backend.is_member()));
 }
 
 TEST_F(StoreLimits, AFullStoreTakesDrainsAndRemovalsButNothingNew) {

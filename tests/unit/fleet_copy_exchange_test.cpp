@@ -4,6 +4,7 @@
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/set_exchange.hpp"
+#include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
 
 namespace hover {
@@ -248,6 +249,10 @@ TEST_F(CopyExchange, ACopyThatNoControllerCanVerifyAnyMoreIsGivenUpAloud) {
     EXPECT_FALSE(one->exchange.offered_entry(gate_address));
     EXPECT_EQ(one->exchange.take_news().size(), 1U);
   }
+  controller.exchange.set_keys({verifying_key(next)});
+  run(1s);
+  take_offers();
+  KNOWN_ISSUE("Lost stores", EXPECT_EQ(store.member(gate_address).backend.state, BackendState::draining));
 }
 
 TEST_F(CopyExchange, AnUnsignedCopyIsNotTaken) {
