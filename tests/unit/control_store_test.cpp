@@ -72,7 +72,7 @@ class Plane {
     start(node, bootstrap);
   }
 
-  // Saves the whole machine, which must be idle. The result takes it back, with its clocks.
+  // Saves the whole machine. The result takes it back, with its clocks, and its questions then hang.
   auto snapshot(size_t node) {
     return [this, node, at = now, machine = host(node), memory = *replica(node), contents = nodes_[node].contents] {
       stop(node);
@@ -184,6 +184,10 @@ TEST(Store, ResumedSnapshotDoesNotVoteWithOneThatLags) {
   resume();
   plane.run(1s);
   plane.start(2);
+  plane.run(30s);
+  EXPECT_FALSE(plane.serves(2));
+  for (const size_t peer : {0, 2})
+    plane.replica(1)->handle_report(Plane::address(peer), std::nullopt, plane.now - plane.host(1).lost);
   plane.run(30s);
   EXPECT_FALSE(plane.serves(1) || plane.serves(2));
   plane.start(0);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <utility>
 
 #include "fleet/backend_set.hpp"
 #include "fleet/time.hpp"
@@ -15,10 +14,21 @@ class LostTime {
   // That controller's steady clock showed `steady_ms` at some moment from `asked_at` to `heard_at`.
   // Returns whether it has leapt since its last reading. An older release shows zero.
   [[nodiscard]] bool note(Ipv4 controller, uint64_t steady_ms, Instant asked_at, Instant heard_at) {
-    const Reading fresh{std::chrono::milliseconds(steady_ms), asked_at};
-    const Reading last = std::exchange(read_[controller], fresh);
-    const Duration passed = heard_at - last.asked_at;
-    return last.shown != Duration{} && fresh.shown - last.shown > passed + passed / slew + tolerance;
+    const bool has_leapt = is_beyond(steady_ms, reckon(controller, heard_at));
+    read_[controller] = {std::chrono::milliseconds(steady_ms), asked_at};
+    return has_leapt;
+  }
+
+  // The most that the controller's steady clock can show now, or zero if that is unknown.
+  [[nodiscard]] uint64_t reckon(Ipv4 controller, Instant now) const {
+    const auto last = read_.find(controller);
+    if (last == read_.end() || last->second.shown == Duration{}) return 0;
+    const Duration passed = now - last->second.asked_at;
+    return (last->second.shown + passed + passed / slew + tolerance) / 1ms;
+  }
+
+  [[nodiscard]] static bool is_beyond(uint64_t steady_ms, uint64_t reckoned) {
+    return reckoned != 0 && steady_ms > reckoned;
   }
 
  private:

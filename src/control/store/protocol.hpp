@@ -135,8 +135,9 @@ struct Report {
   uint64_t unix_ms = 0;
   // If it was wanted: in this term unless the asker's covers it, or from a controller that has been dropped.
   std::optional<Copy> copy;
-  uint64_t size = 0;       // Of its copy, roughly and in bytes.
-  uint64_t steady_ms = 0;  // Since its boot.
+  uint64_t size = 0;                  // Of its copy, roughly and in bytes.
+  uint64_t steady_ms = 0;             // Since its boot.
+  std::vector<uint64_t> reckoned_ms;  // The most that it takes that to be for each of its controllers, or zero.
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);
@@ -149,6 +150,7 @@ struct Report {
     field(8, self.copy);
     field(9, self.size);
     field(10, self.steady_ms);
+    field.fixed(11, self.reckoned_ms);
   }
 };
 

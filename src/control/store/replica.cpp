@@ -342,6 +342,13 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
     copy_.doubt();
   }
 
+  // A peer that has lost time may not have heard this controller since.
+  const auto place =
+      static_cast<size_t>(std::ranges::find(report->controllers, options_.address) - report->controllers.begin());
+  if (copy_.latest().sure && place < report->reckoned_ms.size() &&
+      LostTime::is_beyond(peer.asked_at.time_since_epoch() / 1ms, report->reckoned_ms[place]))
+    report->promise.sure = false;
+
   std::optional<Copy> copy = std::exchange(report->copy, std::nullopt);
   if (lacks_origin() && report->promise.charter.term == term() && (copy || held().covers(report->promise.held))) {
     peer.gathered = report;
@@ -370,6 +377,8 @@ void Replica::answer_peers(Work& work, Instant now) {
                       std::pair(their_term, their_held.sequence_in(their_term));
     if (lags && now < asked.deadline) return false;
     Report answer = report(now);
+    answer.promise.sure = synced.sure && copy_.latest().sure;
+    for (const Ipv4 controller : options_.controllers) answer.reckoned_ms.push_back(lost_time_.reckon(controller, now));
     const bool is_news = their_term == synced.charter.term && !their_held.covers(synced.held);
     if (wants_copy && (is_news || is_dropped())) answer.copy = copy_.snapshot();
     work.answers.emplace_back(asked.ticket, std::move(answer));
