@@ -16,7 +16,8 @@ and behind by the length of any pause. Of two clocks it took the earlier. Blocks
 | Refuse until a backup is restored | Not built. An older backup says nothing of the dates in a newer one, and the record restores them in any order |
 | Require a majority of clocks to agree | Not built. With clocks at -7, 0 and +7 years no two agree, yet their median is right and never jumps |
 | The median of all the clocks, known within bounds | Built (`control/store/clocks.cpp`) |
-| Date a store's own requests anew at a join | Built for clocks that agree and are wrong, and taken out: see below |
+| Delay all of a store's own requests at a join | Built for clocks that agree and are wrong, and taken out: see below |
+| Date anew only the fields that would lose | Built (`fleet/records/precedence.cpp`) |
 
 ## The median within bounds
 
@@ -37,6 +38,22 @@ failed at seed 393. A request was saved in a copy, and delayed afterwards. A sto
 request then beat one that had known of it. The guess had been that only the live store's requests move, but its copies keep the old dates.
 That a request beats all it knew of, whatever the clocks say, is the stronger promise, so the change was taken out.
 
+## Dating anew, field by field
+
+That attempt moved every field, so a moved one could beat a request that nothing else threatened. Now a field moves only if the copy would overrule it, and only to just after its rival.
+It then takes the rival's place in every later join. It can still beat a request that knew of it, but only one that the rival would have beaten, with a value that is older still.
+Lists keep their dates, and what they leave out is written as a row. Blocks are not dated anew: the store's own bundles come last when overruled prefixes are erased.
+
+The store keeps the foundings of its *tenure*, which ends at any recovery that may have missed a change. Three rules for when the tenure outranks a copy were considered.
+
+| The copy must | Result |
+| --- | --- |
+| Have dates in the future | Written, and dropped. It misses clocks that have been set since, which is the usual course |
+| Come from a listed controller | Written, and dropped. That controller may have run alone meanwhile, and with right clocks its later requests would lose |
+| Name the same controllers, and have heard nothing of the tenure | Built. Two majorities of one list cannot serve at once. The second condition spares the lost future of machines that have all gone back to snapshots |
+
+The model of joined histories runs without a tenure. `SlowClocks` and the record of recoveries run with one.
+
 ## A fleet of two
 
 Two clocks have no median. Refusing while they differ stopped every change for as long as one was wrong, and 18 of the simulation's 100 seeds failed.
@@ -45,9 +62,9 @@ For a new store that date is the start of 2026.
 
 Ruling out any clock that is behind that date was considered. A small step back by NTP would then have handed the time to a clock that was years ahead.
 
+A clock that is behind still counts if it is nearer to the last change than the right one is, and a block that it timed would end early once it is set.
+So such a fleet takes no block with an end while the earlier of two differing clocks counts. Timing it by the later clock could make it last for years.
+
 ## What is left
 
-In a fleet of two, a clock that is behind still counts if it is nearer to the last change than the right one is. Blocks then end early by that much once it is set.
-
-If most clocks move between two histories, the earlier request can win. Two things have not been tried. A field could keep its first date beside the
-delayed one. Or a join could hold such conflicts, and show them to the operator.
+If most clocks move between two histories, and neither is the running store's tenure, the earlier request can win. Two such copies are the same whether the clocks moved or the requests came in the other order.

@@ -150,3 +150,12 @@ Three more read the later changes, and the three files that the first had not se
 | `Withdrawal.MostBalancersDoNotLeaveForOneGate` now has 12,000 packets a second | | It had none, and so demanded [a bug](bugs/cut_majority_stays.md). A new test holds the quiet case, and the return in a flood |
 | The simulation's partitions demand a withdrawal if one balancer is whole, and no longer only if half are | | Stricter |
 | The test of balancing by load waits 2 s before its first calls | | [Stricter](bugs/load_test_races_the_polls.md), since it could pass before load had any effect |
+
+
+These tests of the store demanded a bug, or could not both pass.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `test_a_prompt_request_on_a_connection_that_was_opened_ahead_succeeds` | It is now `test_a_connection_that_has_rested_costs_at_most_one_retry`, and expects one 503 before the 200 | A request that was [held up](bugs/late_request_undoes_a_later_drain.md) looks the same, and must be refused. **Weaker** for availability |
+| `ARetryThatIsOlderThanTheLogIsRefused` | Its last request has a new id | It demanded that an id be applied twice |
+| `AQuietFleetOfTwoDoesNotGoByAClockThatIsAnHourBehind`, marked | It asks only that nothing is timed by that clock, and a test of real controllers checks the block | The test before it demands the earlier clock in a case that looks the same |

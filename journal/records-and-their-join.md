@@ -40,7 +40,7 @@ The member's record [names that id too](bugs/kept_id_needs_the_gates_process.md)
 ## What is left
 
 - Two histories that never heard of each other are ordered by wall clocks.
-- Until a lost member's gate returns, its phones' stamps may name another backend, which bounces them.
+- Until a lost member's gate returns, its phones' stamps [can still](bugs/lost_members_id_is_given_again.md) name another backend, which bounces them.
 - A copy from after the horizon, of a history that parted before it, brings back a member whose tombstone is gone, [as a held drain](bugs/forgotten_removal_is_undone.md). Its row is the same whether we removed and forgot that member or never heard of its addition, so to drop it would lose an acknowledged change. Only unbounded tombstones could tell. It takes two stores that both ran on, apart, for 16,384 removals.
 - A flow key for each address and protocol was defined, and later dropped: the address's name is hashed instead.
 

@@ -26,11 +26,13 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [garbage_shuts_a_sound_backend](garbage_shuts_a_sound_backend.md) | An outsider's garbage can have a sound backend left out (open) |
 | [gate_misses_a_services_closing](gate_misses_a_services_closing.md) | A gate that missed all of `closing` never reset that service's clients |
-| [late_request_undoes_a_later_drain](late_request_undoes_a_later_drain.md) | A request that waited through a pause undoes a later drain |
+| [late_copies_that_do_not_fit](late_copies_that_do_not_fit.md) | What a late copy still loses |
 | [lookups_need_the_process](lookups_need_the_process.md) | Lookups wait while a gate's process is down |
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
+| [lost_members_id_is_given_again](lost_members_id_is_given_again.md) | A recovered store gives a lost member's id to another backend |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
+| [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |
 | [one_way_cut_delays_routes](one_way_cut_delays_routes.md) | After a one-way cut, a balancer's routes wait for TCP's backoff |
 | [partly_failing_server_stays](partly_failing_server_stays.md) | A server that fails under half of its clients stays (open) |
 | [resumed_snapshot_votes](resumed_snapshot_votes.md) | A controller that resumes from a snapshot votes |
@@ -43,6 +45,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [stale_entries_never_end](stale_entries_never_end.md) | A tracking entry outlived its connection, and took packets from behind it |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
+| [trust_is_wide](trust_is_wide.md) | Nodes trust each other widely |
 | [turning_seals_reset_a_silent_phone](turning_seals_reset_a_silent_phone.md) | A busy gate refuses a silent phone that a flood pushed out |
 | [unrecorded_phone_is_never_told](unrecorded_phone_is_never_told.md) | A dead backend's client of which no record is left is never told (open) |
 
@@ -62,6 +65,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | --- | --- |
 | [201_dead_backends_stop_withdrawals](201_dead_backends_stop_withdrawals.md) | With over 200 silent backends, no balancer withdrew |
 | [abandoned_lists_pile_up](abandoned_lists_pile_up.md) | Answers that nobody awaited were still written, and kept readers out |
+| [a_pair_times_a_block_by_a_slow_clock](a_pair_times_a_block_by_a_slow_clock.md) | A fleet of two times a block by a clock that is behind |
 | [abandoned_syn_breaks_next_call](abandoned_syn_breaks_next_call.md) | A late SYN of an abandoned call hangs the next one behind a NAT |
 | [add_wait_forgets_a_port](add_wait_forgets_a_port.md) | `add --wait` forgot the ports of a removed backend |
 | [add_wait_passes_a_moved_backend](add_wait_passes_a_moved_backend.md) | `add --pool --wait` passed a backend that served nothing |
@@ -277,6 +281,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [late_gate_passes_for_a_fork](late_gate_passes_for_a_fork.md) | A gate that fetched late passed for a lost history |
 | [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
 | [late_probe_crashes_gate](late_probe_crashes_gate.md) | A reply probe that came back late crashed its gate |
+| [late_request_undoes_a_later_drain](late_request_undoes_a_later_drain.md) | A request that was held up undoes a later drain |
 | [late_roll_withdraws_last](late_roll_withdraws_last.md) | A controller's late answer withdrew the last balancer |
 | [late_syn_breaks_phone_behind_nat](late_syn_breaks_phone_behind_nat.md) | A late SYN broke a connection on a draining backend |
 | [late_syn_read_twice](late_syn_read_twice.md) | Late copies of a SYN and a first segment were read again |

@@ -1,9 +1,10 @@
-# A request that waited through a pause undoes a later drain
+# A request that was held up undoes a later drain
 
 - **Found by:** A model tester, on 0.6.0.
-- **How it showed:** A client gave up on an `undrain` at a paused controller, and drained through another. The first woke, and the backend was active again.
+- **How it showed:** A client gave up on an `undrain` at a paused controller, and drained through another. The first woke, and the backend was active again. A network that held the request up did the same.
 - **Cause:** Without `as_of` or `Hover-Patience-Ms`, nothing said how old a request was.
-- **Fix:** The kernel says when a request arrived (`TCP_INFO`). One that has waited 0.5 s, in a socket or for a quorum, is judged as of that moment, and gets 503 if a later request has changed the same thing. A retry whose `waited_ms` reaches back beyond the log gets 409. Requiring `as_of` would have broken the documented API.
-- **Test:** `tests/finds/known/test_late_request_undoes_a_later_drain.py`, and `StoreLimits.ARetryThatIsOlderThanTheLogIsRefused`.
-- **Cost:** Of two such requests for one field that both wait, the second must be sent again.
-- **In the network:** A request is dated by its head, or by the connection's start if it came with the end of the handshake. Dating every first request so gave 503 to a prompt one on a connection that had been opened ahead, which a model tester found. On an open connection, a request that was held up whole for a second and one that was sent after a second's rest arrive alike, and the first must be refused while the second must succeed. Only the client can tell them apart, by `as_of` or the header. The marked case shows it. Format 1 has no dates to judge by.
+- **Fix:** Such a request counts from the earliest that it can have been sent, which is its connection's start or last response. If that is 0.5 s ago, it is judged by how far the controller had read the store then, and gets 503 if it would alter anything later. Format 1 does not record all that a request named, so any later record counts there.
+- **What failed:** Dating it by its arrival (`TCP_INFO`) missed a request that was held up whole. That arrives just like one that was sent after a rest, so one of the two must be answered wrongly, and a refusal is the lesser harm. Turning its age into a date by the wall clock also missed a change by a controller whose clock was a second behind.
+- **Not built:** Asking the client's kernel whether it still waits, by an interim response. A proxy would answer for it. Requiring `as_of` always would have broken the documented API.
+- **Test:** `tests/finds/known/test_late_request_undoes_a_later_drain.py`.
+- **Cost:** A client that keeps a connection must retry once if another connection has changed the same thing since its last response. With `as_of` it need not.
