@@ -340,6 +340,8 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
   if (peer.omits_us || has_lost_time) {
     seated_ = false;
     copy_.doubt();
+    peers_.front().claim.reset();
+    peers_.front().vouched_at = {};
   }
 
   // A peer that has lost time may not have heard this controller since.
