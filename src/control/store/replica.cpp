@@ -203,7 +203,15 @@ void Replica::handle_exit(const Term& ended) {
 
 void Replica::recall_list(const std::vector<Ipv4>& old_list) {
   leavers_.recall(old_list);
-  if (!leavers_.have_left()) seated_ = false;
+  if (!leavers_.have_left()) give_up_vote();
+}
+
+// It then confirms nothing until it holds another origin.
+void Replica::give_up_vote() {
+  seated_ = false;
+  copy_.doubt();
+  peers_.front().claim.reset();
+  peers_.front().vouched_at = {};
 }
 
 // Each founding pauses the others, so an etcd that has failed to start must first show that it runs alone.
@@ -337,12 +345,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
   peer.omits_us = std::ranges::count(report->controllers, options_.address) == 0;
   // A peer that is not sure may be another machine, with another clock.
   const bool has_lost_time = lost_time_.note(from, report->steady_ms, peer.asked_at, now) && report->promise.sure;
-  if (peer.omits_us || has_lost_time) {
-    seated_ = false;
-    copy_.doubt();
-    peers_.front().claim.reset();
-    peers_.front().vouched_at = {};
-  }
+  if (peer.omits_us || has_lost_time) give_up_vote();
 
   // A peer that has lost time may not have heard this controller since.
   const auto place =

@@ -120,6 +120,7 @@ class Replica {
   void take(ByteView bytes);
   void note_claim(Peer& peer, const Promise& promise, Instant at);
   void count_votes(Instant now);
+  void give_up_vote();
   void consider_founding(Instant now);
   [[nodiscard]] bool is_turn_to_propose(Instant now) const;
   void propose_origin(Instant now);
