@@ -232,6 +232,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
+| [growing_in_format_1_loses_changes](growing_in_format_1_loses_changes.md) | Growing to three controllers in format 1 makes two clusters |
 | [guard_outlives_its_gate](guard_outlives_its_gate.md) | A filter that the manual leaves behind drops every reply of a backend whose gate is gone |
 | [half_close_hides_a_hang_up](half_close_hides_a_hang_up.md) | A client's half close hid a server that hangs up |
 | [half_closed_connections_pass_the_cap](half_closed_connections_pass_the_cap.md) | Half-closed connections do not count |
@@ -425,6 +426,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [rebalance_says_even_after_a_split](rebalance_says_even_after_a_split.md) | A rebalance of a split service said "even" too soon |
 | [reboot_after_split_tells_nobody](reboot_after_split_tells_nobody.md) | A reboot reset nobody in a pool that no service names |
 | [reboot_reads_twice](reboot_reads_twice.md) | After a reboot and a flood, first messages were read again |
+| [reboot_wedges_a_shrink_in_format_1](reboot_wedges_a_shrink_in_format_1.md) | A reboot during a shrink in format 1 stops changes for good |
 | [reboot_with_many_blocks_stops_changes](reboot_with_many_blocks_stops_changes.md) | With a large store, one reboot stops changes for tens of seconds |
 | [rebooted_pool_gets_no_clients](rebooted_pool_gets_no_clients.md) | A service whose only backend rebooted took no clients without a quorum |
 | [rebooted_router_gets_no_routes](rebooted_router_gets_no_routes.md) | A router that has rebooted never gets the service's routes again |

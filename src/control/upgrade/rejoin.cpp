@@ -1,6 +1,7 @@
 #include "control/upgrade/rejoin.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace hover {
@@ -13,7 +14,13 @@ constexpr uint64_t blind_generations = 1'000'000;
 
 bool has_data(const DiskReport& report) { return report.position.sequence > 0; }
 bool is_proven(const DiskReport& report) { return report.member.disk == Disk::proven; }
-bool all_heard(const Reports& reports) { return reports.size() == reports.front().controllers.size(); }
+bool is_listed(const DiskReport& by, const DiskReport& one) {
+  return std::ranges::count(by.controllers, one.member.address) > 0;
+}
+bool all_heard(const Reports& reports) {
+  return static_cast<size_t>(std::ranges::count_if(reports, std::bind_front(is_listed, reports.front()))) ==
+         reports.front().controllers.size();
+}
 
 bool is_majority(const Reports& reports, const auto& counts) {
   return static_cast<size_t>(std::ranges::count_if(reports, counts)) >= majority_of(reports.front().controllers.size());
@@ -41,8 +48,9 @@ Start choose_start(const Reports& reports, Duration waited) {
   const std::optional<Charter> open = open_charter(reports);
   if (open && open->cluster > self.charter.cluster) return Start::follow;
   const bool hopeful = open || is_majority(reports, is_proven);
-  const auto turn = std::ranges::count_if(
-      reports, [&](const DiskReport& other) { return other.member.address < self.member.address; });
+  const auto turn = std::ranges::count_if(reports, [&](const DiskReport& other) {
+    return is_listed(self, other) && other.member.address < self.member.address;
+  });
   return waited >= (hopeful ? quorum_patience : Duration{}) + turn * founder_stagger ? Start::found : as_it_is;
 }
 
@@ -58,6 +66,27 @@ bool may_found(const Reports& reports) {
   const auto asks = [](const DiskReport& one) { return one.member.bootstrap; };
   return all_heard(reports) || (vouches(self) && is_majority(reports, vouches)) ||
          (asks(self) && is_majority(reports, asks) && std::ranges::none_of(reports, has_data));
+}
+
+bool leavers_may_serve(const Reports& reports) {
+  const auto is_leaver = std::not_fn(std::bind_front(is_listed, reports.front()));
+  const auto leaver = std::ranges::find_if(reports, is_leaver);
+  if (leaver == reports.end()) return true;
+  const auto is_silent = [&](Ipv4 address) {
+    return std::ranges::none_of(reports, [&](const DiskReport& one) { return one.member.address == address; });
+  };
+  const auto can_vote = [&](const DiskReport& one) { return is_leaver(one) && is_proven(one) && !one.member.failing; };
+  return std::ranges::any_of(leaver->controllers, is_silent) ||
+         static_cast<size_t>(std::ranges::count_if(reports, can_vote)) >= majority_of(leaver->controllers.size());
+}
+
+Reports with_leavers_as_disks(Reports reports) {
+  for (DiskReport& one : reports) {
+    if (is_listed(reports.front(), one)) continue;
+    one.member = {.address = one.member.address, .disk = Disk::unproven};
+    one.controllers = reports.front().controllers;
+  }
+  return reports;
 }
 
 // Lines know nothing of each other. The one that is on most disks is the one that was last in use.

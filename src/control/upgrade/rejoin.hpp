@@ -106,6 +106,11 @@ inline constexpr Duration quorum_patience = 6s;
 // Whether the reports cover all that can be saved.
 [[nodiscard]] bool may_found(const Reports& reports);
 
+// Whether the controllers that the list has dropped could still have a quorum of their own.
+[[nodiscard]] bool leavers_may_serve(const Reports& reports);
+// For a founding without them, which may still begin with the data of one.
+[[nodiscard]] Reports with_leavers_as_disks(Reports reports);
+
 [[nodiscard]] const DiskReport& best_disk(const Reports& reports);
 [[nodiscard]] Charter draw_charter(const Reports& reports, uint64_t token);
 // The latest founding, if it is under way and begins with the best disk's chain.

@@ -54,6 +54,7 @@ EtcdMember::EtcdMember(Options options)
   }
   const auto last_list = decode<std::vector<Ipv4>>(read_or_nothing(options_.state_dir / list_file, max_list_bytes));
   has_leavers_ = last_list && drops_a_majority_of(*last_list);
+  has_served_ = last_list == options_.controllers;
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -141,8 +142,15 @@ void EtcdMember::handle_exit(int status) {
   ++failures_;
 }
 
+// A cluster from before the list grew is no quorum if it has too few voters. A new one is founded on its data instead.
+std::optional<EtcdGlance> EtcdMember::glance_at_quorum() {
+  std::optional<EtcdGlance> glance = local_.glance();
+  if (glance && !serving_ && voters_among(local_.members()) < majority_of(everyone_.size())) glance.reset();
+  return glance;
+}
+
 void EtcdMember::watch_voter() {
-  const std::optional<EtcdGlance> glance = local_.glance();
+  const std::optional<EtcdGlance> glance = glance_at_quorum();
   in_quorum_ = glance.has_value();
   if (!glance) {
     leader_ = Ipv4{};
@@ -174,14 +182,10 @@ bool EtcdMember::begin_serving(const EtcdGlance& glance) {
     local_.remove_member(std::ranges::find_if(members, std::bind_front(&EtcdMember::is_unlisted, this))->id);
     return false;
   }
-  // Only a cluster that is being enlarged can have so few.
-  if (voters_among(members) < majority_of(everyone_.size())) {
-    say("waits for more members to vote, so that nothing is acknowledged from too few disks");
-    return false;
-  }
   folder_.settle();
   replace_file(options_.state_dir / list_file, encode(options_.controllers));
   has_leavers_ = false;
+  has_served_ = true;
   std::erase_if(peers_, [&](const Peer& peer) { return std::ranges::count(options_.controllers, peer.address) == 0; });
   return serving_ = true;
 }
@@ -253,6 +257,10 @@ std::optional<EtcdMember::Quorum> EtcdMember::find_quorum(const Reports& reports
     const std::optional<EtcdGlance> glance = peer.etcd.glance();
     if (!glance || glance->is_blank()) continue;
     Quorum quorum{&peer.etcd, decode_checked<Founding>(glance->founding).value_or(Founding{}), peer.etcd.members()};
+    // An older release calls such a cluster a quorum, even once a later one has replaced it.
+    if (voters_among(quorum.members) < majority_of(everyone_.size()) &&
+        quorum.cluster < reports.front().charter.cluster)
+      continue;
     const auto mine = std::ranges::find(quorum.members, peer_url_, &EtcdMemberInfo::peer_url);
     if (mine != quorum.members.end()) quorum.mine = *mine;
     return quorum;
@@ -278,9 +286,11 @@ void EtcdMember::meet_strangers() {
     if (std::ranges::count(peers_, address, &Peer::address) > 0) continue;
     add_peer(address);
     const std::optional<DiskReport> theirs = decode<DiskReport>(ask(peers_.back(), "disk"));
-    const bool is_leaver = theirs && theirs->member.disk != Disk::empty && drops_a_majority_of(theirs->controllers);
-    has_leavers_ = has_leavers_ || is_leaver;
-    if (!is_leaver) peers_.pop_back();
+    if (theirs && drops_a_majority_of(theirs->controllers) && (!has_served_ || theirs->in_quorum)) {
+      has_leavers_ = has_leavers_ || theirs->member.disk != Disk::empty;
+    } else {
+      peers_.pop_back();
+    }
   }
 }
 
@@ -304,13 +314,14 @@ Duration EtcdMember::waited() {
 Start EtcdMember::choose(const EtcdFolder::Survey& survey, const Reports& reports,
                          const std::optional<Quorum>& quorum) {
   if (!quorum) {
-    const bool is_held = has_leavers_ && !options_.bootstrap;
+    const bool is_held = has_leavers_ && !options_.bootstrap && leavers_may_serve(reports);
     if (is_held) {
       say("waits for the controllers that fleet.toml has dropped. If they are gone for good, restart with --bootstrap");
     }
     if (is_held || now() < listen_until_) return survey.disk == Disk::proven ? Start::resume : Start::wait;
-    if (!may_found(reports)) stuck_since_.reset();
-    return choose_start(reports, waited());
+    const Reports disks = with_leavers_as_disks(reports);
+    if (!may_found(disks)) stuck_since_.reset();
+    return choose_start(disks, waited());
   }
   EtcdSeat seat = EtcdSeat::none;
   if (const auto& mine = quorum->mine; mine && !mine->learner && !folder_.learner()) {
@@ -328,7 +339,7 @@ void EtcdMember::consider_starting() {
   const std::optional<Quorum> quorum = find_quorum(reports);
   const Start start = choose(survey, reports, quorum);
   if (etcd_) {
-    if (start != Start::wait && start != Start::resume && !local_.glance()) stop_etcd();
+    if (start != Start::wait && start != Start::resume && !glance_at_quorum()) stop_etcd();
     return;
   }
 
@@ -344,8 +355,8 @@ void EtcdMember::consider_starting() {
     case Start::found:
     case Start::follow:
       if (quorum) return found({quorum->cluster}, survey.best);
-      const Charter charter =
-          start == Start::found ? draw_charter(reports, random_seed()) : open_charter(reports).value();
+      const Reports disks = with_leavers_as_disks(reports);
+      const Charter charter = start == Start::found ? draw_charter(disks, random_seed()) : open_charter(disks).value();
       return found(charter, charter.origin == survey.best.position ? survey.best : fetch_origin(charter, reports));
   }
 }

@@ -50,6 +50,7 @@ class EtcdMember : public StoreHost {
   void run(const std::stop_token& stop);
   void step();
   void handle_exit(int status);
+  [[nodiscard]] std::optional<EtcdGlance> glance_at_quorum();
   void watch_voter();
   [[nodiscard]] bool begin_serving(const EtcdGlance& glance);
   [[nodiscard]] bool is_unlisted(const EtcdMemberInfo& member) const;
@@ -88,6 +89,7 @@ class EtcdMember : public StoreHost {
   // The list has dropped a majority of the old one. Those may still take changes, so this member joins them and then
   // removes them from etcd. It founds no cluster beside theirs, unless the operator gives them up.
   bool has_leavers_ = false;
+  bool has_served_ = false;  // Under this list, so any leavers have been removed.
   Instant listen_until_;
 
   std::unique_ptr<ChildProcess> etcd_;
