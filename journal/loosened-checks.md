@@ -151,7 +151,6 @@ Three more read the later changes, and the three files that the first had not se
 | The simulation's partitions demand a withdrawal if one balancer is whole, and no longer only if half are | | Stricter |
 | The test of balancing by load waits 2 s before its first calls | | [Stricter](bugs/load_test_races_the_polls.md), since it could pass before load had any effect |
 
-
 These tests of the store demanded a bug, or could not both pass.
 
 | Test | Change | Why |
