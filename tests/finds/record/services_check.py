@@ -1152,8 +1152,7 @@ class Record:
         return False
 
     def check_rebalances(self):
-        closed_calls = [call for call in self.calls.values()
-                        if self.ending(call, min(call["ended"], self.over)) == "rebalance"]
+        closed_calls = [call for call in self.calls.values() if self.ending(call, self.over) == "rebalance"]
         closers = [*map(self.rebalance_of, closed_calls)]
         for held in (held for call in closed_calls for held in call["sockets"] if held.get("how") == "ECONNABORTED"):
             if not self.was_over_its_share(held["node"], held["gone"]):
