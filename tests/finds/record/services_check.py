@@ -1118,6 +1118,7 @@ class Record:
                 noticed = max([order["undone"]] + [fault["t"] for node in call["nodes"] for fault in
                                                    self.faults(order["deadline"], order["undone"] + 0.3, node,
                                                                ["pause"])])
+                noticed += call["round_trip_s"] / 2 * (gone == until)  # Only the phone saw it, after the reset's trip.
                 is_in_time = gone < noticed + 0.3 or not any("gone" in held for held in call["sockets"]) \
                     or order.get("force") and kind == "deadline" and call["sockets"][0]["how"] != "ECONNABORTED"
                 if order["deadline"] <= min(gone, order["undone"]) and call["t"] < order["undone"] and is_in_time:
@@ -1141,8 +1142,10 @@ class Record:
         lately = [held for held in self.sockets.values() if held["t"] < at and held["until"] > at - SPREADS_S
                   and held["address"] not in (address_of(held["node"]), held["to"])]
         for moment in (at - SPREADS_S * step / 30 for step in range(1, 31)):
-            counts = collections.Counter(held["node"] for held in lately if held["t"] < moment < held["until"])
-            for backends in (change["state"]["backends"] for change in self.between(moment - SPREADS_S, moment)):
+            for change in self.between(moment - SPREADS_S, moment):
+                counts = collections.Counter(held["node"] for held in lately if held["t"] < moment < held["until"]
+                                             and (held["to"], held["to_port"]) in change["doors"])
+                backends = change["state"]["backends"]
                 pool = {name: each for name, each in backends.items()
                         if each["pool"] == backends[node]["pool"] and each["state"] == "active"}
                 total = sum(counts[name] for name, each in pool.items()
