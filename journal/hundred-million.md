@@ -102,3 +102,18 @@ These runs took turns on one 32-core machine, before and after the balancer's fi
 | | 7427776a | **191 s**, 53 s | **773,592** and 1,352 | 33 s, 4.0 s |
 
 In the worst run the host took up to 35% of the CPU, and the lab's routers dropped 5.3 million packets. The others dropped none, so the flood's long waits are not the lab's doing. A smaller run [traced such waits to the gates](a-busy-heir.md), and the scenario now passes.
+
+## The connections on draining backends
+
+The records of runs 4 to 6 are gone, so we stalled hosts on one machine instead. A stalled process leaves its kernel forwarding by the tables that it had.
+
+| Trial | 0.6.0 | 0.6.1 |
+| --- | --- | --- |
+| One gate and one of two balancers are stopped, and that backend is drained. Of the next 100 clients, it takes | 8 | 11 |
+| The drain's answer | 200, naming both nodes | 202, naming both nodes |
+| Gates and a balancer stall at random during a deploy, in seven runs of 40 s each. Clients taken after the 500 or so drains that left no balancer in doubt | 0 | 0 |
+
+So it takes a stall of the gate and of a balancer at once, and the controllers said so each time. The lab counts such an answer as an acknowledgement, and allows no grace unless its own scenario caused the stall.
+The large runs had stalls of up to 11 s, and changes that took 7 to 45 s to reach a balancer. We infer that this was their cause, but cannot show it without running them again.
+
+No design can close that gap and still answer: both nodes must forward without the controllers, and neither has heard. `tests/finds/record/test_stalled_hosts_keep_drains.py` holds the last row.

@@ -158,3 +158,22 @@ These tests of the store demanded a bug, or could not both pass.
 | `test_a_prompt_request_on_a_connection_that_was_opened_ahead_succeeds` | It is now `test_a_connection_that_has_rested_costs_at_most_one_retry`, and expects one 503 before the 200 | A request that was [held up](bugs/late_request_undoes_a_later_drain.md) looks the same, and must be refused. **Weaker** for availability |
 | `ARetryThatIsOlderThanTheLogIsRefused` | Its last request has a new id | It demanded that an id be applied twice |
 | `AQuietFleetOfTwoDoesNotGoByAClockThatIsAnHourBehind`, marked | It asks only that nothing is timed by that clock, and a test of real controllers checks the block | The test before it demands the earlier clock in a case that looks the same |
+
+## The excuses that were still unread
+
+A model that wrote none of these went through them for 0.6.1.
+
+| Excuse | Verdict |
+| --- | --- |
+| The lab waits 1.5 s before it opens its first connections | **Right.** Those are judged by shares, and a gate that has just started takes no SYN for 0.6 s. No fault or check is later for it |
+| The servers of the tests of moved sockets keep accepting | **The old tests were wrong.** A listener that accepts nothing for 1.3 s is frozen, and must be left out |
+| The independent check skips gates' probes of the reply path | **As strict.** They go to the service's own address, which no client or fake has |
+| It reads only the first lookup of a datagram | **Weaker in its stories,** which can lack a lookup |
+| It demands no reset after a reboot from a client without a stamp, after any SYN flood or lost folder | **Too loose, and kept.** Both are open bugs with marked tests, but after a flood only one client in 260 should go untold. The simulation has that strict rule |
+| The lab excuses any wait that began while a gate's process was down | **Too loose, and kept.** Its records hold no end of a wait. The independent check has the strict rules, `waits_end_with_outages` and `kernel_passes_without_gate` |
+| The records of clients allow a wait of 15 s | **Right for what they do.** Their faults overlap on purpose, and the first promise does not cover delay. Without faults, `services_check.py` allows 3 s |
+| They only count second answers to a SYN | **Right.** A client that takes the first answer loses nothing. One that breaks is a breach, with ", answered twice" in its name |
+| Strays on a reused port go unseen if the two calls' numbers are within 4 MB | **Right for that checker,** which goes by headers. The records of clients go by the call's name in the bytes |
+
+The three excuses that readers found in `services_check.py` are now narrower. A rebalance may close only at a backend that is over its share, a cap excuses a wait only if that many calls held places at once, and only a backend's silence excuses its eviction.
+Our first rule for shares gave false alarms in two of four seeds. It counted connections at closed ports, and blamed the rebalance for a forced removal's closes.

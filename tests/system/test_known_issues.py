@@ -14,7 +14,7 @@ def test_each_kind_of_open_bug_has_its_heading_in_the_manual():
 
 def test_each_fixed_find_has_its_story_in_the_journal():
     guards = {"clients_held", "control_record", "draining_gate_greets", "late_drain_is_held", "record_check",
-              "services_check"}
+              "services_check", "stalled_hosts_keep_drains"}
     fixed = {path.stem.removeprefix("test_") for path in (ROOT / "tests/finds").glob("*/test_*.py")
              if "known_issue" not in path.read_text()}
     assert fixed - guards - {path.stem for path in (ROOT / "journal/bugs").glob("*.md")} == set()
