@@ -63,7 +63,7 @@ For a new store that date is the start of 2026.
 Ruling out any clock that is behind that date was considered. A small step back by NTP would then have handed the time to a clock that was years ahead.
 
 A clock that is behind still counts if it is nearer to the last change than the right one is, and a block that it timed would end early once it is set.
-So such a fleet takes no block with an end while the earlier of two differing clocks counts. Timing it by the later clock could make it last for years.
+So such a fleet takes no block while the earlier of two differing clocks counts. Timing it by the later clock could make it last for years.
 
 ## What is left
 
