@@ -30,6 +30,7 @@ class SkewedPlane(Plane):
     """Only the controllers' processes see the wrong dates."""
 
     years = (0, 0, 0)
+    slip = 0  # By so much all clocks go back at each loss. No second loss then comes before the restore.
 
     def start(self, *nodes, bootstrap=False):
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
@@ -149,6 +150,7 @@ def lose_and_recover(plane, draw, writers, backups):
         plane.lose_disks(*others)
         if last_disk == "lost":
             plane.lose_disks(survivor)
+        plane.years = [error - plane.slip for error in plane.years]
     if balancer == "lagging":
         plane.start_balancers()
     afresh = last_disk == "apart" or (last_disk == "lost" and balancer == "silent")
@@ -163,7 +165,7 @@ def lose_and_recover(plane, draw, writers, backups):
         return lambda: plane.insist("/v1/restore", {**backup, "request_id": uuid.uuid4().hex})
 
     steps = [restore(backups[-1])]
-    again = draw.choice([0, 0, 2, 3]) if last_disk != "apart" else 0
+    again = draw.choice([0, 0, 2, 3]) if last_disk != "apart" and not plane.slip else 0
     if again:
         time.sleep(draw.random() * 2)
         victims = draw.sample(range(3), again)
@@ -183,7 +185,7 @@ def lose_and_recover(plane, draw, writers, backups):
     return f"balancer {balancer}, last disk {last_disk}, then {again} more"
 
 
-def record_recoveries(folder, seed, seconds, wide=False):
+def record_recoveries(folder, seed, seconds, wide=False, slipping=False):
     """Returns a line for each change that was undone. A `wide` record has more kinds of request and of wrong clock."""
     draw, done, backups, rounds, wrong = random.Random(seed), threading.Event(), [], Counter(), []
     with SkewedPlane(folder) as plane, ThreadPoolExecutor() as pool:
@@ -191,6 +193,8 @@ def record_recoveries(folder, seed, seconds, wide=False):
         plane.years = draw.sample([0, draw.choice([0, 7, 7]), draw.choice([0, YEARS_BEHIND, YEARS_BEHIND])], 3)
         if wide:
             plane.years = [draw.choice([-1, 1]) * error for error in draw.choices(ERRORS, k=3)]
+        if slipping:
+            plane.years, plane.slip = (0, 0, 0), ERRORS[1]
         plane.bootstrap()
         plane.kill(0, 1, 2)
         for node in range(3):
