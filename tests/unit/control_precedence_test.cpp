@@ -110,6 +110,18 @@ TEST_F(SlowClocks, AListLeavesOutWhatOnlyTheOldStoreHad) {
   EXPECT_TRUE(member(second).backend.state == leaving && member(second).is_held);
 }
 
+TEST_F(SlowClocks, AListLeavesOutWhatTheOldStoreHadRemovedAndAddedAgain) {
+  ask({.op = Op::add, .targets = {{first}, {second}}});
+  ask({.op = Op::remove, .targets = {{second}}, .force = true});
+  const Bytes earlier = archive.whole();
+  ask(Op::add, second);
+  start_afresh();
+  ask({.op = Op::apply, .targets = {{first}}});
+  restore(earlier);
+  restore(old.whole());
+  EXPECT_GT(member(second).backend.state, draining);
+}
+
 TEST_F(SlowClocks, ARequestOutlastsTheLossOfItsOwnStoreToo) {
   ask({.op = Op::add, .targets = {{first, 1}}});
   const Bytes oldest = archive.whole();

@@ -73,32 +73,57 @@ Row of_listener(const Row& row, const Records& ours, const Records& theirs, Foun
 
 // What a whole list of ours would have written, had it known of this row of theirs. The lists keep their own dates,
 // since a later one would also leave out what they name.
-Row left_out(const Row& row, const Records& ours, const Records& theirs, Foundings later) {
-  const std::string_view service = service_in(row.key);
-  const auto after = [&](const Date& listed, const Date& rival) {
-    return listed && listed < rival && is_of(later, listed) ? rival.next(0, listed.founding) : Date{};
-  };
-  if (kind_in(row.key) == RecordKind::listener) {
-    const auto [state, asked] = record_in<ListenerRecord>(row).state;
-    const Date date = state == Listening::open ? after(service_key(service).in(ours).listed.date, asked) : Date{};
-    return date ? RecordKey<ListenerRecord>{row.key}.row({.state = {Listening::closed, date}}) : Row{};
+class Omission {
+ public:
+  Omission(const Row& row, const Records& ours, const Records& theirs, Foundings later)
+      : row_(row), service_(service_in(row.key)), ours_(ours), theirs_(theirs), later_(later) {}
+
+  [[nodiscard]] Row row() const {
+    const RecordKind kind = kind_in(row_.key);
+    if (kind == RecordKind::member) return of_member();
+    if (kind == RecordKind::listener) return of_listener();
+    return kind == RecordKind::service && service_ != default_name ? of_service() : Row{};
   }
-  if (kind_in(row.key) == RecordKind::service && service != default_name) {
-    const auto record = record_in<ServiceRecord>(row);
-    if (stage_of(record) != ServiceStage::open) return {};
-    const Date date =
-        after(list_key(default_name).in(ours).services.date, std::max(record.exists.date, record.removal.date));
+
+ private:
+  // No date if a request of ours has `named` the record itself, or the list wins as it is.
+  [[nodiscard]] Date date_for(const Date& named, const Date& listed, const Date& rival) const {
+    const bool is_due = !is_of(later_, named) && listed && is_of(later_, listed) && listed < rival;
+    return is_due ? rival.next(0, listed.founding) : Date{};
+  }
+
+  [[nodiscard]] Row of_member() const {
+    const RecordKey<MemberRecord> key{row_.key};
+    const Membership member = membership_of(theirs_, row_);
+    if (member.backend.state > BackendState::draining) return {};
+    const Date listed = std::max(list_key(service_).in(ours_).members.date,
+                                 pool_key(service_, member.terms.pool).in(ours_).listed.date);
+    const Date date = date_for(key.in(ours_).presence.date, listed, record_in<MemberRecord>(row_).presence.date);
+    return date ? key.row({.presence = {Presence::leaving, date}}) : Row{};
+  }
+
+  [[nodiscard]] Row of_listener() const {
+    const RecordKey<ListenerRecord> key{row_.key};
+    const auto [state, asked] = record_in<ListenerRecord>(row_).state;
+    const Date date = date_for(key.in(ours_).state.date, service_key(service_).in(ours_).listed.date, asked);
+    return date && state == Listening::open ? key.row({.state = {Listening::closed, date}}) : Row{};
+  }
+
+  [[nodiscard]] Row of_service() const {
+    const RecordKey<ServiceRecord> key{row_.key};
+    const auto record = record_in<ServiceRecord>(row_);
+    const Date date = date_for(key.in(ours_).removal.date, list_key(default_name).in(ours_).services.date,
+                               std::max(record.exists.date, record.removal.date));
     const DrainOrder order{drain_counter(date.clock | 1), max_drain_deadline_s};
-    return date ? service_key(service).row({.removal = {order, date}}) : Row{};
+    return date && stage_of(record) == ServiceStage::open ? key.row({.removal = {order, date}}) : Row{};
   }
-  if (kind_in(row.key) != RecordKind::member) return {};
-  const Membership member = membership_of(theirs, row);
-  if (member.backend.state > BackendState::draining) return {};
-  const Date listed =
-      std::max(list_key(service).in(ours).members.date, pool_key(service, member.terms.pool).in(ours).listed.date);
-  const Date date = after(listed, record_in<MemberRecord>(row).presence.date);
-  return date ? RecordKey<MemberRecord>{row.key}.row({.presence = {Presence::leaving, date}}) : Row{};
-}
+
+  const Row& row_;
+  std::string_view service_;
+  const Records& ours_;
+  const Records& theirs_;
+  Foundings later_;
+};
 
 }  // namespace
 
@@ -113,9 +138,7 @@ std::vector<Row> reasserted(const Records& ours, const Records& theirs, Founding
     if (kind == RecordKind::service) rows.push_back(of_service(row, theirs, later));
     if (kind == RecordKind::listener) rows.push_back(of_listener(row, ours, theirs, later));
   }
-  for (const Row& row : theirs.rows(all_service_documents())) {
-    if (!ours.find(row.key)) rows.push_back(left_out(row, ours, theirs, later));
-  }
+  for (const Row& row : theirs.rows(all_service_documents())) rows.push_back(Omission(row, ours, theirs, later).row());
   return rows;
 }
 
