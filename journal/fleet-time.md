@@ -42,7 +42,7 @@ That a request beats all it knew of, whatever the clocks say, is the stronger pr
 
 That attempt moved every field, so a moved one could beat a request that nothing else threatened. Now a field moves only if the copy would overrule it, and only to just after its rival.
 It then takes the rival's place in every later join. It can still beat a request that knew of it, but only one that the rival would have beaten, with a value that is older still.
-Lists keep their dates, and what they leave out is written as a row. Blocks are not dated anew: the store's own bundles come last when overruled prefixes are erased.
+A list moves like a field, what it names moves past it, and what it leaves out is written as a row. At first lists kept their dates, and a second copy then brought a backend back. The record of recoveries found that, with every clock going back at each loss. Blocks are not dated anew: the store's own bundles come last when overruled prefixes are erased.
 
 The store keeps the foundings of its *tenure*, which ends at any recovery that may have missed a change. Three rules for when the tenure outranks a copy were considered.
 

@@ -122,6 +122,18 @@ TEST_F(SlowClocks, AListLeavesOutWhatTheOldStoreHadRemovedAndAddedAgain) {
   EXPECT_GT(member(second).backend.state, draining);
 }
 
+TEST_F(SlowClocks, AListOutlastsTwoCopiesThatHaveListsOfTheirOwn) {
+  ask({.op = Op::apply, .targets = {{second}}});
+  const Bytes earlier = archive.whole();
+  ask(Op::add, third);
+  start_afresh();
+  ask({.op = Op::apply, .targets = {{first}}});
+  restore(earlier);
+  restore(old.whole());
+  EXPECT_EQ(member(first).backend.state, active);
+  EXPECT_TRUE(member(second).backend.state == leaving && member(third).backend.state == leaving);
+}
+
 TEST_F(SlowClocks, ARequestOutlastsTheLossOfItsOwnStoreToo) {
   ask({.op = Op::add, .targets = {{first, 1}}});
   const Bytes oldest = archive.whole();

@@ -12,11 +12,11 @@ struct Rivalry {
   Rivalry(const Row& row, const Records& others, Foundings foundings)
       : key{row.key}, ours(record_in<T>(row)), theirs(key.in(others)), later(foundings) {}
 
-  // A whole list of theirs is a rival too, since it leaves out whatever is older.
+  // A whole list of theirs is a rival too, since it leaves out whatever is older. Ours may come just after it.
   template <typename Value>
   void keep(Dated<Value> T::* field, const Date& listed = {}) {
     const auto& [value, date] = ours.*field;
-    const Date rival = std::max((theirs.*field).date, listed);
+    const Date rival = std::max((theirs.*field).date, listed.next(0, UINT64_MAX));
     if (date && date < rival && is_of(later, date)) kept.*field = {value, rival.next(0, date.founding)};
   }
   void keep_each(auto... fields) { (keep(fields), ...); }
@@ -53,7 +53,7 @@ Row of_member(const Row& row, const Records& ours, const Records& theirs, Foundi
 Row of_service(const Row& row, const Records& theirs, Foundings later) {
   Rivalry<ServiceRecord> service(row, theirs, later);
   service.keep(&ServiceRecord::exists, list_key(default_name).in(theirs).services.date);
-  service.keep_each(&ServiceRecord::ipv4, &ServiceRecord::ipv6, &ServiceRecord::stamps,
+  service.keep_each(&ServiceRecord::ipv4, &ServiceRecord::ipv6, &ServiceRecord::stamps, &ServiceRecord::listed,
                     &ServiceRecord::drain_deadline_s, &ServiceRecord::balance, &ServiceRecord::slow_start_s,
                     &ServiceRecord::evict_silent_after_s, &ServiceRecord::syns_per_source, &ServiceRecord::removal);
   service.carry(&ServiceRecord::closing, &ServiceRecord::removal);
@@ -71,8 +71,14 @@ Row of_listener(const Row& row, const Records& ours, const Records& theirs, Foun
   return listener.row();
 }
 
-// What a whole list of ours would have written, had it known of this row of theirs. The lists keep their own dates,
-// since a later one would also leave out what they name.
+template <typename T>
+Row of_fields(const Row& row, const Records& theirs, Foundings later, auto... fields) {
+  Rivalry<T> record(row, theirs, later);
+  record.keep_each(fields...);
+  return record.row();
+}
+
+// What a whole list of ours would have written, had it known of this row of theirs.
 class Omission {
  public:
   Omission(const Row& row, const Records& ours, const Records& theirs, Foundings later)
@@ -129,12 +135,14 @@ class Omission {
 
 std::vector<Row> reasserted(const Records& ours, const Records& theirs, Foundings later) {
   if (later.empty()) return {};
-  Rivalry<FleetRecord> fleet(fleet_key().row(fleet_key().in(ours)), theirs, later);
-  fleet.keep(&FleetRecord::mtu);
-  std::vector<Row> rows = {fleet.row()};
+  std::vector<Row> rows = {
+      of_fields<FleetRecord>(fleet_key().row(fleet_key().in(ours)), theirs, later, &FleetRecord::mtu)};
   for (const Row& row : ours.rows(all_service_documents())) {
     const RecordKind kind = kind_in(row.key);
     if (kind == RecordKind::member) rows.push_back(of_member(row, ours, theirs, later));
+    if (kind == RecordKind::pool) rows.push_back(of_fields<PoolRecord>(row, theirs, later, &PoolRecord::listed));
+    if (kind == RecordKind::list)
+      rows.push_back(of_fields<ListRecord>(row, theirs, later, &ListRecord::members, &ListRecord::services));
     if (kind == RecordKind::service) rows.push_back(of_service(row, theirs, later));
     if (kind == RecordKind::listener) rows.push_back(of_listener(row, ours, theirs, later));
   }
