@@ -133,24 +133,27 @@ void RecordKeeper::plan(const FleetWitness& fleet, Instant now) {
   size_t targets = 0;
   for (Request& request : waiting_) {
     if (is_joining || taken == max_batch || targets >= max_targets) break;
-    if (!request.change || now >= request.deadline) continue;
-    const bool is_restore = request.change->op == Op::restore;
-    if (lost_ && (!is_restore || now < level_at_ + fetch_patience)) continue;
-    if (!is_restore && (archive_.is_empty() || !replica_.clocks_agree())) continue;
-    if (request.change->for_s && replica_.time_may_be_behind()) continue;
-    if (const std::optional<uint64_t> fence = fence_for(*request.change, now)) {
-      Change fenced = *request.change;
-      fenced.as_of = *fence;
-      request.outcome = as_late(draft.add(fenced));
-    } else {
-      request.outcome = draft.add(*request.change);
-    }
-    targets += is_restore ? max_targets : request.change->targets.size();
+    if (!request.change || now >= request.deadline || must_wait(*request.change, now)) continue;
+    request.outcome = rule_on(draft, *request.change, now);
+    targets += request.change->op == Op::restore ? max_targets : request.change->targets.size();
     ++taken;
   }
   if (first_settings_ && !lost_) draft.seed(*first_settings_);
   if (!lost_ || is_joining || taken > 0) draft.note_office();
   if (const std::optional<Commit> commit = draft.commit()) replica_.propose(write_commit(*commit));
+}
+
+bool RecordKeeper::must_wait(const Change& change, Instant now) const {
+  if (change.op == Op::restore) return lost_ && now < level_at_ + fetch_patience;
+  return lost_ || archive_.is_empty() || !replica_.clocks_agree() || (change.for_s && replica_.time_may_be_behind());
+}
+
+Outcome RecordKeeper::rule_on(Draft& draft, const Change& change, Instant now) const {
+  const std::optional<uint64_t> fence = fence_for(change, now);
+  if (!fence) return draft.add(change);
+  Change fenced = change;
+  fenced.as_of = *fence;
+  return as_late(draft.add(fenced));
 }
 
 // Returns whether the store needs a commit of the controller's own before it takes requests.

@@ -45,6 +45,8 @@ class RecordKeeper : public Keeper, private Contents {
 
   void review_offers(const std::vector<SharedCopy>& copies, Instant now);
   void plan(const FleetWitness& fleet, Instant now);
+  [[nodiscard]] bool must_wait(const Change& change, Instant now) const;
+  [[nodiscard]] Outcome rule_on(Draft& draft, const Change& change, Instant now) const;
   [[nodiscard]] bool catch_up(Draft& draft, const FleetWitness& fleet) const;
 
   std::optional<ServiceSettings> first_settings_;
