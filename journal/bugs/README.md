@@ -27,6 +27,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [garbage_shuts_a_sound_backend](garbage_shuts_a_sound_backend.md) | An outsider's garbage can have a sound backend left out (open) |
 | [gate_misses_a_services_closing](gate_misses_a_services_closing.md) | A gate that missed all of `closing` never reset that service's clients |
 | [late_copies_that_do_not_fit](late_copies_that_do_not_fit.md) | What a late copy still loses |
+| [late_request_undoes_a_later_drain](late_request_undoes_a_later_drain.md) | A request that waited through a pause undoes a later drain |
 | [lookups_need_the_process](lookups_need_the_process.md) | Lookups wait while a gate's process is down |
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
 | [lost_members_id_is_given_again](lost_members_id_is_given_again.md) | A recovered store gives a lost member's id to another backend |
@@ -39,7 +40,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
 | [rotation_skips_a_node](rotation_skips_a_node.md) | A rotation's next step does not check the last |
 | [scanners_syn_holds_a_drain](scanners_syn_holds_a_drain.md) | One unanswered SYN holds an empty drain until its deadline |
-| [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
 | [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [single_syn_slows_bbr](single_syn_slows_bbr.md) | TCP takes the gate's handshake for the phone's round trip, now only behind a firewall that may limit SYNs |
 | [stale_entries_never_end](stale_entries_never_end.md) | A tracking entry outlived its connection, and took packets from behind it |
@@ -226,6 +226,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gate_answers_stale_lookups](gate_answers_stale_lookups.md) | A starved gate answered every lookup too late |
 | [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
 | [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |
+| [gate_misses_a_services_closing](gate_misses_a_services_closing.md) | A gate that missed all of `closing` never reset that service's clients |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
 | [gate_takes_a_containers_ingress_qdisc](gate_takes_a_containers_ingress_qdisc.md) | A gate takes the qdisc that a container's runtime needs |
 | [gate_withdraws_its_hosts_balancer](gate_withdraws_its_hosts_balancer.md) | A gate made its host's balancer withdraw |
@@ -496,6 +497,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [scoped_token_is_unlimited_in_format_1](scoped_token_is_unlimited_in_format_1.md) | A service's token has no limit in format 1 |
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
+| [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
 | [second_offer_is_passed_over](second_offer_is_passed_over.md) | While a balancer is down, only the first returning gate's set is merged |
 | [second_rebalance_does_not_wait](second_rebalance_does_not_wait.md) | A second rebalance did not wait if it met another controller |
 | [second_reboot_forgets_handshake](second_reboot_forgets_handshake.md) | After two reboots, a phone that had not been accepted is never told |

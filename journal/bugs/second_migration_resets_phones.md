@@ -6,6 +6,8 @@
 - **Cause:** The manual leaves the backend in the set, still draining, and starts the gates before it adds the backends. The new gate finds the drain long overdue, and closes every socket on the service's addresses.
 - **Fix:** The migration adds the backends, which calls their drains off, before any gate starts.
 - **What that left:** The program does not enforce that order. A gate that starts under an overdue drain cannot tell the old balancer's connections from those that the drain is for.
-- **Second fix:** The controllers can tell. When a gate that had emptied under a drain goes silent, they record that this drain has ended, and give no word for it until it is asked for again. A note in their memory would not have lasted the months between two migrations. It costs one version for each drained backend that reboots. A drain that never emptied its backend is still ended as asked, so the manual keeps its order.
-- **Why the rest stays open:** A gate that starts under a drain which never emptied finds sockets that it has no record of. They look the same whether the old balancer brought them, or an earlier gate whose programs and folder were then lost. The deadline must close the second kind.
-- **Test:** `tests/finds/operator/test_second_migration_resets_phones.py`. Its second test is marked.
+- **Second fix:** The controllers can tell. When a gate that had emptied under a drain goes silent, they record that this drain has ended, and give no word for it until it is asked for again. A note in their memory would not have lasted the months between two migrations. It costs one version for each drained backend that reboots.
+- **Third fix:** A drain that never emptied was still carried out. Its sockets look the same whether the old balancer brought them, or an earlier gate whose programs were all lost. We had held that the deadline must close the second kind, but a late drain is the lesser harm. So a gate that finds no programs on its host is a *newcomer*, until its host has been empty, it has been active, or it is given another drain. A newcomer seeks no word, and its drain shows as held. Repeating the command starts a new drain.
+- **Rejected:** Going by the gate's folder, which outlasts the gate and says the same in both cases. Going by the sockets' age, which the kernel does not keep.
+- **Test:** `tests/finds/operator/test_second_migration_resets_phones.py`.
+- **Cost:** If every filter of a stopped gate is removed during a drain, that drain must be asked for again. In format 1, or with controllers of 0.6.0, that takes another deadline or an `undrain`.

@@ -134,7 +134,8 @@ class Edit {
     const bool has_same_deadline = change_.deadline_s.value_or(running.deadline_s) == running.deadline_s;
     const uint32_t usual_s = settings_ ? settings_->drain_deadline_s : change_.file_deadline_s;
     DrainOrder order{serial(), change_.deadline_s.value_or(usual_s)};
-    if (old.backend.drain != 0 && !old.is_held && has_same_deadline) order = running;
+    const bool is_held = old.is_held || std::ranges::count(change_.holding, old.backend.address) != 0;
+    if (old.backend.drain != 0 && !is_held && has_same_deadline) order = running;
     order.spread_s = change_.spread_s.value_or(order.spread_s);
     if (order.spread_s > order.deadline_s) {
       throw Error("spread_s: must be at most the drain's deadline of {} s", order.deadline_s);

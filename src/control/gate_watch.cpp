@@ -274,6 +274,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
                        gate->has_tried_every_door() && !is_spare(*gate);
   const GateFindings findings = answer.findings.value_or(GateFindings{});
   gate->spared = findings.spared;
+  gate->held_drain = findings.holds_drain ? answer.status.drain.drain : 0;
   gate->soundings.hear(answer.serial, findings.unready, now);
   if (!gate->well_since || findings.looks < gate->looks_when_well) gate->looks_when_well = findings.looks;
   gate->looks = answer.findings ? std::optional(findings.looks) : std::nullopt;
@@ -473,7 +474,7 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     HealthSurvey::Entry found = examine(gate);
     const GateHealth health = found.health;
     BackendView& view = views.emplace_back(gate.backend, health, gate.status, std::nullopt, gate.drained());
-    view.is_held = set_->held.contains(gate.backend.id);
+    view.is_held = set_->held.contains(gate.backend.id) || gate.holds_drain();
     view.has_contested_id = gate.status && gate.status->applied >= gate.backend.changed_at &&
                             gate.status->id.value_or(gate.backend.id) != gate.backend.id;
     view.terms = set_->terms_of(gate.backend.id);
@@ -510,6 +511,14 @@ bool GateWatch::has_surveyed(Instant now) const {
 
 bool GateWatch::hears_none() const {
   return std::ranges::all_of(gates_, [](const Gate& gate) { return !gate.backend.is_member() || gate.silent(); });
+}
+
+std::vector<Ipv4> GateWatch::holding() const {
+  std::vector<Ipv4> addresses;
+  for (const Gate& gate : gates_) {
+    if (gate.holds_drain()) addresses.push_back(gate.backend.address);
+  }
+  return addresses;
 }
 
 std::vector<Ipv4> GateWatch::unreached(Instant now) const {

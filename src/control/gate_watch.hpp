@@ -85,6 +85,8 @@ class GateWatch {
   [[nodiscard]] bool has_surveyed(Instant now) const;
   [[nodiscard]] size_t members() const { return members_; }
   [[nodiscard]] bool hears_none() const;
+  // The members whose gates hold their drains back.
+  [[nodiscard]] std::vector<Ipv4> holding() const;
   // The members that no balancer says it reaches. The balancers may not know what connections they hold.
   [[nodiscard]] std::vector<Ipv4> unreached(Instant now) const;
   // For a change that came at `since`.
@@ -131,12 +133,14 @@ class GateWatch {
     DoorWatch doors;
     Soundings soundings;
     uint32_t spared = 0;            // As in GateFindings.
+    uint64_t held_drain = 0;        // The one of which its findings last said `holds_drain`.
     std::optional<uint32_t> looks;  // As in GateFindings, which a gate of 0.6.0 does not send.
     uint32_t looks_when_well = 0;   // At `well_since`.
     HealthSurvey::Entry logged;
 
     [[nodiscard]] bool drain_confirmed() const;
     [[nodiscard]] bool drained() const;
+    [[nodiscard]] bool holds_drain() const { return held_drain != 0 && held_drain == backend.drain; }
     [[nodiscard]] Duration drain_age(Instant now) const;
     [[nodiscard]] bool silent() const;
     [[nodiscard]] bool is_reached(Instant now) const;

@@ -114,12 +114,14 @@ struct GateFindings {
   uint32_t unready = 0;         // A bit for each of the poll's soundings that found no server.
   std::vector<Ipv4> testators;  // Gates whose wills it holds, and which it still hears.
   uint32_t spared = 0;          // Connections at doors that take no new ones, which a rebalance leaves alone.
+  bool holds_drain = false;     // Its drain is older than its programs, and closes nothing until it is asked for again.
 
   static void fields(auto& self, auto& field) {
     field(1, self.looks);
     field(2, self.unready);
     field(3, self.testators, max_testators);
     field(4, self.spared);
+    field(5, self.holds_drain);
   }
 };
 

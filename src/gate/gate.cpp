@@ -85,11 +85,13 @@ void Gate::call_every_balancer() {
 void Gate::follow_standing(Instant now) {
   const Enrolment& standing = member_.standing();
   const bool knows = is_abreast() && standing.version != Version{};
+  newcomer_.follow(member_);
+  member_.set_holding(newcomer_.is_new());
   if (is_abreast()) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
     tenancy_.follow(member_.services(), member_.pool(), standing.entry.is_member());
-    service_closing_.follow(member_.services(), member_.former_doors());
+    if (!newcomer_.is_new()) service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
   }
@@ -205,6 +207,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   } else {
     answer.findings = health_.findings(poll.soundings);
     answer.findings->spared = paced_.spared();
+    answer.findings->holds_drain = newcomer_.holds_drain() && census_ended_;
     answer.findings->testators = heir_.heard(GateFindings::max_testators);
   }
   channel_.reply(message, std::move(answer));
@@ -312,6 +315,7 @@ void Gate::finish_census(Census census, Instant now) {
   tenancy_.finish_census(census, now);
   testator_.note_census(census);
   has_sockets_ = claims_.connections() != 0 || !census.is_empty();
+  if (census.is_empty()) newcomer_.note_empty_host();
   is_listed_ = true;
   end_census(now);
 }

@@ -10,6 +10,7 @@
 #include "gate/families.hpp"
 #include "gate/health.hpp"
 #include "gate/heir.hpp"
+#include "gate/newcomer.hpp"
 #include "gate/paced_closing.hpp"
 #include "gate/referee.hpp"
 #include "gate/reminders.hpp"
@@ -146,6 +147,7 @@ class Gate {
   TapServer taps_{channel_};
   Referee referee_{channel_};
   Member member_;
+  Newcomer newcomer_{host_.notes()};
   Seals seals_;
   Claims claims_;
   Reminders reminders_;

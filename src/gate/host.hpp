@@ -6,6 +6,7 @@
 #include "fleet/build_packet.hpp"
 #include "fleet/time.hpp"
 #include "gate/closer.hpp"
+#include "gate/notes.hpp"
 #include "packet/gate/arrivals.hpp"
 #include "packet/gate/bare_segment.hpp"
 #include "packet/gate/examination.hpp"
@@ -58,6 +59,8 @@ class Host {
     return views;
   }
 
+  [[nodiscard]] virtual GateNotes& notes() { return notes_; }
+
   // Where the programs count the packets that balancers have marked. Null if they do not.
   [[nodiscard]] virtual Arrivals* arrivals() { return nullptr; }
 
@@ -88,6 +91,7 @@ class Host {
 
  private:
   ReplyWays sound_ways_{};
+  GateNotes notes_;
 };
 
 }  // namespace hover

@@ -33,11 +33,12 @@ void ServiceClosing::follow(const SharedServices& services, const SharedFormerDo
   if (services == services_ && former == former_) return;
   const HeldAddresses held(gate_);
   auto owed = owed_;
-  if (services_)
-    for_each_held_door(*services_, held, [&](ServiceStage, uint64_t name, uint64_t door) { owed[name] = door; });
+  owed.merge(std::exchange(present_, {}));
+  for (const auto& [name, door] : notes_.doors) owed[name] = door;
   std::erase_if(owed, [&](const auto& one) { return !former || !former->contains(one.first); });
   std::vector<uint64_t> doors;
-  for_each_held_door(*services, held, [&](ServiceStage stage, uint64_t, uint64_t door) {
+  for_each_held_door(*services, held, [&](ServiceStage stage, uint64_t name, uint64_t door) {
+    present_[name] = door;
     if (stage == ServiceStage::closing) doors.push_back(door);
   });
   services_ = services;
@@ -46,6 +47,19 @@ void ServiceClosing::follow(const SharedServices& services, const SharedFormerDo
   if (doors_ != doors || owed_ != owed) doomed_.stop();
   doors_ = std::move(doors);
   owed_ = std::move(owed);
+  remember_doors();
+}
+
+// Each keeps its place, so a process that is killed here loses none.
+void ServiceClosing::remember_doors() {
+  for (GateNotes::Door& door : notes_.doors) {
+    if (!owed_.contains(door.name) && !present_.contains(door.name)) door = {};
+  }
+  for (const auto& [name, key] : present_) {
+    auto* place = std::ranges::find(notes_.doors, name, &GateNotes::Door::name);
+    if (place == notes_.doors.end()) place = std::ranges::find(notes_.doors, 0U, &GateNotes::Door::name);
+    if (place != notes_.doors.end()) *place = {name, key};
+  }
 }
 
 void ServiceClosing::tick(Duration elapsed, Instant now) {
@@ -64,6 +78,7 @@ void ServiceClosing::finish_census(const Census& census) {
     left = sockets_at({&owed->second, 1}, census);
     if (left.empty()) owed = owed_.erase(owed);
   }
+  remember_doors();
   doomed_.fill(std::move(left));
 }
 

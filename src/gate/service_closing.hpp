@@ -19,7 +19,7 @@ class ServiceClosing {
   using Confirm = std::function<Instant(uint64_t services, Instant now)>;  // See Member::confirm_closing().
 
   ServiceClosing(const GateView& gate, Claims& claims, Host& host, Confirm confirm)
-      : gate_(gate), confirm_(std::move(confirm)), doomed_(gate, claims, host) {}
+      : gate_(gate), notes_(host.notes()), confirm_(std::move(confirm)), doomed_(gate, claims, host) {}
 
   void follow(const SharedServices& services, const SharedFormerDoors& former = nullptr);
   void tick(Duration elapsed, Instant now);
@@ -32,15 +32,19 @@ class ServiceClosing {
   [[nodiscard]] uint64_t closed() const { return doomed_.closed(); }
 
  private:
+  void remember_doors();
+
   GateView gate_;
+  GateNotes& notes_;
   Confirm confirm_;
   SharedServices services_;
   SharedFormerDoors former_;
   uint64_t name_ = 0;    // The services' name_of_closing().
   uint64_t wanted_ = 0;  // The name of the doors at which the doomed sockets are.
   bool has_word_ = false;
-  std::vector<uint64_t> doors_;        // The door_key() of each that is closing, at an address that the host has.
-  std::map<uint64_t, uint64_t> owed_;  // The same of the former doors, by name_of_door().
+  std::vector<uint64_t> doors_;           // The door_key() of each that is closing, at an address that the host has.
+  std::map<uint64_t, uint64_t> owed_;     // The same of the former doors, by name_of_door().
+  std::map<uint64_t, uint64_t> present_;  // And of every service that has not gone.
   ClosingQueue doomed_;
 };
 

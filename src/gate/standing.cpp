@@ -176,7 +176,9 @@ void Member::hear(const Received& message, const Poll& poll, Instant now) {
   services_seeker_.hear_from(neighbour, now);
   polled_at_ = now;
   is_confirmed_ = is_confirmed_ || (poll.confirmed_life == life_ && !is_behind(poll));
-  if (std::ranges::find(config_.controllers, message.from) != config_.controllers.end()) watched_at_ = now;
+  const bool is_controllers = std::ranges::count(config_.controllers, message.from) != 0;
+  if (is_controllers) watched_at_ = now;
+  has_caught_up_ = has_caught_up_ || is_confirmed_ || (is_controllers && !is_behind(poll));
   if (poll.wants_claims) last_balancer_ = neighbour;
   hear_of(poll.drain, now);
 }
@@ -204,13 +206,13 @@ bool Member::has_drained_for(Duration time, Instant now) const {
 }
 
 bool Member::is_spreading(Instant now) const {
-  return !is_disputed_ && has_drained_for(grace(), now) && !is_overdue(now);
+  return !spares_all() && has_drained_for(grace(), now) && !is_overdue(now);
 }
 
 // Asking whether it has left the set comes first, since the seeker holds one word at a time.
 bool Member::wants_early_word(Instant now, bool has_connections) const {
   const bool asks_to_close = due_drain(now) != 0 && (has_cause(now) || must_close(now) || now >= wonder_at_);
-  if (!is_draining() || is_disputed_ || (has_connections && asks_to_close)) return false;
+  if (!is_draining() || spares_all() || (has_connections && asks_to_close)) return false;
   return (has_connections && is_spreading(now)) || (told_drain_ && *told_drain_ != standing_.entry.drain);
 }
 
@@ -226,7 +228,7 @@ Instant Member::confirm_closing(uint64_t services, Instant now) {
 
 std::optional<ConfirmedDrain> Member::confirm_drain(uint64_t told, Instant now) {
   told_drain_ = told;
-  if (!is_draining() || is_disputed_ || !seeker_.has_word(standing_.entry.drain, now)) return std::nullopt;
+  if (!is_draining() || spares_all() || !seeker_.has_word(standing_.entry.drain, now)) return std::nullopt;
   return ConfirmedDrain{standing_.entry.drain, std::max(time_to_deadline(now), Duration{}), spread_,
                         seeker_.good_until()};
 }
@@ -240,7 +242,7 @@ bool Member::has_cause(Instant now) const {
 }
 
 uint64_t Member::due_drain(Instant now) const {
-  if (is_disputed_) return 0;
+  if (spares_all()) return 0;
   if (is_overdue(now)) return standing_.entry.drain;
   return has_cause(now) || now - watched_at_ > unwatched_after ? departure : 0;
 }

@@ -46,6 +46,8 @@ class Member {
   [[nodiscard]] std::optional<Bytes> take_to_store();
   [[nodiscard]] std::vector<std::string> take_news() { return exchange_.take_news(); }
   void set_storing(bool storing) { storing_ = storing; }
+  // While this is set, it neither seeks nor uses a word about its own connections.
+  void set_holding(bool holds) { holds_ = holds; }
   // Whether the entry's drain would outlast a reboot.
   [[nodiscard]] bool has_stored_drain() const { return standing_.entry.drain == stored_drain(); }
 
@@ -74,6 +76,8 @@ class Member {
 
   // This process's age, until its entry is known to have been current at some time since the host booted.
   [[nodiscard]] std::optional<uint32_t> unconfirmed_ms(Instant now) const;
+  // Whether this process has had the entry that a controller had, or that a quorum vouched for.
+  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
   [[nodiscard]] bool is_unwatched(Instant now) const;  // As in GateStatus.
   [[nodiscard]] bool is_forsaken(Instant now) const;   // As in Will.
   [[nodiscard]] bool is_active() const { return standing_.entry.state == BackendState::active; }
@@ -119,6 +123,7 @@ class Member {
   [[nodiscard]] bool has_cause(Instant now) const;
   // The drain that it would end if a quorum agreed, or zero.
   [[nodiscard]] uint64_t due_drain(Instant now) const;
+  [[nodiscard]] bool spares_all() const { return is_disputed_ || holds_; }
   [[nodiscard]] bool is_behind(const Poll& poll) const;
 
   Ipv4 self_;
@@ -147,6 +152,8 @@ class Member {
   bool unstored_ = false;
   bool storing_ = false;
   bool is_confirmed_ = false;
+  bool has_caught_up_ = false;
+  bool holds_ = false;
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.
   uint64_t earlier_drain_ = 0;  // On disk before that.
   std::optional<uint64_t> told_drain_;

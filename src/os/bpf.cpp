@@ -83,12 +83,16 @@ std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view na
   return std::nullopt;
 }
 
+void leave_with_program(int program_fd, const Fd& map) {
+  checked(bpf_prog_bind_map(program_fd, map.get(), nullptr), "leave a map with a BPF program");
+}
+
 void leave_with_program(int program_fd, const char* name, ByteView bytes) {
   constexpr std::string_view what = "leave a map with a BPF program";
   const uint32_t key = 0;
   const Fd map(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof key, bytes.size(), 1, nullptr), what));
   checked(bpf_map_update_elem(map.get(), &key, bytes.data(), BPF_ANY), what);
-  checked(bpf_prog_bind_map(program_fd, map.get(), nullptr), what);
+  leave_with_program(program_fd, map);
 }
 
 Bytes bytes_left_in(const LoadedMap& map) {
@@ -98,10 +102,9 @@ Bytes bytes_left_in(const LoadedMap& map) {
   return bytes;
 }
 
-Fd make_mapped_value(size_t size) {
+Fd make_mapped_value(size_t size, const char* name) {
   const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra), .map_flags = BPF_F_MMAPABLE};
-  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, "hover_value", sizeof(uint32_t), size, 1, &options),
-                    "make a BPF map"));
+  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof(uint32_t), size, 1, &options), "make a BPF map"));
 }
 
 void fill_slot(int slot_fd, const Fd& map) {

@@ -35,13 +35,15 @@ struct LoadedMap {
 // The map of this name that a loaded program uses, if there is one. It takes CAP_SYS_ADMIN.
 [[nodiscard]] std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view name);
 
-// Gives a loaded program a map that holds only these bytes, so that they last for as long as it does.
+// Makes a map last for as long as a loaded program does, which need not use it.
+void leave_with_program(int program_fd, const Fd& map);
+// The same for a new map that holds only these bytes.
 void leave_with_program(int program_fd, const char* name, ByteView bytes);
 // Empty if the kernel has no memory to copy them.
 [[nodiscard]] Bytes bytes_left_in(const LoadedMap& map);
 
 // A new array of one zeroed value, which can be mapped.
-[[nodiscard]] Fd make_mapped_value(size_t size);
+[[nodiscard]] Fd make_mapped_value(size_t size, const char* name = "hover_value");
 // Puts a map into the only slot of an array of maps, or empties that. It waits until no program uses the old one.
 void fill_slot(int slot_fd, const Fd& map);
 

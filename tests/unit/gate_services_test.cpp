@@ -196,6 +196,23 @@ TEST_F(GateServices, AGateThatMissesAllOfClosingStillClosesTheConnections) {
   EXPECT_FALSE(closing.needs_census());
 }
 
+TEST_F(GateServices, AProcessClosesAtAFormerDoorWhatTheLastOneDidNotGetTo) {
+  follow({chat(), media("default")});
+  ASSERT_EQ(caller(media("default")).connect(), opened);
+  former = doors_left_by(media("default"));
+  follow({chat()});
+  ServiceClosing next{bench.view(), claims, bench.host, [](uint64_t /*services*/, Instant now) { return now + 1s; }};
+  next.follow(fleet_of({chat()}), former);
+  for (int round = 0; round < 3; ++round) {
+    next.finish_census(bench.host.census());
+    next.tick(4s, bench.now += 4s);
+  }
+  EXPECT_EQ(next.closed(), 1);
+  ServiceClosing last{bench.view(), claims, bench.host, nullptr};
+  last.follow(fleet_of({chat()}), former);
+  EXPECT_FALSE(last.needs_census()) << "the door has been found empty";
+}
+
 TEST_F(GateServices, AGateClosesNothingAtAFormerDoorThatItDidNotSeeGo) {
   tenancy->follow(fleet_of({chat(), media("default")}), "default");
   ASSERT_EQ(caller(media("default")).connect(), opened);

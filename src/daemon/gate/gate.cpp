@@ -98,6 +98,7 @@ class GateDaemon {
     answer_until([&] { return !programs_.is_loading(); });
     std::ignore = programs_.object();  // A program that the kernel refuses ends the process here.
     survive([&] { former_claims_.leave_with(programs_); });
+    survive([&] { programs_.leave_notes(); });
     if (drain_target) drain_hook_.emplace(*drain_target, options_.address);
     if (ready_target) ready_check_.emplace(*ready_target);
     check_host_options();

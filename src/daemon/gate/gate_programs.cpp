@@ -19,6 +19,7 @@ constexpr const char* overflow_map = "hover_pushed_1";
 constexpr const char* ways_map = "hover_ways_1";
 constexpr const char* notices_map = "hover_notices_1";
 constexpr const char* keepsake_map = "hover_former_1";
+constexpr const char* notes_map = "hover_notes_1";
 constexpr const char* splices_map = "hover_splices_1";
 constexpr std::array socket_maps = {"hover_shifts_1", splices_map,   "hover_ends_1",
                                     "hover_sizes_1",  "answers_map", GatePrograms::living_map,
@@ -29,6 +30,11 @@ std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char
     if (auto map = map_of_program(program, name)) return map;
   }
   return std::nullopt;
+}
+
+Fd find_or_make_notes(std::span<const uint32_t> earlier) {
+  std::optional<LoadedMap> map = find_map(earlier, notes_map);
+  return map ? std::move(map->fd) : make_mapped_value(sizeof(GateNotes), notes_map);
 }
 
 void set_layout(BpfObject& object, const GateLayout& layout) {
@@ -92,11 +98,16 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
       ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),
       local_(first_.map_fd("local_map"), sizeof(GateLocal)),
       tap_(first_.map_fd("tap_map"), sizeof(Tap)),
+      notes_map_(find_or_make_notes(earlier)),
+      notes_(notes_map_.get(), sizeof(GateNotes)),
       look_(first_.program_fd(look_program)),
       ring_(first_.map_fd(notices_map),
             [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {
   if (const auto map = find_map(earlier, keepsake_map)) keepsake_ = bytes_left_in(*map);
+  if (earlier.empty()) notes().is_newcomer = true;
 }
+
+void GatePrograms::leave_notes() const { leave_with_program(object().program_fd(in), notes_map_); }
 
 void GatePrograms::leave_keepsake(ByteView bytes) const {
   leave_with_program(object().program_fd(in), keepsake_map, bytes);

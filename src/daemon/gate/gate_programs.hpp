@@ -5,6 +5,7 @@
 #include <span>
 
 #include "bpf/gate/layout.hpp"
+#include "gate/notes.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
 #include "packet/gate/reply_ways.hpp"
@@ -41,6 +42,7 @@ class GatePrograms {
   [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
   [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
+  [[nodiscard]] GateNotes& notes() const { return *reinterpret_cast<GateNotes*>(notes_.bytes().data()); }
   [[nodiscard]] int living_fd() const { return first_.map_fd(living_map); }
   [[nodiscard]] int locals_fd() const { return first_.map_fd(locals_map); }
   [[nodiscard]] bool is_loading() const;
@@ -62,6 +64,8 @@ class GatePrograms {
   // The programs hold these bytes for the next process, and never read them. Leave them once at most.
   void leave_keepsake(ByteView bytes) const;
   [[nodiscard]] Bytes take_keepsake() { return std::exchange(keepsake_, {}); }
+  // They hold notes() likewise. Call it before they are attached.
+  void leave_notes() const;
 
  private:
   GateLayout layout_;
@@ -74,6 +78,8 @@ class GatePrograms {
   Mapping ways_;
   Mapping local_;
   Mapping tap_;
+  Fd notes_map_;
+  Mapping notes_;
   int look_;
   mutable std::shared_mutex devices_mutex_;
   std::vector<unsigned> devices_;

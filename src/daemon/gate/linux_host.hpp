@@ -19,6 +19,7 @@ class LinuxHost final : public Host {
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] std::vector<SocketView> sockets(std::span<const SocketName> names) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
+  [[nodiscard]] GateNotes& notes() override { return programs_.notes(); }
   [[nodiscard]] Arrivals* arrivals() override { return wiring_.has_mended() ? &programs_.local().arrivals : nullptr; }
   [[nodiscard]] std::vector<Notice> take_notices() override { return programs_.take_notices(); }
   [[nodiscard]] std::unique_ptr<Closer> make_closer() override;

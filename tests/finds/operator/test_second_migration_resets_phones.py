@@ -10,7 +10,6 @@ import pytest
 import hosts
 from conftest import eventually
 from hosts import BACKENDS, IPV4, IPV6, NEW_FLEET, manual
-from known import known_issue
 from operator_kit import MqttPhones
 from test_deploy import old_way_to
 site = hosts.site
@@ -43,7 +42,6 @@ def test_a_second_migration_keeps_the_old_balancers_phones(site, trigger, gates_
     assert failures == [], f"BROKEN: {len(failures)} of 20 phones failed: {set(failures)}"
 
 
-@known_issue("Steps that only the manual guards", at="BROKEN")
 def test_a_gate_that_starts_under_a_drain_which_never_emptied_keeps_them_too(site):
     site.follow(*NEW_FLEET)
     stamps_off, drain_each, remove_gates = manual()["Take a gate away"]
@@ -59,3 +57,11 @@ def test_a_gate_that_starts_under_a_drain_which_never_emptied_keeps_them_too(sit
     time.sleep(OTHER_GATES_TAKE_S)
     failures = phones.failures("check")
     assert failures == [], f"BROKEN: {len(failures)} of 20 phones failed: {set(failures)}"
+
+    assert site.hover("backend list")["backends"][0]["held"]
+    site.sh(BACKENDS[0], "systemctl restart windhover-gate")
+    time.sleep(3)
+    assert phones.failures("check") == [], "BROKEN: a restart of the gate let the old drain go ahead"
+
+    site.type(f"hover backend drain {BACKENDS[0]} --deadline-s 1 --force --wait")
+    assert len(phones.failures("check")) == 20, "a drain that is asked for again must end them"

@@ -1,7 +1,6 @@
 """N28. A gate is down for the whole minute in which a removed service is `closing`. Its phones were never reset."""
 
 import pytest
-from known import known_issue
 from resets_kit import Phones, server, within
 
 
@@ -27,6 +26,5 @@ def test_a_removed_services_phones_are_reset_and_no_others(lab, trigger):
     remove_a_service(lab, trigger, "kept")
 
 
-@known_issue("Phones that are never told", at="BROKEN")
 def test_the_same_holds_if_the_gate_has_lost_its_folder(lab):
     remove_a_service(lab, True, "empty")
