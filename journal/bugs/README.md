@@ -38,7 +38,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [partly_failing_server_stays](partly_failing_server_stays.md) | A server that fails under half of its clients stays (open) |
 | [resumed_snapshot_votes](resumed_snapshot_votes.md) | A controller that resumes from a snapshot votes |
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
-| [rotation_skips_a_node](rotation_skips_a_node.md) | A rotation's next step does not check the last |
 | [scanners_syn_holds_a_drain](scanners_syn_holds_a_drain.md) | One unanswered SYN holds an empty drain until its deadline |
 | [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [single_syn_slows_bbr](single_syn_slows_bbr.md) | TCP takes the gate's handshake for the phone's round trip, now only behind a firewall that may limit SYNs |
@@ -488,6 +487,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [revoked_token_comes_back](revoked_token_comes_back.md) | A revoked token comes back |
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
 | [rotation_keeps_old_control_key](rotation_keeps_old_control_key.md) | An interrupted rotation keeps the old control key |
+| [rotation_skips_a_node](rotation_skips_a_node.md) | A rotation's next step does not check the last |
 | [rotation_without_a_quorum](rotation_without_a_quorum.md) | A rotation without a quorum leaves a set that no node accepts |
 | [rotation_without_new_signature](rotation_without_new_signature.md) | A rotation by restarts left the old signature |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |

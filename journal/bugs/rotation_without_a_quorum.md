@@ -6,4 +6,5 @@
 - **Cause:** A set is signed only when its version changes (`Controller::follow_store`), and `rekey` needs a quorum. Nothing checks for the new signature before `retire`: the metrics show only control keys. A running balancer goes on greeting with a version that nobody can fetch, so `RecordKeeper::lost_` stays true and `plan` takes no request, not even a restore.
 - **Test:** `tests/finds/operator/test_rotation_without_a_quorum.py`.
 - **Fix:** A controller that takes new keys signs its committed version again, which needs no quorum, and serves that once the old key is retired. A restore waits only 5 s for a copy that does not come.
-- **What is left:** A controller that has restarted since the quorum was lost has no committed version to sign.
+- **Second fix:** A controller that had restarted since the quorum was lost had no committed version to sign. It now signs what its disk holds, if that is exactly the version with which a running balancer greets it. Signing it in any case would let an old disk give a stale set to an empty balancer.
+- **What is left:** If every balancer restarts as well before such a controller has heard one, nobody has a set until there is a quorum.

@@ -5,12 +5,12 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <future>
 
 #include "cli/api_client.hpp"
 #include "cli/bird.hpp"
 #include "cli/gate_checks.hpp"
 #include "cli/path_check.hpp"
+#include "cli/scrape.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/xdp_engine.hpp"
@@ -37,8 +37,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration peer_patience = 700ms;
-
 void require_private(const fs::path& path) {
   if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw Error("any user can read {0}. Run: chmod o= {0}", path.string());
@@ -46,18 +44,6 @@ void require_private(const fs::path& path) {
 }
 
 Bytes read_stored(const fs::path& path) { return read_file(path, max_stored_set_size).value_or(Bytes()); }
-
-std::optional<std::string> scrape(Ipv4 node) {
-  try {
-    return HttpClient(to_string(node), metrics_port).send({.path = "/metrics"}, peer_patience).body;
-  } catch (const HttpFailure&) {
-    return std::nullopt;
-  }
-}
-
-bool shows_key(const std::string& metrics, std::string_view use, std::string_view key) {
-  return boost::contains(metrics, fmt::format(R"(use="{}",fingerprint="{}")", use, key));
-}
 
 // The checks of one host. Each returns what it found, or throws the fault and its fix.
 class Doctor {
@@ -326,14 +312,6 @@ class Doctor {
     return "it is running";
   }
 
-  static bool runs_on(const std::string& metrics, const NodeKeys& keys) {
-    std::vector<std::string> accepted;
-    boost::find_all(accepted, metrics, R"(use="accepts")");
-    const auto accepts = [&](const ControlKey& key) { return shows_key(metrics, "accepts", fingerprint(key)); };
-    return shows_key(metrics, "signs", fingerprint(keys.control.front())) && accepted.size() == keys.control.size() &&
-           std::ranges::all_of(keys.control, accepts);
-  }
-
   // A port on which nothing listens is left to other backends, as long as this one serves some other.
   std::string server() const {
     const std::string metrics = own_metrics();
@@ -365,12 +343,10 @@ class Doctor {
   }
 
   std::string reach() {
-    std::vector<std::future<std::optional<std::string>>> answers;
-    answers.reserve(peers_.size());
-    for (const Ipv4 peer : peers_) answers.push_back(std::async(std::launch::async, scrape, peer));
+    auto answers = scrape_each(peers_);
     std::vector<Ipv4> silent;
     for (size_t i = 0; i < peers_.size(); ++i) {
-      if (auto text = answers[i].get()) {
+      if (auto& text = answers[i]) {
         scrapes_.emplace_back(peers_[i], std::move(*text));
       } else {
         silent.push_back(peers_[i]);

@@ -95,7 +95,7 @@ void create_fleet(const fs::path& directory, const FleetConfig& config) {
   write_public_file(config_path, format_config(config));
 }
 
-void rotate_keys(const KeyFolder& folder, RotationStep step) {
+void rotate_keys(const KeyFolder& folder, RotationStep step, const std::function<void(const NodeKeys&)>& check) {
   const Fd turn = lock(folder);
   finish_saving(folder);
   Keyring keyring{load_node_keys(folder), load_signing_keys(folder)};
@@ -110,10 +110,12 @@ void rotate_keys(const KeyFolder& folder, RotationStep step) {
   } else if (step == RotationStep::use && !keyring.rotating()) {
     throw Error("there are no new keys; make them with `hover keys add`");
   } else if (step == RotationStep::use && !keyring.uses_newest()) {
+    if (check) check(keyring.node);
     std::ranges::reverse(keyring.signing);
     std::ranges::reverse(keyring.node.control);
   } else if (step == RotationStep::retire) {
     if (!keyring.uses_newest()) throw Error("the old keys still sign; run `hover keys use` first");
+    if (check && keyring.rotating()) check(keyring.node);
     keyring.signing.resize(1);
     keyring.node.control.resize(1);
     keyring.node.set = {keyring.node.set.back()};

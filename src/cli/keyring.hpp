@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "daemon/config.hpp"
@@ -18,7 +19,9 @@ enum class RotationStep : uint8_t {
   use,     // New keys sign.
   retire,  // Old keys are refused.
 };
-void rotate_keys(const KeyFolder& folder, RotationStep step);
+// Before `use` or `retire` changes anything, `check` is given the keys that every node must have, and may throw.
+void rotate_keys(const KeyFolder& folder, RotationStep step,
+                 const std::function<void(const NodeKeys&)>& check = nullptr);
 
 // Replaces the controllers' certificate and its key.
 void issue_certificate(const KeyFolder& folder, const FleetConfig& config);

@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/doctor.hpp"
 #include "cli/keyring.hpp"
+#include "cli/rotation_check.hpp"
 #include "cli/text_table.hpp"
 #include "daemon/controller/tokens.hpp"
 #include "fleet/policy.hpp"
@@ -100,12 +101,16 @@ void add_keys(CLI::App& app) {
   CLI::App& keys = *app.add_subcommand("keys", "Rotate the fleet's keys without a reset")->group(group);
   keys.require_subcommand(1);
   const auto add_step = [&](const char* name, RotationStep step, const char* purpose, const char* next) {
-    add_file_command(keys, name, purpose, [=](const std::string& config) {
-      rotate_keys(KeyFolder(config), step);
+    const auto force = std::make_shared<bool>();
+    CLI::App& command = add_file_command(keys, name, purpose, [=](const std::string& config) {
+      rotate_keys(KeyFolder(config), step, [&](const NodeKeys& last) {
+        if (!*force) check_nodes_have(last, config);
+      });
       return fmt::format(
           "Copy keys/node.toml to every node and keys/signing.toml to the controllers, and reload them all.\n{}\n",
           next);
     });
+    if (step != RotationStep::add) command.add_flag("--force", *force, "Even if a node lacks the last step");
   };
   add_step("add", RotationStep::add, "Step 1: make new keys, and accept them", "Only then run `hover keys use`.");
   add_step("use", RotationStep::use, "Step 2: sign with the new keys", "Only then run `hover keys retire`.");

@@ -89,6 +89,17 @@ void Controller::ask_for_signature(Instant now) {
   submit(rekey_ticket, {.op = Op::rekey, .force = retiring_, .who = "controller"}, now);
 }
 
+// A process that has never had a quorum has no version to sign. But one that a balancer holds was committed, so if that
+// is on the disk and cannot be had under an accepted key, it is signed.
+void Controller::renew_signature(Instant now) {
+  if (stored_ || !settled(now) || exchange_.is_fetching()) return;
+  const Version newest = witness(now).newest;
+  const std::vector<SharedCopy> held = exchange_.copies();
+  const bool is_at_hand = exchange_.version() == newest && (held.empty() || held.front()->head.open(exchange_.keys()));
+  if (is_at_hand || std::exchange(renewed_, {newest, set_keys_}) == std::pair(newest, set_keys_)) return;
+  if (exchange_.adopt(keeper_->sign_saved(signing_, newest))) publish(now);
+}
+
 void Controller::submit(Ticket ticket, Change change, Instant now) {
   if (needs_survey(change) && !gates_.has_surveyed(now)) return unsurveyed_.push_back({ticket, std::move(change), now});
   pass_on({ticket, std::move(change), now}, now);
@@ -283,6 +294,7 @@ void Controller::tick(Instant now) {
   if (now >= report_at_) {
     report_at_ = now + report_interval;
     introduce(now);
+    renew_signature(now);
     evict_silent(now);
     advance_removals(now);
     gates_.set_blocked(balancers_.blocked_gates(now));

@@ -127,6 +127,7 @@ class Controller {
   void handle_report(Ipv4 from, const NodeReport& report);
   void answer_inquiries(Instant now);
   void ask_for_signature(Instant now);
+  void renew_signature(Instant now);
   void follow_store(Instant now);
   void publish(Instant now);
   void announce(Instant now);
@@ -151,8 +152,9 @@ class Controller {
   SigningKey signing_;
   Bytes set_keys_;
   Bytes signed_with_;
-  std::optional<Bytes> rekeying_;  // The keys that it had when it asked.
-  bool retiring_ = false;          // An operator has taken away a key that the set may still be signed with.
+  std::pair<Version, Bytes> renewed_;  // The version and the keys that renew_signature() last tried.
+  std::optional<Bytes> rekeying_;      // The keys that it had when it asked.
+  bool retiring_ = false;              // An operator has taken away a key that the set may still be signed with.
   Instant settled_at_;
   Instant greet_at_;
   Instant report_at_;

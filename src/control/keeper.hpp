@@ -58,6 +58,10 @@ class Keeper {
   [[nodiscard]] bool behind(const Version& other) const { return version() < other; }
   // The default service. `before` is any earlier result, or null.
   [[nodiscard]] virtual SharedSet sign(const SigningKey& key, const SharedSet& before) const = 0;
+  // The same for what its disk holds, which no quorum has confirmed. Null unless that is exactly `wanted`.
+  [[nodiscard]] virtual SharedSet sign_saved(const SigningKey& /*key*/, const Version& /*wanted*/) const {
+    return nullptr;
+  }
   [[nodiscard]] virtual const RequestLog& log() const = 0;
   // Gives the whole store, or no bytes if it is empty. That is slow, so the result is called on another thread.
   [[nodiscard]] virtual std::function<Bytes()> back_up(bool is_confirmed) const = 0;

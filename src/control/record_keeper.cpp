@@ -183,6 +183,14 @@ SharedSet RecordKeeper::sign(const SigningKey& key, const SharedSet& before) con
   return view_of(sign_copy(archive_.records, archive_.epoch, archive_.counter, key), default_name, before);
 }
 
+SharedSet RecordKeeper::sign_saved(const SigningKey& key, const Version& wanted) const {
+  const Bytes whole = replica_.salvage();
+  if (whole.empty()) return nullptr;
+  const Archive saved = Archive::from(whole);
+  if (saved.version() != wanted) return nullptr;
+  return view_of(sign_copy(saved.records, saved.epoch, saved.counter, key), default_name, nullptr);
+}
+
 // Without a quorum, the disk may hold one more commit that another controller has acknowledged.
 std::function<Bytes()> RecordKeeper::back_up(bool is_confirmed) const {
   if (is_confirmed) return [archive = archive_] { return archive.whole(); };

@@ -22,6 +22,7 @@ class RecordKeeper : public Keeper, private Contents {
   void tick(const FleetWitness& fleet, Instant now) override;
   [[nodiscard]] Version version() const override { return archive_.version(); }
   [[nodiscard]] SharedSet sign(const SigningKey& key, const SharedSet& before) const override;
+  [[nodiscard]] SharedSet sign_saved(const SigningKey& key, const Version& wanted) const override;
   [[nodiscard]] const RequestLog& log() const override { return archive_.log; }
   [[nodiscard]] std::function<Bytes()> back_up(bool is_confirmed) const override;
   [[nodiscard]] bool current(Instant now) const override { return replica_.has_quorum(now); }

@@ -166,6 +166,6 @@ def test_doctor_finds_each_fault_and_its_own_advice_mends_it(lab, tmp_path):
     for node, path in (("backend:0", config), ("balancer:0", config), ("control:0", shared)):
         eventually(lambda: doctor(fleet, node, path) == {})
 
-    for step in ("add", "use"):
-        fleet.exec("operator", "hover", "keys", step)
+    for step in (["add"], ["use", "--force"]):
+        fleet.exec("operator", "hover", "keys", *step)
     assert set(doctor(fleet, "control:0", shared)) == {"other nodes' keys", "process"}

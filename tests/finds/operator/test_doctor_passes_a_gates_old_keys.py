@@ -16,7 +16,7 @@ MISSED = BACKENDS[-1]
 @CASES
 def test_doctor_fails_on_a_gate_that_runs_on_retired_keys(site, trigger):
     site.follow(*NEW_FLEET)
-    for step in "add", "use", "retire":
+    for step in "add", "use --force", "retire --force":
         site.type(f"hover keys {step}")
         for role, nodes in NODES.items():
             files = "keys/node.toml keys/signing.toml" if role == "controller" else "keys/node.toml"

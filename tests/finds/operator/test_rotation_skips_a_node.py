@@ -1,14 +1,12 @@
-"""K4. One gate misses `hover keys add`. `hover keys use` still succeeds, and that gate is cut off once the others
-have reloaded. In the control every node gets every step."""
+"""K4. One gate misses `hover keys add`. `hover keys use` still succeeded, and that gate was cut off once the
+others had reloaded. In the control every node gets every step."""
 
 import time
 
 import pytest
-from known import known_issue
 from test_on_call import NODES, reload_keys
 
 
-@known_issue("Steps that only the manual guards", at="BROKEN")
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_step_is_refused_or_cuts_no_node_off(lab, trigger):
     fleet = lab(backends=2)
@@ -22,3 +20,17 @@ def test_a_step_is_refused_or_cuts_no_node_off(lab, trigger):
     time.sleep(3)
     health = [one["health"] for one in fleet.hover("backend", "list")["backends"]]
     assert health == ["up", "up"], f"BROKEN: the backends are {health}"
+
+
+def test_each_step_waits_for_the_node_that_lacks_the_last(lab):
+    fleet = lab(backends=2)
+    address = fleet.sh("backend:0", "echo $HOVER_ADDRESS").strip()
+    fleet.exec("operator", "hover", "keys", "add")
+    for step in "use", "retire":
+        for node in NODES:
+            if node != "backend:0":
+                reload_keys(fleet, node)
+        refusal = fleet.exec("operator", "hover", "keys", step, check=False)
+        assert refusal.returncode == 1 and f"not loaded on {address}," in refusal.stderr, refusal
+        reload_keys(fleet, "backend:0")
+        assert fleet.exec("operator", "hover", "keys", step).stderr == ""

@@ -6,6 +6,7 @@ The control rotates just before the quorum is lost.
 
 import time
 
+import pytest
 from conftest import eventually
 from operator_kit import CASES, Fleet, Phones, Plane, served, within
 
@@ -66,3 +67,24 @@ def test_a_backup_is_restored_after_a_rotation(tmp_path, trigger):
         plane.start(0, 1, bootstrap=True)
         is_restored = within(15, lambda: plane.cli("restore", tmp_path / "backup").returncode == 0)
         assert is_restored, "BROKEN: " + plane.cli("restore", tmp_path / "backup").stderr
+
+
+@pytest.mark.parametrize("restarts_after", ["add", "retire"])
+def test_a_controller_that_has_restarted_meanwhile_signs_the_set_too(tmp_path, restarts_after):
+    with Plane(tmp_path) as plane:
+        plane.bootstrap()
+        plane.start_balancers()
+        counter = plane.change("add", plane.backends(1))["version"]["counter"]
+        eventually(lambda: plane.counter_of_balancer() == counter)
+        plane.kill(1, 2)
+        for step in STEPS:
+            plane.hover("keys", step)
+            plane.copy("keys/node.toml", "keys/signing.toml")
+            plane.reload()
+            if step == restarts_after:
+                plane.stop(0)
+                plane.start(0)
+                time.sleep(3)
+        plane.stop("balancer0")
+        plane.start_balancers()
+        assert within(5, lambda: plane.counter_of_balancer() == counter), "BROKEN: the restarted balancer has no set"
