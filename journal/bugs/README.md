@@ -379,6 +379,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [one_fast_clock_erases_blocks](one_fast_clock_erases_blocks.md) | One fast clock of three erases blocks |
 | [one_finished_handshake_hides_a_mute_backend](one_finished_handshake_hides_a_mute_backend.md) | A few finished handshakes hid a mute backend |
 | [one_id_for_two_gates](one_id_for_two_gates.md) | Two histories give one id to two serving backends, and one's phones hang |
+| [one_way_cut_delays_routes](one_way_cut_delays_routes.md) | After a one-way cut, a balancer's routes wait for TCP's backoff |
 | [one_way_pool_keeps_a_faulty_server](one_way_pool_keeps_a_faulty_server.md) | A one-way pool whose clients stay kept a faulty server |
 | [other_pools_weights_refuse_a_backend](other_pools_weights_refuse_a_backend.md) | Other pools' weights had a backend refused |
 | [overfull_set_splits_tables](overfull_set_splits_tables.md) | Balancers built two tables from one version of an overfull set |

@@ -3,5 +3,7 @@
 - **Found by:** A model tester, on 0.6.0.
 - **How it showed:** Nothing reached a balancer for 17 s, while its own packets arrived. Its routes returned 11 s after the path did, where docs/deploy.md gives 0.1 to 0.3 s. After a cut of both ways they returned within 0.5 s.
 - **Cause:** The balancer hears no node, and withdraws. The router takes BIRD's withdrawal, but its acknowledgement is lost. The template `windhover_tracking_router` keeps the session, so the next announcement waits for TCP's next retransmission.
+- **Fix:** The balancer already looks at its host's BGP sockets. While one is repeating a segment, it sends the router a bare segment of that connection four times a second. That is out of the router's window, so TCP answers with an ACK of all that it has, and the first to arrive ends the backoff.
+- **Rejected, without a trial:** A short hold time, or aborting the socket. Either gives up the session, which is what makes this template the faster one after a cut of both ways.
 - **Test:** `tests/finds/networks/test_one_way_cut_delays_routes.py`.
-- **Status:** Open.
+- **What is left:** A router drops that segment if the session has a password or checks the TTL. The routes then wait as before.

@@ -116,20 +116,25 @@ Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
   return census;
 }
 
-bool TcpSockets::has_connection_on(uint16_t port) {
-  bool found = false;
+std::vector<TcpSockets::Connection> TcpSockets::connections_on(uint16_t port) {
+  constexpr uint8_t retransmit_timer = 1;  // See sock_diag(7).
+  std::vector<Connection> found;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
     for (const auto end : {&inet_diag_sockid::idiag_sport, &inet_diag_sockid::idiag_dport}) {
       inet_diag_req_v2 request{
           .sdiag_family = family, .sdiag_protocol = IPPROTO_TCP, .idiag_states = 1U << BPF_TCP_ESTABLISHED};
       request.id.*end = htons(port);
       netlink_.begin(SOCK_DIAG_BY_FAMILY, NLM_F_DUMP, request);
-      const int error = netlink_.finish([&](const nlmsghdr& /*answer*/) { found = true; });
-      if (found) return true;
+      const int error = netlink_.finish([&](const nlmsghdr& answer) {
+        const inet_diag_msg& socket = socket_in(answer);
+        found.push_back({address_in(family, socket.id.idiag_src), address_in(family, socket.id.idiag_dst),
+                         ntohs(socket.id.idiag_sport), ntohs(socket.id.idiag_dport),
+                         socket.idiag_timer == retransmit_timer && socket.idiag_retrans != 0});
+      });
       if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
     }
   }
-  return false;
+  return found;
 }
 
 std::vector<Flow> TcpSockets::destroy(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) {

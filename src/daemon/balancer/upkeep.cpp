@@ -1,6 +1,5 @@
 #include "daemon/balancer/upkeep.hpp"
 
-#include "os/tcp_sockets.hpp"
 #include "os/wait.hpp"
 
 namespace hover {
@@ -11,18 +10,6 @@ constexpr Duration round_interval = 250ms;
 // Until this balancer has caught up, the program of the process before it knows better, but not for longer than this.
 constexpr Duration longest_handover = 5s;
 
-constexpr Duration bgp_check_interval = 1s;
-
-// BIRD's own socket would say more, but is for root.
-bool has_bgp_session() {
-  constexpr uint16_t bgp_port = 179;
-  try {
-    return TcpSockets().has_connection_on(bgp_port);
-  } catch (const Error&) {
-    return false;  // The routers' packets still show that they send here.
-  }
-}
-
 }  // namespace
 
 Upkeep::Upkeep(const Parts& parts, const Service& service)
@@ -30,6 +17,7 @@ Upkeep::Upkeep(const Parts& parts, const Service& service)
       exits_(parts.tables, parts.pulse),
       intermission_(parts.options.address.value % 16 * Intermission::longest_plea),
       take_over_by_(now() + longest_handover),
+      bgp_(parts.beacon != nullptr ? std::make_unique<BgpWatch>(parts.options.address) : nullptr),
       service_(service),
       report_(make_round(service, false, {})),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -43,7 +31,6 @@ Upkeep::Report Upkeep::exchange(const Service& service, bool ready) {
 
 void Upkeep::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  Instant check_bgp_at;
   for (bool ready = false;;) {
     became_ready_.wait_for(lock, stop, round_interval, [&] { return has_been_ready_ != ready; });
     if (stop.stop_requested()) return;
@@ -51,11 +38,8 @@ void Upkeep::run(const std::stop_token& stop) {
     const Service service = service_;
     lock.unlock();
     Report report = make_round(service, ready, report_);  // No other thread writes that.
-    report.speaks_bgp = report_.speaks_bgp;
-    if (parts_.beacon != nullptr && now() >= check_bgp_at) {
-      check_bgp_at = now() + bgp_check_interval;
-      report.speaks_bgp = has_bgp_session();
-    }
+    if (bgp_) bgp_->tick(now());
+    report.speaks_bgp = bgp_ && bgp_->has_session();
     lock.lock();
     report_ = std::move(report);
   }

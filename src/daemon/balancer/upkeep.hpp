@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "daemon/balancer/attachment.hpp"
+#include "daemon/balancer/bgp_watch.hpp"
 #include "daemon/balancer/exit_finder.hpp"
 #include "daemon/balancer/hello_thread.hpp"
 #include "daemon/balancer/intermission.hpp"
@@ -54,6 +55,7 @@ class Upkeep {
   Intermission intermission_;
   bool is_set_up_ = false;
   Instant take_over_by_;
+  std::unique_ptr<BgpWatch> bgp_;  // Null unless the routers send plain IP.
   std::mutex mutex_;
   std::condition_variable_any became_ready_;
   Service service_;

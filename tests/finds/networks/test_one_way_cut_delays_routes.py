@@ -1,6 +1,6 @@
 """L5. For 10 s nothing reaches a balancer, while what it sends still arrives. It withdraws, and the router hears that
 but cannot acknowledge it. The template `windhover_tracking_router` never gives up a session, so the next announcement
-waits behind TCP's backoff, for up to as long again as the cut. In the control the cut spares BGP."""
+waited behind TCP's backoff, for up to as long again as the cut. In the control the cut spares BGP."""
 
 import time
 
@@ -9,7 +9,6 @@ import pytest
 import hosts
 from conftest import eventually
 from hosts import NEW_FLEET, ROUTER
-from known import known_issue
 from networks_kit import BALANCER, TRIGGER, await_backends
 
 site = hosts.site
@@ -20,7 +19,6 @@ CUT = """nft 'table netdev cut { chain out { type filter hook egress device "%s"
 
 
 @pytest.mark.alone
-@known_issue("Paths", at="BROKEN")
 @TRIGGER
 def test_routes_return_soon_after_a_cut(site, trigger):
     site.follow(*NEW_FLEET[:-1])
