@@ -84,6 +84,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [backup_needs_a_quorum](backup_needs_a_quorum.md) | A backup needed a quorum |
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |
+| [balancer_is_ready_before_its_blocks](balancer_is_ready_before_its_blocks.md) | A restarted balancer took traffic before its blocks were in force |
 | [balancer_with_shut_data_port_stays](balancer_with_shut_data_port_stays.md) | A balancer whose data port is shut stays in service |
 | [balancers_stateful_firewall](balancers_stateful_firewall.md) | A stateful firewall passed the probe and dropped phones |
 | [bench_phones_outlast_their_gate](bench_phones_outlast_their_gate.md) | The backend's benchmark lost its phones on a shared core |

@@ -198,10 +198,10 @@ class BalancerDaemon {
     balancer_.set_fault(forwarding_.fault());
     balancer_.set_has_session(forwarding_.has_session());
     balancer_.set_bfd_routers(forwarding_.bfd_routers());
-    balancer_.set_in_charge(forwarding_.is_in_charge());
-    balancer_.tick(time);
     forwarding_.screening().follow(balancer_.whole_set(),
                                    time.time_since_epoch() + balancer_.fleet_clock().value_or(wall_clock_offset()));
+    balancer_.set_in_charge(forwarding_.is_in_charge());
+    balancer_.tick(time);
     meter_.tick(balancer_.set(), options_.fleet, time);
     balancer_.taps().tick(time, wall_clock_offset());
     prober_.send_probes(balancer_.take_probes());

@@ -67,10 +67,12 @@ void Forwarding::start() {
 }
 
 void Forwarding::tend(bool is_fit, bool ready) {
-  if (is_fit) waits_until_ = std::min(waits_until_, now() + longest_takeover);
+  if (is_fit && !first_blocks_) first_blocks_ = screening_->offered();
+  const bool takes_over = is_fit && has_blocks();
+  if (takes_over) waits_until_ = std::min(waits_until_, now() + longest_takeover);
   Tables& tables = view().tables();
   renew_lease(tables);
-  const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, is_fit));
+  const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, takes_over));
   if (fault().text != before.fault.text && !fault().text.empty())
     spdlog::warn("this host loses packets: {}", fault().text);
   hellos_->set_patient(report_.in_xdp() != 0);

@@ -25,12 +25,13 @@ class Forwarding {
     if (plain_) plain_->set_services(services);
   }
 
-  // Call it on every tick. It takes over from an earlier process's program once the balancer `is_fit`.
+  // Call it on every tick. It takes over from an earlier process's program once the balancer `is_fit` and has
+  // its blocks.
   void tend(bool is_fit, bool ready);
 
-  // Whether it has taken over with its blocks in force, or has waited for that as long as the phones should.
+  // Whether its blocks are in force, and it has taken over or has waited for that as long as the phones should.
   [[nodiscard]] bool is_in_charge() const {
-    return (!report_.has_predecessor && !screening_->is_loading()) || now() >= waits_until_;
+    return has_blocks() && (!report_.has_predecessor || now() >= waits_until_);
   }
 
   // Keeps XDP forwarding and the routers answered. On a starved host one turn of the control thread can take longer
@@ -48,6 +49,9 @@ class Forwarding {
  private:
   // The pulse lasts while the control thread and every packet thread are at work. Any thread may renew it.
   void renew_pulse();
+  [[nodiscard]] bool has_blocks() const {
+    return screening_->in_force() >= first_blocks_.value_or(screening_->offered());
+  }
   [[nodiscard]] Pulse& pulse() const { return *reinterpret_cast<Pulse*>(pulse_.bytes().data()); }
 
   const NodeOptions& options_;
@@ -68,6 +72,7 @@ class Forwarding {
   std::optional<Upkeep> upkeep_;
   Upkeep::Report report_;
   Instant waits_until_ = Instant::max();
+  std::optional<uint64_t> first_blocks_;  // The table of the set with which it first caught up. It awaits no later one.
 };
 
 }  // namespace hover

@@ -7,7 +7,7 @@ namespace hover {
 
 void Screening::follow(const SharedSet& set, Duration since_1970) {
   if (!set || !set->copy) return;
-  const bool has_installed = has_installed_;
+  const uint64_t installed = installed_;
   const std::shared_ptr<const RangeTable> table = table_.load();
   // The packet path reads these words, so they are written only when they change.
   const auto show = [](Shared<uint32_t>& word, uint32_t value) {
@@ -18,14 +18,13 @@ void Screening::follow(const SharedSet& set, Duration since_1970) {
 
   const uint64_t unix_s = since_1970 / 1s;
   const Digest lists = lists_digest(set->copy->records);
-  if (std::exchange(is_first_set_, false)) is_loading_ = lists != Digest{};
-  if (has_installed) is_loading_ = false;
+  in_force_ = installed;
   const bool has_expired = unix_s >= table->next_expiry_s && unix_s > offered_at_s_;
   const bool was_too_early = unix_s + 1 < offered_at_s_;  // By a clock that has been put right since.
   if (lists == offered_lists_ && !has_expired && !was_too_early) return;
   offered_lists_ = lists;
   offered_at_s_ = unix_s;
-  builder_.offer({set->copy->records, unix_s});
+  builder_.offer({set->copy->records, unix_s, ++offered_});
 }
 
 void Screening::install(const Job& job) {
@@ -33,7 +32,7 @@ void Screening::install(const Job& job) {
   if (xdp_ != nullptr && !alarm_.attempt([&] { xdp_->set_ranges(table.words); }))
     table.next_expiry_s = 0;  // So it is tried again in a second.
   table_ = std::make_shared<RangeTable>(std::move(table));
-  has_installed_ = true;
+  installed_ = job.serial;
 }
 
 Screening::Loan Screening::lend() const {

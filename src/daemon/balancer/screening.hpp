@@ -25,8 +25,9 @@ class Screening {
 
   // Call it on every tick, with the time by the controllers' clocks if that is known.
   void follow(const SharedSet& set, Duration since_1970);
-  // Whether the prefixes of its first set have yet to come into force.
-  [[nodiscard]] bool is_loading() const { return is_loading_; }
+  // Each table has a higher number than the last. These are of the one for the latest set, and of the one in force.
+  [[nodiscard]] uint64_t offered() const { return offered_; }
+  [[nodiscard]] uint64_t in_force() const { return in_force_; }
 
   // Any thread may call these.
   [[nodiscard]] Loan lend() const;
@@ -36,6 +37,7 @@ class Screening {
   struct Job {
     Records records;
     uint64_t unix_s = 0;
+    uint64_t serial = 0;
   };
 
   void install(const Job& job);
@@ -45,9 +47,9 @@ class Screening {
   Mapping thread_counts_{sizeof(SynCounts)};
   Digest offered_lists_{};
   uint64_t offered_at_s_ = 0;
-  bool is_first_set_ = true;
-  bool is_loading_ = false;
-  std::atomic<bool> has_installed_ = false;
+  uint64_t offered_ = 0;
+  uint64_t in_force_ = 0;
+  std::atomic<uint64_t> installed_ = 0;
   std::atomic<std::shared_ptr<const RangeTable>> table_{std::make_shared<RangeTable>()};
   Alarm alarm_{"XDP has the blocks again"};
   LatestWorker<Job> builder_{[this](const Job& job) { install(job); }};
