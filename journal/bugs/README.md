@@ -326,6 +326,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [many_threads_exceed_the_units_files](many_threads_exceed_the_units_files.md) | A balancer with many threads cannot start within its unit's open files |
 | [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
 | [mixed_door_leaves_sound_backends_out](mixed_door_leaves_sound_backends_out.md) | Sound backends are left out where nine clients in ten need no answer |
+| [mixed_etcd_ends_the_old_members](mixed_etcd_ends_the_old_members.md) | Nothing kept etcd 3.4 and 3.6 apart |
 | [moved_backend_frees_last_server](moved_backend_frees_last_server.md) | A backend that had just been moved freed the last server |
 | [moved_slot_forgets_passed_syns](moved_slot_forgets_passed_syns.md) | An undrain and a rehash let two backends answer a SYN that was passed on |
 | [moved_socket_hangs](moved_socket_hangs.md) | A spliced connection hung when its server moved it with TCP_REPAIR |

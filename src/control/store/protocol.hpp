@@ -138,6 +138,7 @@ struct Report {
   uint64_t size = 0;                  // Of its copy, roughly and in bytes.
   uint64_t steady_ms = 0;             // Since its boot.
   std::vector<uint64_t> reckoned_ms;  // The most that it takes that to be for each of its controllers, or zero.
+  uint32_t etcd_minor = 0;  // Of the etcd that it has installed, such as 4 for 3.4.23. Zero if that is unknown.
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);
@@ -151,6 +152,7 @@ struct Report {
     field(9, self.size);
     field(10, self.steady_ms);
     field.fixed(11, self.reckoned_ms);
+    field(12, self.etcd_minor);
   }
 };
 

@@ -28,6 +28,13 @@ bool are_enough(const Reports& reports) {
          (is_majority(reports, &Report::bootstrap) && std::ranges::none_of(reports, has_data));
 }
 
+bool has_misfit_etcd(const Reports& reports) {
+  const auto is_old = [](const Report& one) { return one.etcd_minor == 4; };
+  const auto is_new = [](const Report& one) { return one.etcd_minor >= first_etcd_to_end_3_4; };
+  const bool new_ones_stay = std::ranges::count_if(reports, is_new) > std::ranges::count_if(reports, is_old);
+  return new_ones_stay ? is_old(reports.front()) : is_new(reports.front());
+}
+
 size_t size_of(const Reports& reports) { return std::ranges::max_element(reports, {}, &Report::size)->size; }
 
 Duration moving_time(const Reports& reports) { return time_per_mib * static_cast<int>(size_of(reports) >> 20); }

@@ -16,6 +16,12 @@ using Reports = std::vector<Report>;
 // Whether these controllers have between them all that can be saved.
 [[nodiscard]] bool are_enough(const Reports& reports);
 
+// etcd 3.4 exits in a cluster with this minor version or a later one.
+inline constexpr uint32_t first_etcd_to_end_3_4 = 6;
+// Whether the first of them must keep its etcd out for that reason. The kind that fewer have stays out, or else the
+// newer.
+[[nodiscard]] bool has_misfit_etcd(const Reports& reports);
+
 // Of the largest of their copies.
 [[nodiscard]] size_t size_of(const Reports& reports);
 // The time that it may take to send that through etcd.

@@ -71,6 +71,8 @@ bool Replica::is_blank() const {
 
 std::string_view Replica::trouble(Instant now) const {
   if (!copy_.disk_works(now)) return "cannot write to its disk";
+  if (has_misfit_etcd(reports(now)))
+    return "keeps its etcd out, since 3.4 cannot run beside 3.6 or later. Install the others' version, and restart it";
   if (unfit_) return "cannot run etcd";
   if (is_dropped()) return "takes no changes, because another controller's fleet.toml leaves it out";
   if (!leavers_.have_left()) {
@@ -214,10 +216,20 @@ void Replica::give_up_vote() {
   peers_.front().vouched_at = {};
 }
 
+// A new etcd would end the old ones of a cluster that it returns to, so it first hears the others' versions. An old one
+// harms only itself, and is kept out once it has ended.
+bool Replica::can_judge_etcd(Instant now) const {
+  return etcd_minor_ && (*etcd_minor_ < first_etcd_to_end_3_4 || now >= started_at_.value_or(now) + heard_for ||
+                         reports(now).size() == peers_.size());
+}
+
 // Each founding pauses the others, so an etcd that has failed to start must first show that it runs alone.
 std::optional<Replica::Launch> Replica::next_launch(Instant now) {
+  if (!can_judge_etcd(now)) return std::nullopt;
+  if (is_member() && launch_) launch_->is_refused = has_misfit_etcd(reports(now));
   if (is_member()) return std::exchange(launch_, std::nullopt);
-  if (!unfit_ || now < tried_at_ + (trial_ ? trial_patience : trial_pause)) return std::nullopt;
+  if (!unfit_ || now < tried_at_ + (trial_ ? trial_patience : trial_pause) || has_misfit_etcd(reports(now)))
+    return std::nullopt;
   tried_at_ = now;
   trial_ = {.token = random_()};
   return Launch{.charter = {*trial_, {options_.address}}, .is_trial = true};
@@ -229,7 +241,7 @@ void Replica::end_trial() {
 }
 
 void Replica::consider_founding(Instant now) {
-  if (is_dropped() || !leavers_.have_left()) return;
+  if (is_dropped() || !leavers_.have_left() || !etcd_minor_) return;
   if (peers_.size() == 1 && is_blank() && !options_.bootstrap && now < started_at_.value_or(now) + listening_time)
     return;
   // A copy that was handed over late needs an origin of its own.
@@ -305,7 +317,8 @@ Report Replica::report(Instant now) const {
           .serving = has_quorum(now) ? serving : 0,
           .unix_ms = own_unix_ms_,
           .size = copy_.size(),
-          .steady_ms = static_cast<uint64_t>(now.time_since_epoch() / 1ms)};
+          .steady_ms = static_cast<uint64_t>(now.time_since_epoch() / 1ms),
+          .etcd_minor = etcd_minor_.value_or(0)};
 }
 
 Reports Replica::reports(Instant now) const {

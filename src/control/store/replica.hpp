@@ -31,8 +31,9 @@ class Replica {
 
   struct Launch {
     Charter charter;
-    bool resumes = false;   // On the files that etcd has. Otherwise on none.
-    bool is_trial = false;  // Alone and on files of its own, only to see whether etcd runs.
+    bool resumes = false;     // On the files that etcd has. Otherwise on none.
+    bool is_trial = false;    // Alone and on files of its own, only to see whether etcd runs.
+    bool is_refused = false;  // It would clash with the others' etcd. End any that runs, and report an exit.
   };
 
   struct Work {
@@ -61,6 +62,8 @@ class Replica {
   [[nodiscard]] bool clocks_agree() const { return clocks_.agree(); }
   [[nodiscard]] bool time_may_be_behind() const { return clocks_.may_be_behind(); }
   void recall_time(uint64_t unix_ms) { clocks_.recall(unix_ms); }
+  // As in Report. Nothing is launched while it is still being found out.
+  void set_etcd_minor(std::optional<uint32_t> minor) { etcd_minor_ = minor; }
   [[nodiscard]] uint64_t token() const { return term().token; }
   // The contents with the record that is in doubt, if any. Another controller may have acknowledged that one.
   [[nodiscard]] Bytes salvage() const;
@@ -125,6 +128,7 @@ class Replica {
   [[nodiscard]] bool is_turn_to_propose(Instant now) const;
   void propose_origin(Instant now);
   void end_trial();
+  [[nodiscard]] bool can_judge_etcd(Instant now) const;
   [[nodiscard]] std::optional<Launch> next_launch(Instant now);
   [[nodiscard]] std::optional<SequencerCall> next_call(Instant now);
   void ask_peers(Work& work, Instant now);
@@ -151,6 +155,7 @@ class Replica {
   bool unfit_ = false;         // Its etcd ended before it ever answered, and has passed no trial since.
   std::optional<Term> trial_;  // The one that runs.
   Instant tried_at_;
+  std::optional<uint32_t> etcd_minor_ = 0;
 
   std::optional<Record> proposal_;
   uint64_t proposed_id_ = 0;

@@ -1,7 +1,9 @@
 #include "daemon/controller/etcd_program.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
+#include <charconv>
 #include <cstdio>
 
 #include "control/archive.hpp"
@@ -37,10 +39,17 @@ EtcdProgram::EtcdProgram(Ipv4 address, TlsFiles tls)
   if (path_.empty()) throw Error("etcd is not on the PATH; install the package etcd-server");
 }
 
+void EtcdProgram::read_version() {
+  uint32_t minor = 0;
+  const absl::Cleanup publish = [&] { minor_ = minor; };
+  version_ = installed_version();
+  if (version_.starts_with("3.")) std::from_chars(version_.data() + 2, version_.data() + version_.size(), minor);
+}
+
 std::unique_ptr<ChildProcess> EtcdProgram::start(const std::filesystem::path& data,
                                                  const std::vector<std::string>& peer_urls,
                                                  std::vector<std::string> flags) {
-  version_ = installed_version();
+  read_version();
   const bool before_3_6 = version_.starts_with("3.4.") || version_.starts_with("3.5.");
   const std::string client_url = etcd_url(address_, etcd_client_port);
   const std::string peer_url = etcd_url(address_, etcd_peer_port);

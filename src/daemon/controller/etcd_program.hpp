@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <optional>
 
 #include "os/http.hpp"
 #include "os/process.hpp"
@@ -19,7 +21,11 @@ class EtcdProgram {
                                                     const std::vector<std::string>& peer_urls,
                                                     std::vector<std::string> flags);
 
-  // Of the last start, such as "3.4.23".
+  // Asks the program for its version, as each start does. Throws Error if it names none.
+  void read_version();
+  // Any thread may call this. It is 4 for 3.4.23, zero if the program named none, and nothing until it has been asked.
+  [[nodiscard]] std::optional<uint32_t> minor_version() const { return minor_; }
+  // Such as "3.4.23".
   [[nodiscard]] const std::string& version() const { return version_; }
 
  private:
@@ -27,6 +33,7 @@ class EtcdProgram {
   TlsFiles tls_;
   std::string path_;
   std::string version_;
+  std::atomic<std::optional<uint32_t>> minor_;
 };
 
 }  // namespace hover

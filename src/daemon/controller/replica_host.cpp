@@ -54,7 +54,15 @@ ReplicaHost::ReplicaHost(Options options, StoreFolder folder)
       complain_at_(now() + quiet_time),
       folder_(std::move(folder)),
       program_(options_.address, options_.tls),
-      sequencer_(options_.address, options_.tls) {}
+      sequencer_(options_.address, options_.tls) {
+  post(process_thread_, [this] {
+    try {
+      program_.read_version();
+    } catch (const Error& error) {
+      spdlog::error("{}", error.what());
+    }
+  });
+}
 
 // etcd is given time to hand over the lead. It would be killed at once if the thread that started it ended.
 ReplicaHost::~ReplicaHost() {
@@ -64,6 +72,7 @@ ReplicaHost::~ReplicaHost() {
 
 void ReplicaHost::serve(Controller& controller, Instant time) {
   Replica& replica = *controller.replica();
+  replica.set_etcd_minor(program_.minor_version());
   Replica::Work work = replica.poll(time, (time.time_since_epoch() + wall_clock_offset()) / 1ms);
   if (work.write) post(disk_thread_, [this, next = std::move(*work.write)] { write(next); });
   if (work.launch) post(process_thread_, [this, next = std::move(*work.launch)] { launch(next); });
@@ -105,6 +114,7 @@ void ReplicaHost::write(const replication::DiskWrite& write) {
 void ReplicaHost::launch(const Replica::Launch& launch) {
   if (etcd_) etcd_->kill_now();
   etcd_term_ = launch.charter.term;
+  if (launch.is_refused) return report_exit("is not started, since it cannot run beside the other controllers' etcd");
   const std::string name = fmt::format("windhover-{}-{:016x}", etcd_term_.generation, etcd_term_.token);
   std::vector<std::string> peer_urls;
   peer_urls.reserve(launch.charter.members.size());

@@ -1,0 +1,43 @@
+"""P3. etcd 3.4 exits in a cluster that has a member of 3.6, and nothing kept them apart. A stand-in names the version,
+notes each cluster that it is started in, and runs the installed etcd."""
+
+import shutil
+
+import pytest
+from control_kit import takes_a_change
+from control_plane import ControlPlane
+
+STAND_IN = """#!/bin/bash
+[ "$1" = --version ] && exec echo "etcd Version: {version}"
+echo "$@" >> {starts}
+exec {etcd} "${{@/--peer-skip-client-san/--experimental-peer-skip-client-san}}"
+"""
+
+
+@pytest.mark.parametrize("usual, odd, disk", [("3.4.23", "3.6.5", "kept"), ("3.6.5", "3.4.23", "empty")])
+def test_the_odd_one_stays_out_until_it_has_a_version_that_fits(tmp_path, monkeypatch, usual, odd, disk):
+    def start(node, version, **options):
+        program = tmp_path / version / "etcd"
+        if not program.exists():
+            program.parent.mkdir()
+            program.write_text(STAND_IN.format(version=version, starts=program.with_name("starts"), etcd=etcd))
+            program.chmod(0o755)
+        monkeypatch.setenv("PATH", str(program.parent), prepend=":")
+        plane.start(node, **options)
+
+    etcd = shutil.which("etcd")
+    with ControlPlane(tmp_path / "fleet") as plane:
+        for node in range(3):
+            start(node, usual, bootstrap=True)
+        plane.wait_for_voters()
+        plane.kill(2)
+        plane.change_disk(2, disk)
+        start(2, odd)
+        assert not takes_a_change(plane, 4, nodes=(2,)), "BROKEN: it has joined them"
+        assert "cannot run beside" in (plane.folder / "2.log").read_text()
+        assert not (tmp_path / odd / "starts").exists()
+        assert takes_a_change(plane, 10, nodes=(0, 1))
+
+        plane.kill(2)
+        start(2, "3.5.16")
+        assert takes_a_change(plane, 30, nodes=(2,), number=9001)
