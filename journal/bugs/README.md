@@ -230,6 +230,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
 | [gate_takes_a_containers_ingress_qdisc](gate_takes_a_containers_ingress_qdisc.md) | A gate takes the qdisc that a container's runtime needs |
 | [gate_withdraws_its_hosts_balancer](gate_withdraws_its_hosts_balancer.md) | A gate made its host's balancer withdraw |
+| [gates_never_learn_of_new_controllers](gates_never_learn_of_new_controllers.md) | Gates never learnt the addresses of new controllers |
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |

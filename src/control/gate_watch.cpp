@@ -432,6 +432,7 @@ void GateWatch::backdate(Ipv4 address, uint64_t counter, std::optional<uint32_t>
 void GateWatch::poll(Gate& gate, Instant now) {
   Poll poll = poll_for(*set_, gate.backend);
   poll.serial = ++gate.polled;
+  poll.is_controllers = true;
   poll.sealing = gate.sealing;
   poll.soundings = gate.soundings.asked();
   if (index_of(gate.backend.id) < bounds_.size()) poll.bound = bounds_[index_of(gate.backend.id)];

@@ -93,6 +93,7 @@ struct Poll {
 
   uint32_t doors_left_behind = 0;  // As in Laggards.
   bool clears = false;             // The sender answers AskClearance, which a balancer of 0.6.0 does not.
+  bool is_controllers = false;     // The gate's fleet.toml may be older than the sender.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -109,6 +110,7 @@ struct Poll {
     field(20, self.doors_behind);
     field(21, self.doors_left_behind);
     field(22, self.clears);
+    field(23, self.is_controllers);
     field(50, self.early_pages);
     field(60, self.soundings, Sounding::max_asked);
   }

@@ -16,6 +16,7 @@ constexpr Duration longest_watch_interval = 2s;  // Each controller polls every 
 // A balancer that is this far behind has no better source than the gates, of which about `helpers` serve it.
 constexpr Duration straggling_after = 2s;
 constexpr uint32_t helpers = 20;
+constexpr int most_unlisted_controllers = 7;
 // No entry has this drain, so a quorum says that it stands only of a backend that has left.
 constexpr uint64_t departure = UINT64_MAX;
 
@@ -63,6 +64,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
                uint64_t life, uint64_t seed, Instant now)
     : self_(self),
       config_(config),
+      controllers_(config.controllers),
       life_(life),
       channel_(channel),
       exchange_(channel, keys.set, self),
@@ -102,7 +104,7 @@ bool Member::handle(const Received& message, Instant now) {
 void Member::tick(Instant now, bool has_connections) {
   exchange_.tick(now);
   follow_set(now);
-  exchange_.offer(config_.controllers, last_balancer_, now);
+  exchange_.offer(controllers_, last_balancer_, now);
   if (is_forsaken(now)) ask_for_news(now);
   if (wants_early_word(now, has_connections)) return seeker_.seek(standing_.entry.drain, grace(), now);
   if (!has_connections || due_drain(now) == 0) return;
@@ -114,10 +116,9 @@ void Member::tick(Instant now, bool has_connections) {
 
 // No poll tells a backend that has left of its removal, or of later services. Its host's own calls depend on both.
 void Member::ask_for_news(Instant now) {
-  if (now < ask_for_news_at_ || version() == Version{} || config_.controllers.empty()) return;
+  if (now < ask_for_news_at_ || version() == Version{} || controllers_.empty()) return;
   ask_for_news_at_ = now + forsaken_after;
-  asked_for_news_ =
-      config_.controllers[(self_.value + now.time_since_epoch() / forsaken_after) % config_.controllers.size()];
+  asked_for_news_ = controllers_[(self_.value + now.time_since_epoch() / forsaken_after) % controllers_.size()];
   channel_.send(asked_for_news_, SetRequest{.since = version()});
 }
 
@@ -176,11 +177,22 @@ void Member::hear(const Received& message, const Poll& poll, Instant now) {
   services_seeker_.hear_from(neighbour, now);
   polled_at_ = now;
   is_confirmed_ = is_confirmed_ || (poll.confirmed_life == life_ && !is_behind(poll));
-  const bool is_controllers = std::ranges::count(config_.controllers, message.from) != 0;
+  if (poll.is_controllers) learn_of_controller(message.from);
+  const bool is_controllers = std::ranges::count(controllers_, message.from) != 0;
   if (is_controllers) watched_at_ = now;
   has_caught_up_ = has_caught_up_ || is_confirmed_ || (is_controllers && !is_behind(poll));
   if (poll.wants_claims) last_balancer_ = neighbour;
   hear_of(poll.drain, now);
+}
+
+// No time makes it forget one, since nobody polls a backend that has left.
+void Member::learn_of_controller(Ipv4 controller) {
+  if (std::ranges::count(controllers_, controller) != 0) return;
+  if (controllers_.size() == config_.controllers.size() + most_unlisted_controllers)
+    controllers_.erase(controllers_.end() - most_unlisted_controllers);
+  controllers_.push_back(controller);
+  seeker_.set_controllers(controllers_);
+  services_seeker_.set_controllers(controllers_);
 }
 
 // A balancer that is cut off from the controllers and its peers still polls the gates. If it stays behind, some of them

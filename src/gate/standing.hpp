@@ -113,6 +113,7 @@ class Member {
   void follow_set(Instant now);
   void ask_for_news(Instant now);
   void hear(const Received& message, const Poll& poll, Instant now);
+  void learn_of_controller(Ipv4 controller);
   void fetch_for_straggler(const Received& message, const Poll& poll, Instant now);
   [[nodiscard]] bool has_drained_for(Duration time, Instant now) const;
   [[nodiscard]] bool is_overdue(Instant now) const { return has_drained_for(drain_deadline(), now); }
@@ -128,6 +129,7 @@ class Member {
 
   Ipv4 self_;
   FleetConfig config_;
+  std::vector<Ipv4> controllers_;  // Those of `config_`, and then the last few others to have polled it.
   uint64_t life_;
   Channel& channel_;
   SetExchange exchange_;

@@ -18,6 +18,7 @@ class WordSeeker {
   WordSeeker(Ipv4 self, const FleetConfig& config, Channel& channel, uint64_t secret);
 
   void hear_from(Ipv4 neighbour, Instant now) { heard_at_[neighbour] = now; }
+  void set_controllers(const std::vector<Ipv4>& controllers) { controllers_ = controllers; }
   void set_drain_date(const Date& date) { drain_date_ = date; }
 
   // Call it at each tick for as long as the word is wanted.

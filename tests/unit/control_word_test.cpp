@@ -337,6 +337,20 @@ TEST_P(Word, BalancerLearnsOfAControllerThatGreetsIt) {
   EXPECT_EQ(uplink.controllers(), controllers);
 }
 
+TEST_P(DatedWord, GateLearnsOfControllersThatItsFileLacks) {
+  fleet.controllers = {{7}, {8}, {9}};
+  boot(backend);
+  fleet.controllers = controllers;
+  run(5s);
+  EXPECT_FALSE(host().member.is_unwatched(now));
+  separate(backend, controllers);
+  ASSERT_EQ(commit({.op = Op::remove, .targets = {{backend}}, .force = true}).effect.ruling, Ruling::done);
+  run(1s);
+  separated.clear();
+  run(90s);
+  EXPECT_TRUE(host().closed) << "only a controller can tell it that it has left";
+}
+
 class ServicesWord : public Word {
  protected:
   void edit(Op op, const ServiceEdit& service) {
