@@ -9,9 +9,10 @@ namespace hover {
 bool Warrant::allows(const DrainQuestion& question) const {
   if (question.deadline_s == of_closing_services)
     return question.drain == closing || former_doors->contains(question.drain);
+  if (question.deadline_s == DrainQuestion::of_boot && !has_left) return true;
   if (is_withheld) return false;
   if (question.drain == rebalancing) return is_active;
-  if (has_left || question.deadline_s == DrainQuestion::of_boot) return true;
+  if (has_left) return true;
   return drain != 0 && drain == question.drain && grace <= question.deadline_s * 1s;
 }
 

@@ -7,7 +7,7 @@
 namespace hover {
 
 struct Warrant {
-  bool is_withheld = false;  // Its drain turned up late or is spent, so it gets no word about its own connections.
+  bool is_withheld = false;  // Its drain turned up late or is spent, so that drain gets no word.
   bool has_left = false;     // It is sent no more packets, so its connections can only be finished.
   bool is_active = false;    // It may take part in a rebalance.
   uint64_t drain = 0;

@@ -3,6 +3,7 @@
 
 #include "balancer/uplink.hpp"
 #include "control/draft.hpp"
+#include "control/warrant.hpp"
 #include "fleet/closing_services.hpp"
 #include "gate/standing.hpp"
 #include "unit/control_rig.hpp"
@@ -349,6 +350,12 @@ TEST_P(DatedWord, GateLearnsOfControllersThatItsFileLacks) {
   separated.clear();
   run(90s);
   EXPECT_TRUE(host().closed) << "only a controller can tell it that it has left";
+}
+
+TEST(Warrant, AHeldDrainSparesLiveConnectionsButNotThoseOfABootThatIsOver) {
+  const Warrant held{.is_withheld = true, .drain = 5};
+  EXPECT_FALSE(held.allows({.gate = backend, .drain = 5, .deadline_s = 60}));
+  EXPECT_TRUE(held.allows({.gate = backend, .drain = 77, .deadline_s = DrainQuestion::of_boot}));
 }
 
 class ServicesWord : public Word {
