@@ -116,7 +116,7 @@ class ServiceRows {
     rows_.push_back(listener_key(name, Protocol::tcp, port).row({.split = {split, date_}}));
   }
 
-  // A removal that is asked for again keeps its deadline and its progress, unless it was held.
+  // A removal that is asked for again keeps its deadline and its progress, unless it was held or has a new deadline.
   void remove(const std::string& name) {
     if (name == default_name) throw Error("service: the default one holds the fleet's settings, and cannot be removed");
     const ServiceRecord old = service_key(name).in(records_);
@@ -127,7 +127,10 @@ class ServiceRows {
     const bool has_same_deadline = change_.deadline_s.value_or(running.deadline_s) == running.deadline_s;
     if (running.serial != 0 && !is_held(old) && has_same_deadline) order = running;
     const bool is_forced = change_.force && change_.op == Op::remove_service;
-    const ServiceStage stage = std::max(stage_of(old), is_forced ? ServiceStage::closing : ServiceStage::draining);
+    if (is_forced) order.deadline_s = 0;  // So that any deadline is a new one.
+    const bool starts_afresh = !has_same_deadline && stage_of(old) != ServiceStage::gone;
+    const ServiceStage stage = std::max(starts_afresh ? ServiceStage::open : stage_of(old),
+                                        is_forced ? ServiceStage::closing : ServiceStage::draining);
     rows_.push_back(service_key(name).row(reaching(stage, date_, {.removal = {order, date_}})));
   }
 

@@ -120,6 +120,18 @@ TEST_F(ServiceEdits, RemovalDrainsThenClosesThenFreesTheAddress) {
   EXPECT_EQ(media(), (ServiceEntry{"media", {}, *parse_address("2001:db8::2"), {{443}}}));
 }
 
+TEST_F(ServiceEdits, ANewDeadlineStopsAClosingUntilItHasPassed) {
+  must(R"("op":"remove_service", "service":"media", "deadline_s":10)");
+  wait(12s);
+  must(R"("op":"remove_service", "service":"media", "deadline_s":10)");
+  EXPECT_EQ(media().stage, ServiceStage::closing);
+  must(R"("op":"remove_service", "service":"media", "deadline_s":600)");
+  wait(599s);
+  EXPECT_EQ(media().stage, ServiceStage::draining);
+  wait(2s);
+  EXPECT_EQ(media().stage, ServiceStage::closing);
+}
+
 TEST_F(ServiceEdits, AServiceThatHasNoBackendsYetMayBeSplitBetweenItsPools) {
   must(R"("op":"add_service", "service":"new", "ipv4":"192.0.2.3", "ports":[443], "split":{"a":90, "b":10})");
   must(R"("op":"split", "service":"new", "split":{"a":10, "b":90})");
