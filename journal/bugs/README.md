@@ -424,6 +424,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [ready_check_asks_another_backend](ready_check_asks_another_backend.md) | A readiness check asks another backend's server |
 | [ready_check_changes_its_url](ready_check_changes_its_url.md) | A ready check asks for another URL than it was given |
 | [ready_check_over_ipv6](ready_check_over_ipv6.md) | A ready server failed its check over IPv6 |
+| [rebalance_counts_phones_that_have_left](rebalance_counts_phones_that_have_left.md) | A rebalance went by spared connections that had ended |
 | [rebalance_empties_a_backend_for_a_draining_service](rebalance_empties_a_backend_for_a_draining_service.md) | A rebalance reset an even service to make up for connections that it spared |
 | [rebalance_gives_up_by_count](rebalance_gives_up_by_count.md) | A rebalance that was nearly done said that closing does not help |
 | [rebalance_gives_up_while_it_gains](rebalance_gives_up_while_it_gains.md) | A rebalance gave up after a backend was added |

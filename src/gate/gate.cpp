@@ -215,7 +215,9 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
 
 void Gate::take_notices(Instant now) {
   for (const Notice& notice : host_.take_notices()) {
+    const uint32_t connections = claims_.connections();
     const bool is_new = notice.kind != Notice::Kind::answered && claims_.take(notice);
+    if (claims_.connections() < connections) paced_.note_ended(notice.flow);
     if (is_new) ++stats_.status.opened;
     if (notice.kind == Notice::Kind::answered) {
       claims_.note_answered(notice.flow);

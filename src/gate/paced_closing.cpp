@@ -55,6 +55,10 @@ void PacedClosing::finish_census(const Census& census) {
   rebalance_.finish_census(census);
 }
 
+void PacedClosing::note_ended(const Flow& flow) {
+  if (spared_ != 0 && shut_doors_.contains(door_key(flow))) --spared_;
+}
+
 // The pace is worked out afresh from what is left, so it allows for phones that hang up, and for restarts and outages.
 std::optional<Pace> PacedClosing::pace_of_spread(Instant now) const {
   const Instant until = member_.spread_until(now);

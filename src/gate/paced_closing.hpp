@@ -31,10 +31,12 @@ class PacedClosing {
   [[nodiscard]] bool wants_silences() const { return census_has_silences_; }
   void finish_census(const Census& census);
 
+  void note_ended(const Flow& flow);
+
   [[nodiscard]] bool would_bunch_in(Duration time) const {
     return spread_.would_bunch_in(time) || rebalance_.would_bunch_in(time);
   }
-  // The connections that a rebalance leaves alone, as of the last census.
+  // The connections that a rebalance leaves alone.
   [[nodiscard]] uint32_t spared() const { return spared_; }
   [[nodiscard]] uint64_t closed_by_spreads() const { return spread_.closed(); }
   [[nodiscard]] uint64_t closed_by_rebalances() const { return rebalance_.closed(); }
