@@ -34,5 +34,6 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd, procps")
 # Only controllers need etcd, and only balancers need BIRD.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, bird2")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/debian/preinst ${packaging}/debian/postinst ${packaging}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/debian/preinst ${packaging}/debian/postinst ${packaging}/debian/prerm
+                                       ${packaging}/debian/postrm)
 include(CPack)

@@ -233,6 +233,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gates_never_learn_of_new_controllers](gates_never_learn_of_new_controllers.md) | Gates never learnt the addresses of new controllers |
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
+| [going_back_shuts_a_multipath_server](going_back_shuts_a_multipath_server.md) | Going back to 0.5.0 shut a server that listens with Multipath TCP |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
 | [growing_in_format_1_loses_changes](growing_in_format_1_loses_changes.md) | Growing to three controllers in format 1 makes two clusters |
 | [guard_outlives_its_gate](guard_outlives_its_gate.md) | A filter that the manual leaves behind drops every reply of a backend whose gate is gone |
