@@ -502,6 +502,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [routed_container_meets_wrong_pool](routed_container_meets_wrong_pool.md) | A routed container's call reaches the wrong pool |
 | [router_link_is_not_measured](router_link_is_not_measured.md) | Phones hung behind a router's link that lost large packets |
 | [same_isn_locked_out](same_isn_locked_out.md) | A device with a fixed first number was locked out |
+| [scoped_token_bars_the_way_back](scoped_token_bars_the_way_back.md) | A team's token stopped a controller that went back to 0.5.0 |
 | [scoped_token_is_unlimited_in_format_1](scoped_token_is_unlimited_in_format_1.md) | A service's token has no limit in format 1 |
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
