@@ -17,6 +17,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [cut_off_backend_is_evicted](cut_off_backend_is_evicted.md) | Eviction resets the clients of a backend that is only cut off |
 | [dead_member_of_a_bundle_goes_unseen](dead_member_of_a_bundle_goes_unseen.md) | A balancer stays although one link of its bundle is dead (open) |
 | [dense_deadline_runs_late](dense_deadline_runs_late.md) | A deadline on a dense backend runs late |
+| [drain_overruns_without_a_quorum](drain_overruns_without_a_quorum.md) | A drain runs past its deadline without a quorum |
 | [few_ports_starve_a_backend](few_ports_starve_a_backend.md) | A backend that the hash starves is not helped |
 | [firewall_on_a_second_service_goes_unseen](firewall_on_a_second_service_goes_unseen.md) | A balancer stays while its firewall bars a further service (open) |
 | [firewall_refuses_after_connect](firewall_refuses_after_connect.md) | A client connects before the backend's firewall refuses it |
@@ -46,6 +47,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
 | [trust_is_wide](trust_is_wide.md) | Nodes trust each other widely |
 | [turning_seals_reset_a_silent_phone](turning_seals_reset_a_silent_phone.md) | A busy gate refuses a silent phone that a flood pushed out |
+| [unconfirmed_boot_gets_no_share](unconfirmed_boot_gets_no_share.md) | A backend that boots without a quorum gets no share |
 | [unrecorded_phone_is_never_told](unrecorded_phone_is_never_told.md) | A dead backend's client of which no record is left is never told (open) |
 
 ## Retired
