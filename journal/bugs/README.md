@@ -452,6 +452,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [removed_never_resets](removed_never_resets.md) | A removed backend's phones were never reset |
 | [removed_relayed_backend_tells_nobody](removed_relayed_backend_tells_nobody.md) | A forced removal reset nobody if the backend's replies were relayed |
 | [removing_port_65535_hangs_phones](removing_port_65535_hangs_phones.md) | Removing port 65535 hangs its IPv6 phones |
+| [repeated_drain_evicts_a_backend](repeated_drain_evicts_a_backend.md) | Repeating a drain evicted a backend that was switched off |
 | [repeated_remove_drops_lost_member](repeated_remove_drops_lost_member.md) | A repeated `remove` dropped a lost member without a drain |
 | [repeated_syn_follows_dead_gate](repeated_syn_follows_dead_gate.md) | A repeated SYN goes to a gate that has been dead for over 2 s |
 | [repeating_device_skips_bytes](repeating_device_skips_bytes.md) | A socket skipped the first bytes of a device that repeats its numbers |

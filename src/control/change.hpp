@@ -113,6 +113,7 @@ struct Change {
   std::vector<Ipv4> nodes;             // The controllers, balancers and routers.
   uint64_t resting_from = UINT64_MAX;  // Phones may still carry an id that was abandoned at this counter or later.
   std::vector<Ipv4> holding;           // It adds the members whose gates hold their drains back.
+  std::vector<Ipv4> switched_off;      // And those whose drains are spent, and whose gates it does not hear.
 
   bool backup_is_ours = false;  // It names this fleet. One from before 0.5.0 names none.
   // For a restore in format 1, the controller adds the members that it has seen take phones, with the ids that they

@@ -127,6 +127,7 @@ void Controller::pass_on(Arrival arrival, Instant now) {
   }
   change.file_deadline_s = config_.drain_deadline / 1s;
   change.holding = gates_.holding();
+  change.switched_off = gates_.switched_off();
   if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::block || change.op == Op::settings ||
       change.op == Op::add_service) {

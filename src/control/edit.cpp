@@ -70,7 +70,7 @@ class Edit {
   [[nodiscard]] MemberRecord edited_member(const Membership& old, const Target& target) const {
     switch (change_.op) {
       case Op::drain:
-        return {.drain = drain_for(old)};
+        return drained(old, {});
       case Op::undrain:
         return {.presence = {Presence::in, date_}, .drain = {{}, date_}};
       case Op::weight:
@@ -118,12 +118,19 @@ class Edit {
     if (target.zone || starts_afresh) member.zone = {target.zone.value_or(""), date_};
     if (target.max_connections || starts_afresh) member.max_connections = {target.max_connections.value_or(0), date_};
     if (target.state == BackendState::draining) {
-      member.drain = drain_for(old);
+      member = drained(old, member);
     } else if (target.state || !is_listed || is_new) {
       member.drain = {{}, date_};
     }
     const std::optional<std::string> pool = target.pool ? target.pool : change_.pool;
     if (pool || starts_afresh) member.pool = {pool.value_or(""), date_};
+    return member;
+  }
+
+  // A backend that was emptied and then switched off is still empty, until its gate says otherwise.
+  [[nodiscard]] MemberRecord drained(const Membership& old, MemberRecord member) const {
+    member.drain = drain_for(old);
+    if (std::ranges::count(change_.switched_off, old.backend.address) != 0) member.ended = {true, date_};
     return member;
   }
 

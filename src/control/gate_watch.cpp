@@ -522,6 +522,16 @@ std::vector<Ipv4> GateWatch::holding() const {
   return addresses;
 }
 
+std::vector<Ipv4> GateWatch::switched_off() const {
+  std::vector<Ipv4> addresses;
+  for (const Gate& gate : gates_) {
+    if (gate.backend.state == BackendState::draining && (!gate.status || gate.silent()) &&
+        has_spent_drain(*set_, gate.backend.address))
+      addresses.push_back(gate.backend.address);
+  }
+  return addresses;
+}
+
 std::vector<Ipv4> GateWatch::unreached(Instant now) const {
   std::vector<Ipv4> addresses;
   for (const Gate& gate : gates_) {

@@ -87,6 +87,8 @@ class GateWatch {
   [[nodiscard]] bool hears_none() const;
   // The members whose gates hold their drains back.
   [[nodiscard]] std::vector<Ipv4> holding() const;
+  // The members whose drains are spent, and whose gates are not heard.
+  [[nodiscard]] std::vector<Ipv4> switched_off() const;
   // The members that no balancer says it reaches. The balancers may not know what connections they hold.
   [[nodiscard]] std::vector<Ipv4> unreached(Instant now) const;
   // For a change that came at `since`.
