@@ -174,6 +174,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [endless_headers](endless_headers.md) | Endless headers took a controller's memory |
 | [evicted_backend_loses_its_terms](evicted_backend_loses_its_terms.md) | An evicted backend came back in the default pool |
 | [eviction_after_it_is_switched_off](eviction_after_it_is_switched_off.md) | A backend was evicted after eviction had been switched off |
+| [explain_asks_a_cut_off_controller](explain_asks_a_cut_off_controller.md) | `hover explain` believed a controller that was cut off |
 | [explain_bracketed_address](explain_bracketed_address.md) | `explain` refused an IPv6 phone as the manual wrote it |
 | [explain_denies_another_services_client](explain_denies_another_services_client.md) | `explain` denies another service's client |
 | [explain_ignores_a_block](explain_ignores_a_block.md) | `explain` ignores a block |

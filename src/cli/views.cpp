@@ -292,7 +292,7 @@ std::string log_view(const json::object& log) {
 
 std::string explain_view(const json::object& explanation) {
   const json::array& flows = explanation.at("flows").as_array();
-  std::string text;
+  std::string text = explanation.contains("stale") ? staleness(explanation) : "";
   if (const json::value blocks = field(explanation, "blocks"); blocks.is_array() && !blocks.get_array().empty()) {
     text += fmt::format("BLOCKED: balancers drop every packet from {}. What follows holds once the block ends.\n",
                         cell(blocks.get_array().front().at("prefix")));

@@ -228,17 +228,32 @@ void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
 }
 
 void Api::explain(HttpRequest& request, const Respond& respond) {
-  const SharedServices services = loop_.services();
-  const std::string service = request.query.emplace("service", default_name).first->second;
-  const std::vector<Flow> flows = parse_flows(request.query["client"], request.query["port"], *services, service);
-  const auto describe = [service, others = services->size() - 1, phone = flows.front().phone](
+  request.query.emplace("service", default_name);
+  loop_.ask([](Controller& controller, Ticket ticket, Instant time) { controller.read(ticket, time); },
+            [this, respond, query = request.query](const Controller& controller, Controller::Answer done, Instant) {
+              const bool stale = std::get<Outcome>(done.result).effect.ruling != Ruling::done;
+              const SharedServices services = in_force(controller.set().get(), options_.fleet).services;
+              try {
+                trace(query, services, stale, respond);
+              } catch (const Error& error) {
+                // Without a quorum, it may not know of a service or port that exists.
+                respond(error_response(stale ? 503 : 400, error.what()));
+              }
+            });
+}
+
+void Api::trace(std::map<std::string, std::string> query, const SharedServices& services, bool stale,
+                const Respond& respond) {
+  const std::string service = query["service"];
+  const std::vector<Flow> flows = parse_flows(query["client"], query["port"], *services, service);
+  const auto describe = [service, stale, others = services->size() - 1, phone = flows.front().phone](
                             std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s, bool knows_time,
                             const std::vector<Ipv4>& unreached) {
     boost::json::object object = explain_json(reports, set, unreached);
     object["service"] = service;
     object["other_services"] = others;
     object["blocks"] = blocks_of(phone, set, unix_s);
-    if (!knows_time && !object["blocks"].as_array().empty()) object["stale"] = true;
+    object["stale"] = stale || (!knows_time && !object["blocks"].as_array().empty());
     return answer(object);
   };
   const auto inquire = flows.front().phone_port == 0 ? &Controller::explain_phone : &Controller::explain;

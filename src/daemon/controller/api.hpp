@@ -65,6 +65,8 @@ class Api {
   void top(HttpRequest& request, const Respond& respond);
   void capture(HttpRequest& request, const Respond& respond);
 
+  void trace(std::map<std::string, std::string> query, const SharedServices& services, bool stale,
+             const Respond& respond);
   void commit(Change change, const HttpRequest& request, const Respond& respond);
   void read(const Respond& respond, Copy copy);
   void render(const Respond& respond, Render render);
