@@ -611,6 +611,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [unseen_end_passes_for_move](unseen_end_passes_for_move.md) | A connection whose end the gate did not see passes for a moved one, now only while the gate's process is down |
 | [unsigned_capture_orders](unsigned_capture_orders.md) | Any node can capture any client's packets |
 | [unsigned_time](unsigned_time.md) | Any node can set the clock that lifts blocks |
+| [untried_backend_frees_last_server](untried_backend_frees_last_server.md) | A backend that had not tried its server stood in for a port's last one |
 | [upgrade_hides_ends](upgrade_hides_ends.md) | A connection that ends in its gate's upgrade passes for a moved one |
 | [upgrade_leaves_quiet_servers_out](upgrade_leaves_quiet_servers_out.md) | An upgrade left the older one-way servers out |
 | [upgrade_places_syns_apart](upgrade_places_syns_apart.md) | During an upgrade, balancers chose different gates for a dead backend's SYNs |

@@ -11,8 +11,9 @@ namespace {
 
 constexpr Duration greet_interval = 250ms;
 constexpr Duration report_interval = 500ms;
-constexpr Duration settling_time = 1500ms;  // Every running balancer has greeted by then.
-constexpr Duration survey_patience = 1s;    // For the first answer of a gate that a change depends on.
+constexpr Duration settling_time = 1500ms;   // Every running balancer has greeted by then.
+constexpr Duration survey_patience = 1s;     // For the first answer of a gate that a change depends on.
+constexpr Duration trial_patience = 2500ms;  // For such a gate to try its server.
 constexpr Duration survey_interval = 30ms;
 constexpr Duration refusal_shown_for = 1h;
 constexpr Ticket notary_ticket = UINT64_MAX;
@@ -122,7 +123,9 @@ void Controller::pass_on(Arrival arrival, Instant now) {
   }
   if (needs_survey(change)) {
     HealthSurvey survey = gates_.survey(arrival.at, now);
-    survey.is_final = now - arrival.at >= survey_patience;
+    const bool awaits_trial =
+        std::ranges::any_of(survey.backends, [](const auto& one) { return one.second.is_on_trial; });
+    survey.is_final = now - arrival.at >= (awaits_trial ? trial_patience : survey_patience);
     change.survey = std::make_shared<HealthSurvey>(std::move(survey));
   }
   change.file_deadline_s = config_.drain_deadline / 1s;

@@ -274,6 +274,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
                        gate->has_tried_every_door() && !is_spare(*gate);
   const GateFindings findings = answer.findings.value_or(GateFindings{});
   gate->spared = findings.spared;
+  gate->is_on_trial = findings.is_on_trial;
   gate->held_drain = findings.holds_drain ? answer.status.drain.drain : 0;
   gate->soundings.hear(answer.serial, findings.unready, now);
   if (!gate->well_since || findings.looks < gate->looks_when_well) gate->looks_when_well = findings.looks;
@@ -392,7 +393,7 @@ void GateWatch::hurry(Ipv4 address) {
 
 void GateWatch::hurry_unknown() {
   for (const Gate& gate : gates_) {
-    const bool is_known = gate.status && gate.has_tried_every_door() && !gate.lacks_its_entry();
+    const bool is_known = gate.status && gate.has_tried_every_door() && !gate.lacks_its_entry() && !gate.is_on_trial;
     if (gate.backend.is_member() && !is_known && !gate.silent()) hurry(gate.backend.address);
   }
 }
@@ -568,6 +569,7 @@ HealthSurvey GateWatch::survey(Instant since, Instant now) const {
     HealthSurvey::Entry& entry = survey.backends[gate.backend.address] = examine(gate);
     if (!gate.lacks_its_entry()) entry.tried = gate.tried;
     entry.is_reached = gate.is_reached(now);
+    entry.is_on_trial = gate.is_on_trial && gate.backend.state == BackendState::active && !gate.silent();
     entry.sounded = gate.soundings.heard_since(since);
   }
   return survey;

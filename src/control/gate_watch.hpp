@@ -135,6 +135,7 @@ class GateWatch {
     DoorWatch doors;
     Soundings soundings;
     uint32_t spared = 0;            // As in GateFindings.
+    bool is_on_trial = false;       // Likewise.
     uint64_t held_drain = 0;        // The one of which its findings last said `holds_drain`.
     std::optional<uint32_t> looks;  // As in GateFindings, which a gate of 0.6.0 does not send.
     uint32_t looks_when_well = 0;   // At `well_since`.

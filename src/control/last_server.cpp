@@ -93,6 +93,10 @@ class DoorCheck {
           if (found != entry.sounded.end() && found->is_ready) return {Serves::yes};
           continue;
         }
+        if (entry.is_on_trial && serves(*backend, old.door) == Serves::yes) {
+          staying = {Serves::perhaps, true};
+          continue;
+        }
         staying.serves = std::max(staying.serves, serves(*backend, old.door));
         if (staying.serves == Serves::yes) return staying;
         if (may_yet_answer(pool, *backend, old.door)) staying.may_improve = true;

@@ -17,6 +17,7 @@ struct HealthSurvey {
     SharedDoors tried;                       // Those that its gate has reported on. None if it lacks its entry.
     bool is_reached = false;                 // By a balancer, just now.
     std::vector<Soundings::Result> sounded;  // Since the change came.
+    bool is_on_trial = false;                // As in GateFindings.
   };
 
   std::vector<Door> doors;  // For a set that has no settings yet.

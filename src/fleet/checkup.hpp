@@ -115,6 +115,7 @@ struct GateFindings {
   std::vector<Ipv4> testators;  // Gates whose wills it holds, and which it still hears.
   uint32_t spared = 0;          // Connections at doors that take no new ones, which a rebalance leaves alone.
   bool holds_drain = false;     // Its drain is older than its programs, and closes nothing until it is asked for again.
+  bool is_on_trial = false;     // A door may have a fault that it has had no time to find.
 
   static void fields(auto& self, auto& field) {
     field(1, self.looks);
@@ -122,6 +123,7 @@ struct GateFindings {
     field(3, self.testators, max_testators);
     field(4, self.spared);
     field(5, self.holds_drain);
+    field(6, self.is_on_trial);
   }
 };
 

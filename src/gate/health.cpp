@@ -12,6 +12,8 @@ constexpr uint32_t waited_until_stuck = 10;
 constexpr uint32_t probe_interval = 5;
 constexpr uint32_t unanswered_until_blocked = 5;
 
+constexpr uint32_t longest_trial = unattended_until_knock + waited_until_stuck + 2;
+
 // A server that accepts one connection now and then stays out, and does not flap.
 constexpr uint32_t progress_until_trusted = waited_until_stuck + 2;
 
@@ -43,6 +45,7 @@ void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
     Watched& watched = doors_[index];
     watch_queue(watched, may_knock);
     probe(watched, index);
+    judge_trial(watched, may_knock);
     watched.outcomes.note_queue_stands(watched.waited);
     // A look shows the end of a fault that it can see, at once and at no phone's cost.
     if (watched.ill()) watched.outcomes.forgive();
@@ -128,10 +131,24 @@ void Health::watch_queue(Watched& watched, bool may_knock) {
   }
 }
 
+// A new door has had no probe, and a gate that is not active does not knock. An answer and a thread that waits to
+// accept end the trial early.
+void Health::judge_trial(Watched& watched, bool is_active) {
+  const bool is_sound = watched.has_answered && watched.oldest == 0 && watched.unattended == 0;
+  if (is_sound && !watched.ill()) {
+    watched.trial_left = 0;
+  } else if (!is_active || watched.ill() || watched.trial_left > longest_trial) {
+    watched.trial_left = longest_trial;
+  } else if (watched.trial_left != 0) {
+    --watched.trial_left;
+  }
+}
+
 void Health::probe(Watched& watched, uint32_t index) {
   const Address& service = watched.at.address;
   if (const ProbeAnswer answer = host_.take_probe_answer(index); answer != ProbeAnswer::none) {
     watched.unanswered = 0;
+    watched.has_answered = true;
     watched.diverted = answer == ProbeAnswer::diverted;
   }
   // The kernel ignores a SYN while the queue is full.
@@ -162,6 +179,7 @@ std::vector<Ailment> Health::ailments() const {
 // The kernel finds a listener for an address whether or not the host has it.
 GateFindings Health::findings(std::span<const Sounding> soundings) const {
   GateFindings found{.looks = looks_};
+  found.is_on_trial = std::ranges::any_of(doors_, [](const Watched& one) { return one.trial_left != 0 && !one.ill(); });
   for (size_t index = 0; index < soundings.size(); ++index) {
     const auto& [address, port] = soundings[index];
     const bool has_listener = host_.queue(address, {address, 0, port}).listener != Listener::none;

@@ -62,6 +62,8 @@ class Health {
     uint8_t spare_prober = 0;  // The last that was tried.
     uint8_t probes = 0;
     bool diverted = false;
+    bool has_answered = false;         // A probe.
+    uint32_t trial_left = UINT32_MAX;  // Looks until it would have found any fault.
     Outcomes outcomes;
 
     [[nodiscard]] std::optional<Ill> ill() const;
@@ -73,6 +75,7 @@ class Health {
     return find({flow.service_port, !flow.phone.is_ipv4(), flow.called});
   }
   void watch_queue(Watched& watched, bool may_knock);
+  static void judge_trial(Watched& watched, bool is_active);
   void probe(Watched& watched, uint32_t index);
 
   Host& host_;
