@@ -83,6 +83,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [backend_change_waits_behind_blocks](backend_change_waits_behind_blocks.md) | A backend change waits behind a long block list |
 | [backend_that_cannot_answer](backend_that_cannot_answer.md) | A backend that could not reach the phones stayed healthy |
 | [backup_after_a_loss_erases_the_last](backup_after_a_loss_erases_the_last.md) | A backup after a loss of disks erases the one before it |
+| [backup_fails_on_a_slow_link](backup_fails_on_a_slow_link.md) | `hover backup` failed on a slow link |
 | [backup_needs_a_quorum](backup_needs_a_quorum.md) | A backup needed a quorum |
 | [bad_certificate_reload](bad_certificate_reload.md) | A reload took a bad certificate |
 | [balancer_gives_up_xdp](balancer_gives_up_xdp.md) | One passing fault ended XDP for good |

@@ -74,8 +74,14 @@ class Race : public std::enable_shared_from_this<Race> {
       HttpRequest request = race->compose_();
       request.token = race->access_.token;
       request.expires = race->expires_;
+      int begun = 0;
+      request.on_answer = [&] {
+        const std::scoped_lock lock(race->mutex_);
+        race->arriving_ += begun = now() < race->expires_ ? 1 : 0;
+      };
       Attempt result = attempt(race->access_, controller, request);
       const std::scoped_lock lock(race->mutex_);
+      race->arriving_ -= begun;
       race->finished_.push_back(std::move(result));
       race->news_.notify_one();
     }).detach();
@@ -89,6 +95,14 @@ class Race : public std::enable_shared_from_this<Race> {
     return result;
   }
 
+  // A long answer that began in time may end late.
+  std::optional<Attempt> next_late() {
+    std::unique_lock lock(mutex_);
+    news_.wait(lock, [&] { return !finished_.empty() || arriving_ == 0; });
+    lock.unlock();
+    return next(now());
+  }
+
  private:
   const ApiAccess access_;
   const ApiClient::Compose compose_;
@@ -96,6 +110,7 @@ class Race : public std::enable_shared_from_this<Race> {
   std::mutex mutex_;
   std::condition_variable news_;
   std::deque<Attempt> finished_;
+  int arriving_ = 0;
 };
 
 HttpFailure unanswered(const ApiAccess& access, const HttpRequest& request, const std::vector<std::string>& errors) {
@@ -166,9 +181,12 @@ json::object ApiClient::call(const Compose& compose, Duration head_start, Durati
   std::vector<std::string> errors(count, "no answer");
   std::set<std::size_t> tried;
   std::optional<Attempt> fallback;
-  for (std::size_t started = 0; now() < deadline;) {
-    if (started < count) race->start((preferred_ + started++) % count, 0s);
-    std::optional<Attempt> result = race->next(started < count ? now() + head_start : deadline);
+  for (std::size_t started = 0;;) {
+    const bool is_late = now() >= deadline;
+    if (started < count && !is_late) race->start((preferred_ + started++) % count, 0s);
+    std::optional<Attempt> result =
+        is_late ? race->next_late() : race->next(started < count ? now() + head_start : deadline);
+    if (!result && is_late) break;
     if (!result) continue;
     if (result->settled()) {
       preferred_ = result->controller;
@@ -178,7 +196,7 @@ json::object ApiClient::call(const Compose& compose, Duration head_start, Durati
       return std::move(result->body);
     }
     errors[result->controller] = result->error;
-    race->start(result->controller, retry_pause);
+    if (!is_late) race->start(result->controller, retry_pause);
     if (result->stale()) {
       // An old answer is better than none, but the others get a moment to give a current one.
       deadline = std::min(deadline, now() + stale_patience);

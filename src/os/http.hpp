@@ -28,6 +28,8 @@ struct HttpRequest {
   std::string target;      // A client sends this, if there is one, as it is and in place of the path and the query.
   bool wants_body = true;  // Otherwise a client returns as soon as it has the status.
   std::function<bool()> is_wanted;  // If it is set, a client asks it once it has connected, and may then send nothing.
+  // If it is set, a client calls it once the answer has begun, and then waits for as long as a server would send.
+  std::function<void()> on_answer;
 };
 
 struct HttpResponse {

@@ -83,8 +83,8 @@ class HttpClient::Connection {
       message.set(patience_header, std::to_string(std::max(request.expires - now(), Duration{}) / 1ms));
     }
     plain_->expires_at(deadline);
-    if (secure_) co_return co_await exchange_on(*secure_, message, request.wants_body);
-    co_return co_await exchange_on(*plain_, message, request.wants_body);
+    if (secure_) co_return co_await exchange_on(*secure_, message, request);
+    co_return co_await exchange_on(*plain_, message, request);
   }
 
   asio::awaitable<void> connect(Duration patience) {
@@ -104,7 +104,7 @@ class HttpClient::Connection {
   }
 
   template <typename Stream>
-  asio::awaitable<HttpResponse> exchange_on(Stream& stream, const WireRequest& message, bool wants_body) {
+  asio::awaitable<HttpResponse> exchange_on(Stream& stream, const WireRequest& message, const HttpRequest& request) {
     co_await http::async_write(stream, message, use_awaitable);
     MeteredBuffer buffer(size_t{48} << 10);
     buffer.allow_head();
@@ -115,7 +115,11 @@ class HttpClient::Connection {
       co_await http::async_read_header(stream, buffer, *parser, use_awaitable);
     }
     buffer.allow_body(max_response_bytes);
-    if (wants_body) co_await http::async_read(stream, buffer, *parser, use_awaitable);
+    if (request.on_answer) {
+      request.on_answer();
+      plain_->expires_after(HttpServer::patience);
+    }
+    if (request.wants_body) co_await http::async_read(stream, buffer, *parser, use_awaitable);
     auto& answer = parser->get();
     if (!parser->is_done() || !answer.keep_alive()) close();
     HttpResponse response;
