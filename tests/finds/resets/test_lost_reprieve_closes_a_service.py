@@ -1,6 +1,6 @@
 """N28. A service's removal is called off. Then all three controllers return on disks from before that, and no balancer
-is up. Only the gates know of the reprieve, and they are down until the service is closing. In the control there is none,
-and the removal must go ahead."""
+is up. Only the gates know of the reprieve, and they are down until the service is closing. In the control there is
+none, and the removal must go ahead."""
 
 import json
 
