@@ -177,6 +177,7 @@ A model that wrote none of these went through them for 0.6.1.
 
 The three excuses that readers found in `services_check.py` are now narrower. A rebalance may close only at a backend that is over its share, a cap excuses a wait only if that many calls held places at once, and only a backend's silence excuses its eviction.
 Our first rule for shares gave false alarms in two of four seeds. It counted connections at closed ports, and blamed the rebalance for a forced removal's closes.
+
 ## Rotations that skip a node on purpose
 
 `hover keys use` and `retire` now refuse while a node lacks the last step. Three tests of `hover doctor` leave nodes behind on purpose, and so give `--force`: `test_doctor_passes_unloaded_keys`, `test_doctor_passes_a_gates_old_keys` and one in `test_on_call`. They check what they did before.
