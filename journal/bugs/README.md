@@ -274,6 +274,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [killed_upgrade_drops_a_port](killed_upgrade_drops_a_port.md) | A crash during an upgrade dropped what fleet.toml had gained |
 | [lab_final_check](lab_final_check.md) | The lab's final check overloads the lab's own router |
 | [lab_is_up_before_its_third_controller](lab_is_up_before_its_third_controller.md) | The lab says that it is up before its third controller has joined |
+| [lagging_controller_spends_a_drain](lagging_controller_spends_a_drain.md) | A controller that had been cut off recorded a new drain as spent |
 | [large_fleets_starve_their_neighbours](large_fleets_starve_their_neighbours.md) | A scenario failed when two large fleets started beside it |
 | [large_load_unit_is_ignored](large_load_unit_is_ignored.md) | Every load over 100,000 read alike |
 | [large_mtu_hangs_phones](large_mtu_hangs_phones.md) | An MTU that no host can carry hangs new phones |

@@ -130,7 +130,9 @@ class Edit {
   // A backend that was emptied and then switched off is still empty, until its gate says otherwise.
   [[nodiscard]] MemberRecord drained(const Membership& old, MemberRecord member) const {
     member.drain = drain_for(old);
-    if (std::ranges::count(change_.switched_off, old.backend.address) != 0) member.ended = {true, date_};
+    const Ipv4 address = old.backend.address;
+    if (std::ranges::count(change_.switched_off, address) != 0 && has_spent_drain(before_, address))
+      member.ended = {true, date_};
     return member;
   }
 
