@@ -181,3 +181,4 @@ Our first rule for shares gave false alarms in two of four seeds. It counted con
 ## Rotations that skip a node on purpose
 
 `hover keys use` and `retire` now refuse while a node lacks the last step. Three tests of `hover doctor` leave nodes behind on purpose, and so give `--force`: `test_doctor_passes_unloaded_keys`, `test_doctor_passes_a_gates_old_keys` and one in `test_on_call`. They check what they did before.
+| `ReportedLoad` expects the server's own unit from `load_in` | | As strict: it still checks the thousandths that 0.6.0 gets |

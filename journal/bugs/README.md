@@ -540,6 +540,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if it was timing out and the gate's process was down |
 | [slow_pool_shuts_a_sound_one](slow_pool_shuts_a_sound_one.md) | A slow one-way pool had a sound one left out |
 | [slow_readers_block_metrics](slow_readers_block_metrics.md) | One host stopped a node's scrapes |
+| [small_load_unit_is_ignored](small_load_unit_is_ignored.md) | Every load under 0.002 read alike |
 | [small_receive_buffer_stalls](small_receive_buffer_stalls.md) | Uploads to a server with a tiny receive buffer crawled |
 | [small_segment_size](small_segment_size.md) | A phone that asked for small segments got large ones |
 | [small_wrong_answers](small_wrong_answers.md) | Request ids misled a restore and a dry run |

@@ -81,7 +81,7 @@ uint32_t Leveller::follow(Vessel& vessel, const BackendView& member) const {
   vessel.weight = member.backend.weight;
   vessel.connections = member.backend.state == BackendState::active && is_counted ? status.connections : 0;
   vessel.yield = policy_.balance == Balance::load && status.load != 0
-                     ? vessel.connections / vessel.weight / status.whole_load()
+                     ? vessel.connections / vessel.weight / status.reported_load()
                      : 0;
   vessel.ceiling = policy_.balance == Balance::weight || !is_counted ? 1 : most_factor;
   vessel.is_warming = false;

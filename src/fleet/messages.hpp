@@ -2,6 +2,8 @@
 // skip it, and in what they send it reads as zero.
 #pragma once
 
+#include <bit>
+#include <cmath>
 #include <variant>
 
 #include "fleet/claim_messages.hpp"
@@ -138,15 +140,18 @@ struct GateStatus {
   bool is_unwatched = false;     // No controller is polling it.
   // If it began to serve under a slow start: how long ago that was.
   std::optional<uint32_t> warming_ms;
-  uint64_t more_load = 0;  // What does not fit in `load`.
+  uint64_t exact_load = 0;  // The same as `load`, but as the bits of a double, in the server's own unit.
   // Like `served`, for those that a one-way server may or may not have taken up. Empty if there are none.
   std::vector<uint32_t> maybe_served;
   uint32_t doors_that_reply = 0;  // A bit for each at which the server answers most of the connections that last.
 
-  [[nodiscard]] double whole_load() const { return load + static_cast<double>(more_load); }
-  void set_load(uint64_t whole) {
-    load = std::min<uint64_t>(whole, UINT32_MAX);
-    more_load = whole - load;
+  [[nodiscard]] double reported_load() const {
+    const auto exact = std::bit_cast<double>(exact_load);
+    return std::isnormal(exact) && exact > 0 ? exact : load / 1000.0;
+  }
+  void set_load(double reported) {
+    load = reported > 0 ? static_cast<uint32_t>(std::clamp<double>(1000 * reported, 1, UINT32_MAX)) : 0;
+    exact_load = std::bit_cast<uint64_t>(reported);
   }
 
   static void fields(auto& self, auto& field) {
@@ -169,9 +174,9 @@ struct GateStatus {
     field(21, self.relays_replies);
     field(22, self.is_unwatched);
     field(23, self.warming_ms);
-    field(24, self.more_load);
     field.fixed(25, self.maybe_served, 2 * Service::max_ports);
     field(26, self.doors_that_reply);
+    field.fixed(27, self.exact_load);
   }
 };
 
@@ -191,7 +196,7 @@ struct PollAnswer {
   // An ailment that names the address called takes five.
   [[nodiscard]] size_t room_for_claims() const {
     const size_t rare = (status.is_counting || status.rebalanced != 0 ? 3 : 0) +
-                        (status.is_unwatched || status.warming_ms || status.more_load != 0 ? 6 : 0);
+                        (status.is_unwatched || status.warming_ms || status.exact_load != 0 ? 6 : 0);
     const auto room_for = [](const std::vector<uint32_t>& counts) { return counts.empty() ? 0 : counts.size() + 2; };
     const size_t for_served =
         room_for(status.served) + room_for(status.maybe_served) + (status.doors_that_reply != 0 ? 2 : 0);

@@ -400,7 +400,7 @@ GateStatus Gate::status(Instant now) const {
           .relays_replies = host_.reply_ways().has_relays(),
           .is_unwatched = member_.is_unwatched(now),
           .warming_ms = warming_.age_ms(host_.clock_ms()),
-          .more_load = stats_.status.more_load,
+          .exact_load = stats_.status.exact_load,
           .maybe_served = health_.maybe_served(),
           .doors_that_reply = health_.doors_that_reply()};
 }

@@ -103,7 +103,7 @@ class Gate {
 
   // What the server says of itself. It steers balancers, and refuses nobody.
   void set_ready(bool ready) { ready_ = ready; }
-  void set_load(uint64_t load) { stats_.status.set_load(load); }
+  void set_load(double load) { stats_.status.set_load(load); }
   // For telling the server. Call it at each tick, or never.
   [[nodiscard]] std::optional<ConfirmedDrain> confirm_drain(uint64_t told, Instant now) {
     return member_.confirm_drain(told, now);

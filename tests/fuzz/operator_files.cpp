@@ -48,7 +48,7 @@ void read_any_file(FuzzedDataProvider& input) {
                         [&] { return format_tokens(read_tokens(keys.tokens())); });
     case 4:
       return attempt([&] {
-        require(load_in(edited(std::string("load=0.73\n"), input)) <= 1'000'000'000'000'000'000);
+        require(load_in(edited(std::string("load=0.73\n"), input)) <= 1e15);
         const ReadyTarget target = ReadyTarget::parse(edited(std::string("http://[::1]:8080/ready?deep=1"), input));
         require(target.port != 0 && target.request.target.starts_with('/'));
       });

@@ -130,10 +130,21 @@ TEST_F(Room, ABoundLapsesWithoutAController) {
   EXPECT_EQ(rounds_passed_on(), 0);
 }
 
-TEST(ReportedLoad, IsTheWholeBodyInThousandths) {
-  EXPECT_EQ(load_in("load=0.5\r\n"), 500);
-  EXPECT_EQ(load_in("load=0"), 1);
-  EXPECT_EQ(load_in("load=1e30"), 1'000'000'000'000'000'000);
+TEST(ReportedLoad, ReachesTheControllerInAnyUnitAndTheLastReleaseInThousandths) {
+  for (const auto& [body, exact, thousandths] : {std::tuple{"load=0.5\r\n", 0.5, 500U},
+                                                 {"load=0.0002", 0.0002, 1},
+                                                 {"load=0", 1e-15, 1},
+                                                 {"load=1e30", 1e15, UINT32_MAX},
+                                                 {"ok", 0, 0}}) {
+    GateStatus status;
+    status.set_load(load_in(body));
+    EXPECT_EQ(tagged::decode<GateStatus>(tagged::encode(status)).value().reported_load(), exact) << body;
+    EXPECT_EQ(status.load, thousandths) << body;
+  }
+  EXPECT_EQ(GateStatus{.load = 730}.reported_load(), 0.73);
+}
+
+TEST(ReportedLoad, IsTheWholeBody) {
   for (const char* body : {"", "ok", "load=", "load=-1", "load=nan", "load=1 ok"}) EXPECT_EQ(load_in(body), 0) << body;
 }
 

@@ -102,7 +102,7 @@ json::object backend_json(const BackendView& view) {
           {"connections", known_if(view.status.has_value(), status.connections)},
           {"full", status.is_full},
           {"relays_replies", status.relays_replies},
-          {"load", known_if(status.load != 0, status.whole_load() / 1000)},
+          {"load", known_if(status.load != 0, status.reported_load())},
           {"handshakes", known_if(view.status.has_value(), status.handshakes)},
           {"opened", known_if(view.status.has_value(), status.opened)},
           {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},

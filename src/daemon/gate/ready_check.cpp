@@ -47,7 +47,7 @@ HttpClient ReadyTarget::client() const {
   return client;
 }
 
-uint64_t load_in(std::string_view body) {
+double load_in(std::string_view body) {
   constexpr std::string_view prefix = "load=";
   constexpr double most = 1e15;
   body = body.substr(0, body.find_last_not_of(" \r\n") + 1);
@@ -55,7 +55,7 @@ uint64_t load_in(std::string_view body) {
   double load = 0;
   const auto [end, error] = std::from_chars(body.begin() + prefix.size(), body.end(), load);
   const bool is_valid = error == std::errc{} && end == body.end() && load >= 0;
-  return is_valid ? static_cast<uint64_t>(std::max(1.0, 1000 * std::min(load, most))) : 0;
+  return is_valid ? std::clamp(load, 1 / most, most) : 0;
 }
 
 ReadyCheck::ReadyCheck(ReadyTarget target)

@@ -23,9 +23,9 @@ struct ReadyTarget {
   [[nodiscard]] HttpClient client() const;
 };
 
-// The load that a server reports as the whole body of its answer, such as "load=0.73", in thousandths and at least 1.
+// The load that a server reports as the whole body of its answer, such as "load=0.73", from 10^-15 to 10^15.
 // Zero for any other body.
-[[nodiscard]] uint64_t load_in(std::string_view body);
+[[nodiscard]] double load_in(std::string_view body);
 
 // Asks a server whether it is ready, on a thread of its own. It is not until it has said so.
 class ReadyCheck {
@@ -33,7 +33,7 @@ class ReadyCheck {
   explicit ReadyCheck(ReadyTarget target);
 
   [[nodiscard]] bool passes() const { return passes_; }
-  [[nodiscard]] uint64_t load() const { return load_; }
+  [[nodiscard]] double load() const { return load_; }
 
  private:
   void run(const std::stop_token& stop);
@@ -41,7 +41,7 @@ class ReadyCheck {
 
   ReadyTarget target_;
   std::atomic<bool> passes_ = false;
-  std::atomic<uint64_t> load_ = 0;
+  std::atomic<double> load_ = 0;
   std::jthread thread_;
 };
 
