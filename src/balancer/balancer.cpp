@@ -277,7 +277,7 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
 }
 
 void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
-  if (!former_choices_.follows_silence(arrival)) return offer_to_claimant(arrival, syn);
+  if (!former_choices_.follows_loss(arrival)) return offer_to_claimant(arrival, syn);
   if (view_.tables().moves.is_rehashing()) return outbox_.drops.count(Drop::out_of_order);
   peers_.count() != 0 ? syn_search_.hold(arrival, syn, now) : offer_to_claimant(arrival, syn);
 }

@@ -24,7 +24,7 @@ class FormerChoices {
   // Every gate that may have been sent this flow's SYN in the last seconds. One may be listed twice.
   [[nodiscard]] std::vector<BackendId> gates_for(const TableView& view, const Arrival& syn) const;
   // As hover::follows_silence(), for a new SYN whose door has lately drawn another pool.
-  [[nodiscard]] bool follows_silence(const Arrival& syn) const;
+  [[nodiscard]] bool follows_loss(const Arrival& syn) const;
 
  private:
   template <typename Thing>
@@ -36,6 +36,7 @@ class FormerChoices {
   using Histories = absl::flat_hash_map<uint32_t, std::deque<Replaced<Thing>>>;
 
   [[nodiscard]] std::vector<DoorIndex> doors_for(const Arrival& syn) const;
+  [[nodiscard]] std::vector<BackendId> in_resized_tables(const Arrival& syn, DoorIndex door) const;
 
   Tables& tables_;
   Histories<Split> splits_;                  // By entrance.

@@ -10,8 +10,8 @@
 
 namespace hover {
 
-// Holds a SYN whose gate has just fallen silent, while the peers are asked whether they have placed a copy of it. A
-// router can move a flow at any time, and the silent gate cannot say that it has answered (journal/syn-copies.md).
+// Holds a SYN whose gate has just been lost, while the peers are asked whether they have placed a copy of it. A
+// router can move a flow at any time, and that gate cannot say that it has answered (journal/syn-copies.md).
 class SynSearch {
  public:
   struct Held {

@@ -159,6 +159,7 @@ void begin_second(Tables& tables, uint32_t second) {
   tables.recent_syns.set_clock(uint64_t{2'000} * second);  // So that some copies come too late to follow.
   for (Credits& credits : tables.credits) {
     for (Credit* credit : {&credits.claimed_syns, &credits.surplus_syns, &credits.roaming_syns}) credit->set(1);
+    credits.sought_syns.set(second % 2);
   }
 }
 
@@ -172,6 +173,7 @@ void change_placing(Tables& tables, uint32_t slot, uint32_t dice) {
   if (change == 3) tables.open_doors[index_of(gate)].set(on * UINT32_MAX);
   if (change == 4) tables.surplus[index_of(gate)].set(on * 128);
   if (change == 5) tables.is_by_load.set(on);
+  if (change == 6) tables.ignores_drain[index_of(gate)].set(on != 0);
 }
 
 TEST_F(Xdp, BothEnginesPlaceNewSynsAndTheirCopiesAlikeWhileTheTableChanges) {

@@ -456,18 +456,40 @@ HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const
   return found;
 }
 
-// For a SYN that is new to this balancer: whether its gate has just fallen silent, and may have answered a copy that
-// came by another balancer. No other former choice is waited for, or the waits of a bad minute would add up.
-HOVER_INLINE bool follows_silence(const Tables& tables, const FlowHash& hash, const DoorIndex& door) {
+// Whether a gate that may have answered a SYN can no longer be left to deal with its copy: it is silent, has left the
+// set, or would answer although it is draining.
+HOVER_INLINE bool is_lost_to_syns(const Tables& tables, BackendId gate) {
+  const Route route = tables.route(gate);
+  return route.silent || !route.next_hop || tables.ignores_drain[bounded(index_of(gate), max_backends)].get();
+}
+
+// The same, so lately that a phone may still be waiting for an answer that it gave before. A phone with a round trip of
+// 3 s sends its last copy after just over 2 s, and finding a gate silent has used up some of that.
+HOVER_INLINE bool was_just_lost(const Tables& tables, const DoorIndex& door, BackendId gate) {
+  return !tables.is_open(door, gate) && is_lost_to_syns(tables, gate) &&
+         tables.moves.has_changed_doors_within(gate, tables.route(gate).silent ? 2'125 : 2'625);
+}
+
+// Whether only a peer can know of a gate's answer to this SYN.
+HOVER_INLINE bool may_be_peers(const RecentSyns::Memory& last, const Arrival& arrival) {
+  return !last.is_known || (last.was_offered && !arrival.bounced);
+}
+
+// Whether the gate that would have had this flow's SYN has just been lost, and may have answered a copy that came by
+// another balancer. No earlier choice is waited for, or the waits of a bad minute would add up.
+HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const DoorIndex& door) {
   if (!tables.moves.any()) return false;
 #pragma GCC unroll 1
   for (uint32_t attempt = 0; attempt < recent_attempts; ++attempt) {
     const LiveTable live = LiveTable::unpack(tables.live_table.get());
     const Stretch slots = tables.slots_of(door.pool, live);
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
+    if (slots.size == 0) return false;
+    const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
+    if (former.is_recent && was_just_lost(tables, door, former.gate)) return true;
     const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
-    if (slots.size == 0 || tables.is_open(door, gate)) return false;
-    if (tables.route(gate).silent && tables.moves.has_just_changed_doors(gate)) return true;
+    if (tables.is_open(door, gate)) return false;
+    if (was_just_lost(tables, door, gate)) return true;
   }
   return false;
 }
@@ -484,16 +506,14 @@ HOVER_INLINE Verdict follow_last_copy(const View& view, const Arrival& arrival, 
                                       const Verdict& placed) {
   Tables& tables = view.tables();
   if (placed.next_hop && last.gate == placed.label.backend) return note_placed(view, arrival, placed);
-  const Route route = tables.route(last.gate);
-  if (route.silent || (!last.was_offered && tables.ignores_drain[index_of(last.gate)].get()))
+  if (is_lost_to_syns(tables, last.gate))
     return awaits_answer(tables, last) ? Verdict::drop(Drop::out_of_order) : Verdict{};
-  if (!route.next_hop) return {};
   if (!last.was_offered && tables.is_open(arrival.to.door, last.gate))
     tables.recent_syns.add(arrival.hash, arrival.packet.seq, last.gate);
-  return forward(tables, last.gate, route, Evidence::tracked);
+  return forward(tables, last.gate, tables.route(last.gate), Evidence::tracked);
 }
 
-// Has the peers asked whether they sent a copy to the silent gate. If the one that did may be gone, the SYN waits.
+// Has the peers asked whether they sent a copy to the lost gate. If the one that did may be gone, the SYN waits.
 template <typename View>
 HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
   if (view.tables().moves.is_rehashing() || !view.credits(arrival.to.service).sought_syns.spend())
@@ -506,7 +526,7 @@ inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { retur
 
 // If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
 // to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
-// before the table places it. A silent gate takes no offer, so the SYN waits (journal/syn-copies.md).
+// before the table places it. If that gate is lost, the SYN waits (journal/syn-copies.md).
 template <typename View>
 HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label label) {
   Tables& tables = view.tables();
@@ -524,7 +544,8 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
   if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
-  if (!last.is_known && follows_silence(tables, arrival.hash, arrival.to.door)) return seek_copy(view, arrival);
+  if (may_be_peers(last, arrival) && follows_loss(tables, arrival.hash, arrival.to.door))
+    return seek_copy(view, arrival);
   if ((is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
       view.credits(arrival.to.service).claimed_syns.spend())
     return {.errand = Errand::claimed_syn};
@@ -580,7 +601,7 @@ HOVER_INLINE void hand_to_deputy(const Tables& tables, FlowHash hash, const Labe
 HOVER_INLINE Verdict relay_syn(Tables& tables, const Arrival& arrival, Label& label) {
   const RecentSyns::Memory last = tables.recent_syns.find(arrival.hash, arrival.packet.seq);
   const Route route = tables.route(last.gate);
-  if (route.silent && awaits_answer(tables, last)) return Verdict::drop(Drop::out_of_order);
+  if (is_lost_to_syns(tables, last.gate) && awaits_answer(tables, last)) return Verdict::drop(Drop::out_of_order);
   // A peer that was paused or starved may not know that the gate is silent, so a new SYN counts as bounced.
   if (tables.route(label.backend).silent) return label.leg = Leg::bounce, Verdict{};
   if (!last.is_recent || route.silent || (last.gate == label.backend && label.evidence != Evidence::tracked)) {

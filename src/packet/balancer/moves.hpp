@@ -44,11 +44,9 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
-  // The same, so lately that a phone may still be waiting for an answer that the gate gave before. A phone with a
-  // round trip of 3 s sends its last copy after 2 s, and finding the fault has used up some of that.
-  [[nodiscard]] HOVER_INLINE bool has_just_changed_doors(BackendId gate) const {
+  [[nodiscard]] HOVER_INLINE bool has_changed_doors_within(BackendId gate, uint32_t ms) const {
     const Mark mark = doors_[bounded(index_of(gate), max_backends)].get();
-    return mark != 0 && recent_beats - beats_left(mark) < 2'125 / beat_ms;
+    return mark != 0 && recent_beats - beats_left(mark) < ms / beat_ms;
   }
   [[nodiscard]] HOVER_INLINE bool has_changed_pool(BackendId gate) const {
     return is_recent(pools_[bounded(index_of(gate), max_backends)].get());

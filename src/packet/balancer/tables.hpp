@@ -85,7 +85,7 @@ struct alignas(64) Credits {
   Credit handshakes;    // Lookups for an ACK that answers a likely gate's cookie.
   Credit doubts;        // Second looks at packets that were sent to a silent gate.
   Credit claimed_syns;  // SYNs whose 5-tuple some gate may hold.
-  Credit sought_syns;   // SYNs that the peers are asked about, since their gate has fallen silent.
+  Credit sought_syns;   // SYNs that the peers are asked about, since their gate has just been lost.
   Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
   Credit roaming_syns;  // Rounds in which a gate may pass a SYN on, since it is crowded.
   Credit fragments;
