@@ -50,13 +50,6 @@ bool is_intact(const Packet& packet, ByteView bytes) {
   return checksum(add_words(pseudo, &bytes[packet.transport_at], size)) == 0;
 }
 
-// Such a gate is the only witness of a SYN that it has passed on, and claims no bucket for it.
-bool has_gates_that_pass_on(const SignedSet& set) {
-  return set.policy.balance != Balance::weight || std::ranges::any_of(set.set.backends, [&](const Backend& backend) {
-           return set.terms_of(backend.id).max_connections != 0;
-         });
-}
-
 }  // namespace
 
 Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const TableView& view,
@@ -370,8 +363,7 @@ void Balancer::tick(Instant now) {
 }
 
 // A change in where SYNs go has spread once every balancer has had a round of polls to see it, none is on an older
-// table, and every gate has told this one of the SYNs that it answered before. Gates tell nobody of those that they
-// passed on, so where any do, a change counts as spreading for as long as it is recent.
+// table, and every gate has told this one of the SYNs that it answered or passed on before.
 void Balancer::follow_moves(Instant now) {
   Moves& moves = view_.tables().moves;
   former_choices_.tick();
@@ -380,8 +372,7 @@ void Balancer::follow_moves(Instant now) {
   moves.set_rehashing(peers_.may_be_rehashing(now));
   if (std::exchange(moves_seen_, moves.count()) != moves.count()) moved_at_ = now;
   if (moves.is_spreading() && now > moved_at_ + poller_.interval() && poller_.claims_heard_at() > moved_at_ &&
-      !peers_.any_table_before(table_version_.counter) &&
-      !(moves.any() && exchange_.set() && has_gates_that_pass_on(*exchange_.set()))) {
+      !peers_.any_table_before(table_version_.counter)) {
     moves.note_spread();
   }
 }

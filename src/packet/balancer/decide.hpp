@@ -409,7 +409,7 @@ HOVER_INLINE Verdict note_placed(const View& view, const Arrival& arrival, const
 }
 
 // For a gate that was lately the choice for this flow's SYN. Once the change has spread, only one that claims its
-// bucket can have answered it.
+// bucket can have answered it or passed it on.
 template <typename View>
 HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, BackendId gate) {
   return view.tables().moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));

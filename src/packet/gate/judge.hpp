@@ -111,6 +111,8 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   if (const Handshake rival = find_rival(gate, in.hash, in.syn.isn, longest_answer_ms, now_ms))
     return judgement.replace(Action::answer, question_about(tables, in.hash, rival));
   judgement.action = Action::bounce;
+  // Only the table's first choice can tell another balancer that it has passed a SYN on, so it claims the bucket too.
+  if (in.evidence != Evidence::tracked && !in.is_later_round) tables.answered.add(in.hash);
   const Handshake cached = find_handshake(gate, in.hash, in.syn, now_ms);
   if (!takes_phones(gate, in.packet.inbound_flow(), now_ms)) {
     if (cached && cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
