@@ -208,6 +208,7 @@ void Balancer::follow_set(Instant now) {
   if (ready() && !is_same) service_changed_at_ = now;
   health_.follow(new_set_);
   view_.tables().stamps.set(new_set_->set.settings.stamps ? 1 : 0);
+  view_.tables().may_lack_room.set(needs_load_weights(*new_set_) ? 1 : 0);
   view_.tables().is_in_format_1.set(new_set_->copy ? 0 : 1);
 }
 

@@ -186,6 +186,9 @@ void HealthBoard::publish() {
       ranks.back().at(at.index) = best.rank;
     }
     tables_.full_doors[pool.number].set(full_doors);
+    tables_.is_capped[pool.number].set(std::ranges::all_of(pool.members, [&](const Backend& member) {
+      return member.state != BackendState::active || set_->terms_of(member.id).max_connections != 0;
+    }));
     for (const Backend& member : pool.members)
       tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
   }

@@ -42,6 +42,9 @@ struct Verdict {
   }
 };
 
+// From this round on, a SYN looks beyond its pool's table, which may name little but gates that have since filled up.
+inline constexpr uint32_t first_plain_round = 12;
+
 // A packet on its way through the decision.
 struct Arrival {
   Packet packet;
@@ -50,7 +53,7 @@ struct Arrival {
   uint32_t packet_at = 0;      // Where the phone's packet starts in the datagram.
   uint16_t next_claimant = 0;  // A SYN has been offered to the claimants below this id.
   bool bounced = false;
-  bool was_turned_away = false;  // It is a SYN that a gate could have answered, and bounced.
+  uint8_t refusals = 0;  // For a SYN that a gate could have answered, and bounced: the rounds that it has had.
 
   // Once `packet` is parsed, call these three in turn. The first returns whether it is for any service.
   [[nodiscard]] HOVER_INLINE bool recognise(const Tables& tables) {
@@ -61,13 +64,18 @@ struct Arrival {
   HOVER_INLINE void complete(const FlowKey& key, const Label& label) {
     hash = hash_flow(key, packet.inbound_flow());
     bounced = label.leg == Leg::bounce;
-    was_turned_away = bounced && label.evidence == Evidence::table;
+    refusals = bounced && label.evidence == Evidence::table ? label.round() + 1 : 0;
     next_claimant = label.leg == Leg::bounce || label.leg == Leg::detour ? index_of(label.backend) + 1 : 0;
   }
   HOVER_INLINE void direct(const Tables& tables) {
     to = tables.destination_of(packet.inbound_flow(), hash);
-    if (was_turned_away && to.door && tables.is_full(to.door))
-      to.door = tables.overflows[bounded(to.entrance, DoorTable::numbers)].draw(hash);
+    if (refusals == 0 || !to.door) return;
+    const Split& others = tables.overflows[bounded(to.entrance, DoorTable::numbers)];
+    if (tables.is_full(to.door)) {
+      to.door = others.draw(hash);
+    } else if (refusals >= first_plain_round && tables.is_capped[bounded(to.door.pool, pool_numbers)].get()) {
+      to.door = others.draw_except(hash, to.door.pool);
+    }
   }
 };
 
@@ -99,7 +107,6 @@ HOVER_INLINE uint32_t first_slot_of_round(const Tables& tables, FlowHash hash, u
 // that accepts, and ends with the standby list. `bounce` is the label that came back from the last round's gate, if
 // there was one.
 HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex door, const Label& bounce = {}) {
-  constexpr uint32_t first_plain_round = 12;  // A table by load may name little but gates that have since filled up.
   if (!door) return Verdict::drop(Drop::not_service);
   const uint32_t round = bounce.leg == Leg::bounce ? bounce.round() + 1 : 0;
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
@@ -214,7 +221,7 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
   for_each_cookie_owner(arrival.hash, arrival.packet,
                         [&](BackendId gate) __attribute__((always_inline)) { is_placed |= gate == placed; });
   const uint32_t passes_on =
-      view.tables().surplus[bounded(index_of(placed), max_backends)].get() | view.tables().is_by_load.get();
+      view.tables().surplus[bounded(index_of(placed), max_backends)].get() | view.tables().may_lack_room.get();
   if (is_placed || passes_on == 0) return is_placed;
   return view.tables().recent_syns.find(arrival.hash, arrival.packet.seq - 1).is_known;
 }
@@ -385,13 +392,13 @@ HOVER_INLINE Verdict offer_syn(const Tables& tables, BackendId gate) {
   return route.silent ? Verdict{} : forward(tables, gate, route, Evidence::tracked);
 }
 
-// The table's first choice may be asked to pass a SYN on, if it is over its share. Under balancing by load, each gate
-// is left to judge that. It gets the SYN all the same, since it may have answered a copy. That is extra work, which an
-// overloaded balancer does without.
+// The table's first choice may be asked to pass a SYN on, if it is over its share. With caps or balancing by load, each
+// gate is left to judge that. It gets the SYN all the same, since it may have answered a copy. That is extra work,
+// which an overloaded balancer does without.
 template <typename View>
 HOVER_INLINE Verdict mark_surplus(const View& view, const Arrival& arrival, Verdict placed) {
   if (view.tables().syn_sieve.is_shedding(arrival.to.service)) return placed;
-  if (view.tables().is_by_load.get() != 0 && view.credits(arrival.to.service).roaming_syns.spend())
+  if (view.tables().may_lack_room.get() != 0 && view.credits(arrival.to.service).roaming_syns.spend())
     placed.label.let_pass_on();
   const auto draw = static_cast<uint8_t>(RecentSyns::name_of(arrival.hash, arrival.packet.seq).low());
   if (draw < view.tables().surplus[bounded(index_of(placed.label.backend), max_backends)].get() &&

@@ -44,6 +44,16 @@ class Split {
       return first.door;
     return way_for(lot_of(hash)).door;
   }
+  // The same, but it is `pool` only if there is no other.
+  [[nodiscard]] HOVER_INLINE DoorIndex draw_except(FlowHash hash, uint32_t pool) const {
+    DoorIndex door = draw(hash);
+#pragma GCC unroll 1
+    for (const Shared<uint64_t>& way : ways_) {
+      if (door.pool != pool || way.get() == 0) break;
+      door = unpack(way.get()).door;
+    }
+    return door;
+  }
   [[nodiscard]] HOVER_INLINE Way way_for(uint32_t lot) const {
     uint64_t word = 0;
 #pragma GCC unroll 1

@@ -268,6 +268,7 @@ struct Tables {
   Shared<uint32_t> syns_per_source;
   Shared<uint64_t> live_table;
   Shared<uint32_t> is_by_load;      // The live table was built with the controllers' weights by load.
+  Shared<uint32_t> may_lack_room;   // Gates may pass SYNs on for a cap or a bound, with or without those weights.
   Shared<uint32_t> is_in_format_1;  // So some balancers may be of release 0.5.0.
   Credits credits[4];               // By Engine, and again for the services that are spared.
   TrustedHosts trusted;
@@ -287,6 +288,7 @@ struct Tables {
   // so that every copy meets the same gate.
   Split overflows[DoorTable::numbers];
   Shared<uint32_t> full_doors[pool_numbers];
+  Shared<bool> is_capped[pool_numbers];  // Each of its active backends has a cap, so it can fill between two polls.
   Shared<uint16_t> service_at[DoorTable::numbers];
   Shared<bool> is_closed[DoorTable::numbers];  // Its connections are carried, but it takes no SYNs.
   ServiceLoads loads;
