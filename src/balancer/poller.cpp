@@ -101,6 +101,7 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
   hearsay_.forget(id);
   paths_.reassign(id, address);
   cuts_.drop(id);
+  tables_.is_overdue[index_of(id)].set(false);
   gate = {.address = address, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
   if (!address) return;
   gate.joined_at = now;
@@ -157,8 +158,14 @@ void Poller::watch_for_cuts(Duration elapsed, Instant now) {
   for (const BackendId id : findings.overdue) {
     ++gates_[index_of(id)].direct_misses;
     paths_.suspect(id);
+    note_overdue(id);
     poll_by(id, now);
   }
+}
+
+// Where polls go missing all round, one more is no sign of a crash.
+void Poller::note_overdue(BackendId id) {
+  if (calm_.is_ample() && !paths_.is_sick(id) && !gates_[index_of(id)].via) tables_.is_overdue[index_of(id)].set(true);
 }
 
 // None while the direct way works.
@@ -268,6 +275,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   tally_.sent += gate.unreached ? 0 : 1;
   if (!gate.unreached && gate.misses != 0) {
     ++tally_.missed;
+    note_overdue(id);
     paths_.suspect(id);
     std::ignore = calm_.spend();
   }
@@ -350,6 +358,7 @@ void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   Watched& gate = gates_[index_of(id)];
   regained_ += gate.unreached ? 1 : 0;
   gate.was_reached = true;
+  tables_.is_overdue[index_of(id)].set(false);
   gate.unreached = gate.probe_answered = false;
   gate.misses = gate.knocks_in_hand = 0;
   const Backend& entry = set_->set.backends[index_of(id)];

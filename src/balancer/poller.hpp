@@ -203,6 +203,7 @@ class Poller {
   void poll(BackendId id, Ways ways, Instant now);
   void knock(Watched& gate);
   void send_knock(Ipv4 gate);
+  void note_overdue(BackendId id);
   void note_reached(BackendId id, const GateStatus& status, Instant now);
   void note_life(Watched& gate, const GateStatus& status, Instant now);
   [[nodiscard]] bool is_confirmed(const Watched& gate) const { return vouched_at_ >= gate.confirmed_after; }

@@ -174,6 +174,7 @@ void change_placing(Tables& tables, uint32_t slot, uint32_t dice) {
   if (change == 4) tables.surplus[index_of(gate)].set(on * 128);
   if (change == 5) tables.is_by_load.set(on);
   if (change == 7) tables.may_lack_room.set(on);
+  if (change == 8) tables.is_overdue[index_of(gate)].set(on != 0);
   if (change == 6) tables.ignores_drain[index_of(gate)].set(on != 0);
 }
 

@@ -528,6 +528,20 @@ HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
   return {.errand = Errand::claimed_syn};
 }
 
+// A SYN that is placed on a dead gate must wait out that gate's answer. So one that may be dead is first offered the
+// SYN, and gets it for good once it has bounced it. Only a phone's first try runs the risk of those two extra hops.
+template <typename View>
+HOVER_INLINE Verdict place_warily(const View& view, const Arrival& arrival, const Verdict& placed) {
+  Tables& tables = view.tables();
+  const BackendId gate = placed.label.backend;
+  if (!placed.next_hop || !tables.is_overdue[bounded(index_of(gate), max_backends)].get() ||
+      tables.route(gate).silent || !view.credits(arrival.to.service).surplus_syns.spend()) {
+    return note_placed(view, arrival, placed);
+  }
+  tables.recent_syns.add(arrival.hash, arrival.packet.seq, gate, true);
+  return offer_syn(tables, gate);
+}
+
 // XDP's view has its own version, which spares the verifier.
 inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { return verdict; }
 
@@ -556,7 +570,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if ((is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
       view.credits(arrival.to.service).claimed_syns.spend())
     return {.errand = Errand::claimed_syn};
-  return note_placed(view, arrival, placed);
+  return last.is_known || arrival.bounced ? note_placed(view, arrival, placed) : place_warily(view, arrival, placed);
 }
 
 // What decide_syn() makes of nearly every router's SYN: the table's first choice is open, and no other gate can have
@@ -578,7 +592,8 @@ HOVER_INLINE Verdict place_new_syn(const View& view, const Arrival& arrival) {
     return {};
   }
   const Route route = tables.route(gate);
-  if (!route.next_hop || !tables.is_open(door, gate)) return {};
+  if (!route.next_hop || !tables.is_open(door, gate) || tables.is_overdue[bounded(index_of(gate), max_backends)].get())
+    return {};
   return note_placed(view, arrival, forward(live, gate, route, Evidence::table));
 }
 

@@ -276,6 +276,7 @@ struct Tables {
   Shared<uint32_t> open_doors[max_backends];  // The bit of each door whose SYNs a backend may be sent.
   Shared<uint8_t> surplus[max_backends];      // How many of every 256 SYNs a backend is to pass on. See ShareKeeper.
   Shared<bool> ignores_drain[max_backends];   // It is draining, but by its last answer it still takes connections.
+  Shared<bool> is_overdue[max_backends];      // It has missed a poll or a knock, and may be about to fall silent.
   // The open backends by weight, for when most of the table is not among them. Each is a StandbySlot.
   Shared<uint64_t> standby[DoorIndex::count][all_standby_slots];
   Shared<BackendId> maglev[2][all_slots];
