@@ -528,6 +528,19 @@ HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
   return {.errand = Errand::claimed_syn};
 }
 
+// Unless the verdict refers or drops the SYN, it goes without offers. When they are short, a SYN whose place has moved
+// must come twice to get them, which a phone's does and most fakes do not. One that has had an offer has paid already.
+template <typename View>
+HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bool has_moved) {
+  Credits& credits = view.credits(arrival.to.service);
+  const Verdict referral{.errand = Errand::claimed_syn};
+  if ((arrival.bounced && credits.roaming_syns.spend()) || credits.claimed_syns.spend()) return referral;
+  if (!has_moved || arrival.bounced || view.tables().moves.is_new()) return {};
+  if (credits.passed_up.spend()) return referral;
+  if (!view.tables().turned_away.comes_again(arrival.hash)) return Verdict::drop(Drop::over_budget);
+  return credits.sought_syns.spend() ? referral : Verdict{};
+}
+
 // A SYN that is placed on a dead gate must wait out that gate's answer. So one that may be dead is first offered the
 // SYN, and gets it for good once it has bounced it. Only a phone's first try runs the risk of those two extra hops.
 template <typename View>
@@ -567,9 +580,12 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
   if (may_be_peers(last, arrival) && follows_loss(tables, arrival.hash, arrival.to.door))
     return seek_copy(view, arrival);
-  if ((is_claimed || ((!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed))) &&
-      view.credits(arrival.to.service).claimed_syns.spend())
-    return {.errand = Errand::claimed_syn};
+  const bool has_moved = (!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed);
+  if (is_claimed || has_moved) {
+    if (const Verdict verdict = ask_for_offers(view, arrival, has_moved);
+        verdict.errand != Errand::none || verdict.reason != Drop::none)
+      return verdict;
+  }
   return last.is_known || arrival.bounced ? note_placed(view, arrival, placed) : place_warily(view, arrival, placed);
 }
 
