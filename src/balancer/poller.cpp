@@ -342,7 +342,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   }
   if (status.id) note_kept_id(*id, status.id);
   note_life(gate, status, now);
-  shares_.note_opened(*id, status.opened, now);
+  shares_.note_opened(*id, status.opened, status.answered, now);
   laggards_.note_served(*id, status.served, status.maybe_served);
   laggards_.note_replies(*id, status.doors_that_reply);
   note_status(*id, status, by_phones_way);

@@ -29,15 +29,22 @@ constexpr double most_surplus = 1.0 / 3;
 
 bool ShareKeeper::Account::is_steady() const { return steady_periods >= periods_until_steady; }
 
-// A backend that is this far behind is probably losing the SYNs that it gets, and must not be sent more for that.
-bool ShareKeeper::Account::is_failing() const { return landed < 0.8 * due - 2 * std::sqrt(due); }
+// A backend that is this far behind may be losing the SYNs that it gets, and must not be sent more for that. But one
+// that finishes nearly all that it answers is only being sent too few.
+bool ShareKeeper::Account::is_failing() const {
+  return landed < 0.8 * due - 2 * std::sqrt(due) && (begun == 0 || finished < 0.9 * begun);
+}
 
-void ShareKeeper::note_opened(BackendId gate, uint32_t opened, Instant now) {
+void ShareKeeper::note_opened(BackendId gate, uint32_t opened, std::optional<uint32_t> answered, Instant now) {
   if (index_of(gate) >= accounts_.size()) return;
   Account& account = accounts_[index_of(gate)];
   const auto more = static_cast<int32_t>(opened - std::exchange(account.opened, opened));
   if (more < 0) account.steady_periods = 0;  // Its process has restarted.
   if (account.steady_periods != 0) account.unbooked += more;
+  if (const auto before = std::exchange(account.answered, answered); before && answered && more >= 0) {
+    account.begun += *answered - *before;
+    account.finished += more;
+  }
   account.heard_at = now;
 }
 
@@ -81,9 +88,15 @@ void ShareKeeper::close_period(std::span<const Backend> backends, Instant end) {
     const uint32_t every_door = doors_by_pool[pool];
     const bool is_open = every_door != 0 && tables_.open_doors[id].get() == every_door;
     if (!is_open || account.weight != backends[id].weight || account.pool != pool || account.heard_at <= start) {
-      account = {.opened = account.opened, .heard_at = account.heard_at, .weight = backends[id].weight, .pool = pool};
+      account = {.opened = account.opened,
+                 .answered = account.answered,
+                 .heard_at = account.heard_at,
+                 .weight = backends[id].weight,
+                 .pool = pool};
       continue;
     }
+    account.begun *= 1 - 1 / least_periods_kept;
+    account.finished *= 1 - 1 / least_periods_kept;
     if (!account.is_steady()) account.landed = account.due = account.variance = 0;
     if (account.steady_periods++ == 0) {
       account.unbooked_since = account.heard_at;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "fleet/backend_set.hpp"
 #include "fleet/time.hpp"
@@ -17,8 +18,8 @@ class ShareKeeper {
  public:
   explicit ShareKeeper(Tables& tables) : tables_(tables) {}
 
-  // `opened` is a gate's own running count, from its answer to a poll.
-  void note_opened(BackendId gate, uint32_t opened, Instant now);
+  // These are a gate's own running counts, from its answer to a poll. One of 0.6.0 counts no SYNs.
+  void note_opened(BackendId gate, uint32_t opened, std::optional<uint32_t> answered, Instant now);
 
   // `round` is the longest time between two polls of a gate.
   void tick(std::span<const Backend> backends, Duration round, Instant now);
@@ -29,7 +30,10 @@ class ShareKeeper {
  private:
   struct Account {
     uint32_t opened = 0;
+    std::optional<uint32_t> answered;
     Instant heard_at = Instant::min();
+    double begun = 0;  // Handshakes of the last minute or so, while it has counted its SYNs.
+    double finished = 0;
     double unbooked = 0;  // Handshakes that have been reported, and not yet put down to a period.
     Instant unbooked_since;
     uint32_t weight = 0;

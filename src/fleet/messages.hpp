@@ -143,7 +143,8 @@ struct GateStatus {
   uint64_t exact_load = 0;  // The same as `load`, but as the bits of a double, in the server's own unit.
   // Like `served`, for those that a one-way server may or may not have taken up. Empty if there are none.
   std::vector<uint32_t> maybe_served;
-  uint32_t doors_that_reply = 0;  // A bit for each at which the server answers most of the connections that last.
+  std::optional<uint32_t> answered;  // SYNs that this process has seen answered, without their copies. It wraps.
+  uint32_t doors_that_reply = 0;     // A bit for each at which the server answers most of the connections that last.
 
   [[nodiscard]] double reported_load() const {
     const auto exact = std::bit_cast<double>(exact_load);
@@ -177,6 +178,7 @@ struct GateStatus {
     field.fixed(25, self.maybe_served, 2 * Service::max_ports);
     field(26, self.doors_that_reply);
     field.fixed(27, self.exact_load);
+    field(47, self.answered);
   }
 };
 
@@ -198,8 +200,8 @@ struct PollAnswer {
     const size_t rare = (status.is_counting || status.rebalanced != 0 ? 3 : 0) +
                         (status.is_unwatched || status.warming_ms || status.exact_load != 0 ? 6 : 0);
     const auto room_for = [](const std::vector<uint32_t>& counts) { return counts.empty() ? 0 : counts.size() + 2; };
-    const size_t for_served =
-        room_for(status.served) + room_for(status.maybe_served) + (status.doors_that_reply != 0 ? 2 : 0);
+    const size_t for_served = room_for(status.served) + room_for(status.maybe_served) +
+                              (status.doors_that_reply != 0 ? 2 : 0) + (status.answered ? 2 : 0);
     constexpr size_t for_arrivals = path_counters / 4 + 4;
     const auto is_named = [](const Ailment& ailment) { return ailment.door.called != 0; };
     const size_t for_ailments =

@@ -223,6 +223,7 @@ void Gate::take_notices(Instant now) {
       claims_.note_answered(notice.flow);
       drain_.note_answered(notice.flow);
       seals_.note_answered_syn();
+      stats_.status.answered = stats_.status.answered.value_or(0) + 1;
     }
     if (notice.kind != Notice::Kind::answered) testator_.note(notice.flow, now);
     has_sockets_ = has_sockets_ || is_new;
@@ -402,6 +403,7 @@ GateStatus Gate::status(Instant now) const {
           .warming_ms = warming_.age_ms(host_.clock_ms()),
           .exact_load = stats_.status.exact_load,
           .maybe_served = health_.maybe_served(),
+          .answered = stats_.status.answered,
           .doors_that_reply = health_.doors_that_reply()};
 }
 

@@ -6,7 +6,6 @@
 
 #include "balancer/shares.hpp"
 #include "os/files.hpp"
-#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -15,7 +14,12 @@ class Pool {
  public:
   // Weights are 1 and 2 in turn. A unit of weight is due `per_second` connections.
   Pool(size_t size, double per_second, Duration round)
-      : skews(size, 1), finished_shares(size, 1), opened(size), per_second_(per_second), round_(round) {
+      : skews(size, 1),
+        finished_shares(size, 1),
+        opened(size),
+        answered_(size),
+        per_second_(per_second),
+        round_(round) {
     for (size_t id = 0; id < size; ++id) {
       backends_.push_back({.id = backend_id(id)});
       backends_.back().weight = 1 + id % 2;
@@ -36,10 +40,11 @@ class Pool {
             while (taker == id) taker = by_weight(random_);
             ++passed_on;
           }
+          ++answered_[taker];
           opened[taker] += std::bernoulli_distribution(finished_shares[taker])(random_) ? 1 : 0;
         }
         if ((now_.time_since_epoch() / step + id) % (round_ / step) == 0)
-          keeper_.note_opened(backend_id(id), opened[id], now_);
+          keeper_.note_opened(backend_id(id), opened[id], answered_[id], now_);
       }
       keeper_.tick(backends_, round_, now_);
     }
@@ -59,6 +64,7 @@ class Pool {
   size_t passed_on = 0;
 
  private:
+  std::vector<uint32_t> answered_;
   double per_second_;
   Duration round_;
   std::vector<Backend> backends_;
@@ -99,7 +105,7 @@ TEST(Shares, ABackendThatTheHashStarvesByAThirdEndsWithinItsShare) {
   pool.skews[1] = 0.67;
   pool.run_for(2min);
   RecordProperty("worst_error", std::to_string(pool.worst_error()));
-  KNOWN_ISSUE("Shares", EXPECT_LT(pool.worst_error(), 0.1));
+  EXPECT_LT(pool.worst_error(), 0.1);
 }
 
 TEST(Shares, OneStarvedBackendAmongManyIsNoticed) {
