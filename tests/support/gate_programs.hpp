@@ -67,6 +67,7 @@ inline Drop read_inbound(const GateView& gate, ByteView datagram, Label& label, 
   in.is_later_round = label.is_later_round();
   in.lacks_room = tables.lacks_room_for(label);
   if (needs_checksum(packet) && !is_intact(ip, packet)) return Drop::bad_checksum;
+  in.header_end = load32(ip + packet.payload_at - 4);
   if (!packet.opens()) return Drop::none;
 
   SynHeader header;

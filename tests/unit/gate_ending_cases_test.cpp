@@ -29,6 +29,53 @@ void age_contests(Bench& bench, Duration by) {
   }
 }
 
+// How a phone that has sent `sent` bytes answers bytes that it has had already (RFC 2883).
+Segment naming(const Phone& phone, uint32_t sent, const Packet& duplicate) {
+  Segment answer = phone.shifted(static_cast<int32_t>(sent), 0);
+  answer.options = {tcp_option::nop, tcp_option::nop, 5, 10, 0, 0, 0, 0, 0, 0, 0, 0};
+  store32(&answer.options[4], duplicate.seq);
+  store32(&answer.options[8], duplicate.end_seq());
+  return answer;
+}
+
+// The last phone of a port has got its socket, and the next one speaks at each of Linux's timeouts for 10 s.
+bool is_rival_served_within_10s(bool has_sack) {
+  ModelBench bench;
+  bench.begin();
+  bench.set_options({.sack = has_sack});
+  Phone gone(bench, 1, false);
+  gone.dial();
+  gone.wait_out_answer();
+  Phone next = gone.successor();
+  next.dial();
+  EXPECT_EQ(gone.say(""), opened);
+  for (Duration waited{}, timeout = 200ms; waited < 10s; waited += timeout, timeout *= 2) {
+    if (next.say("") == opened) return true;
+    for (const Packet& heard : next.hear()) {
+      if (has_sack && heard.payload_size() != 0 && next.send(naming(next, 0, heard)) == opened) return true;
+    }
+    bench.pass(timeout);
+  }
+  return false;
+}
+
+// The next phone of a port has its socket and no signal, and two ACKs of the last one come, and then a third 9 s later.
+bool do_late_acks_take_socket(bool has_sack) {
+  ModelBench bench;
+  bench.begin();
+  bench.set_options({.sack = has_sack});
+  Phone gone(bench, 1, false);
+  gone.dial();
+  gone.wait_out_answer();
+  Phone next = gone.successor();
+  next.connect();
+  for (const Duration wait : {1s, 9s}) {
+    EXPECT_EQ(gone.say(""), answered);
+    bench.pass(wait);
+  }
+  return gone.say("") == opened;
+}
+
 // clang-format off
 const std::vector<Case> cases = {
 // ---- Ends ----
@@ -140,11 +187,11 @@ const std::vector<Case> cases = {
     bench.pass(wait);
   }
   if (!next.timestamps) {
-    age_contests(bench, 4s);
-    EXPECT_EQ(next.send(next.shifted(5, 0)), dropped(Drop::out_of_order)) << "it may be a late packet";
-    age_contests(bench, 3s);
     EXPECT_EQ(next.send(first), answered);
-    EXPECT_EQ(next.send(next.shifted(5, 0)), opened);
+    const Packet filler = next.hear().back();
+    EXPECT_EQ(std::tuple(filler.payload_size(), filler.end_seq()), std::tuple(4, first.ack - 1));
+    EXPECT_NE(next.send(next.shifted(5, 0)), opened) << "it may be a late packet";
+    EXPECT_EQ(next.send(naming(next, 5, filler)), opened);
     std::ignore = next.hear();
   }
   EXPECT_EQ(next.say("first"), next.timestamps ? opened : delivered);
@@ -217,7 +264,17 @@ const std::vector<Case> cases = {
 };
 // clang-format on
 
-TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) {
+TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) { EXPECT_TRUE(is_rival_served_within_10s(true)); }
+
+TEST(Contest, SoIsOneWithoutSacksEither) { KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_rival_served_within_10s(false))); }
+
+TEST(Contest, NoAcksThatAre10sLateTakeASilentPhonesSocket) { EXPECT_FALSE(do_late_acks_take_socket(true)); }
+
+TEST(Contest, NorDoThoseOfAPhoneWithoutSacks) {
+  KNOWN_ISSUE("Handshakes", EXPECT_FALSE(do_late_acks_take_socket(false)));
+}
+
+TEST(Contest, ARivalThatNamesNoFillerIsNotAskedAtEachAnswerAndWinsAfter30s) {
   ModelBench bench;
   bench.begin();
   Phone gone(bench, 1, false);
@@ -226,27 +283,13 @@ TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) {
   Phone next = gone.successor();
   next.dial();
   ASSERT_EQ(gone.say(""), opened);
-  bool is_served = false;
-  for (Duration waited{}, timeout = 200ms; waited < 10s; waited += timeout, timeout *= 2) {
-    is_served = is_served || next.say("") == opened;
-    bench.pass(timeout);
-  }
-  KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_served));
-}
-
-TEST(Contest, NoAcksThatAre10sLateTakeASilentPhonesSocket) {
-  ModelBench bench;
-  bench.begin();
-  Phone gone(bench, 1, false);
-  gone.dial();
-  gone.wait_out_answer();
-  Phone next = gone.successor();
-  next.connect();
-  for (const Duration wait : {1s, 9s}) {
-    ASSERT_EQ(gone.say(""), answered);
+  for (const Duration wait : {700ms, 1300ms, 0ms}) {
+    ASSERT_EQ(next.say(""), answered);
     bench.pass(wait);
   }
-  KNOWN_ISSUE("Handshakes", EXPECT_NE(gone.say(""), opened));
+  EXPECT_EQ(next.say(""), dropped(Drop::out_of_order));
+  bench.pass(29s);
+  EXPECT_EQ(next.say(""), opened);
 }
 
 INSTANTIATE_TEST_SUITE_P(Endings, GateCase, ::testing::ValuesIn(cases), ::testing::PrintToStringParamName());

@@ -32,6 +32,12 @@ HOVER_STEP(judge_syn) {
   return 0;
 }
 HOVER_STEP(judge_cookie) { return work.finish = finish_in(gate, work.in, work.now_us / 1000), 0; }
+HOVER_STEP(read_header_end) {
+  uint32_t word = 0;
+  if (read_bytes(buffer, tunnelled_at + work.in.packet.payload_at - sizeof word, &word, sizeof word))
+    work.in.header_end = __builtin_bswap32(word);
+  return 0;
+}
 HOVER_STEP(judge_rival) {
   return dispute(gate, work.socket, work.in, work.finish, work.now_us / 1000, work.judgement), 0;
 }
@@ -136,7 +142,10 @@ struct ByStep {
     witness_syn(buffer, work);
   }
   [[nodiscard]] HOVER_INLINE bool finishes() const { return judge_cookie(buffer, work), work.finish.valid; }
-  HOVER_INLINE void dispute() const { judge_rival(buffer, work); }
+  HOVER_INLINE void dispute() const {
+    read_header_end(buffer, work);
+    judge_rival(buffer, work);
+  }
   HOVER_INLINE void open_socket() const { judge_opening(buffer, work); }
   HOVER_INLINE void deliver() const { judge_delivery(buffer, work); }
   HOVER_INLINE void refuse() const { judge_stranger(buffer, work); }

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// The segments that a gate makes itself. None has a payload.
+// The segments that a gate makes itself. None has a payload that a phone would read.
 #pragma once
 
 #include "packet/offer.hpp"
@@ -16,6 +16,9 @@ struct BareSegment {
   uint8_t flags = 0;
   uint8_t traffic_class = 0;
   bool to_phone = false;  // Or else as if from it.
+  bool has_filler = false;
+
+  static constexpr uint32_t filler_size = 4;  // Of zeros.
 };
 
 // A BareSegment as an IP packet, with its checksums.
@@ -38,8 +41,9 @@ class BarePacket {
     add(segment.ack);
     count_ += 2;
     add_options(segment);
+    put(tcp_at + 3, (count_ - tcp_at) << 28 | segment.flags << 16 | segment.window);
+    count_ += static_cast<uint32_t>(segment.has_filler) * BareSegment::filler_size / 4;
     const uint32_t tcp_size = 4 * (count_ - tcp_at);
-    put(tcp_at + 3, tcp_size / 4 << 28 | segment.flags << 16 | segment.window);
     put(tcp_at + 4, seal(sum_ + protocol::tcp + tcp_size) << 16);
 
     constexpr uint32_t hops = 64;

@@ -35,6 +35,7 @@ struct Inbound {
   bool is_later_round = false;          // For a SYN: the table's first choice has bounced this very copy.
   bool lacks_room = false;              // For a SYN: the gate is full, or it is crowded and may pass it on.
   Calling calling = Calling::nobody;
+  uint32_t header_end = 0;  // For a rival's segment: the last word of its TCP header, where a SACK would end.
 };
 
 // How to make a socket.
@@ -208,11 +209,32 @@ HOVER_INLINE void hail_rival(const GateView& gate, const Inbound& in, const Fini
   judgement.segment.timestamp = hailing_stamp(*gate.tables, in.hash);
 }
 
+// Whether the rival agreed to SACKs, and the socket's phone would not take the filler for its own server's bytes.
+HOVER_INLINE bool can_recall(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish) {
+  constexpr uint32_t widest_first_window = 1 << 20;
+  return agreed_options(*gate.tables, finish.offer, true).sack &&
+         in.packet.ack - socket.own_isn() > widest_first_window;
+}
+
+// A question with bytes from before the rival's SYN-ACK. A phone discards them, and names them in a duplicate SACK
+// (RFC 2883), which no packet can that has been on its way since before the contest.
+HOVER_INLINE void recall_rival(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
+                               Judgement& judgement) {
+  ask_rival(gate, in, finish, now_ms, judgement);
+  judgement.segment.seq -= BareSegment::filler_size;
+  judgement.segment.has_filler = true;
+}
+
+HOVER_INLINE bool names_filler(const Inbound& in) {
+  constexpr uint32_t header_with_sack = 20 + 12;
+  return in.packet.payload_at >= in.packet.transport_at + header_with_sack && in.header_end == in.packet.ack - 1;
+}
+
 }  // namespace detail
 
 // For a segment that finishes one handshake while another's socket holds the 5-tuple. A connected phone answers a
 // repeat of its SYN-ACK (RFC 9293, 3.10.7.4). Its silence proves nothing, so the rival must also show that it holds
-// the 5-tuple now: by echoing a hail, or by an answer that comes too long after the challenges to be a late packet.
+// the 5-tuple now: by echoing a hail or a filler, or by an answer that comes too long after the challenges to be late.
 HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
                           uint64_t now_ms, Judgement& judgement) {
   const Packet& packet = in.packet;
@@ -220,13 +242,17 @@ HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const 
   if (in.step == Step::challenged) return detail::hail_rival(gate, in, finish, judgement);
   const bool may_be_late = echoes_syn_ack(*gate.tables, in.hash, packet);
   const bool is_answer = packet.end_seq() == packet.seq && packet.seq != finish.phone_isn;  // Nor a keepalive.
-  const Contest state = contest(gate, socket, in.hash, packet.ack, is_answer, now_ms);
+  const bool can_recall = detail::can_recall(gate, socket, in, finish);
+  const Contest state = contest(gate, socket, in.hash, packet.ack, is_answer, can_recall, now_ms);
   if (state == Contest::wait || in.step == Step::reset_rival) return judgement.drop(Drop::out_of_order);
-  if (state == Contest::unopposed || state == Contest::outlived) {
+  if (state >= Contest::unopposed) {
     const bool echoes_hail = packet.timestamp_echo == detail::hailing_stamp(*gate.tables, in.hash);
-    if ((packet.timestamp_at != 0 && echoes_hail) || (state == Contest::outlived && is_answer))
+    if ((packet.timestamp_at != 0 && echoes_hail) || detail::names_filler(in) ||
+        (state == Contest::outlived && is_answer))
       return detail::reset_socket(socket, Step::reset_rival, judgement);
-    if (state == Contest::unopposed)
+    if (state == Contest::recall && can_recall && !may_be_late)
+      return detail::recall_rival(gate, in, finish, now_ms, judgement);
+    if (state != Contest::outlived)
       return may_be_late ? detail::hail_rival(gate, in, finish, judgement) : judgement.drop(Drop::out_of_order);
   }
   if (state != Contest::challenge) return detail::ask_rival(gate, in, finish, now_ms, judgement);
