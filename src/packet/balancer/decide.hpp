@@ -112,14 +112,17 @@ HOVER_INLINE Verdict place_syn(const Tables& tables, FlowHash hash, DoorIndex do
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
   const Stretch slots = tables.slots_of(door.pool, live);
   if (slots.size == 0 || (round >= syn_rounds && !bounce.may_be_passed_on())) return Verdict::drop(Drop::no_backend);
+  // Only the standby list leaves full gates out. A SYN with no rounds to spare, as after a detour, goes there at once.
+  const bool seeks_room =
+      round >= first_plain_round || (round != 0 && !bounce.may_be_passed_on() && tables.may_lack_room.get() != 0);
   const uint32_t first_slot = first_slot_of_round(tables, hash, round, slots.size);
   for (uint32_t step = 0; step < attempts_per_round; ++step) {
     const uint32_t attempt = round * attempts_per_round + step;
     const uint32_t bits = bits_for_attempt(tables, hash, attempt);
     const uint32_t slot = step == 0 ? first_slot : scale(bits, slots.size);
     const bool last = step + 1 == attempts_per_round;
-    const BackendId backend = last || round >= first_plain_round ? tables.on_standby(door, bits)
-                                                                 : tables.in_slot(live.buffer, slots.first + slot);
+    const BackendId backend =
+        last || seeks_room ? tables.on_standby(door, bits) : tables.in_slot(live.buffer, slots.first + slot);
     if (round != 0 && backend == bounce.backend && !last) continue;
     if (tables.is_open(door, backend)) {
       const Route route = tables.route(backend);

@@ -22,3 +22,15 @@ def test_clients_connect_at_once_while_a_cut_is_detoured(tmp_path, trigger):
         waits = collections.Counter(int(took) for _, took, _ in calls)
         print(outcomes(calls), sorted(waits.items()))
         assert len(calls) - waits[0] <= 5, f"BROKEN: calls by the whole seconds that they took: {sorted(waits.items())}"
+
+
+def test_clients_connect_at_once_although_the_backend_behind_the_detour_is_full(tmp_path):
+    """So is another, which has passed the SYN on for the first balancer, and would drop it if the relay sent it."""
+    with fleet_of(tmp_path) as fleet:
+        fleet.hover("backend", "add", "10.128.0.1", "10.128.0.2", "--max-connections", 10)
+        fleet.calls(count=90, rate=100, manner="hold")
+        fleet.do("partition", "balancer:0", "from=backend:0")
+        time.sleep(3)
+        calls = fleet.calls(count=1000, rate=250, manner="hold", patience_s=10)
+        waits = collections.Counter(int(took) for _, took, _ in calls)
+        assert len(calls) - waits[0] <= 2, f"BROKEN: calls by the whole seconds that they took: {sorted(waits.items())}"
