@@ -286,10 +286,11 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
     const Verdict next = offer_syn(view_.tables(), gate);
     if (next.next_hop && (!offer.next_hop || gate < offer.label.backend)) offer = next;
   };
+  const FormerChoices::Gates former = former_choices_.gates_for(view_, arrival);
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
-    if (exact || view_.tables().moves.is_new()) consider(gate);
+    if (exact || !former.are_all) consider(gate);
   });
-  std::ranges::for_each(former_choices_.gates_for(view_, arrival), consider);
+  std::ranges::for_each(former.known, consider);
   if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
   const Verdict verdict = offer.next_hop ? offer : note_placed(view_, arrival, placed);
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);

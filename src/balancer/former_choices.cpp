@@ -63,33 +63,36 @@ std::vector<BackendId> FormerChoices::in_resized_tables(const Arrival& syn, Door
   const auto found = slots_.find(door.pool);
   if (found == slots_.end()) return gates;
   for (const auto& [mark, slots] : found->second) {
-    for (uint32_t attempt = 0; attempt < recent_attempts && tables_.moves.is_recent(mark); ++attempt) {
+    for (uint32_t attempt = 0; attempt < table_attempts && tables_.moves.is_recent(mark); ++attempt) {
       const BackendId gate = slots[scale(bits_for_attempt(tables_, syn.hash, attempt), slots.size())];
       gates.push_back(gate);
-      if (tables_.is_open(door, gate) && !tables_.moves.has_changed_doors(gate)) break;
+      if (!may_have_been_shut(tables_, door, gate)) break;
     }
   }
   return gates;
 }
 
 bool FormerChoices::follows_loss(const Arrival& syn) const {
+  const Verdict placed = place_syn(tables_, syn);
+  const auto is_lost = [&](BackendId gate) { return was_just_lost(tables_, gate); };
   const auto has_lost_gate = [&](DoorIndex door) {
-    return hover::follows_loss(tables_, syn.hash, door) ||
-           std::ranges::any_of(in_resized_tables(syn, door),
-                               [&](BackendId gate) { return was_just_lost(tables_, door, gate); });
+    return hover::follows_loss<table_attempts>(tables_, syn.hash, door, placed) ||
+           std::ranges::any_of(in_resized_tables(syn, door), is_lost);
   };
   return may_be_peers(tables_.recent_syns.find(syn.hash, syn.packet.seq), syn) &&
          std::ranges::any_of(doors_for(syn), has_lost_gate);
 }
 
-std::vector<BackendId> FormerChoices::gates_for(const TableView& view, const Arrival& syn) const {
+FormerChoices::Gates FormerChoices::gates_for(const TableView& view, const Arrival& syn) const {
   std::vector<BackendId> gates;
+  bool are_all = !tables_.moves.is_new();
   for (const DoorIndex door : doors_for(syn)) {
-    for_each_recent_choice(view, syn.hash, door, [&](BackendId gate) { gates.push_back(gate); });
+    are_all &=
+        for_each_recent_choice<table_attempts>(view, syn.hash, door, [&](BackendId gate) { gates.push_back(gate); });
     std::ranges::copy_if(in_resized_tables(syn, door), std::back_inserter(gates),
                          [&](BackendId gate) { return may_have_answered(view, syn.hash, gate); });
   }
-  return gates;
+  return {std::move(gates), are_all};
 }
 
 }  // namespace hover

@@ -21,9 +21,13 @@ class FormerChoices {
 
   void tick();
 
-  // Every gate that may have been sent this flow's SYN in the last seconds. One may be listed twice.
-  [[nodiscard]] std::vector<BackendId> gates_for(const TableView& view, const Arrival& syn) const;
-  // As hover::follows_silence(), for a new SYN whose door has lately drawn another pool.
+  // The gates that may have been sent a flow's SYN in the last seconds.
+  struct Gates {
+    std::vector<BackendId> known;  // One may be listed twice.
+    bool are_all = true;           // Or else it may have gone by a standby list, or before this balancer started.
+  };
+  [[nodiscard]] Gates gates_for(const TableView& view, const Arrival& syn) const;
+  // As hover::follows_loss(), and also if the SYN's door has lately drawn another pool, or its table had another size.
   [[nodiscard]] bool follows_loss(const Arrival& syn) const;
 
  private:

@@ -73,6 +73,10 @@ void HealthBoard::set(const Backend& backend, Condition condition) {
   Condition& known = conditions_[index_of(backend.id)];
   if (condition == known) return;
   stale_ = true;
+  // A pool's last gates keep their doors when they are lost, and its SYNs go to the other pools of a split.
+  const bool is_lost = known.contact == Condition::Contact::answers && condition.contact != known.contact;
+  if (is_lost && is_informed_ && tables_.open_doors[index_of(backend.id)].get() != 0)
+    tables_.moves.note_doors(backend.id, 0);
   const std::string complaint = condition.complaint();
   if (std::exchange(known, std::move(condition)).complaint() == complaint) return;
   if (!news_budget_.spend()) {
@@ -195,7 +199,7 @@ void HealthBoard::publish() {
   std::vector<uint32_t> changed;
   for (uint32_t id = 0; id < max_backends; ++id) {
     if (tables_.open_doors[id].get() == doors_open[id]) continue;
-    if (is_informed_) tables_.moves.note_doors(backend_id(id));
+    if (is_informed_) tables_.moves.note_doors(backend_id(id), tables_.open_doors[id].get() ^ doors_open[id]);
     tables_.open_doors[id].set_bits(doors_open[id]);
     changed.push_back(id);
   }

@@ -425,45 +425,55 @@ HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, Back
   return view.tables().moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));
 }
 
-// How many of a SYN's attempts are retraced to find where its first copy went.
+// How many of a SYN's attempts the packet path retraces to find where its first copy went, and how many use the table.
 inline constexpr uint32_t recent_attempts = 3;
+inline constexpr uint32_t table_attempts = attempts_per_round - 1;
+
+HOVER_INLINE bool may_have_been_shut(const Tables& tables, const DoorIndex& door, BackendId gate) {
+  return !tables.is_open(door, gate) || tables.moves.has_changed_door(gate, door);
+}
 
 // Calls `visit(gate)` for those of the door's pool that may have answered this flow's SYN in the last seconds, when the
-// table or their health was different.
-template <typename View, typename Visit>
-HOVER_INLINE void for_each_recent_choice(const View& view, const FlowHash& hash, const DoorIndex& door, Visit visit) {
+// table or their health was different. Returns false if it may have gone to one that so many attempts do not reach.
+template <uint32_t attempts, typename View, typename Visit>
+HOVER_INLINE bool for_each_recent_choice(const View& view, const FlowHash& hash, const DoorIndex& door, Visit visit) {
   const Tables& tables = view.tables();
-  if (!tables.moves.any()) return;
+  if (!tables.moves.any()) return true;
   const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
     if (!tables.is_in(door.pool, gate) && !tables.moves.has_changed_pool(gate)) return;
     if (may_have_answered(view, hash, gate)) visit(gate);
   };
 #pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < recent_attempts; ++attempt) {
+  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
     // Whatever lasts from one attempt to the next takes up BPF's small stack.
     const LiveTable live = LiveTable::unpack(tables.live_table.get());
     const Stretch slots = tables.slots_of(door.pool, live);
-    if (slots.size == 0) return;
+    if (slots.size == 0) return true;
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
     const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
     const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
     const Moves::Former earlier = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 1);
-    const bool has_changed = tables.moves.has_changed_doors(gate);
+    const bool has_changed = tables.moves.has_changed_door(gate, door);
     const bool is_open = tables.is_open(door, gate);
     if (former.is_recent) consider(former.gate);
     if (earlier.is_recent) consider(earlier.gate);
     if (is_open || has_changed) consider(gate);
-    if (is_open && !has_changed && !former.is_recent) return;
+    if (is_open && !has_changed && !(former.is_recent && may_have_been_shut(tables, door, former.gate)) &&
+        !(earlier.is_recent && may_have_been_shut(tables, door, earlier.gate))) {
+      return true;
+    }
   }
+  return false;
 }
 
 template <typename View>
 HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
   bool found = view.tables().moves.has_shifted(arrival.to, arrival.hash);
-  for_each_recent_choice(view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
-    found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
-  });
-  return found;
+  const bool are_all = for_each_recent_choice<recent_attempts>(
+      view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
+        found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
+      });
+  return found || !are_all;
 }
 
 // Whether a gate that may have answered a SYN can no longer be left to deal with its copy: it is silent, has left the
@@ -475,8 +485,8 @@ HOVER_INLINE bool is_lost_to_syns(const Tables& tables, BackendId gate) {
 
 // The same, so lately that a phone may still be waiting for an answer that it gave before. A phone with a round trip of
 // 3 s sends its last copy after just over 2 s, and finding a gate silent has used up some of that.
-HOVER_INLINE bool was_just_lost(const Tables& tables, const DoorIndex& door, BackendId gate) {
-  return !tables.is_open(door, gate) && is_lost_to_syns(tables, gate) &&
+HOVER_INLINE bool was_just_lost(const Tables& tables, BackendId gate) {
+  return is_lost_to_syns(tables, gate) &&
          tables.moves.has_changed_doors_within(gate, tables.route(gate).silent ? 2'125 : 2'625);
 }
 
@@ -487,19 +497,22 @@ HOVER_INLINE bool may_be_peers(const RecentSyns::Memory& last, const Arrival& ar
 
 // Whether the gate that would have had this flow's SYN has just been lost, and may have answered a copy that came by
 // another balancer. No earlier choice is waited for, or the waits of a bad minute would add up.
-HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const DoorIndex& door) {
+template <uint32_t attempts>
+HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const DoorIndex& door,
+                               const Verdict& placed) {
   if (!tables.moves.any()) return false;
 #pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < recent_attempts; ++attempt) {
+  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
     const LiveTable live = LiveTable::unpack(tables.live_table.get());
     const Stretch slots = tables.slots_of(door.pool, live);
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
     if (slots.size == 0) return false;
     const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
-    if (former.is_recent && was_just_lost(tables, door, former.gate)) return true;
+    if (former.is_recent && was_just_lost(tables, former.gate)) return true;
     const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
+    if (placed.next_hop && gate == placed.label.backend) return false;
+    if (was_just_lost(tables, gate)) return true;
     if (tables.is_open(door, gate)) return false;
-    if (was_just_lost(tables, door, gate)) return true;
   }
   return false;
 }
@@ -581,7 +594,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
   const bool insists = last.was_offered && !last.is_recent;
   if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
-  if (may_be_peers(last, arrival) && follows_loss(tables, arrival.hash, arrival.to.door))
+  if (may_be_peers(last, arrival) && follows_loss<recent_attempts>(tables, arrival.hash, arrival.to.door, placed))
     return seek_copy(view, arrival);
   const bool has_moved = (!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed);
   if (is_claimed || has_moved) {

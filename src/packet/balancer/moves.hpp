@@ -44,6 +44,10 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_doors(BackendId gate) const {
     return is_recent(doors_[bounded(index_of(gate), max_backends)].get());
   }
+  [[nodiscard]] HOVER_INLINE bool has_changed_door(BackendId gate, DoorIndex door) const {
+    const uint64_t word = doors_[bounded(index_of(gate), max_backends)].get();
+    return (word >> 32 & door.bit()) != 0 && is_recent(word);
+  }
   [[nodiscard]] HOVER_INLINE bool has_changed_doors_within(BackendId gate, uint32_t ms) const {
     const Mark mark = doors_[bounded(index_of(gate), max_backends)].get();
     return mark != 0 && recent_beats - beats_left(mark) < ms / beat_ms;
@@ -72,14 +76,13 @@ class Moves {
   void note_slot(uint32_t slot, BackendId former) {
     slots_[slot].set(slots_[slot].get() << 32 | note() | index_of(former));
   }
-  void note_doors(BackendId gate) { doors_[index_of(gate)].set(note()); }
+  void note_doors(BackendId gate, uint32_t doors = UINT32_MAX) { note_bits(doors_[index_of(gate)], doors); }
   void note_pool(BackendId gate) {
     note_doors(gate);
     pools_[index_of(gate)].set(latest_.get());
   }
   Mark note_split(uint32_t entrance, uint32_t ranges) {
-    if (const uint64_t before = splits_[entrance].get(); is_recent(before)) ranges |= before >> 32;
-    splits_[entrance].set(uint64_t{ranges} << 32 | note());
+    note_bits(splits_[entrance], ranges);
     return latest_.get();
   }
   Mark note_size(uint32_t pool) {
@@ -107,6 +110,10 @@ class Moves {
   [[nodiscard]] HOVER_INLINE uint32_t beats_left(Mark mark) const {
     return (mark - beat_.get() * max_backends) / max_backends;
   }
+  void note_bits(Shared<uint64_t>& cell, uint32_t bits) {
+    if (const uint64_t before = cell.get(); is_recent(before)) bits |= before >> 32;
+    cell.set(uint64_t{bits} << 32 | note());
+  }
   Mark note() {
     ++count_;
     is_spreading_.set(true);
@@ -120,7 +127,7 @@ class Moves {
   Shared<bool> is_rehashing_;
   Shared<bool> is_new_;
   uint32_t count_;
-  Shared<Mark> doors_[max_backends];
+  Shared<uint64_t> doors_[max_backends];  // | the bits of the doors that changed: 32 | mark: 32 |
   Shared<Mark> pools_[max_backends];
   Shared<Mark> sizes_[pool_numbers];
   Shared<uint64_t> splits_[DoorTable::numbers];  // | ranges_of() the lots that changed pool: 32 | mark: 32 |
