@@ -18,6 +18,10 @@ struct HealthTest : ::testing::Test, BalancerRig {
     for (ScriptedGate& gate : gates) gate.bounces_offers = true;
   }
 
+  void await_missed_poll(size_t gate) {
+    for (int tick = 0; tick < 100 && !nodes[0].view.tables().is_overdue[gate].get(); ++tick) run_for(10ms);
+  }
+
   // How many SYNs each gate gets, for those that get any.
   std::map<size_t, size_t> spread(Door door, uint32_t syns = 5'000) {
     for (ScriptedGate& gate : gates) gate.placed = 0;
@@ -213,6 +217,54 @@ TEST_F(HealthTest, ASilentGatesSynWaitsOnlyIfAPeerHasSentItACopy) {
   EXPECT_TRUE(is_placed(syns[1]));
   run_for(1700ms);
   EXPECT_TRUE(is_placed(syns[0]));
+}
+
+// The rig's gates go on accepting, as a paused one does.
+TEST_F(HealthTest, AGateThatIsRemovedOrMissesItsDrainIsSentNoCopyOfAPeersSynAndNorIsAnother) {
+  for (const auto& [gate, state] : {std::pair{5U, BackendState::draining}, {6U, BackendState::removed}}) {
+    run_for(10s);
+    std::vector<Segment> syns;
+    for (uint32_t phone = 0; syns.size() < 2; ++phone) {
+      if (tables_choice(segment(phone)) == gate) syns.push_back(segment(phone, tcp::syn));
+    }
+    nodes[1].view.tables().recent_syns.add(hash_of(syns[0]), syns[0].seq, backend_id(gate));
+    gates[gate].claims.hold(claim_of(syns[0]).whole_bucket());
+    set_state(gate, state);
+    run_for(500ms);
+    nodes[0].machine->handle_table(build_table(*nodes[0].machine->take_new_set()));
+    const auto goes_anywhere = [&](const Segment& syn) {
+      const size_t before = total(&ScriptedGate::packets);
+      send(syn);
+      run_for(150ms);
+      return total(&ScriptedGate::packets) != before;
+    };
+    EXPECT_FALSE(goes_anywhere(syns[0])) << gate;
+    EXPECT_TRUE(goes_anywhere(syns[1])) << gate;
+  }
+}
+
+TEST_F(HealthTest, AClientThatDialsADeadGateAfterItsFirstMissedPollIsServedAtItsSecondTry) {
+  run_for(10s);
+  const Segment syn = segment(0, tcp::syn);
+  ScriptedGate& dead = gates[tables_choice(syn)];
+  dead.up = false;
+  await_missed_poll(tables_choice(syn));
+  send(syn);
+  ASSERT_EQ(dead.packets.size(), 1);
+  run_for(1s);
+  send(syn);
+  run_for(20ms);
+  EXPECT_EQ(gates[tables_choice(syn)].placed, 1);
+}
+
+TEST_F(HealthTest, AGateWhoseProcessIsOnlyLateGetsItsSynsAtOnce) {
+  run_for(10s);
+  const Segment syn = segment(0, tcp::syn);
+  ScriptedGate& late = gates[tables_choice(syn)];
+  late.blocked_port = data_port;
+  await_missed_poll(tables_choice(syn));
+  send(syn);
+  EXPECT_EQ(std::pair(late.packets.size(), late.placed), std::pair(2UL, 1UL));
 }
 
 TEST_F(HealthTest, NoneOfTheSynsOfTwoBusySecondsIsForgotten) {

@@ -123,6 +123,14 @@ const std::vector<Case> cases = {
   }
   EXPECT_THAT(phone.hear(), IsEmpty());
 }},
+{"OnlyTheTablesFirstChoiceClaimsTheBucketOfASynThatItPassesOn", [](Phone& phone, Bench& bench) {
+  bench.set_listener(Listener::full);
+  for (const Label& label : {Label{.evidence = Evidence::tracked}, Label{.attempt = attempts_per_round}, Label{}}) {
+    EXPECT_EQ(bench.tables().answered.has_news.get(), 0);
+    EXPECT_EQ(phone.send(phone.syn(), label), bounced);
+  }
+  EXPECT_EQ(bench.tables().answered.has_news.get(), 1);
+}},
 {"ADrainingBackendAnswersNoSynAndKeepsWhatItHas", [](Phone& phone, Bench& bench) {
   phone.dial();
   phone.wait_out_answer();

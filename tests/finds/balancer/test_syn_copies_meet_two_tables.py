@@ -96,3 +96,64 @@ def test_a_copy_that_only_the_router_has_moved_gets_no_second_answer_while_its_g
     dialling.send(via=1, seconds=1)
     twice = dialling.answered_twice(within_s=4)
     assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
+
+
+def test_a_copy_of_a_syn_that_a_full_queue_passed_on_gets_no_second_answer_after_a_change(fleet):
+    fleet.activate(0)
+    [staller], fillers = fleet.calls(1), [fleet.puppet() for _ in range(2)]
+    for filler in fillers:
+        filler.believe(filler.syn(0))
+    fleet.lab.do("weight", "backend:2", "weight=10")
+    fleet.activate(0, 1)
+    dialling = Dialling(fleet)
+    time.sleep(9)  # Until the table has no recent change.
+    staller.ask("stall 8")
+    for filler in fillers:
+        filler.send(0)
+    dialling.send_until_answered(via=0)
+    fleet.lab.do("undrain", "backend:2")
+    time.sleep(1)  # Until that has spread.
+    dialling.send(via=1, seconds=1)
+    twice = dialling.answered_twice(within_s=3.5)
+    assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
+
+
+def test_a_copy_whose_slot_has_moved_in_a_flood_gets_no_second_answer(fleet):
+    fleet.activate(0)
+    fleet.lab.do("weight", "backend:1", "weight=10")
+    dialling = Dialling(fleet)
+    fleet.lab.do("flood", "kind=syn", "flows=360000", "for_s=9")
+    time.sleep(4)  # Until the gate claims half of all buckets.
+    dialling.send_until_answered(via=0)
+    fleet.lab.do("undrain", "backend:1")
+    time.sleep(0.7)  # Until the fakes have used up the offers.
+    for _ in range(2):
+        dialling.send(via=1, seconds=0.7)
+    twice = dialling.answered_twice(within_s=6)
+    assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
+
+
+@known_issue("Handshakes")
+def test_a_copy_of_a_phone_with_a_round_trip_of_4s_gets_no_second_answer_once_its_gate_is_cut_off(fleet):
+    """To wait longer would keep a dead backend's clients out for 7 s: see journal/syn-copies.md."""
+    fleet.activate(0, 1)
+    dialling = Dialling(fleet)
+    dialling.send_until_answered(via=0)
+    fleet.lab.do("partition", "backend:0", "from=balancer:0-2", "for_s=60")
+    time.sleep(3.5)
+    dialling.send(via=0, seconds=1)
+    twice = dialling.answered_twice(within_s=7)
+    assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
+
+
+def test_a_copy_gets_no_answer_from_another_pool_once_its_pools_only_gate_is_cut_off(fleet):
+    fleet.lab.hover("backend", "add", "10.128.0.1", "--pool", "canary")
+    fleet.lab.hover("service", "split", "default", "default=50", "canary=50")
+    dialling = Dialling(fleet)
+    time.sleep(9)  # Until that is no recent change.
+    dialling.send_until_answered(via=0)
+    fleet.lab.do("partition", "backend:0", "from=balancer:0-2", "for_s=60")
+    eventually(lambda: balancer_metric(fleet, 1, "silent_backends") == 1)
+    dialling.send(via=1, seconds=1)
+    twice = dialling.answered_twice(within_s=2.7)
+    assert twice == 0, f"BROKEN: two backends answered {twice} of {PHONES} phones"
