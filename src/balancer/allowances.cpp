@@ -23,6 +23,7 @@ constexpr uint32_t surplus_syns_per_second = 5'000;   // Each comes back to a so
 constexpr uint32_t roaming_syns_per_second = 40'000;  // Few of these do, and one thread could take them all.
 constexpr uint32_t fragments_per_second = 10'000;
 constexpr uint32_t fragments_per_source_per_second = 80;
+constexpr uint32_t fragments_per_address_per_second = 200;
 
 // A thread that is late for its ticks has no time for a flood's lookups, which would stand in front of real phones'.
 constexpr Duration longest_paid_tick = 20ms;
@@ -102,6 +103,7 @@ void Allowances::tick(Duration elapsed, Engine first) {
   if (since_turn_ < turn_time) return;
   for (Credits& credits : tables_.credits) {
     for (Credit& share : credits.fragments_by_source) top_up(share, fragments_per_source_per_second, since_turn_);
+    for (Credit& share : credits.fragments_by_address) top_up(share, fragments_per_address_per_second, since_turn_);
   }
   choose_spared(std::exchange(since_turn_, {}));
   tables_.turned_away.turn();

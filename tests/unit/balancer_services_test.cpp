@@ -1,6 +1,9 @@
 // Where a balancer sends the packets of many services.
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <random>
+
 #include "balancer/allowances.hpp"
 #include "balancer/health.hpp"
 #include "balancer/laggards.hpp"
@@ -277,6 +280,62 @@ TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {
     EXPECT_NEAR(got.at(place), 5'000 * weights.at(place), 250 * weights.at(place));
 }
 
+// Each repeat (--gtest_repeat) draws another set.
+TEST_F(ManyServices, EachPoolOfADrawnSetKeepsItsSharesWithAndWithoutItsHeaviestBackend) {
+  static uint32_t seed = 0;
+  std::mt19937 random(++seed);
+  const auto up_to = [&](double most) { return static_cast<int>(std::pow(most, random() / 4'294'967'296.0) + 0.5); };
+  const SignedSet before = set;
+  for (const std::string pool : {"default", "stable", "canary"}) {
+    add_backends(pool, up_to(3), up_to(max_weight));
+    for (int kinds = up_to(3); kinds > 0; --kinds) add_backends(pool, up_to(300), up_to(30));
+  }
+  for (int pools = up_to(300); pools > 0; --pools) add_backends(std::to_string(pools), up_to(10), up_to(30));
+  ASSERT_NO_THROW(check_weights(before, set));
+  services[1].listeners.push_back({80, true, {{"canary", 100}}});
+  publish();
+  for (const auto& [pool, to, port] :
+       {std::tuple("default", vip(0), 443), {"stable", vip(1), 443}, {"canary", vip(1), 80}}) {
+    std::vector<Backend> members = members_by_pool(set).at(pool);
+    std::ranges::sort(members, {}, &Backend::weight);
+    decide(to, port, 1);
+    for (const bool has_died : {false, true}) {
+      if (has_died) {
+        health.set(members.back(), {.contact = Condition::Contact::silent});
+        health.tick({});
+        members.pop_back();
+      }
+      // Evenly spaced hashes, of which the lightest backend is due at least 2,000.
+      const uint64_t step = (uint64_t{1} << 32) / std::max<uint64_t>(2'000 * total_weight(members), 1 << 18);
+      std::vector<double> got(set.set.backends.size());
+      for (uint64_t high = 0; high >> 32 == 0; high += step)
+        got[index_of(place_syn(tables, {high << 32 | random()}, arrival.to.door).label.backend)] +=
+            step / 4'294'967'296.0;
+      for (const Backend& member : members) {
+        ASSERT_NEAR(got[index_of(member.id)] * total_weight(members) / member.weight, 1, 0.1)
+            << "seed " << seed << ": " << pool << " of " << members.size() << ", weight " << member.weight << " of "
+            << total_weight(members) << (has_died ? ", after a death" : "");
+      }
+    }
+  }
+}
+
+TEST_F(ManyServices, AFloodOfFragmentsOnOneLeavesTheOthersTheirs) {
+  const auto takes_fragment = [&](const Address& to, uint32_t phone) {
+    Bytes bytes = packet(to, 443, phone, tcp::ack);
+    bytes[6] = 0x20;  // More fragments follow.
+    seal_ipv4_header(bytes.data(), 20);
+    return decide_packet(view, bytes.data(), bytes.data() + bytes.size(), arrival = {}).errand != Errand::none;
+  };
+  Allowances allowances(tables);
+  ASSERT_TRUE(takes_fragment(vip(0), 1));
+  for (int tick = 0; tick < 30; ++tick) {
+    allowances.tick(10ms);
+    for (int fake = 0; fake < 5'000; ++fake) takes_fragment(vip(1), ++last_phone);
+  }
+  EXPECT_TRUE(takes_fragment(vip(0), 1));
+}
+
 TEST_F(ManyServices, PoolsAreAcceptedForAsLongAsEachMemberGetsTwentySlots) {
   const auto add_lopsided_pool = [&](int number) {
     const SignedSet before = set;
@@ -327,7 +386,7 @@ TEST_F(ManyServices, AQuietPoolIsNotJudgedAgainstABusyOne) {
     for (const Backend& backend : set.set.backends) {
       const uint32_t total = second * (set.terms_of(backend.id).pool == "stable" ? 2 : 1'000);
       laggards.note_served(backend.id, std::array{backend.id == backend_id(0) ? 0 : total});
-      shares.note_opened(backend.id, total, now);
+      shares.note_opened(backend.id, total, total, now);
     }
     laggards.tick(100ms, now);
     shares.tick(set.set.backends, 100ms, now);

@@ -677,8 +677,11 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   if (packet.kind == PacketKind::fragment) {
     const uint64_t sender = packet.source.is_ipv4() ? packet.source.tail : packet.source.head;
     const uint64_t share = bounded(remix(sender ^ view.tables().key.first) % Credits::sources, Credits::sources);
-    if (!view.credits().fragments_by_source[share].spend() && !view.credits().fragments.spend())
+    Credits& credits = view.credits();
+    if (!credits.fragments_by_source[share].spend() && !credits.fragments.spend() &&
+        !credits.fragments_by_address[bounded(packet.called % Credits::addresses, Credits::addresses)].spend()) {
       return Verdict::drop(Drop::over_budget);
+    }
     return {.errand = label.leg == Leg::fragment ? Errand::gather_fragment : Errand::route_fragment};
   }
   if (label.leg == Leg::detour && opens) {

@@ -80,6 +80,7 @@ struct LiveTable {
 
 struct alignas(64) Credits {
   static constexpr uint32_t sources = 256;
+  static constexpr uint32_t addresses = 61;
 
   Credit best_effort;   // Lookups for packets that nothing speaks for.
   Credit handshakes;    // Lookups for an ACK that answers a likely gate's cookie.
@@ -93,7 +94,8 @@ struct alignas(64) Credits {
   Credit second_tries;  // Lookups for the flows that come again in a flood.
   Credit early;         // And for those that come again while the filter cannot judge them.
   Credit passed_up;     // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
-  Credit fragments_by_source[sources];  // Their own shares, which come before `fragments`.
+  Credit fragments_by_source[sources];     // Their own shares, which come before `fragments`.
+  Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
 
 // The flows whose lookups a flood has put off. A phone sends its packet again, and most floods do not.
