@@ -115,13 +115,13 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   // Only the table's first choice can tell another balancer that it has passed a SYN on, so it claims the bucket too.
   if (in.evidence != Evidence::tracked && !in.is_later_round) tables.answered.add(in.hash);
   const Handshake cached = find_handshake(gate, in.hash, in.syn, now_ms);
-  if (!takes_phones(gate, in.packet.inbound_flow(), now_ms)) {
+  const bool listens = socket.listener == Listener::ready || socket.listener == Listener::full;
+  if (!listens || !takes_phones(gate, in.packet.inbound_flow(), now_ms)) {
     if (cached && cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
     return;
   }
   Handshake next;
   if (cached) {
-    if (socket.listener != Listener::ready && socket.listener != Listener::full) return;
     next = cached.offering(offer_for_copy(tables.host, cached.offer(), in.syn.offer))
                .in(Handshake::State::repeated, now_ms);
   } else {
