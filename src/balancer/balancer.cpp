@@ -271,16 +271,25 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
 }
 
 void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
-  if (!former_choices_.follows_loss(arrival)) return offer_to_claimant(arrival, syn);
-  if (view_.tables().moves.is_rehashing()) return outbox_.drops.count(Drop::out_of_order);
-  peers_.count() != 0 ? syn_search_.hold(arrival, syn, now) : offer_to_claimant(arrival, syn);
+  const bool insists =
+      is_past_offers(view_, arrival, view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq));
+  const bool follows_loss = !insists && former_choices_.follows_loss(arrival);
+  if (follows_loss && view_.tables().moves.is_rehashing()) return outbox_.drops.count(Drop::out_of_order);
+  if ((insists || follows_loss) && peers_.count() != 0) {
+    if (syn_search_.hold(arrival, syn, now)) return;
+    if (follows_loss) return outbox_.drops.count(Drop::out_of_order);
+  }
+  offer_to_claimant(arrival, syn);
 }
 
 // The gates that may know it have their turns by id, as each bounces it. The table's choice comes last in any case.
 void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
   const Verdict placed = place_syn(view_.tables(), arrival);
+  const bool insists =
+      is_past_offers(view_, arrival, view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq));
   Verdict offer;
   const auto consider = [&](BackendId gate) {
+    if (insists) return;
     if (index_of(gate) < arrival.next_claimant || (placed.next_hop && gate == placed.label.backend)) return;
     if (poller_.has_only_missed(gate)) return;  // A dead host would not bounce it.
     const Verdict next = offer_syn(view_.tables(), gate);

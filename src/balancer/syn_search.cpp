@@ -7,12 +7,13 @@ constexpr Duration time_to_reply = 100ms;
 
 }  // namespace
 
-void SynSearch::hold(const Arrival& syn, ByteView bytes, Instant now) {
-  if (!questions_.spend(static_cast<double>(peers_.count()))) return drops_.count(Drop::out_of_order);
+bool SynSearch::hold(const Arrival& syn, ByteView bytes, Instant now) {
+  if (!questions_.spend(static_cast<double>(peers_.count()))) return false;
   const Lookup question{
       .serial = first_serial_ + searches_.size(), .flow = syn.packet.inbound_flow(), .seq = syn.packet.seq};
   for (const Ipv4 peer : peers_.addresses()) channel_.send(peer, Query{.recalls = {question}});
   searches_.push_back({{syn, {bytes.begin(), bytes.end()}}, now + time_to_reply, peers_.count()});
+  return true;
 }
 
 void SynSearch::answer(const Received& message, const Lookup& question) {

@@ -22,8 +22,8 @@ class SynSearch {
   SynSearch(const Tables& tables, const Peers& peers, Channel& channel, DropCounts& drops)
       : tables_(tables), peers_(peers), channel_(channel), drops_(drops) {}
 
-  // Drops the SYN if too many are asked about. Its phone sends it again.
-  void hold(const Arrival& syn, ByteView bytes, Instant now);
+  // Returns false if too many are asked about.
+  [[nodiscard]] bool hold(const Arrival& syn, ByteView bytes, Instant now);
 
   // Whether a peer's recall is about a SYN. The reply is `half_open` if a gate's answer to it is awaited here.
   [[nodiscard]] static bool is_about_syn(const Lookup& question) { return question.proof == Proof::none; }

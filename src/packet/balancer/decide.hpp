@@ -571,6 +571,15 @@ HOVER_INLINE Verdict place_warily(const View& view, const Arrival& arrival, cons
   return offer_syn(tables, gate);
 }
 
+// A phone that still dials so long after a gate got its SYN is offered to no former choice. Nor is it to a claimant
+// that has kept its offer: a late copy does not keep coming, but a new phone does if it cannot hear that socket's
+// challenge.
+template <typename View>
+HOVER_INLINE bool is_past_offers(const View& view, const Arrival& arrival, const RecentSyns::Memory& last) {
+  return last.is_known && !last.is_recent &&
+         (last.was_offered || !may_be_claimed(view, Claim::exact(arrival.hash.high())));
+}
+
 // XDP's view has its own version, which spares the verifier.
 inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { return verdict; }
 
@@ -591,8 +600,10 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   }
   const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
   if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
-  // A late copy does not keep coming. A new phone does, if it cannot hear the challenge of its port's last socket.
-  const bool insists = last.was_offered && !last.is_recent;
+  const bool insists = is_past_offers(view, arrival, last);
+  // A peer may have had a copy answered meanwhile, by another table.
+  if (insists && !arrival.bounced && tables.moves.any() && view.credits(arrival.to.service).sought_syns.spend())
+    return {.errand = Errand::claimed_syn};
   if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
   if (may_be_peers(last, arrival) && follows_loss<recent_attempts>(tables, arrival.hash, arrival.to.door, placed))
     return seek_copy(view, arrival);
