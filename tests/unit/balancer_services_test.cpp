@@ -233,7 +233,7 @@ struct AfterAChange : ManyServices {
       if (place_syn(tables, arrival).label.backend == gate) continue;
       ++moved;
       EXPECT_EQ(verdict.errand, Errand::claimed_syn);
-      EXPECT_NE(std::ranges::count(former.gates_for(view, arrival), gate), 0);
+      EXPECT_NE(std::ranges::count(former.gates_for(view, arrival).known, gate), 0);
       EXPECT_FALSE(place_new_syn(view, arrival).next_hop);
     }
     return moved;
