@@ -116,21 +116,25 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   if (in.evidence != Evidence::tracked && !in.is_later_round) tables.answered.add(in.hash);
   const Handshake cached = find_handshake(gate, in.hash, in.syn, now_ms);
   const bool listens = socket.listener == Listener::ready || socket.listener == Listener::full;
-  if (!listens || !takes_phones(gate, in.packet.inbound_flow(), now_ms)) {
-    if (cached && cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
-    return;
-  }
+  const bool serves = listens && takes_phones(gate, in.packet.inbound_flow(), now_ms);
   Handshake next;
   if (cached) {
+    if (!serves) {
+      if (cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
+      return;
+    }
     next = cached.offering(offer_for_copy(tables.host, cached.offer(), in.syn.offer))
                .in(Handshake::State::repeated, now_ms);
   } else {
-    // Any other SYN has come only in case this backend knows it.
-    if (in.evidence != Evidence::table || socket.listener != Listener::ready || in.lacks_room) return;
     next = Handshake::named(in.hash, in.syn.isn, cookie_for(gate, in.hash, in.syn, now_ms))
                .offering(in.syn.offer)
                .in(Handshake::State::answered, now_ms);
     if (gate.is_spent(in.hash, next.cookie, now_ms)) return;
+    // Any other SYN has come only in case this backend knows it. A flood may have pushed it out of the cache.
+    if (!serves || in.evidence != Evidence::table || socket.listener != Listener::ready || in.lacks_room) {
+      if (recall(gate, in.hash, in.syn.isn, next.cookie, now_ms) != Recall::kept) return;
+      if (!serves) return judgement.drop(Drop::out_of_order);
+    }
     tables.bookings.push_through();
     tables.crowding.count_answer();
   }
