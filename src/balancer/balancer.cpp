@@ -33,6 +33,8 @@ constexpr Duration memory_of_deafness = 3s;
 // A change takes 3 s to reach every balancer, and a SYN's copies come for 3 s more.
 constexpr Duration longest_unseen_change = 6s;
 
+constexpr Duration longest_wait_for_lost_gate = 3s;
+
 constexpr uint32_t tellings_of_a_change = 3;
 
 // So many claims take about two seconds to fetch (journal/claims-in-a-lost-zone.md).
@@ -139,6 +141,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.fitness) peers_.hear(from, *status.fitness, now);
   if (status.greeting) hear_greeting(message, *status.greeting, now);
   if (status.is_deaf) peers_.note_deaf(from, now);
+  if (status.has_lost_gate) peers_wait_until_ = now + peer_greeting_interval * 3 / 2;
   if (status.is_starved) peers_.note_starved(from, now);
   if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
@@ -186,7 +189,9 @@ void Balancer::hear_greeting(const Received& message, const Greeting& greeting, 
   peers_.hear(message.from, greeting, now);
   view_.tables().trusted.add(message.from);
   // A peer that is catching up must know at once whether it is needed.
-  if (ready() && !greeting.ready) channel_.reply(message, Status{.greeting = stats().greeting});
+  if (ready() && !greeting.ready)
+    channel_.reply(message,
+                   Status{.greeting = stats().greeting, .has_lost_gate = former_choices_.has_just_lost_gate()});
 }
 
 void Balancer::hear_version(const Received& message, const Version& version, bool vouched, Instant now) {
@@ -398,6 +403,8 @@ bool Balancer::must_await_filter(Instant now) const {
 
 bool Balancer::has_caught_up(Instant now) const {
   const bool needed = peers_.most_are_out(now);
+  // It cannot know which SYNs that gate has answered, or even which slots it had.
+  if (!needed && now < std::min(peers_wait_until_, started_at_ + longest_wait_for_lost_gate)) return false;
   return catch_up_->done(std::min(table_version_, exchange_.whole_version()), needed, now) && poller_.caught_up(needed);
 }
 

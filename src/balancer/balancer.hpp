@@ -184,7 +184,8 @@ class Balancer {
   Digest table_digest_{};
   uint32_t moves_seen_ = 0;
   Instant moved_at_;
-  Instant new_until_;  // See Moves::is_new().
+  Instant peers_wait_until_;  // For the answers of a gate that they have lost.
+  Instant new_until_;         // See Moves::is_new().
   PacketCounts engine_counts_;
   SharedBudget relays_;
   uint32_t retellings_ = 0;  // Greetings that are yet to tell every peer of its fitness.

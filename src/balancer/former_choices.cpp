@@ -83,6 +83,14 @@ bool FormerChoices::follows_loss(const Arrival& syn) const {
          std::ranges::any_of(doors_for(syn), has_lost_gate);
 }
 
+bool FormerChoices::has_just_lost_gate() const {
+  for (uint32_t id = 0; id < max_backends && tables_.moves.any(); ++id) {
+    const Route route = tables_.route(backend_id(id));
+    if ((route.silent || !route.next_hop) && was_just_lost(tables_, backend_id(id))) return true;
+  }
+  return false;
+}
+
 FormerChoices::Gates FormerChoices::gates_for(const TableView& view, const Arrival& syn) const {
   std::vector<BackendId> gates;
   bool are_all = !tables_.moves.is_new();

@@ -29,6 +29,8 @@ class FormerChoices {
   [[nodiscard]] Gates gates_for(const TableView& view, const Arrival& syn) const;
   // As hover::follows_loss(), and also if the SYN's door has lately drawn another pool, or its table had another size.
   [[nodiscard]] bool follows_loss(const Arrival& syn) const;
+  // Whether any gate has just fallen silent or left the set.
+  [[nodiscard]] bool has_just_lost_gate() const;
 
  private:
   template <typename Thing>

@@ -150,8 +150,10 @@ struct Status {
   std::vector<BackendId> programs_heard;  // Silent gates whose programs answer the sender's knocks.
   std::optional<SickPaths> sick_paths;    // Sent again and again while there are any.
   std::optional<WeightsPart> weights;
-  bool is_starved = false;           // The sender's process is short of CPU. It says so with each greeting.
-  uint64_t unix_ms = 0;              // Only 0.6.0 heeds it.
+  bool is_starved = false;  // The sender's process is short of CPU. It says so with each greeting.
+  bool has_lost_gate =
+      false;             // The sender is holding SYNs back for a gate that has just fallen silent or been removed.
+  uint64_t unix_ms = 0;  // Only 0.6.0 heeds it.
   std::optional<Digest> wants_time;  // A nonce. A controller answers with `time`.
   std::optional<Signed<FleetTime>> time;
   uint64_t rebalance = 0;        // Between controllers: names one that the sender runs.
@@ -174,6 +176,7 @@ struct Status {
     field(13, self.programs_heard);
     field(25, self.sick_paths);
     field(26, self.is_starved);
+    field(47, self.has_lost_gate);
     field(40, self.weights);
     field(70, self.unix_ms);
     field(71, self.wants_time);

@@ -267,6 +267,18 @@ TEST_F(HealthTest, AGateWhoseProcessIsOnlyLateGetsItsSynsAtOnce) {
   EXPECT_EQ(std::pair(late.packets.size(), late.placed), std::pair(2UL, 1UL));
 }
 
+TEST_F(HealthTest, ABalancerThatStartsAsAGateIsRemovedLeavesTheCopiesOfItsSynsToItsPeers) {
+  run_for(10s);
+  set_state(5, BackendState::removed);
+  run_for(300ms);
+  rebuild_table();
+  start_balancer(0);
+  run_for(2s);
+  EXPECT_FALSE(nodes[0].machine->ready());
+  run_for(1s);
+  EXPECT_TRUE(nodes[0].machine->ready());
+}
+
 TEST_F(HealthTest, NoneOfTheSynsOfTwoBusySecondsIsForgotten) {
   constexpr uint32_t phones = 3'000;
   for (uint32_t phone = 0; phone < phones; ++phone) send(segment(phone, tcp::syn));
