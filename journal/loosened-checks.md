@@ -147,6 +147,8 @@ Three more read the later changes, and the three files that the first had not se
 | Its last check of shares waits for new weights by load, if a backend has a cap | | Only in seeds with services, and that delay is in the manual |
 | `test_a_window_that_opens_is_heard_of` waits for either timer | | The old wait was wrong |
 | The kits take 202 for an acknowledgement | | As strict, since that answer was a 200 |
+| `TheLastPhonesLateSynAndSegmentOnlyDelayTheNextPhone` no longer ages the contest by 7 s for a phone without timestamps | | Stricter. That phone now [names a duplicate](two-phones.md#a-duplicate-sack), as Linux does, and wins after 2 s |
+| `ARivalWithoutTimestampsIsServedWithin10s` does so too, and is unmarked | | The same limit. Its old workload, a phone that names nothing, stays marked as `SoIsOneWithoutSacksEither` |
 | `Withdrawal.MostBalancersDoNotLeaveForOneGate` now has 12,000 packets a second | | It had none, and so demanded [a bug](bugs/cut_majority_stays.md). A new test holds the quiet case, and the return in a flood |
 | The simulation's partitions demand a withdrawal if one balancer is whole, and no longer only if half are | | Stricter |
 | The test of balancing by load waits 2 s before its first calls | | [Stricter](bugs/load_test_races_the_polls.md), since it could pass before load had any effect |

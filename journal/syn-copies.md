@@ -41,7 +41,7 @@ Bounded memory and time leave these, each of which also needs the SYN's place to
 
 - the former gate's process has just restarted, or it runs 0.5.0;
 - the copy comes over 4 s after the first, or a balancer lacks a change for over 8 s, or the slot has moved three times in 8 s;
-- a flood has used up the 2,000 offers a second, or pushed the mark out. The gate has 32,768 cells, so at 2,000 bounces a second a mark is lost within a second once in 17, and at Kestrel's few a second once in 10,000.
+- a flood has used up the 2,000 offers a second, or pushed the mark out. The gate has 32,768 cells, so at 2,000 bounces a second a mark was lost within a second once in 17. [It now has rows of four](bugs/remembered_syns_collide.md), and that is once in 8,000.
 
 A copy matters only if the first answer reaches the phone, so that answer must take longer than the phone's timeout of 1 s, or the network must duplicate the SYN. Suppose that 1% of handshakes do.
 At 150,000 a second, a rehash of one balancer in 96 then splits the copies of 16 SYNs. If the two balancers disagree about a third of the backends just then, 5 are answered twice, and about half of those that are behind such a NAT hang.
@@ -121,7 +121,46 @@ A pool whose last backend was drained had no slots to mark at all.
 More marks would have cost the BPF program stack, and still missed a second change. So the packet path only learns that a part of a door's draws, or a pool's size, has changed, and refers those SYNs to the control thread.
 That keeps the last four splits and tables whole for 8 s (`src/balancer/former_choices.cpp`). A backend that has changed pool is offered its former slots' SYNs too.
 
+## Gates that are lost
+
+A gate is left to deal with a SYN's copies, unless it is *lost*: silent, removed, or still accepting although it has been drained. We had built the waits and the questions for silence alone, and the other two each got half of them.
+`is_lost_to_syns` now decides for all three, for the table's choice, the slot's former gate, a former pool and a table of another size.
+
+A balancer that starts does not know a lost gate's slots. Asking its peers about every SYN would miss a copy that they had dropped. So it stays out of service while a peer says that it has just lost a gate, for 3 s at most, unless it is needed.
+
+## A gate that is overdue
+
+Can a dead backend's clients be served at their second try again? Take a gate that has crashed, and one whose packets to the fleet are cut while its replies still reach the routers. Both were sent a SYN, and neither is heard again.
+The second has answered, so the copy must wait. No node can tell them apart, and so a SYN that was *placed* on a dead gate costs 3 s.
+
+But fewer need be placed. From a gate's first missed poll or knock, a new SYN is only offered to it, and placed there when it comes back. A dead gate then cannot have answered, and a live one costs two hops.
+
+| Of 1,800 calls that try at 0, 1, 3 and 7 s, in one run each | 1 s | 3 s |
+| --- | --- | --- |
+| One backend of three is killed: before | | 75 |
+| Now | 39 | 21 |
+| A balancer crashes too: before | 145 | 177 |
+| Now | 128 | 164 |
+
+`experiments/crash_waits.py` measures that. While a balancer is lost too, its SYNs are unknown, so little is won. In a large fleet only the balancers that have polled the gate gain.
+
+| Not built | Why |
+| --- | --- |
+| Drop an overdue gate's SYNs | A gate whose process is merely slow would cost each of its clients a second |
+| Drop their copies too, so that nobody waits 7 s | In a flood the first was shed, and on a lossy network gates are overdue much of the time |
+
+## In a flood
+
+Fakes used up the offers, and real SYNs were then placed without one. Dropping all of those would shut a drained backend's slots for 8 s with a few thousand fakes a second.
+So beyond the budget a moved SYN is dropped once, and gets an offer from a second budget when it comes again. Its mark is kept with those of the lookups that a flood puts off, since every fake writes to the memory of recent SYNs.
+
+An offer's bounce used to spend the same budget. A starting balancer, which offers a SYN to about 11 gates in a busy fleet, thus ran out at 180 SYNs a second. Bounces now draw on the 40,000 a second for SYNs that are passed on.
+
+## Counting second answers
+
+`tests/finds/record/answers_check.py` meets one fault with one change, under 400 slow phones a second, and counts every second answer. `services_check.py` has a real NAT, but needs several runs to meet one such phone.
+
 ## What is left
 
 The two sides of a partition, as above, which has a marked test. Waiting is no answer there. The partition can last for hours, and a side that dropped the SYNs of every silent gate for that long
-would do the same after each crash. A SYN that was [passed on for a share or a full queue](bugs/moved_slot_forgets_passed_syns.md) can also miss its witness, by reading. The other bounds are those of memory and time that are listed above.
+would do the same after each crash. The other bounds are those of memory and time that are listed above.

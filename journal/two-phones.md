@@ -85,4 +85,17 @@ An answer that comes after any packet's life is therefore as fresh as an echo.
 | **The same, 8 s after the second challenge** | If a packet lives for about 9 s | 13 to 15 s, by Linux's backoff (calculated) |
 
 We built 30 s first. `tests/system/test_rival_behind_nat.py` then failed, since it holds a real rival to 20 s. So the bug is narrowed and not ended, and both the reset and the wait have marked tests.
-Not tried: a segment at a random old number, which a phone with duplicate SACKs would echo. Its absence proves nothing, but its presence would spare most real rivals the wait, and the wait could then be 30 s.
+
+## A duplicate SACK
+
+We had ruled that echo out because its absence proves nothing. But its presence proves as much as a hail's, and spares the wait to every stack that has it, as Linux does with timestamps off.
+
+Once both challenges have drawn nothing, the gate's question carries four bytes from just before the rival's SYN-ACK. A phone discards them, and names them in a SACK. No packet from before the contest holds that block.
+
+- A FIN would need no payload, but would move a NAT's state.
+- Linux does not limit its answers to such a segment, so a rival that names nothing would play ping-pong with the gate. It is asked once in 128 ms.
+- The socket's own phone must not take the bytes for its server's. So a rival whose cookie lies within 1 MiB after the socket's, which is one in 4,096, is judged as one without SACKs.
+
+A rival that has agreed to SACKs now has a fast way, so its slow way takes 30 s, which Linux's TIME_WAIT takes for a packet's life. With a Linux phone behind a strict NAT, `test_rival_behind_nat.py` takes 8.9 s with or without timestamps.
+
+For a phone with neither option the proof above stands: its late packets and a live rival's are the same bytes, so each second of safety is a second of waiting.

@@ -18,7 +18,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [dead_member_of_a_bundle_goes_unseen](dead_member_of_a_bundle_goes_unseen.md) | A balancer stays although one link of its bundle is dead (open) |
 | [dense_deadline_runs_late](dense_deadline_runs_late.md) | A deadline on a dense backend runs late |
 | [drain_overruns_without_a_quorum](drain_overruns_without_a_quorum.md) | A drain runs past its deadline without a quorum |
-| [few_ports_starve_a_backend](few_ports_starve_a_backend.md) | A backend that the hash starves is not helped |
 | [firewall_on_a_second_service_goes_unseen](firewall_on_a_second_service_goes_unseen.md) | A balancer stays while its firewall bars a further service (open) |
 | [firewall_refuses_after_connect](firewall_refuses_after_connect.md) | A client connects before the backend's firewall refuses it |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
@@ -111,9 +110,11 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [cap_counts_closed_connections](cap_counts_closed_connections.md) | A cap turns phones away from a backend that is far under it |
 | [cap_in_another_pool_stops_correction](cap_in_another_pool_stops_correction.md) | A cap in one pool stopped the correction of shares in all |
 | [cap_resets_connected_phones](cap_resets_connected_phones.md) | A cap resets phones that have connected |
+| [cap_strands_phones_beside_room](cap_strands_phones_beside_room.md) | A capped backend connected phones that it could not serve, while others had room |
 | [capture_hides_a_gap](capture_hides_a_gap.md) | A capture hides a gap |
 | [claims_starve_a_detour](claims_starve_a_detour.md) | Pages of claims used up a relay's budget |
 | [clone_passes_for_a_reboot](clone_passes_for_a_reboot.md) | A clone with the same machine ids passed for a reboot |
+| [closed_listener_lets_two_answer](closed_listener_lets_two_answer.md) | A server's restart let a second backend answer |
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [common_hang_up_hides_a_faulty_server](common_hang_up_hides_a_faulty_server.md) | A hang-up of the whole pool hid a server that did not recover |
 | [connect_by_the_wrong_clock](connect_by_the_wrong_clock.md) | The command's connection timed out by the wrong clock |
@@ -125,6 +126,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [cookie_test_at_a_periods_start](cookie_test_at_a_periods_start.md) | A test of old cookies failed in the first 3 s of every 35 minutes |
 | [corrupt_rst_cancels_handshake](corrupt_rst_cancels_handshake.md) | One flipped bit called off a handshake |
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
+| [crash_costs_clients_three_seconds](crash_costs_clients_three_seconds.md) | Each client that dialled a crashed backend waited 3 s |
 | [crossed_reset_stays_listed](crossed_reset_stays_listed.md) | A connection that its phone reset stayed among the living |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
@@ -185,6 +187,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [far_controller_never_rejoins](far_controller_never_rejoins.md) | A distant controller never rejoined |
 | [feed_refreshes_grow_etcd](feed_refreshes_grow_etcd.md) | Each refresh of a block list grows etcd's memory |
 | [few_fakes_stall_one_phone](few_fakes_stall_one_phone.md) | A thousand fakes a second stalled a chosen phone |
+| [few_ports_starve_a_backend](few_ports_starve_a_backend.md) | A backend that the hash starves is not helped |
 | [filter_on_merger_hangs_uploads](filter_on_merger_hangs_uploads.md) | Another filter on `hover-merged` hangs every upload |
 | [filter_on_own_device_hides_gate](filter_on_own_device_hides_gate.md) | Another filter on `hover0` stops every reply |
 | [firewall_drops_multicast](firewall_drops_multicast.md) | A firewall that drops multicast hung every phone |
@@ -199,6 +202,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [flood_cancels_a_slow_start](flood_cancels_a_slow_start.md) | A SYN flood cancelled a slow start |
 | [flood_imitates_phones](flood_imitates_phones.md) | A flood that imitates phones delays their greeting |
 | [flood_leaves_phones_unaccepted](flood_leaves_phones_unaccepted.md) | A small flood left connected phones unaccepted |
+| [flood_lets_two_backends_answer](flood_lets_two_backends_answer.md) | In a flood, a change let two backends answer |
 | [flood_on_removed_service_is_charged_to_default](flood_on_removed_service_is_charged_to_default.md) | A flood on a service that was being removed was charged to the default one |
 | [flood_outlives_itself](flood_outlives_itself.md) | A starved balancer worked through a flood long after it |
 | [flood_reopens_closed](flood_reopens_closed.md) | After a flood a late segment reopened a closed connection |
@@ -208,6 +212,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [floods_first_second_hides_phones](floods_first_second_hides_phones.md) | A phone that dials in a flood's first second is never greeted |
 | [forced_removal_ignores_deadline](forced_removal_ignores_deadline.md) | A forced removal drops its deadline without a word |
 | [forced_removal_leaves_unaccepted_phones](forced_removal_leaves_unaccepted_phones.md) | A forced removal never reset a client that no server had accepted |
+| [forced_removal_lets_two_backends_answer](forced_removal_lets_two_backends_answer.md) | A forced removal in mid-handshake let a second backend answer |
 | [forced_removal_tells_nobody](forced_removal_tells_nobody.md) | A forced removal told nobody |
 | [forced_removal_trusts_old_drain](forced_removal_trusts_old_drain.md) | A forced removal took a drain that was called off for its confirmation |
 | [foreign_backup_restored](foreign_backup_restored.md) | Another fleet's backup was restored |
@@ -218,6 +223,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [former_backends_stall_changes](former_backends_stall_changes.md) | With many former backends, adds stall every controller |
 | [former_gate_stops_resets](former_gate_stops_resets.md) | The silent gate of a port's last connection stops the reset of its next |
 | [former_gate_takes_offers](former_gate_takes_offers.md) | A 0.4.0 gate took the SYNs that were only offered to it |
+| [fragment_flood_harms_other_services](fragment_flood_harms_other_services.md) | A flood of fragments on one service dropped the others' |
 | [fragment_flood_stalls_phones](fragment_flood_stalls_phones.md) | One source's fragments crowded out everyone's |
 | [fragmented_reply_shows_clock](fragmented_reply_shows_clock.md) | A fragmented reply carried the socket's real clock |
 | [frozen_worker](frozen_worker.md) | A frozen worker among many was found late |
@@ -369,6 +375,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [old_backend_reads_live](old_backend_reads_live.md) | A port's last backend read its next connection's bytes |
 | [old_backend_resets_live](old_backend_resets_live.md) | A port's last backend reset its next connection |
 | [old_backup_takes_fleet_back](old_backup_takes_fleet_back.md) | An old backup took the fleet back |
+| [old_copy_stops_the_offer](old_copy_stops_the_offer.md) | A balancer that had seen a SYN long ago ignored its peers' copies |
 | [old_disk_forgets_drain](old_disk_forgets_drain.md) | A drained backend that booted from an old disk took phones |
 | [old_disk_waits_for_former_controllers](old_disk_waits_for_former_controllers.md) | A controller with an old disk waits for controllers that left long ago |
 | [old_disks_undo_requests](old_disks_undo_requests.md) | After a boot from old disks, a restore gets the order of requests wrong |
@@ -408,6 +415,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [paused_gate_answers_after_its_drain](paused_gate_answers_after_its_drain.md) | A paused gate answered repeated SYNs after its drain had succeeded |
 | [paused_gate_resets_after_undrain](paused_gate_resets_after_undrain.md) | A gate that was paused went on resetting phones after an `undrain` |
 | [phone_that_reboots](phone_that_reboots.md) | A device on lwIP was served only at its first few boots |
+| [pools_last_gate_is_not_awaited](pools_last_gate_is_not_awaited.md) | When a pool's last gate fell silent, another pool answered its SYNs |
 | [port_pushes_out_spent_cookie](port_pushes_out_spent_cookie.md) | A port's own next 31 connections push out its spent cookie |
 | [power_cut_forgets_kept_changes](power_cut_forgets_kept_changes.md) | A power cut forgets which changes to keep |
 | [power_cut_hides_a_founding](power_cut_hides_a_founding.md) | After a founding and a power cut, the old fleet's backup undoes later requests |
@@ -445,6 +453,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [refounding_meets_old_member](refounding_meets_old_member.md) | An old member took its seat in a new cluster |
 | [refused_merge_is_silent](refused_merge_is_silent.md) | A merge that is refused drops acknowledged adds |
 | [reload_hides_wrong_flow_key](reload_hides_wrong_flow_key.md) | A reload hid a wrong flow key |
+| [remembered_syns_collide](remembered_syns_collide.md) | Two SYNs that hashed alike pushed each other out of memory |
 | [removal_restarts_deadline](removal_restarts_deadline.md) | Restarts began a dead backend's deadline again |
 | [remove_passes_a_wrong_address](remove_passes_a_wrong_address.md) | `remove --wait` passes a mistyped address |
 | [remove_wait_passes_island](remove_wait_passes_island.md) | `remove --wait` succeeded while an island took phones |
@@ -489,6 +498,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [retiring_takes_every_gate](retiring_takes_every_gate.md) | Retiring one backend takes every gate away |
 | [retry_makes_deadline_late](retry_makes_deadline_late.md) | A command's own retries made a deadline late |
 | [retry_shortens_another_drain](retry_shortens_another_drain.md) | A retry cut another request's drain short |
+| [returning_backend_answers_twice](returning_backend_answers_twice.md) | A backend that returned answered SYNs that another had answered |
 | [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |

@@ -6,4 +6,4 @@
 - **Fix:** The balancer drops that copy until the gate says that it has stopped accepting. An informed gate would have dropped it too.
 - **Test:** `tests/finds/known/test_paused_gate_answers_after_its_drain.py`.
 - **Cost:** A phone whose first SYN was lost just then can wait 4 s.
-- **Status:** A copy that comes by another balancer is still offered to that gate, which answers it.
+- **By another balancer:** Such a copy was still offered to that gate. Now [the peers are asked](../syn-copies.md#gates-that-are-lost), and it waits if one has had it. `AGateThatIsRemovedOrMissesItsDrainIsSentNoCopyOfAPeersSynAndNorIsAnother` in `tests/unit/balancer_health_test.cpp` shows that.
