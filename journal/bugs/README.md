@@ -470,6 +470,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [reprieves_die_with_process_and_folder](reprieves_die_with_process_and_folder.md) | A connected phone was refused once its gate had lost its process and its folder |
 | [reset_for_keepalive_ignored](reset_for_keepalive_ignored.md) | A reset in answer to a keepalive was bounced |
 | [resets_go_on_after_removal_is_called_off](resets_go_on_after_removal_is_called_off.md) | Resets went on after a service's removal was called off |
+| [resized_table_forgets_a_move](resized_table_forgets_a_move.md) | A table that changed size forgot the move before that |
 | [restart_after_flood_never_greets](restart_after_flood_never_greets.md) | A gate that restarts after a small flood never greets a waiting phone |
 | [restart_between_key_files](restart_between_key_files.md) | A controller that restarts between two key files refuses every later reload |
 | [restart_forgets_island](restart_forgets_island.md) | A restarted controller called a drain on an island a success |

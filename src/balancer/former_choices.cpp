@@ -64,9 +64,16 @@ std::vector<BackendId> FormerChoices::in_resized_tables(const Arrival& syn, Door
   if (found == slots_.end()) return gates;
   for (const auto& [mark, slots] : found->second) {
     for (uint32_t attempt = 0; attempt < table_attempts && tables_.moves.is_recent(mark); ++attempt) {
-      const BackendId gate = slots[scale(bits_for_attempt(tables_, syn.hash, attempt), slots.size())];
-      gates.push_back(gate);
-      if (!may_have_been_shut(tables_, door, gate)) break;
+      const uint32_t slot = scale(bits_for_attempt(tables_, syn.hash, attempt), slots.size());
+      const auto first = std::ssize(gates);
+      gates.push_back(slots[slot]);
+      // The moves that came before the new size are marked by the slots of this one.
+      for (const uint32_t moves_ago : {0, 1}) {
+        const Moves::Former former = tables_.moves.of_slot(Moves::slot_for(door.pool, slot), moves_ago);
+        if (former.is_recent) gates.push_back(former.gate);
+      }
+      const auto was_shut = [&](BackendId gate) { return may_have_been_shut(tables_, door, gate); };
+      if (std::none_of(gates.begin() + first, gates.end(), was_shut)) break;
     }
   }
   return gates;
