@@ -154,6 +154,8 @@ But fewer need be placed. From a gate's first missed poll or knock, a new SYN is
 Fakes used up the offers, and real SYNs were then placed without one. Dropping all of those would shut a drained backend's slots for 8 s with a few thousand fakes a second.
 So beyond the budget a moved SYN is dropped once, and gets an offer from a second budget when it comes again. Its mark is kept with those of the lookups that a flood puts off, since every fake writes to the memory of recent SYNs.
 
+At first any SYN beyond the budget was dropped, and unit tests that send a burst of 5,000 just after a change failed. So the budget must have been short for 30 ms.
+
 An offer's bounce used to spend the same budget. A starting balancer, which offers a SYN to about 11 gates in a busy fleet, thus ran out at 180 SYNs a second. Bounces now draw on the 40,000 a second for SYNs that are passed on.
 
 ## Counting second answers

@@ -28,6 +28,8 @@ constexpr uint32_t fragments_per_address_per_second = 200;
 // A thread that is late for its ticks has no time for a flood's lookups, which would stand in front of real phones'.
 constexpr Duration longest_paid_tick = 20ms;
 
+constexpr Duration longest_burst = 30ms;
+
 // The filter passes one fake in 60, so a flood that is just short of being taken for one draws 4,000 lookups a second.
 constexpr uint32_t calm_per_second = 250'000;
 constexpr uint32_t second_tries_per_second = 50'000;
@@ -88,6 +90,9 @@ void Allowances::tick(Duration elapsed, Engine first) {
     top_up(set[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? early_per_second : 0, elapsed);
   }
   for (Credits& credits : tables_.credits) {
+    Duration& short_for = short_of_offers_for_.at(&credits - tables_.credits);
+    short_for = credits.claimed_syns.left() == 0 ? short_for + std::min(elapsed, longest_paid_tick) : Duration{};
+    credits.lacks_offers.set(short_for >= longest_burst);
     top_up(credits.handshakes, handshakes_per_second, elapsed);
     top_up(credits.doubts, doubts_per_second, elapsed);
     top_up(credits.claimed_syns, claimed_syns_per_second, std::min(elapsed, longest_paid_tick));

@@ -43,6 +43,18 @@ std::vector<Thing> roomiest(const std::vector<Thing>& things, auto is_full) {
   return roomy.empty() ? things : roomy;
 }
 
+// Whether a member opens a door at which another has been taking SYNs. Gates that start together do not count.
+bool has_reopened(const Tables& tables, std::span<const Backend> pool, std::span<const uint32_t> doors_open) {
+  uint32_t opening = 0;
+  uint32_t served = 0;
+  for (const Backend& member : pool) {
+    const uint32_t before = tables.open_doors[index_of(member.id)].get();
+    opening |= doors_open[index_of(member.id)] & ~before;
+    served |= tables.moves.has_changed_doors_within(member.id, 1'000) ? 0 : before;
+  }
+  return (opening & served) != 0;
+}
+
 Split split_among(std::vector<Directory::Share> shares) {
   Split split{};
   if (shares.empty()) {
@@ -189,6 +201,7 @@ void HealthBoard::publish() {
       if (!best.backends.empty() && std::ranges::all_of(best.backends, is_booked)) full_doors |= index.bit();
       ranks.back().at(at.index) = best.rank;
     }
+    if (is_informed_ && has_reopened(tables_, pool.members, doors_open)) tables_.moves.note_reopening(pool.number);
     tables_.full_doors[pool.number].set(full_doors);
     tables_.is_capped[pool.number].set(std::ranges::all_of(pool.members, [&](const Backend& member) {
       return member.state != BackendState::active || set_->terms_of(member.id).max_connections != 0;

@@ -473,7 +473,7 @@ HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const
       view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
         found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
       });
-  return found || !are_all;
+  return found || (!are_all && view.tables().moves.has_reopened(arrival.to.door.pool));
 }
 
 // Whether a gate that may have answered a SYN can no longer be left to deal with its copy: it is silent, has left the
@@ -544,8 +544,9 @@ HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
   return {.errand = Errand::claimed_syn};
 }
 
-// Unless the verdict refers or drops the SYN, it goes without offers. When they are short, a SYN whose place has moved
-// must come twice to get them, which a phone's does and most fakes do not. One that has had an offer has paid already.
+// Unless the verdict refers or drops the SYN, it goes without offers. While they stay short, a SYN whose place has
+// moved must come twice to get them, which a phone's does and most fakes do not. One that has had an offer has paid
+// already.
 template <typename View>
 HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bool has_moved) {
   Credits& credits = view.credits(arrival.to.service);
@@ -553,6 +554,7 @@ HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bo
   if ((arrival.bounced && credits.roaming_syns.spend()) || credits.claimed_syns.spend()) return referral;
   if (!has_moved || arrival.bounced || view.tables().moves.is_new()) return {};
   if (credits.passed_up.spend()) return referral;
+  if (!credits.lacks_offers.get()) return {};
   if (!view.tables().turned_away.comes_again(arrival.hash)) return Verdict::drop(Drop::over_budget);
   return credits.sought_syns.spend() ? referral : Verdict{};
 }
@@ -600,14 +602,18 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   }
   const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
   if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
+  if (label.leg == Leg::bounce) return note_placed(view, arrival, placed);
   const bool insists = is_past_offers(view, arrival, last);
-  // A peer may have had a copy answered meanwhile, by another table.
-  if (insists && !arrival.bounced && tables.moves.any() && view.credits(arrival.to.service).sought_syns.spend())
-    return {.errand = Errand::claimed_syn};
-  if (label.leg == Leg::bounce || insists) return note_placed(view, arrival, placed);
-  if (may_be_peers(last, arrival) && follows_loss<recent_attempts>(tables, arrival.hash, arrival.to.door, placed))
-    return seek_copy(view, arrival);
-  const bool has_moved = (!last.is_known || last.was_offered) && may_have_moved(view, arrival, placed);
+  const bool is_lost = (insists || may_be_peers(last, arrival)) &&
+                       follows_loss<recent_attempts>(tables, arrival.hash, arrival.to.door, placed);
+  if (is_lost && !insists) return seek_copy(view, arrival);
+  const bool has_moved =
+      is_lost || ((insists || !last.is_known || last.was_offered) && may_have_moved(view, arrival, placed));
+  if (insists) {
+    // A peer may have had a copy answered meanwhile, by another table.
+    if (has_moved && view.credits(arrival.to.service).sought_syns.spend()) return {.errand = Errand::claimed_syn};
+    return note_placed(view, arrival, placed);
+  }
   if (is_claimed || has_moved) {
     if (const Verdict verdict = ask_for_offers(view, arrival, has_moved);
         verdict.errand != Errand::none || verdict.reason != Drop::none)

@@ -55,6 +55,10 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_changed_pool(BackendId gate) const {
     return is_recent(pools_[bounded(index_of(gate), max_backends)].get());
   }
+  // Whether a gate of the pool has just taken back SYNs that were falling to others.
+  [[nodiscard]] HOVER_INLINE bool has_reopened(uint32_t pool) const {
+    return is_recent(reopenings_[bounded(pool, pool_numbers)].get());
+  }
   // Whether this balancer has joined a busy fleet so lately that it may have missed a change.
   [[nodiscard]] HOVER_INLINE bool is_new() const { return is_new_.get(); }
   // Whether the flow may have drawn another pool lately, or its pool has had a table of another size. The slots' marks
@@ -85,6 +89,7 @@ class Moves {
     note_bits(splits_[entrance], ranges);
     return latest_.get();
   }
+  void note_reopening(uint32_t pool) { reopenings_[pool].set(note()); }
   Mark note_size(uint32_t pool) {
     sizes_[pool].set(note());
     return latest_.get();
@@ -130,6 +135,7 @@ class Moves {
   Shared<uint64_t> doors_[max_backends];  // | the bits of the doors that changed: 32 | mark: 32 |
   Shared<Mark> pools_[max_backends];
   Shared<Mark> sizes_[pool_numbers];
+  Shared<Mark> reopenings_[pool_numbers];
   Shared<uint64_t> splits_[DoorTable::numbers];  // | ranges_of() the lots that changed pool: 32 | mark: 32 |
   Shared<uint64_t> slots_[max_slots];            // Two marks, the later in the low half.
 };

@@ -90,10 +90,11 @@ struct alignas(64) Credits {
   Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
   Credit roaming_syns;  // Rounds in which a gate may pass a SYN on, since it is crowded.
   Credit fragments;
-  Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
-  Credit second_tries;  // Lookups for the flows that come again in a flood.
-  Credit early;         // And for those that come again while the filter cannot judge them.
-  Credit passed_up;     // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
+  Credit calm;                // Packets that nothing speaks for. Once they have used it up, this is a flood.
+  Credit second_tries;        // Lookups for the flows that come again in a flood.
+  Credit early;               // And for those that come again while the filter cannot judge them.
+  Credit passed_up;           // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
+  Shared<bool> lacks_offers;  // `claimed_syns` has run out at every tick for a while, so this is no mere burst.
   Credit fragments_by_source[sources];     // Their own shares, which come before `fragments`.
   Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
