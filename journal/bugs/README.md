@@ -128,6 +128,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [crash_after_rejoin_wedges](crash_after_rejoin_wedges.md) | A crash after a rejoin stopped changes for good |
 | [crash_costs_clients_three_seconds](crash_costs_clients_three_seconds.md) | Each client that dialled a crashed backend waited 3 s |
 | [crossed_reset_stays_listed](crossed_reset_stays_listed.md) | A connection that its phone reset stayed among the living |
+| [crowded_pool_floods_its_canary](crowded_pool_floods_its_canary.md) | A pool that was only crowded gave its clients to a canary |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
 | [cut_off_controller_keeps_the_weights](cut_off_controller_keeps_the_weights.md) | No weights came while one controller was cut off from the balancers |

@@ -203,9 +203,11 @@ void HealthBoard::publish() {
     }
     if (is_informed_ && has_reopened(tables_, pool.members, doors_open)) tables_.moves.note_reopening(pool.number);
     tables_.full_doors[pool.number].set(full_doors);
-    tables_.is_capped[pool.number].set(std::ranges::all_of(pool.members, [&](const Backend& member) {
-      return member.state != BackendState::active || set_->terms_of(member.id).max_connections != 0;
-    }));
+    // Under any other policy a gate also turns SYNs away for being over its bound.
+    tables_.is_capped[pool.number].set(
+        set_->policy.balance == Balance::weight && std::ranges::all_of(pool.members, [&](const Backend& member) {
+          return member.state != BackendState::active || set_->terms_of(member.id).max_connections != 0;
+        }));
     for (const Backend& member : pool.members)
       tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
   }
