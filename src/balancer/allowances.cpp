@@ -91,7 +91,10 @@ void Allowances::tick(Duration elapsed, Engine first) {
   }
   for (Credits& credits : tables_.credits) {
     Duration& short_for = short_of_offers_for_.at(&credits - tables_.credits);
-    short_for = credits.claimed_syns.left() == 0 ? short_for + std::min(elapsed, longest_paid_tick) : Duration{};
+    const Duration paid = std::min(elapsed, longest_paid_tick);
+    // Floods come in bursts, so the ticks between those count for less.
+    short_for =
+        std::clamp<Duration>(short_for + (credits.claimed_syns.left() == 0 ? paid : -paid / 4), {}, 4 * longest_burst);
     credits.lacks_offers.set(short_for >= longest_burst);
     top_up(credits.handshakes, handshakes_per_second, elapsed);
     top_up(credits.doubts, doubts_per_second, elapsed);
