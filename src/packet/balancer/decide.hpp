@@ -508,7 +508,7 @@ HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
     if (slots.size == 0) return false;
     const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
-    if (former.is_recent && was_just_lost(tables, former.gate)) return true;
+    if (former.is_recent && tables.is_in(door.pool, former.gate) && was_just_lost(tables, former.gate)) return true;
     const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
     if (placed.next_hop && gate == placed.label.backend) return false;
     if (was_just_lost(tables, gate)) return true;
