@@ -1,4 +1,4 @@
-"""C1. Phones behind a Linux NAT have a round trip of 2.8 s. Just after their backend has answered their SYNs, its server
+"""C1. Phones behind a NAT have a round trip of 2.8 s. Just after their backend has answered their SYNs, its server
 closes its listener for 3 s, and keeps its connections. The gate bounces the SYNs' copies although it has answered them,
 so another backend answers too. The NAT follows that answer and the phone the first. No node fails, and the router
 moves nothing. In the control the listener is away as long, but from after the last copy."""

@@ -2,8 +2,6 @@
 backend is removed by force, and the router may move the flows too. Another backend answers the second copy. The NAT
 follows that answer and the phone the first, so the phone is neither served nor reset."""
 
-import time
-
 from calls_kit import TRIGGER, fleet  # noqa: F401
 from clients_kit import Radio, begin_dialling, connected, fates
 from conftest import eventually

@@ -1,4 +1,4 @@
-"""C1, B3. Phones behind a Linux NAT have a round trip of 1.6 s, and hear nothing for their first 3.5 s. The router moves
+"""C1, B3. Phones behind a NAT have a round trip of 1.6 s, and hear nothing for their first 3.5 s. The router moves
 flows, a backend is undrained, and the router moves flows again. A balancer that placed a SYN's first copy over 3.6 s
 ago offers a later one to nobody, although another balancer has just had a copy answered. So the undrained backend
 answers too. The control leaves the first move out, so no balancer's memory is that old."""
