@@ -319,6 +319,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [long_lists_hold_up_changes](long_lists_hold_up_changes.md) | Readers of long lists hold up changes |
 | [long_log_overrules_backup](long_log_overrules_backup.md) | Old disks overrule the newest backup if its log does not reach back to them |
 | [long_log_wedges_the_store](long_log_wedges_the_store.md) | A long log wedges the store |
+| [long_report_aborts_a_balancer](long_report_aborts_a_balancer.md) | A balancer aborted when about 700 gates were detoured or had no process |
 | [long_trailer_crashes_node](long_trailer_crashes_node.md) | One request ended any node |
 | [long_user_timeout](long_user_timeout.md) | A patient server's phones were reset at their first timeouts |
 | [lossy_balancer_waits_for_ever](lossy_balancer_waits_for_ever.md) | A lossy balancer that could not hear its peer stayed in service |

@@ -37,6 +37,9 @@ constexpr Duration longest_wait_for_lost_gate = 3s;
 
 constexpr uint32_t tellings_of_a_change = 3;
 
+// A message is divided only between its fields, and a list of ids is one.
+constexpr size_t ids_per_datagram = 600;
+
 // So many claims take about two seconds to fetch (journal/claims-in-a-lost-zone.md).
 constexpr uint64_t most_connections_by_outline = 20'000'000;
 
@@ -616,12 +619,17 @@ void Balancer::report(Instant now) {
                 .wants_roll = exchange_.version()};
   status.sick_paths = paths_.sick_paths();
   status.routers = bfd_routers_;
+  const auto send = [&](const Status& part) {
+    for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, part);
+  };
   for (uint32_t index = 0; exchange_.set() && index < exchange_.set()->set.backends.size(); ++index) {
+    if (status.programs_heard.size() == ids_per_datagram)
+      send({.programs_heard = std::exchange(status.programs_heard, {})});
     // `reach` leaves out a gate that is heard by a detour, and its relay may be cut off from the controllers.
     const Route route = view_.tables().route(backend_id(index));
     if (route.programs_run || (route.detour && !route.silent)) status.programs_heard.push_back(backend_id(index));
   }
-  for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
+  send(status);
 }
 
 Explanation Balancer::explain(const Explain& request) const {

@@ -1,4 +1,6 @@
 // A cut on a busy way is found between polls, and neither a dead link nor a queue passes for one.
+#include <set>
+
 #include "unit/balancer_rig.hpp"
 
 namespace hover::testing {
@@ -89,6 +91,22 @@ TEST(Queues, ThatHoldPacketsForSecondsPassForLossOnlyOnce) {
   EXPECT_LE(carry(2s), 220);
   for (const Duration wait : {0s, 1s, 0s, 4s, 0s, 2s}) EXPECT_EQ(carry(wait), 0) << wait / 1s;
   EXPECT_GT(carry(1h), 0) << "a real loss is still found";
+}
+
+TEST(LargeFleet, EveryGateWhoseProcessIsDownIsReportedToTheControllers) {
+  BalancerRig rig(1, 1'300);
+  std::set<BackendId> heard;
+  rig.is_sent = [&](const Received& sent) {
+    if (const auto* status = std::get_if<Status>(&sent.message))
+      heard.insert(status->programs_heard.begin(), status->programs_heard.end());
+    return true;
+  };
+  for (BalancerRig::ScriptedGate& gate : rig.gates) {
+    gate.up = false;
+    gate.answers_knocks = true;
+  }
+  rig.run_for(6s);
+  EXPECT_EQ(heard.size(), rig.gates.size());
 }
 
 }  // namespace
