@@ -139,3 +139,12 @@ and `make test` runs the four seeds that had failed. A *wide* record adds servic
 three hours or seven years, either way.
 
 Seeds 301, 302, 306 and 309 then held. So did the wide seeds 401, 402 and 501 to 520, which are all that were run. The last twenty ran for 60 s each on busy cores, with 2,799 acknowledged changes and 135 losses in all.
+
+## With a tenure
+
+The wide seeds 7101 to 7120 ran once a running store [kept its requests ahead](fleet-time.md#dating-anew-field-by-field). Nineteen held, with 2,639 acknowledged changes and 134 losses.
+Seed 7105 hung, on the build before too. It kills one controller before the others have read its clock, so they rightly wait for it, while the round waited for the clients.
+A client now gives up after five such refusals, and that seed holds.
+
+A third kind of record sets every clock back by five minutes at each loss. Seed 601 broke the first build, and 607 and 609 the second, each because a list lost to a late copy.
+A model tester found the first gap as well. On the third build, 607, 609 and 611 to 617 held, which are all that were run. `make test` runs 601.

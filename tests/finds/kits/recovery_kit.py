@@ -23,6 +23,8 @@ from operator_kit import Plane
 # Each belongs to one client, and has a place in a request and in the answer to a read.
 SETTINGS = [("mtu", range(1400, 1500)), ("drain_deadline_s", range(600, 700)), ("stamps", [True, False])]
 YEARS_BEHIND = -7
+# Two controllers whose clocks differ rightly wait for the third, but its return waits for the clients.
+CLOCK_REFUSALS = 5
 ERRORS = [0, 5 / 525_600, 3 / 8760, 7]  # In years: none, five minutes, three hours and seven years.
 
 
@@ -65,13 +67,14 @@ class Writer:
 
     def ask(self, done):
         body, name, value = self.next_request()
-        body["request_id"], unsure = uuid.uuid4().hex, False
+        body["request_id"], unsure, refusals = uuid.uuid4().hex, False, 0
         for _ in range(2000):
-            status = self.plane.ask(self.draw.randrange(3), "/v1/changes", body)[0]
-            if status not in (0, 503) or done.wait(0.05):
+            status, answer = self.plane.ask(self.draw.randrange(3), "/v1/changes", body)
+            refusals += status == 503 and "clocks" in answer["error"]
+            if status not in (0, 503) or refusals == CLOCK_REFUSALS or done.wait(0.05):
                 break
             unsure = True
-        assert status in (200, 202, 404) or done.is_set(), (status, body)
+        assert status in (200, 202, 404) or refusals == CLOCK_REFUSALS or done.is_set(), (status, body)
         if status in (200, 202):  # Both are committed.
             self.allowed[name] = {value}
             self.acknowledged += 1
