@@ -29,14 +29,16 @@ Fd listen_for_phones() {
   return listener;
 }
 
+// In a mount namespace of its own, what the gate pins ends with it.
 RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& device, bool with_ipv6)
     : folder_(std::filesystem::temp_directory_path() / fmt::format("hover-bench-{:x}", random_seed())),
       keys_(make_fleet(hover, with_ipv6)),
       channel_(balancer, keys_.control, random_seed()),
       exchange_(channel_, keys_.set),
-      gate_(start_dependant({{hover, "gate", "--config", config(), "--address", to_string(backend), "--interface",
-                              device, "--state-dir", folder_ / "gate", "--threads", "1"}},
-                            folder_ / "log")) {
+      gate_(
+          start_dependant({{"unshare", "--mount", hover, "gate", "--config", config(), "--address", to_string(backend),
+                            "--interface", device, "--state-dir", folder_ / "gate", "--threads", "1"}},
+                          folder_ / "log")) {
   const BackendSet set{.counter = 1, .backends = {{.address = backend, .changed_at = 1}}};
   exchange_.adopt(sign_set(set, load_signing_keys(KeyFolder(config())).front()));
 }

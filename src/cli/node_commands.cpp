@@ -73,8 +73,10 @@ void add_node_commands(CLI::App& app) {
   gate.add_option("--on-drain", gate_flags->on_drain,
                   "Post to http://ADDRESS:PORT/PATH when a drain begins, so that the server can say goodbye")
       ->type_name("URL");
+  gate_flags->pin_dir = "/run/windhover/pins";
   gate.add_option("--pin-dir", gate_flags->pin_dir,
-                  "A folder in a BPF file system, for what must keep running while this process is down")
+                  "Where it pins the programs that must keep running while this process is down")
+      ->capture_default_str()
       ->envname("HOVER_PIN_DIR");
   gate.callback([gate_flags] {
     const LogQueue log;

@@ -19,7 +19,7 @@ struct NodeOptions {
   std::string interface;          // Where the fleet's packets arrive. If it is empty, that is found from the address.
   std::string ready_check;        // For a gate: a URL, or nothing.
   std::string on_drain;           // Likewise.
-  std::filesystem::path pin_dir;  // For a gate: a folder in a BPF file system, or nothing.
+  std::filesystem::path pin_dir;  // For a gate: a folder for a BPF file system, or nothing.
 
   // This gate's own part of that. A BPF file system allows no dot in a name.
   [[nodiscard]] std::filesystem::path pins() const {

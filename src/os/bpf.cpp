@@ -2,6 +2,9 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/magic.h>
+#include <sys/mount.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -184,6 +187,18 @@ BpfObject load_object(std::string_view elf, const std::function<void(BpfObject&)
 
 Fd BpfObject::trace_with(const char* program) const {
   return Fd(checked(bpf_raw_tracepoint_open(nullptr, program_fd(program)), "attach a BPF program to a tracepoint"));
+}
+
+void make_pin_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  if (std::filesystem::create_directories(folder, error); error) fail("make " + folder.string(), error.value());
+  struct statfs system{};
+  checked(statfs(folder.c_str(), &system), "examine " + folder.string());
+  if (system.f_type == BPF_FS_MAGIC) return;
+  if (!std::filesystem::is_empty(folder, error))
+    throw Error("{} is neither empty nor in a BPF file system", folder.string());
+  checked(mount("bpf", folder.c_str(), "bpf", MS_NOSUID | MS_NODEV | MS_NOEXEC, "mode=0700"),
+          "mount a BPF file system on " + folder.string());
 }
 
 void pin_link(const Fd& link, const std::filesystem::path& path) {

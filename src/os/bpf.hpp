@@ -82,6 +82,9 @@ class BpfObject {
 // frozen, as a CPU limiter does many times a second, and then this begins again.
 [[nodiscard]] BpfObject load_object(std::string_view elf, const std::function<void(BpfObject&)>& prepare);
 
+// Makes the folder, and mounts a BPF file system there unless it is in one. It hides no files. Throws Error.
+void make_pin_folder(const std::filesystem::path& folder);
+
 // Keeps an attachment in force after its descriptor is closed, in place of any other that is pinned at `path`. That
 // must be in a BPF file system.
 void pin_link(const Fd& link, const std::filesystem::path& path);

@@ -44,6 +44,9 @@ def test_what_is_installed_works_without_the_checkout(installed, tmp_path):
         unit = units / f"windhover-{role}.service"
         assert f"ExecStart={prefix}/bin/hover {role} " in unit.read_text()
         unit.write_text(unit.read_text().replace(f"={prefix}/bin/hover", f"={hover}"))
+        # Only a controller needs its disk in order to start, and systemd makes a private /var/tmp there each time.
+        settings = "".join(path.read_text() for path in [unit, *units.glob("windhover-.service.d/*")])
+        assert role == "controller" or not re.search("^(PrivateTmp|DynamicUser)=", settings, re.M)
         environment = {**os.environ, "SYSTEMD_UNIT_PATH": f"{units}:"}
         assert run("systemd-analyze", "verify", "--man=no", unit, env=environment, stderr=subprocess.STDOUT) == ""
         audit = run("systemd-analyze", "security", "--offline=yes", unit, env=environment)

@@ -126,6 +126,14 @@ move_to() {
   echo "the connections outlived the move to $(hover --version)"
 }
 
+# The ioctl is EXT4_IOC_SHUTDOWN, after which the file system gives only I/O errors.
+fail_disk() {
+  truncate -s 16M /run/disk
+  mkfs.ext4 -q /run/disk
+  mount -o loop /run/disk "$1"
+  python3 -c 'import fcntl, os, sys; fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, b"\2\0\0\0")' "$1"
+}
+
 exercise() {
   dial
   for unit in windhover-{controller,balancer,gate}; do
@@ -138,6 +146,10 @@ exercise() {
     restart_each "${unit#*-}"
     echo "$unit: the connections outlived a reload, a kill and a restart"
   done
+  fail_disk /var/tmp
+  restart_each balancer gate
+  umount --lazy /var/tmp
+  echo "a balancer and a gate started on a failed disk"
   for role in balancer gate; do eventually lacks_sys_admin "windhover-$role"; done
   [ "$(ip netns exec gate sysctl -n net.ipv4.conf.all.arp_announce)" = 2 ]
   ip netns exec gate hover doctor --address 10.1.0.1 | grep '^ok *filters'

@@ -353,6 +353,18 @@ void check_host() {
   }
 }
 
+// A gate that cannot pin serves all the same.
+NodeOptions with_pin_folder(NodeOptions options) {
+  try {
+    if (!options.pin_dir.empty()) make_pin_folder(options.pin_dir);
+  } catch (const Error& error) {
+    spdlog::warn("{}; so while this process is down, a socket that closes can be misjudged. See --pin-dir",
+                 error.what());
+    options.pin_dir.clear();
+  }
+  return options;
+}
+
 }  // namespace
 
 void run_gate(const NodeOptions& options) {
@@ -361,7 +373,7 @@ void run_gate(const NodeOptions& options) {
       options.ready_check.empty() ? std::nullopt : std::optional(ReadyTarget::parse(options.ready_check));
   const auto drain_target = options.on_drain.empty() ? std::nullopt : std::optional(DrainHook::parse(options.on_drain));
   check_host();
-  GateDaemon(options, keys).run(ready_target, drain_target);
+  GateDaemon(with_pin_folder(options), keys).run(ready_target, drain_target);
 }
 
 }  // namespace hover
