@@ -138,6 +138,7 @@ void Reminders::tick(Duration elapsed, Instant now) {
   const double earned = opened * earned_by_handshake;
   const double fresh = elapsed > longest_tick ? earned * (longest_tick / 1.0s) / seconds : earned;
   budget_ = std::min(budget_ + unearned_per_second * seconds + earned, most_saved + fresh);
+  watch_vacancies(elapsed);
   find_floods();
   allow_notices(seconds, opened);
   gate_.tables->waits.set(waits_per_tick);
@@ -145,7 +146,7 @@ void Reminders::tick(Duration elapsed, Instant now) {
   if (!floods_.empty() && budget_ < most_saved / 2) repeat_one_familiar(now);
   // A first repeat that is on time is the likeliest to reach a real phone, so the others leave it half of the budget.
   while (!queue_.empty() && queue_.top().at <= now) {
-    Due due = queue_.top();
+    const Due due = queue_.top();
     queue_.pop();
     const bool is_first = due.next_wait == 2 * first_wait;
     const bool is_floods = due.next_wait != Duration{} && floods_.contains(due.look);
@@ -242,7 +243,7 @@ Handshake Reminders::unfinished(const Due& due) {
 }
 
 // The handshake, if its SYN-ACK is worth repeating.
-Handshake Reminders::pending(Due& due) {
+Handshake Reminders::pending(const Due& due) {
   const uint64_t clock_ms = host_.clock_ms();
   const FlowHash hash = hash_flow(gate_.tables->key, due.flow);
   const bool repeats = due.next_wait != Duration{};
@@ -262,18 +263,29 @@ Handshake Reminders::pending(Due& due) {
   // Another phone's socket that has proved nothing may be contested, which takes this one's ACKs.
   if (socket.state == SocketState::open && (socket.phone_isn() == due.syn.isn || socket.bytes_acked != 0)) return {};
   if (!repeats || !service) return {};
-  if (!has_lost_server(due, socket)) return cached;
+  if (!has_lost_server(due.flow, socket)) return cached;
   gate_.spend(hash, cached.cookie, clock_ms);
   forget_handshake(gate_, hash, due.syn.isn, clock_ms);
   host_.send_to_phone(service, due.flow, reset_for(cached.cookie + 1));
   return {};
 }
 
-// A connected phone outlasts a restart of its server, so it takes two looks that are over half a minute apart.
-bool Reminders::has_lost_server(Due& due, const SocketView& socket) {
-  const bool lacks_listener = socket.state == SocketState::none && socket.listener == Listener::none;
-  const bool lacked_listener = std::exchange(due.lacked_listener, lacks_listener);
-  return lacks_listener && lacked_listener && due.next_wait / 2 > longest_restart;
+// A connected phone outlasts a restart of its server. So a door that is found with no listener is watched from then on.
+bool Reminders::has_lost_server(const Flow& flow, const SocketView& socket) {
+  if (socket.state != SocketState::none || socket.listener != Listener::none) return false;
+  Flow anyone = flow;
+  anyone.phone_port = 0;  // No socket has that, so a look finds the listener.
+  return vacancies_.try_emplace(door_key(flow), Vacancy{anyone}).first->second.lasted > longest_restart;
+}
+
+void Reminders::watch_vacancies(Duration elapsed) {
+  if (unfinished_.empty()) return vacancies_.clear();
+  for (auto& [door, vacancy] : vacancies_) vacancy.lasted += elapsed;
+  absl::erase_if(vacancies_, [&](const auto& vacant) {
+    const Flow& flow = vacant.second.flow;
+    const Address service = address_for(gate_, flow);
+    return !service || host_.socket(service, flow).listener != Listener::none;
+  });
 }
 
 // For one that the cache lacks. A handshake that has finished has spent its cookie.

@@ -59,9 +59,14 @@ class Reminders {
     Instant rank = Instant::min();  // When it began, unless its first repeat was late, as in a flood.
     Handshake known;                // In case the cache loses it.
     Seat* seat = nullptr;
-    bool lacked_listener = false;  // At the last look.
 
     bool operator<(const Due& other) const { return at > other.at; }
+  };
+
+  // A door that has had no listener at any tick for some time.
+  struct Vacancy {
+    Flow flow;
+    Duration lasted{};
   };
 
   using Backlog = absl::btree_multimap<Instant, Due>;  // By rank.
@@ -85,8 +90,9 @@ class Reminders {
   void find_floods();
   void allow_notices(double seconds, double opened) const;
   [[nodiscard]] Handshake unfinished(const Due& due);
-  [[nodiscard]] Handshake pending(Due& due);
-  [[nodiscard]] static bool has_lost_server(Due& due, const SocketView& socket);
+  [[nodiscard]] Handshake pending(const Due& due);
+  [[nodiscard]] bool has_lost_server(const Flow& flow, const SocketView& socket);
+  void watch_vacancies(Duration elapsed);
   [[nodiscard]] bool was_pushed_out(const Handshake& known, FlowHash hash, uint64_t clock_ms) const;
   void repeat(Due due, const Handshake& cached, Instant now);
 
@@ -101,6 +107,7 @@ class Reminders {
   absl::flat_hash_map<uint64_t, uint32_t> unfinished_;    // By the phone's address, or its /64.
   absl::flat_hash_map<uint32_t, uint32_t> by_network_;    // The same, by its network.
   absl::flat_hash_set<std::pair<Flow, uint32_t>> asked_;  // With the phone's first number, until the next is due.
+  absl::flat_hash_map<uint64_t, Vacancy> vacancies_;      // By door.
   std::vector<Flow> dropped_;
   double budget_ = most_saved;
   uint32_t opened_since_tick_ = 0;

@@ -66,6 +66,18 @@ TEST_F(Reminding, APhoneWhoseServerStaysAwayIsResetAfterAMinute) {
   EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::rst);
 }
 
+TEST_F(Reminding, APhoneOutlastsBriefRestartsOfItsServerThatMeetItsRepeats) {
+  Phone phone = next_phone();
+  phone.dial();
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    std::ignore = reminded_within(25s, phone);
+    bench.set_listener(Listener::none);
+    std::ignore = reminded_within(8s, phone);
+    bench.set_listener(Listener::ready);
+    EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::syn | tcp::ack);
+  }
+}
+
 TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
   Phone waiting = next_phone();
   Phone connected = next_phone();
