@@ -11,9 +11,13 @@
 The simulation also showed a silent new socket being opened twice, if it was moved while its handshake was still cached. Such
 an ACK is now dropped.
 
-## What is left
+## The simulation's other finds
 
-`hover-sim --services --moves` fails 2 of its first 150 seeds, and neither has been shown on real programs.
+`hover-sim --services --moves` failed 7 of its first 3,000 seeds. None was shown on real programs.
 
-- In seed 9, a new client has the address and port of a socket that is moved just then. It connects, and none of its segments is delivered.
-- In seed 149, a socket is moved long after its drain's deadline, which it should not have outlived. Counting again while a socket is away did not end that.
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 149, 1137, 1271 | After its deadline, a gate whose only socket was away asked for no more words. A backend that had left the set then stopped counting, and missed the socket's return | Such a socket still counts as one to close |
+| 528, 841 | A new client's SYN was answered while the socket of its address and port was away. The restored socket then held them for good | A restored socket can be [contested](../two-phones.md), like a new one |
+| 1150 | A silent socket was moved after a flood had pushed its handshake out of the cache, and its client's next ACK opened a second | While a socket is away, only a cached handshake opens another |
+| 478 | The checker did not know that a paced drain's word also serves at the deadline | It does |

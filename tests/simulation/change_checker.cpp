@@ -76,9 +76,7 @@ void ChangeChecker::rebalance_requested(uint32_t rate) {
 
 const char* ChangeChecker::closed_by_gate(Ipv4 backend) {
   if (is_past_deadline(backend)) return "connections closed at a deadline";
-  const auto is_spreading = [&](const Drain& drain) {
-    return may_have_word(drain.requested + drain.shortest - drain.spread, drain.return_acknowledged);
-  };
+  const auto is_spreading = [&](const Drain& drain) { return may_spread(drain); };
   if (std::ranges::any_of(drains_.at(number_of(backend)), is_spreading)) return "connections closed by a paced drain";
   closed_by_rebalance(backend);
   return "connections closed by a rebalance";
@@ -102,6 +100,16 @@ bool ChangeChecker::may_have_word(Instant from, Instant until) const {
 bool ChangeChecker::is_past_deadline(Ipv4 backend) const {
   return std::ranges::any_of(drains_.at(number_of(backend)), [&](const Drain& drain) {
     return may_have_word(drain.requested + drain.shortest, drain.return_acknowledged);
+  });
+}
+
+bool ChangeChecker::may_spread(const Drain& drain) const {
+  return may_have_word(drain.requested + drain.shortest - drain.spread, drain.return_acknowledged);
+}
+
+bool ChangeChecker::may_close_all(Ipv4 backend) const {
+  return std::ranges::any_of(drains_.at(number_of(backend)), [&](const Drain& drain) {
+    return time_.now() >= drain.requested + drain.shortest && may_spread(drain);
   });
 }
 

@@ -46,6 +46,8 @@ class ChangeChecker {
 
   // Whether a quorum can lately have found a drain of this backend standing, and past its deadline.
   [[nodiscard]] bool is_past_deadline(Ipv4 backend) const;
+  // Also if only the word for a paced drain is still good when the deadline comes.
+  [[nodiscard]] bool may_close_all(Ipv4 backend) const;
   // Whether a drain is in force that is certainly past it.
   [[nodiscard]] bool is_overdue(Ipv4 backend) const;
   [[nodiscard]] bool is_active_since(Ipv4 backend, Instant since) const;
@@ -74,6 +76,7 @@ class ChangeChecker {
   };
 
   [[nodiscard]] bool may_have_word(Instant from, Instant until) const;
+  [[nodiscard]] bool may_spread(const Drain& drain) const;
   void closed_by_rebalance(Ipv4 backend);
   [[nodiscard]] const Drain* drain_in_force(Ipv4 backend) const;
   [[nodiscard]] bool had_time(Ipv4 node, Instant since, Duration allowed) const;

@@ -101,8 +101,10 @@ void ServerKernel::move_sockets() {
   const Instant now = clock_.now();
   for (auto next = away_.begin(); next != away_.end();) {
     const auto found = next++;
-    if (world_.changes.is_past_deadline(address_)) world_.calls.release(found->second.tag);
-    if (now >= found->second.back_at) sockets_.insert(away_.extract(found));
+    if (world_.changes.may_close_all(address_)) world_.calls.release(found->second.tag);
+    if (now < found->second.back_at) continue;
+    world_.time.trace("{} restores the socket of port {}", address_, found->first.phone_port);
+    sockets_.insert(away_.extract(found));
   }
   if (sockets_.empty() || !world_.dice.chance(0.02)) return;
   const auto found = std::next(sockets_.begin(), static_cast<ptrdiff_t>(world_.dice.below(sockets_.size())));

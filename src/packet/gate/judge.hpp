@@ -275,7 +275,8 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   // The phone is connected already, so it waits for room. Its handshake is kept, and its SYN-ACK repeated.
   if (socket.listener != Listener::ready || tables.turnstile.is_full()) return judgement.drop(Drop::not_opened);
   // Its socket was moved before the gate had seen it, and so before the handshake was struck from the cache.
-  if (socket.is_away && finish.cached.state() == Handshake::State::opening) return judgement.drop(Drop::no_owner);
+  if (socket.is_away && (!finish.is_certain() || finish.cached.state() == Handshake::State::opening))
+    return judgement.drop(Drop::no_owner);
   // Two cores that each ended the remnant could leave a firewall with the one's handshake, and TCP with the other's.
   const bool has_turn = in.step >= Step::reset_remnant && in.step <= Step::reset_again;
   if (!has_turn && !detail::take_turn(gate, in.hash, finish, packet.ack - 1, now_ms)) {
@@ -353,7 +354,8 @@ template <typename Parts>
 HOVER_INLINE void judge_with(const SocketView& socket, const Packet& packet, Parts& parts) {
   if (packet.opens()) return parts.answer_syn();
   const bool fits = !packet.has(tcp::syn) && socket.owns(Numbers::of(packet));
-  const bool may_open = socket.state != SocketState::open || (!fits && socket.bytes_acked == 0 && !socket.is_restored);
+  // Another phone's SYN may have been answered before the socket opened, or while it was being moved.
+  const bool may_open = socket.state != SocketState::open || (!fits && (socket.bytes_acked == 0 || socket.is_restored));
   if (may_open && parts.finishes()) return socket.state == SocketState::open ? parts.dispute() : parts.open_socket();
   if (fits) return parts.deliver();
   parts.refuse();
