@@ -375,5 +375,16 @@ A fourth ran it while the fixes for those landed.
 | 42002 | Five own calls at the wrong pool, before that was fixed |
 | 42004, with an upgrade | Eight hangs after [second answers](bugs/moved_slot_forgets_passed_syns.md). Also what 0.6.0 does to own calls, and phones not reset |
 | 42006 | Four phones not reset, three of them answered twice after a forced removal |
-| 42007, with an upgrade | Second answers and stalls. **Two established connections hung for good as a backend's firewall came back on.** Two attempts did not repeat that |
+| 42007, with an upgrade | Second answers and stalls. **Two established connections hung for good as a backend's firewall came back on.** See [below](#the-firewall-that-came-back) |
 | 42010 | Three aborted phones were never reset after their backends lost their disks. Three second answers, and two late greetings |
+
+## The firewall that came back
+
+The record of seed 42007 is lost, so we repeated its faults with [a script](experiments/firewall_switching.py). 64 clients call through a gate or past it, half of them from one port each.
+The backend's firewall goes off and on every few seconds, and the gate is upgraded from 0.6.0 meanwhile.
+
+In four runs, three with the upgrade, 3 of 767 connections through the gate hung, and 4 of 805 that passed no gate.
+
+Each hung connection had a sound socket, and a tracking entry in `TIME_WAIT`. The port's previous connection had left that entry, and the new one had opened while no rule tracked anything.
+When tracking resumes, Linux refreshes only the entries of established connections. So the firewall drops every packet as invalid until the entry's two minutes are over, which outlasts a run.
+The gate has no part in it. That fits the lost record, whose phones reuse ports, but cannot be proved of it.
