@@ -55,15 +55,26 @@ masquerading chose the called address as the source, since Linux prefers that: `
 
 IPv4 refuses a reply whose source is local. The first form set `src_valid_mark`, so that the mark counted in that check too.
 A model tester showed that this [silences a transparent proxy](bugs/transparent_proxy_loses_its_upstream.md), so replies now come by the loopback.
-The same tester saw `use_oif_addrs_only` move a host's own calls off its address on `lo`. It is now set only where there is no such address.
+The same tester saw `use_oif_addrs_only` move a host's own calls off its address on `lo`. It is now set only on an uplink with a preferred global address, which the host would choose anyway (RFC 6724, rule 5).
 
 A filter needs a qdisc, and [a container's runtime may want its own](bugs/gate_takes_a_containers_ingress_qdisc.md). So only bridges get a filter, and other devices a pinned tcx link.
 
+## A call that lacks its mark
+
+A firewall can replace the mark, and a new container's device gets its program only at the gate's next tick, or
+[once the process is back](bugs/new_container_meets_wrong_pool.md). The host's listener then answers. So the gate drops any SYN-ACK
+from a far door to a guest. A guest is one whose call is on record, or that no router or fleet's device leads to. It also resets the half-open socket. Without that, 5 of 8 first calls hung for good, since the socket and the firewall's entry held their later SYNs on the host.
+
+With `br_netfilter`, the firewall comes before the gate's filter, and only the reply loses its mark. It is then routed into the gate's device, which passes it on unchanged. We noticed that only because a new test passed without its fix.
+
+Dropping every such SYN-ACK would be simpler. But in a migration an older balancer sends phones to a host whose gate serves none yet.
+
 ## What is left
 
-- A firewall that replaces the mark undoes this. The gate then drops its host's SYN-ACK at another pool's door, but a pool with 0% answers.
-- A container's IPv6 calls hang if they are masqueraded, and the host has a global address on another device than its uplinks, or none on those.
-- The host's own [calls that are bound to a device](bugs/bound_call_hangs_at_a_shared_address.md) hang.
+- A firewall that replaces the mark makes containers' calls to far doors hang. No other field that a routing rule can match is both free and writable, and nothing of the gate's runs between the firewall and the routing.
+- A container's IPv6 calls hang if they are masqueraded, and the uplink has no preferred global address. With `use_oif_addrs_only` the host's own calls then lose their source, as `test_a_host_with_containers_keeps_its_choice_of_an_ipv6_source` shows.
+- [A NAT rule for all local addresses](bugs/published_port_takes_own_calls.md) comes before the gate.
+- [IPv6 calls that are bound to a device](bugs/bound_call_hangs_at_a_shared_address.md) fail a firewall's reverse-path check.
 
 ## What it costs
 

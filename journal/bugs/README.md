@@ -33,6 +33,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |
 | [partly_failing_server_stays](partly_failing_server_stays.md) | A server that fails under half of its clients stays (open) |
+| [published_port_takes_own_calls](published_port_takes_own_calls.md) | A published port takes the host's calls to another pool |
 | [resumed_snapshot_votes](resumed_snapshot_votes.md) | A controller that resumes from a snapshot votes |
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
 | [scanners_syn_holds_a_drain](scanners_syn_holds_a_drain.md) | One unanswered SYN holds an empty drain until its deadline |
@@ -101,6 +102,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [bound_servers_reply_is_cut_short](bound_servers_reply_is_cut_short.md) | A short outage cuts the reply of a server that is bound to a device |
 | [bridge_netfilter_hangs_phones](bridge_netfilter_hangs_phones.md) | A bridge with netfilter hung every phone |
 | [brief_cut_moves_heirs_into_own_zone](brief_cut_moves_heirs_into_own_zone.md) | A brief cut moved a zone's heirs into that zone |
+| [brief_restart_resets_unaccepted](brief_restart_resets_unaccepted.md) | A server's brief restart resets connected clients |
 | [broken_etcd_pauses_the_others](broken_etcd_pauses_the_others.md) | A controller that could not serve kept pausing the others |
 | [burst_of_loss_takes_a_balancer_out](burst_of_loss_takes_a_balancer_out.md) | A burst of loss that has ended takes a balancer out for 30 s |
 | [calling_off](calling_off.md) | Every order against every way of calling it off |
@@ -118,6 +120,10 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [closed_phone_forgotten](closed_phone_forgotten.md) | A phone that missed its FIN was forgotten |
 | [common_hang_up_hides_a_faulty_server](common_hang_up_hides_a_faulty_server.md) | A hang-up of the whole pool hid a server that did not recover |
 | [connect_by_the_wrong_clock](connect_by_the_wrong_clock.md) | The command's connection timed out by the wrong clock |
+| [containers_calls_keep_a_failing_server_in](containers_calls_keep_a_failing_server_in.md) | A container's calls keep another host's failing server in |
+| [containers_calls_lift_the_cap](containers_calls_lift_the_cap.md) | A container's calls lift its host's cap |
+| [containers_first_call_meets_wrong_pool](containers_first_call_meets_wrong_pool.md) | A container's first call reaches the wrong pool |
+| [containers_replies_need_forwarding_on_lo](containers_replies_need_forwarding_on_lo.md) | Containers' calls hang where only some devices forward |
 | [contest_outruns_phone](contest_outruns_phone.md) | A phone that hears every challenge loses its socket |
 | [controller_overrules_silent_balancer](controller_overrules_silent_balancer.md) | The controllers overrule a silent balancer by themselves |
 | [controller_restart_ends_slow_start](controller_restart_ends_slow_start.md) | A controller's restart ended a slow start |
@@ -158,6 +164,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [drain_not_written_down](drain_not_written_down.md) | A drain was confirmed though it was not on disk |
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
 | [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
+| [drained_host_takes_its_containers_calls](drained_host_takes_its_containers_calls.md) | A drained host takes its containers' calls, and resets them |
 | [draining_gate_invites_phones](draining_gate_invites_phones.md) | A draining gate connected new phones |
 | [driver_refuses_with_enomem](driver_refuses_with_enomem.md) | A driver's ENOMEM left a balancer announced and not forwarding |
 | [drivers_reason_is_hidden](drivers_reason_is_hidden.md) | The log dropped a driver's reason for refusing XDP |
@@ -236,6 +243,8 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |
 | [gate_misses_a_services_closing](gate_misses_a_services_closing.md) | A gate that missed all of `closing` never reset that service's clients |
 | [gate_out_of_descriptors](gate_out_of_descriptors.md) | A gate that could open no file reset phones |
+| [gate_pins_nothing_by_default](gate_pins_nothing_by_default.md) | A gate that is started by hand pins nothing |
+| [gate_restart_resets_containers_calls](gate_restart_resets_containers_calls.md) | A gate's restart resets containers' calls |
 | [gate_takes_a_containers_ingress_qdisc](gate_takes_a_containers_ingress_qdisc.md) | A gate takes the qdisc that a container's runtime needs |
 | [gate_withdraws_its_hosts_balancer](gate_withdraws_its_hosts_balancer.md) | A gate made its host's balancer withdraw |
 | [gates_never_learn_of_new_controllers](gates_never_learn_of_new_controllers.md) | Gates never learnt the addresses of new controllers |
@@ -303,6 +312,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [later_filter_hides_gate](later_filter_hides_gate.md) | Another traffic-control filter hides the gate's |
 | [later_segment_draws_reset](later_segment_draws_reset.md) | A handshake's later segment passes for a void cookie, and its phone is reset |
 | [later_segment_resets_phone](later_segment_resets_phone.md) | A segment 16,381 bytes into a first flight resets its phone |
+| [later_uplink_loses_own_calls](later_uplink_loses_own_calls.md) | Own calls hang on an uplink that is routed after the gate's start |
 | [leap_strands_an_upload](leap_strands_an_upload.md) | An upload hung while its gate's process was down |
 | [leaps_stall_downloads](leaps_stall_downloads.md) | Fast downloads without stamps stalled while their gate's process was down |
 | [leavers_are_not_asked](leavers_are_not_asked.md) | The controller that stays does not always ask the leavers |
@@ -363,6 +373,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [new_boot_id_resets_live_phones](new_boot_id_resets_live_phones.md) | A gate's restart under another boot id had its live clients reset |
 | [new_cap_comes_a_tick_late](new_cap_comes_a_tick_late.md) | A backend that is added with a cap exceeds it |
 | [new_deadline_leaves_a_service_closing](new_deadline_leaves_a_service_closing.md) | A new deadline left a service closing |
+| [new_container_meets_wrong_pool](new_container_meets_wrong_pool.md) | A new container's call reaches the wrong pool |
 | [new_gate_takes_default_address](new_gate_takes_default_address.md) | Starting a gate resets its host's calls to the default service |
 | [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
 | [new_service_deadline_reads_as_no_change](new_service_deadline_reads_as_no_change.md) | A command said "Already so", and reset every client |
@@ -384,6 +395,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [old_drain_cut_short](old_drain_cut_short.md) | A new deadline cut short a drain that 0.3.0 began |
 | [old_gate_after_finish](old_gate_after_finish.md) | A 0.5.0 gate that joined a fleet in format 2 read as healthy |
 | [old_last_disk_splits_store](old_last_disk_splits_store.md) | A last disk on 0.4.0 split the store in mid-upgrade |
+| [old_record_resets_containers_calls](old_record_resets_containers_calls.md) | Old records reset a container's calls |
 | [old_removal_spoils_a_drain](old_removal_spoils_a_drain.md) | A removal that was called off in a lost history spoils a later drain or apply |
 | [old_set_closes_a_service](old_set_closes_a_service.md) | An old set closes a service whose removal was called off |
 | [old_set_undoes_a_new_start](old_set_undoes_a_new_start.md) | An unlisted balancer's old set undoes what a new founding was asked |
@@ -454,6 +466,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [redirected_container_call_hangs](redirected_container_call_hangs.md) | A container's call hangs if its host redirects it to a proxy |
 | [refounding_meets_old_member](refounding_meets_old_member.md) | An old member took its seat in a new cluster |
 | [refused_merge_is_silent](refused_merge_is_silent.md) | A merge that is refused drops acknowledged adds |
+| [relaying_strands_containers_calls](relaying_strands_containers_calls.md) | Relayed replies never reach the host's own containers |
 | [reload_hides_wrong_flow_key](reload_hides_wrong_flow_key.md) | A reload hid a wrong flow key |
 | [remembered_syns_collide](remembered_syns_collide.md) | Two SYNs that hashed alike pushed each other out of memory |
 | [removal_restarts_deadline](removal_restarts_deadline.md) | Restarts began a dead backend's deadline again |

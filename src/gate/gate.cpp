@@ -90,7 +90,7 @@ void Gate::follow_standing(Instant now) {
   if (is_abreast()) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
-    tenancy_.follow(member_.services(), member_.pool(), standing.entry.is_member());
+    tenancy_.follow(member_.services(), member_.pool(), member_.is_active());
     if (!newcomer_.is_new()) service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
@@ -218,7 +218,9 @@ void Gate::take_notices(Instant now) {
     const uint32_t connections = claims_.connections();
     const bool is_new = notice.kind != Notice::Kind::answered && claims_.take(notice);
     if (claims_.connections() < connections) paced_.note_ended(notice.flow);
-    if (is_new) ++stats_.status.opened;
+    // Backends are compared by what the balancers send them.
+    const bool is_placed = is_new && notice.ending != Notice::Ending::unplaced;
+    if (is_placed) ++stats_.status.opened;
     if (notice.kind == Notice::Kind::answered) {
       claims_.note_answered(notice.flow);
       drain_.note_answered(notice.flow);
@@ -229,7 +231,7 @@ void Gate::take_notices(Instant now) {
     has_sockets_ = has_sockets_ || is_new;
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
       reminders_.take(notice, now, is_new);
-    health_.take(notice, is_new);
+    health_.take(notice, is_placed);
   }
 }
 
@@ -308,7 +310,8 @@ bool Gate::begin_census(Instant now) {
 }
 
 void Gate::finish_census(Census census, Instant now) {
-  // A socket that is being moved cannot be closed, so it is waited for only until the deadline.
+  // A socket that is being moved cannot be closed, so it is waited for only until the deadline. It still takes a word.
+  const bool has_any = !census.is_empty();
   if (drain_.must_close()) drain_.watch_for(std::exchange(census.moving, {}).size());
   take_notices(now);
   claims_.finish_census(census, now);
@@ -317,7 +320,7 @@ void Gate::finish_census(Census census, Instant now) {
   service_closing_.finish_census(census);
   tenancy_.finish_census(census, now);
   testator_.note_census(census);
-  has_sockets_ = claims_.connections() != 0 || !census.is_empty();
+  has_sockets_ = claims_.connections() != 0 || has_any;
   if (census.is_empty()) newcomer_.note_empty_host();
   is_listed_ = true;
   end_census(now);

@@ -42,11 +42,11 @@ Tenancy::Tenancy(const GateView& gate, Host& host) : gate_(gate), table_(*gate.s
   }
 }
 
-void Tenancy::follow(const SharedServices& services, const std::string& pool, bool is_member) {
-  if (services != services_ || pool != pool_ || is_member != is_member_) {
+void Tenancy::follow(const SharedServices& services, const std::string& pool, bool is_active) {
+  if (services != services_ || pool != pool_ || is_active != is_active_) {
     services_ = services;
     pool_ = pool;
-    is_member_ = is_member;
+    is_active_ = is_active;
     doors_ = doors_of(*services, pool);
     list_known(*services);
     choose_addresses(*services);
@@ -106,7 +106,7 @@ std::vector<FarDoor> Tenancy::far_doors() const {
       for (const ServiceListener& listener : service.listeners) {
         const bool is_open_here = std::ranges::any_of(
             doors_, [&](const PoolDoor& at) { return at.address == address && at.door.port == listener.port; });
-        if (!is_open_here || !is_member_ || std::ranges::none_of(listener.split, has_parts))
+        if (!is_open_here || !is_active_ || std::ranges::none_of(listener.split, has_parts))
           far.push_back({address, listener.port, is_open_here});
       }
     }

@@ -21,7 +21,7 @@ class Tenancy {
 
   Tenancy(const GateView& gate, Host& host);
 
-  void follow(const SharedServices& services, const std::string& pool, bool is_member = true);
+  void follow(const SharedServices& services, const std::string& pool, bool is_active = true);
   void finish_census(const Census& census, Instant now);
   // Whether a door waits for another address to give up its place.
   [[nodiscard]] bool needs_census() const { return lacking_places() != 0; }
@@ -48,7 +48,7 @@ class Tenancy {
   Host& host_;
   SharedServices services_;
   std::string pool_;
-  bool is_member_ = false;
+  bool is_active_ = false;
   std::vector<PoolDoor> doors_;
   std::vector<Address> needed_;
   std::vector<Leftover> leftovers_;

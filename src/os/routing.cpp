@@ -129,12 +129,26 @@ std::vector<Address> host_addresses(std::optional<unsigned> device) {
   });
 }
 
-std::set<unsigned> devices_to_routers() {
+bool has_preferred_ipv6_address(unsigned device) {
+  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET6}); };
+  const auto read = [](const nlmsghdr& answer, auto& found) { found.push_back(header_of<ifaddrmsg>(answer)); };
+  return std::ranges::any_of(list_whole<ifaddrmsg>("list the host's addresses", ask, read), [&](const ifaddrmsg& own) {
+    return own.ifa_index == device && own.ifa_scope == RT_SCOPE_UNIVERSE &&
+           (own.ifa_flags & (IFA_F_DEPRECATED | IFA_F_TENTATIVE)) == 0;
+  });
+}
+
+std::set<unsigned> devices_to_routers(std::span<const Address> toward) {
   const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
-  const auto devices = list_whole<unsigned>("list the host's routes", ask, [](const nlmsghdr& answer, auto& found) {
+  const auto devices = list_whole<unsigned>("list the host's routes", ask, [&](const nlmsghdr& answer, auto& found) {
     const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
-    if (find(RTA_OIF) != nullptr && (find(RTA_GATEWAY) != nullptr || find(RTA_VIA) != nullptr))
-      found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
+    const auto& route = header_of<rtmsg>(answer);
+    const auto is_covered = [&](const Address& address) {
+      return route.rtm_family == family_of(address) &&
+             (route.rtm_dst_len == 0 || network_of(address_in(find(RTA_DST)), route.rtm_dst_len).contains(address));
+    };
+    if (find(RTA_OIF) == nullptr || (find(RTA_GATEWAY) == nullptr && find(RTA_VIA) == nullptr)) return;
+    if (toward.empty() || std::ranges::any_of(toward, is_covered)) found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
   });
   return {devices.begin(), devices.end()};
 }

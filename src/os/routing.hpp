@@ -16,8 +16,12 @@ namespace hover {
 // Those of one device, or of all, but for those of the link.
 [[nodiscard]] std::vector<Address> host_addresses(std::optional<unsigned> device = std::nullopt);
 
-// The devices by which a single-path route of the host's leads to a router.
-[[nodiscard]] std::set<unsigned> devices_to_routers();
+// Whether the device has a global one that is ready and not deprecated. Linux prefers that to any other device's.
+[[nodiscard]] bool has_preferred_ipv6_address(unsigned device);
+
+// The devices by which a single-path route of the host's leads to a router. If any addresses are given, the route must
+// cover one of them.
+[[nodiscard]] std::set<unsigned> devices_to_routers(std::span<const Address> toward = {});
 
 // The networks of a family that have routes of their own, outside `own_table`. Nothing if other destinations may differ
 // too, as they do with routing rules or a default route of several paths.

@@ -25,6 +25,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
 // could make the phone refuse every stamp after it.
 extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   using namespace hover;
+  if (buffer->tc_index == homeward) return pass_to_loopback(buffer, 0);
   if (buffer->tc_index == released || buffer->mark == reply_mark) return not_ours;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "bpf/gate/own_calls.hpp"
+#include "bpf/gate/reply.hpp"
 
 // Where each of the latest calls was sent, as a Served.
 struct GuestCalls {
@@ -27,10 +28,22 @@ HOVER_INLINE uint64_t call_key(const PlainSegment& segment) {
          local_key(segment.destination, segment.destination_port);
 }
 
-HOVER_INLINE bool was_sent(const PlainSegment& segment, Served where) {
+// Null if the call is not among the latest.
+HOVER_INLINE const Served* where_sent(const PlainSegment& segment) {
   const uint64_t key = call_key(segment);
-  const auto* served = call<const Served*>(BPF_FUNC_map_lookup_elem, &hover_guests_1, &key);
-  return served != nullptr && *served == where;
+  return call<const Served*>(BPF_FUNC_map_lookup_elem, &hover_guests_1, &key);
+}
+
+// An earlier call on the same ports is forgotten, even if the host has given up the address since.
+HOVER_INLINE void record_call(const PlainSegment& syn) {
+  const uint64_t key = call_key(syn);
+  if (!is_local(syn.destination)) {
+    if (where_sent(syn) != nullptr) call<long>(BPF_FUNC_map_delete_elem, &hover_guests_1, &key);
+    return;
+  }
+  const Served* door = find_served(syn.destination, syn.destination_port);
+  const Served where = door != nullptr ? *door : Served::here;
+  call<long>(BPF_FUNC_map_update_elem, &hover_guests_1, &key, &where, uint64_t{BPF_ANY});
 }
 
 }  // namespace detail
@@ -39,22 +52,46 @@ HOVER_INLINE bool was_sent(const PlainSegment& segment, Served where) {
 // other end is. The record is for calls that the host has taken under no socket of that name, as with a cookie or NAT.
 HOVER_INLINE int route_guest_call(__sk_buff* buffer) {
   detail::PlainSegment segment;
-  if (!detail::read_arrival(buffer, segment) || !is_local(segment.destination)) return not_ours;
-  if (segment.opens) {
-    const Served* door = find_served(segment.destination, segment.destination_port);
-    const Served where = door != nullptr ? *door : Served::here;
-    const uint64_t key = detail::call_key(segment);
-    call<long>(BPF_FUNC_map_update_elem, &hover_guests_1, &key, &where, uint64_t{BPF_ANY});
-  }
-  if (!detail::was_sent(segment, Served::here) && !detail::has_server_here(buffer, segment)) buffer->mark = call_mark;
+  if (!detail::read_arrival(buffer, segment)) return not_ours;
+  if (segment.opens) detail::record_call(segment);
+  if (!is_local(segment.destination)) return not_ours;
+  const Served* sent = detail::where_sent(segment);
+  if ((sent == nullptr || *sent != Served::here) && !detail::has_server_here(buffer, segment)) buffer->mark = call_mark;
   return not_ours;
 }
 
-// For a SYN-ACK of the host's. A firewall can replace the mark, and another pool's call must then hang rather than
-// reach this host's server. Returns 1 or 0. NOLINTNEXTLINE(misc-definitions-in-headers)
-extern "C" [[gnu::noinline]] int hover_answers_stray_guest(__sk_buff* buffer) {
+// For a segment of the host's. A guest's call may be off the record, as when its device came while the gate had no
+// process. It is then known by having no router on its way. Returns 1 or 0. NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_is_for_guest(__sk_buff* buffer) {
   detail::PlainSegment segment;
-  return detail::read_plain_segment(buffer, segment) && detail::was_sent(segment.reversed(), Served::elsewhere) ? 1 : 0;
+  if (!detail::read_plain_segment(buffer, segment)) return 0;
+  if (detail::where_sent(segment.reversed()) != nullptr) return 1;
+  const bool ipv4 = segment.source.is_ipv4();
+  alignas(8) bpf_fib_lookup route{};
+  if (!read_source(buffer, route) ||
+      find_route(buffer, device(&GateLocal::own_device), segment.destination, {}, route) != BPF_FIB_LKUP_RET_SUCCESS) {
+    return 0;
+  }
+  const auto* next_hop = reinterpret_cast<const uint8_t*>(route.ipv6_dst);
+  const bool is_direct = (ipv4 ? Address::from_ipv4(next_hop) : Address::from_ipv6(next_hop)) == segment.destination;
+  return is_direct && route.ifindex != device(&GateLocal::fleet_device) ? 1 : 0;
 }
+
+// For a SYN-ACK of the host's that is about to leave. A guest's call can lack its mark, and must then hang rather than
+// reach the wrong server. On a host that forwards for no guest, a door that is open may be an older balancer's way in.
+HOVER_STEP(answers_stray_guest) {
+  const Packet& packet = work.in.packet;
+  const Served* door = find_served(packet.source, packet.source_port);
+  if (door == nullptr || (*door != Served::elsewhere && !detail::forwards_guests(packet.source.is_ipv4()))) return 0;
+  return hover_is_for_guest(buffer);
+}
+
+// No relay or router has a way to a guest.
+HOVER_STEP(must_go_directly) {
+  if (!has_relays() && gate.tables->router_count == 0) return 0;
+  return detail::forwards_guests(work.in.packet.source.is_ipv4()) ? hover_is_for_guest(buffer) : 0;
+}
+
+HOVER_STEP(send_to_guest) { return send(buffer, work.in.packet.destination, work.in.hash); }
 
 }  // namespace hover

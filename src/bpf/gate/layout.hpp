@@ -39,7 +39,8 @@ struct GateLocal {
   PassedSyns passed_syns;
   Shared<uint32_t> has_shrunk_buffers;  // The programs set it. See buffer_floor.hpp.
 
-  Shared<bool> forwards_replies;  // The host forwards IPv4 for containers, and lets reply_mark pass its local table.
+  Shared<bool>
+      forwards_guests[2];  // The host forwards IPv4 or IPv6 for containers, and lets marks pass its local table.
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

@@ -38,9 +38,19 @@ extern "C" {
 [[gnu::section(".maps")]] LivingSplices hover_living_1;   // NOLINT(misc-definitions-in-headers)
 }
 
-// Marks a new socket to which a RST is on its way, so that what it sends meanwhile does not list it again.
+// By the flow's hash.
+struct FlowMarks {
+  int (*type)[BPF_MAP_TYPE_LRU_HASH];
+  int (*max_entries)[16'384];
+  uint64_t* key;
+  uint32_t* value;
+};
+
 extern "C" {
+// Marks a new socket to which a RST is on its way, so that what it sends meanwhile does not list it again.
 [[gnu::section(".maps")]] SocketWord resets_map;  // NOLINT(misc-definitions-in-headers)
+// The latest connections that came round the gate, as a container's does, and so took no place under the cap.
+[[gnu::section(".maps")]] FlowMarks unplaced_map;  // NOLINT(misc-definitions-in-headers)
 }
 
 namespace hover {
@@ -54,11 +64,17 @@ HOVER_INLINE bool strike_off(const FlowHash& hash) {
   return call<long>(BPF_FUNC_map_delete_elem, &hover_living_1, &hash.bits) == 0;
 }
 
+HOVER_INLINE void note_unplaced(const FlowHash& hash) {
+  const uint32_t mark = 1;
+  call<long>(BPF_FUNC_map_update_elem, &unplaced_map, &hash.bits, &mark, uint64_t{BPF_ANY});
+}
+
 // For a connection that is sure to be over. Of all who see that, one finds it listed. That one frees its place under
 // the cap, and gets true. It must then send a notice, and not before, or the process could free the same place too.
 HOVER_INLINE bool end_life(const FlowHash& hash) {
   GateTables* tables = find_tables();
   if (tables == nullptr || !strike_off(hash)) return false;
+  if (call<uint32_t*>(BPF_FUNC_map_lookup_elem, &unplaced_map, &hash.bits) != nullptr) return true;
   tables->turnstile.give_back();
   tables->bookings.give_back();
   return true;

@@ -23,6 +23,14 @@ HOVER_STEP(screen_reset) {
   return gate.graves(work.in.hash).find(work.in.hash, is_its) != nullptr ? TC_ACT_OK : drop(Drop::no_owner);
 }
 
+// For the host's answer to a caller that has come round the gate. Returns TC_ACT_REDIRECT for a stray, whose half-open
+// socket and firewall entry would hold its next SYN here too. `work.judgement.segment` then ends both.
+HOVER_STEP(screen_syn_ack) {
+  if (answers_stray_guest(buffer, work) == 0) return note_unplaced(work.in.hash), TC_ACT_OK;
+  work.judgement.segment = {.seq = work.in.packet.ack, .flags = tcp::rst};
+  return drop(Drop::not_service), TC_ACT_REDIRECT;
+}
+
 // Views the socket that sent a segment, if that is open, and puts both into the phone's numbers.
 HOVER_STEP(view_sender) {
   constexpr uint32_t stream = 1;  // The socket by which the kernel answers for others is a raw one.
@@ -131,6 +139,7 @@ HOVER_INLINE int send_either_way(__sk_buff* buffer, Work& work) {
     count(&GateCounts::returned, segments);
     count(&GateCounts::returned_bytes, packet.length + (segments - 1) * packet.payload_at);
   }
+  if (must_go_directly(buffer, work) == 1) return send_to_guest(buffer, work);
   note_if_repeated(buffer, work);
   const int action = relay_if_need_be(buffer, work);
   return action != not_ours ? action : send_outbound(buffer, work);
@@ -162,7 +171,8 @@ HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
     fault = static_cast<Drop>(parse_fragment(buffer, work));
   if (fault != Drop::none) return lose(fault);
   if (!may_leave(packet, stamped)) return lose(Drop::not_service);
-  if (!stamped && packet.has(tcp::syn) && hover_answers_stray_guest(buffer) != 0) return lose(Drop::not_service);
+  // Another host's reply to a guest is routed here if a firewall has replaced its mark.
+  if (!stamped && buffer->ingress_ifindex != 0 && hover_is_for_guest(buffer) == 1) return send_to_guest(buffer, work);
   place_outbound(buffer, work);
   if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
   if (!stamped && is_probe(packet.outbound_flow()))
@@ -171,7 +181,9 @@ HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
   if (!stamped && packet.kind == PacketKind::segment) {
     const int viewed = view_sender(buffer, work);
     if (viewed == TC_ACT_REDIRECT && take_late_answer(buffer, work) == TC_ACT_OK) return answer_host(buffer, work);
-    if (viewed != TC_ACT_OK || stamp_segment(buffer, work) != TC_ACT_OK) return lost;
+    if (viewed != TC_ACT_OK) return lost;
+    if (packet.has(tcp::syn) && screen_syn_ack(buffer, work) != TC_ACT_OK) return answer_host(buffer, work);
+    if (stamp_segment(buffer, work) != TC_ACT_OK) return lost;
   }
   int action = send_either_way(buffer, work);
   if (action < 0) {

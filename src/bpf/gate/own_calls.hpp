@@ -95,7 +95,26 @@ HOVER_INLINE bool find_way_out(__sk_buff* buffer, const PlainSegment& segment, b
          BPF_FIB_LKUP_RET_SUCCESS;
 }
 
+HOVER_INLINE bool forwards_guests(bool ipv4) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && local->forwards_guests[ipv4 ? 0 : 1].get();
+}
+
+// A socket that is bound to a device hears the loopback only by a route that names that device. A packet gets one by
+// being sent to the host's own address there. hover_gate_net then turns it into the loopback.
+HOVER_INLINE int fetch_own_route(__sk_buff* buffer) {
+  buffer->tc_index = homeward;
+  return call<int>(BPF_FUNC_redirect_neigh, buffer->ifindex, nullptr, 0, 0ULL);
+}
+
 }  // namespace detail
+
+HOVER_INLINE int pass_to_loopback(__sk_buff* buffer, uint64_t side) {
+  constexpr uint32_t mac_size = 6;
+  uint64_t loopbacks_mac = 0;
+  if (call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, &loopbacks_mac, mac_size, 0ULL) != 0) return not_ours;
+  return call<int>(BPF_FUNC_redirect, loopback_index, side);
+}
 
 // For a frame that is leaving by the loopback. A new call goes where its door is served, and an open one to where its
 // other end is.
@@ -118,7 +137,6 @@ HOVER_INLINE int route_own_call(__sk_buff* buffer) {
 // on the loopback. Nothing is delivered there but a segment for a call that is open to another host. One that has no
 // socket may be a container's, so it is marked to be forwarded. NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
-  constexpr uint8_t loopbacks_mac[6] = {};
   detail::PlainSegment segment;
   if (!detail::read_plain_segment(buffer, segment) || !is_local(segment.source) || segment.opens ||
       is_local(segment.destination)) {
@@ -127,14 +145,11 @@ extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
   const detail::Receiver caller = detail::receiver_of(buffer, segment);
   if (caller == detail::Receiver::none) {
     buffer->mark = reply_mark;
-    const auto* local = only_value<GateLocal>(&local_map);
-    if (local == nullptr || !local->forwards_replies.get() || !segment.source.is_ipv4()) return not_ours;
+    if (!segment.source.is_ipv4() || !detail::forwards_guests(true)) return not_ours;
   }
-  if (caller == detail::Receiver::one_device || detail::has_server_here(buffer, segment.reversed()) ||
-      call<long>(BPF_FUNC_skb_store_bytes, buffer, 0, loopbacks_mac, sizeof loopbacks_mac, 0ULL) != 0) {
-    return not_ours;
-  }
-  return call<int>(BPF_FUNC_redirect, loopback_index, uint64_t{BPF_F_INGRESS});
+  if (detail::has_server_here(buffer, segment.reversed())) return not_ours;
+  if (caller != detail::Receiver::one_device) return pass_to_loopback(buffer, BPF_F_INGRESS);
+  return segment.source.is_ipv4() ? detail::fetch_own_route(buffer) : not_ours;
 }
 
 // For a frame that has come in by a device that leads to routers, other than the fleet's. A call for another pool's

@@ -30,7 +30,8 @@ inline constexpr uint32_t tunnelled_at = datagram_at + label_size;
 inline constexpr uint32_t from_process = released + 1;
 inline constexpr uint32_t merging =
     released + 2;  // It has been judged and unwrapped, and is on its way through the merger.
-inline constexpr uint32_t counted = released + 8;  // Arrivals has it, so a copy that comes in again is not counted.
+inline constexpr uint32_t homeward = released + 7;  // A reply on its way to the loopback. See fetch_own_route().
+inline constexpr uint32_t counted = released + 8;   // Arrivals has it, so a copy that comes in again is not counted.
 inline constexpr uint32_t usual_headers_size = 40 + 60;
 
 // All that is known of one frame.

@@ -156,8 +156,8 @@ void GatePrograms::look_at_all(std::span<SocketQuestion> questions) const {
 Fd GatePrograms::hear_closings() const {
   tend();
   const auto prepare = [&](BpfObject& closings) {
-    for (const char* map :
-         {tables_map, notices_map, services_map, living_map, splices_map, "hover_shifts_1", "resets_map"})
+    for (const char* map : {tables_map, notices_map, services_map, living_map, splices_map, "hover_shifts_1",
+                            "resets_map", "unplaced_map"})
       closings.reuse(map, first_.map_fd(map));
     const uint64_t own_namespace = namespace_id();
     closings.set_constants({reinterpret_cast<const uint8_t*>(&own_namespace), sizeof own_namespace});

@@ -21,23 +21,13 @@ std::vector<Address> addresses_on(std::span<const Link> links) {
   return addresses;
 }
 
-size_t count_ipv6(std::span<const Address> addresses) {
-  return addresses.size() - std::ranges::count_if(addresses, &Address::is_ipv4);
-}
-
 // Masquerading would give an IPv6 call the very address that it calls as its source, unless it must take the uplink's.
-// That holds for the host's own calls too, so it is not asked of a host that has another source to choose.
-void keep_to_uplinks_sources(std::span<const Link> uplinks, std::span<const Link> to_guests) {
+// That holds for the host's own calls too, so it is asked only of an uplink whose address they prefer anyway.
+void keep_to_uplinks_sources(std::span<const Link> uplinks) {
   constexpr long by_gate = 2;  // To the kernel that is 1, which is left to the operator.
-  const auto count_on = [](unsigned device) { return count_ipv6(host_addresses(device)); };
-  std::vector<Address> all = host_addresses();
-  std::erase(all, Address{0, __builtin_bswap64(1)});  // The loopback's.
-  size_t others = count_ipv6(all) - count_on(device_index(gate_device));
-  for (const Link& link : uplinks) others -= count_on(link.index);
-  for (const Link& link : to_guests) others -= count_on(link.index);
   for (const Link& uplink : uplinks) {
     const std::string setting = setting_of(false, uplink.name, "use_oif_addrs_only");
-    const long wanted = others == 0 && count_on(uplink.index) != 0 ? by_gate : 0;
+    const long wanted = has_preferred_ipv6_address(uplink.index) ? by_gate : 0;
     if (sysctl_value(setting) == by_gate - wanted) set_sysctl(setting, wanted);
   }
 }
@@ -62,7 +52,9 @@ bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::
   std::vector<Address> proxies = addresses_on(uplinks);
   std::ranges::copy(addresses_on(to_guests), std::back_inserter(proxies));
   keep_local(ipv4, call_mark, proxies, gate_routing_table);
-  if (!ipv4) keep_to_uplinks_sources(uplinks, to_guests);
+  if (!ipv4) keep_to_uplinks_sources(uplinks);
+  if (const std::string by_loopback = setting_of(true, "lo", "forwarding"); ipv4 && sysctl_value(by_loopback) == 0)
+    set_sysctl(by_loopback, 1);
   return true;
 }
 

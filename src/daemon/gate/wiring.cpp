@@ -184,22 +184,30 @@ void Wiring::hear_own_balancer(std::span<const Link> devices) const {
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
 }
 
+// A guest can be the router of a network behind it. So its kind of device counts only once it has led to a service.
+bool Wiring::is_uplink(const Link& link) const {
+  return ways_to_services_.contains(link.index) || (likely_ways_out_.contains(link.index) && !may_lead_to_guests(link));
+}
+
 void Wiring::carry_own_calls(std::span<const Link> devices) {
   accept_own_sources("lo");
+  if (!plan_.addresses.empty()) ways_to_services_.merge(devices_to_routers(plan_.addresses));
   attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
   std::vector<Link> uplinks;
   std::vector<Link> to_guests;
   for (const Link& link : list_links()) {
     const bool is_fleets = is_among(devices, link);
-    if (link.is_ethernet && (is_fleets || likely_ways_out_.contains(link.index))) {
+    if (link.is_ethernet && (is_fleets || is_uplink(link))) {
       uplinks.push_back(link);
       if (!is_fleets) attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::side);
     } else if (may_lead_to_guests(link)) {
       to_guests.push_back(link);
     }
   }
-  if (plan_.ipv4) programs_.local().forwards_replies.set(let_marks_pass(plan_.ipv4, uplinks, to_guests));
-  if (plan_.ipv6) let_marks_pass(plan_.ipv6, uplinks, to_guests);
+  for (const Address& service : {plan_.ipv4, plan_.ipv6}) {
+    if (!service) continue;
+    programs_.local().forwards_guests[service.is_ipv4() ? 0 : 1].set(let_marks_pass(service, uplinks, to_guests));
+  }
   guest_filters_.tend(to_guests);
 }
 
@@ -328,7 +336,7 @@ void Wiring::tend_other_devices(std::span<const Link> devices) const {
     const FilterPlace guard{link.index, Side::egress, guard_filter_priority};
     const bool is_fleets = is_among(devices, link);
     const bool is_used = is_fleets || plan_.ways_out.contains(link.index) || attached_filter(guard) != 0;
-    if (!is_used && !likely_ways_out_.contains(link.index)) continue;
+    if (!is_used && !likely_ways_out_.contains(link.index) && !is_uplink(link)) continue;
     if (const auto fault = egress_fault(link)) {
       if (is_used) unguarded = fault;
     } else {

@@ -85,6 +85,7 @@ class Wiring {
   void size_device() const;
   [[nodiscard]] bool shares_host_with_a_balancer() const;
   void hear_own_balancer(std::span<const Link> devices) const;
+  [[nodiscard]] bool is_uplink(const Link& link) const;
   void carry_own_calls(std::span<const Link> devices);
   void attach(const FilterPlace& place, const char* program) const;
   void attach_filters(std::span<const Link> devices) const;
@@ -113,6 +114,7 @@ class Wiring {
   std::atomic<bool> has_mended_ = false;
   Outcome outcome_;
   std::set<unsigned> likely_ways_out_ = devices_to_routers();  // These are guarded before their first reply.
+  std::set<unsigned> ways_to_services_;
   Plan plan_;
 };
 

@@ -15,6 +15,10 @@ struct DefaultWay {
   struct Network {
     Address address;
     Address mask;
+
+    [[nodiscard]] HOVER_INLINE bool contains(const Address& one) const {
+      return (((one.head ^ address.head) & mask.head) | ((one.tail ^ address.tail) & mask.tail)) == 0;
+    }
   };
 
   Shared<uint64_t> holds_until_ms;
@@ -26,8 +30,7 @@ struct DefaultWay {
 #pragma GCC unroll 1
     for (uint32_t index = 0; index < most_exceptions; ++index) {
       if (index >= exception_count) break;
-      const auto& [address, mask] = exceptions[bounded(index, most_exceptions)];
-      if ((((to.head ^ address.head) & mask.head) | ((to.tail ^ address.tail) & mask.tail)) == 0) return false;
+      if (exceptions[bounded(index, most_exceptions)].contains(to)) return false;
     }
     return true;
   }

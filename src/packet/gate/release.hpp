@@ -57,7 +57,7 @@ HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& pa
   // The phone came round the gate, and its echo will too. The kernel checks that, so it must stay as it is.
   if (packet.has(tcp::syn)) {
     gate.tables->answered.add(hash);  // The notice may be lost, and another backend must not take it for an orphan.
-    return {.notice = Notice::Kind::opened, .timestamp = packet.timestamp};
+    return {.notice = Notice::Kind::opened, .timestamp = packet.timestamp, .ending = Notice::Ending::unplaced};
   }
 
   end_handshake(gate, socket, hash, now_ms);

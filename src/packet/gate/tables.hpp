@@ -57,8 +57,9 @@ struct Notice {
   // How the server ended the connection.
   enum class Ending : uint8_t {
     other,
-    hung_up,  // Without having sent a byte.
-    unused,   // Likewise, but the phone had closed first, and had sent none either.
+    hung_up,   // Without having sent a byte.
+    unused,    // Likewise, but the phone had closed first, and had sent none either.
+    unplaced,  // Only with `opened`: it came round the gate, as a container's call does.
   };
 
   Flow flow;

@@ -4,7 +4,9 @@ hang once the host gets that service's address. In the control they are not boun
 import socket
 import time
 
-from site_kit import PORT, TRIGGER, site  # noqa: F401
+import pytest
+
+from site_kit import PORT, STRICT_FIREWALL, TRIGGER, site  # noqa: F401
 from gate_kit import fates
 from hosts import BACKENDS, IPV4, IPV6
 from known import known_issue
@@ -13,7 +15,6 @@ from wire import Call
 CHAT, MEDIA, _ = BACKENDS
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_bound_calls_outlive_a_split(site, trigger):  # noqa: F811
     site.start()
@@ -32,3 +33,17 @@ def test_bound_calls_outlive_a_split(site, trigger):  # noqa: F811
     time.sleep(1)
     found = [fates(calls[0::2]), fates(calls[1::2])]
     assert found == [{"works": 5}] * 2, f"BROKEN: IPv4 and IPv6 calls: {found}"
+
+
+@pytest.mark.parametrize("address", [IPV4, pytest.param(IPV6, marks=known_issue("Service addresses", at="BROKEN"))])
+def test_a_bound_call_passes_a_reverse_path_check(site, address):  # noqa: F811
+    site.start()
+    site.start_gate(CHAT)
+    site.operate(f"backend add {CHAT} --wait")
+    site.sh(MEDIA, STRICT_FIREWALL)
+    site.start_gate(MEDIA)
+    [phone] = site.sockets(MEDIA, [socket.AF_INET6 if ":" in address else socket.AF_INET])
+    phone.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
+    phone.settimeout(3.5)
+    assert phone.connect_ex((address, PORT)) == 0, "BROKEN: the call hung"
+    assert Call(phone).backend == CHAT

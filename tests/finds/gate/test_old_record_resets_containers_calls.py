@@ -1,0 +1,40 @@
+"""N27. A container has called its host at a service's address. The host gives that address up, and the container calls
+the fleet from the same port. When the host got the address again, it took that call for its own, and reset it."""
+
+import socket
+import struct
+
+from boxes_kit import add_box, await_address
+from hosts import BACKENDS, IPV4
+from gate_kit import fate
+from site_kit import PORT, site  # noqa: F401
+from wire import Call
+
+CHAT, MEDIA, _ = BACKENDS
+
+
+def test_a_containers_call_outlives_the_return_of_its_hosts_address(site):  # noqa: F811
+    def call():
+        [caller] = site.sockets("box", [socket.AF_INET])
+        caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        caller.bind(("", 4242))
+        caller.settimeout(10)
+        caller.connect((IPV4, 8443))
+        return Call(caller)
+
+    site.start()
+    site.start_gate(CHAT, ports=[PORT, 8443])
+    site.start_gate(MEDIA, ports=[8443])
+    add_box(site, MEDIA)
+    first = call()  # No service has that port yet.
+    assert first.backend == MEDIA
+    socket.socket(fileno=first.connection.detach()).close()
+
+    site.operate(f"backend add {MEDIA} --pool canary")
+    await_address(site, MEDIA, False)
+    site.operate(f"service add media --ipv4 {IPV4} --ports 8443 --pool default")
+    site.operate(f"backend add {CHAT} --wait")
+    second = call()
+    site.operate("service split default default=100 canary=0")
+    await_address(site, MEDIA, True)
+    assert (second.backend, fate(second)) == (CHAT, "works")
