@@ -33,6 +33,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |
 | [partly_failing_server_stays](partly_failing_server_stays.md) | A server that fails under half of its clients stays (open) |
+| [paused_gate_keeps_its_hosts_calls](paused_gate_keeps_its_hosts_calls.md) | A host whose gate is paused keeps its own calls after a split |
 | [published_port_takes_own_calls](published_port_takes_own_calls.md) | A published port takes the host's calls to another pool |
 | [resumed_snapshot_votes](resumed_snapshot_votes.md) | A controller that resumes from a snapshot votes |
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
@@ -164,6 +165,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [drain_not_written_down](drain_not_written_down.md) | A drain was confirmed though it was not on disk |
 | [drain_on_hung_disk](drain_on_hung_disk.md) | A hung disk stopped a gate's lookups |
 | [drain_overruns](drain_overruns.md) | A drain ran past its deadline |
+| [drain_resets_a_containers_unaccepted_call](drain_resets_a_containers_unaccepted_call.md) | A drain resets a container's connected call that its server has yet to accept |
 | [drained_host_takes_its_containers_calls](drained_host_takes_its_containers_calls.md) | A drained host takes its containers' calls, and resets them |
 | [draining_gate_invites_phones](draining_gate_invites_phones.md) | A draining gate connected new phones |
 | [driver_refuses_with_enomem](driver_refuses_with_enomem.md) | A driver's ENOMEM left a balancer announced and not forwarding |
@@ -520,6 +522,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
 | [reused_port_sticks_to_ill_backend](reused_port_sticks_to_ill_backend.md) | A phone that dialled again from the same port never left an ill backend |
 | [reused_ports_skew_shares](reused_ports_skew_shares.md) | Reused ports put a share over 10% off |
+| [reverse_path_check_hangs_containers_ipv6_calls](reverse_path_check_hangs_containers_ipv6_calls.md) | A reverse-path check hangs a container's IPv6 calls |
 | [reverse_path_rule_drops_phones](reverse_path_rule_drops_phones.md) | A firewall's reverse-path rule drops every new phone |
 | [revoked_token_comes_back](revoked_token_comes_back.md) | A revoked token comes back |
 | [rotation_check_misses_signing_key](rotation_check_misses_signing_key.md) | The rotation's check missed the signing key |
@@ -528,6 +531,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [rotation_without_a_quorum](rotation_without_a_quorum.md) | A rotation without a quorum leaves a set that no node accepts |
 | [rotation_without_new_signature](rotation_without_new_signature.md) | A rotation by restarts left the old signature |
 | [rounded_window_deadlocks](rounded_window_deadlocks.md) | A spliced connection deadlocks when its phone uploads while its server writes |
+| [route_through_a_container_resets_calls](route_through_a_container_resets_calls.md) | A default route through a container resets containers' calls |
 | [routed_container_meets_wrong_pool](routed_container_meets_wrong_pool.md) | A routed container's call reaches the wrong pool |
 | [router_link_is_not_measured](router_link_is_not_measured.md) | Phones hung behind a router's link that lost large packets |
 | [same_isn_locked_out](same_isn_locked_out.md) | A device with a fixed first number was locked out |
@@ -628,6 +632,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [unconfirmed_change_gets_200](unconfirmed_change_gets_200.md) | The API answered 200 to a change that was not in force |
 | [undrain_after_old_disks](undrain_after_old_disks.md) | After a boot from old disks, an earlier drain can still undo an undrain |
 | [undrain_does_not_stop_resets](undrain_does_not_stop_resets.md) | Phones were reset after an acknowledged `undrain` |
+| [undrain_hangs_a_routed_containers_calls](undrain_hangs_a_routed_containers_calls.md) | An undrain hangs a routed container's calls |
 | [undrain_wait_forgets_a_port](undrain_wait_forgets_a_port.md) | `undrain --wait` forgot a port when the controllers restarted |
 | [undrain_wait_passes_bad_build](undrain_wait_passes_bad_build.md) | `undrain --wait` passed a build that served nobody |
 | [unheard_half_close_passes_the_cap](unheard_half_close_passes_the_cap.md) | A half-closed connection loses its place under a cap in a short outage |

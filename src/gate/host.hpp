@@ -21,11 +21,12 @@ struct SocketName {
   Flow flow;
 };
 
-// A port, at an address that the host has, to which the fleet sends no phone of this backend's.
+// A port, at an address that the host has, to which the fleet sends no phone of this backend's, or may stop doing so.
 struct FarDoor {
   Address address;
   uint16_t port = 0;
   bool is_open_here = false;  // The gate stays ready for it.
+  bool has_share = false;     // It gets phones there, but a split may give them to another pool.
 
   friend bool operator==(const FarDoor&, const FarDoor&) = default;
 };

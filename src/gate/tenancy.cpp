@@ -15,6 +15,14 @@ bool has_port(const ServiceEntry& service, uint16_t port) {
   return std::ranges::count(service.listeners, port, &ServiceListener::port) != 0;
 }
 
+bool names_another_pool(const Services& services, const std::string& pool) {
+  const auto is_shared = [&](const ServiceListener& listener) {
+    return std::ranges::any_of(listener.split, [&](const PoolShare& share) { return share.pool != pool; });
+  };
+  return std::ranges::any_of(services,
+                             [&](const auto& service) { return std::ranges::any_of(service.listeners, is_shared); });
+}
+
 // The cache does not say at which address a handshake began, and one that it has lost may be as old as any.
 uint64_t age_of_oldest_handshake_ms(const GateView& gate, uint64_t clock_ms) {
   if (clock_ms < gate.tables->unsure_until_ms.get()) return cookie_lifetime_ms;
@@ -99,6 +107,7 @@ void Tenancy::choose_addresses(const Services& services) {
 std::vector<FarDoor> Tenancy::far_doors() const {
   const auto has_parts = [&](const PoolShare& share) { return share.pool == pool_ && share.parts != 0; };
   const HeldAddresses held(gate_);
+  const bool has_other_pools = names_another_pool(*services_, pool_);
   std::vector<FarDoor> far;
   for (const ServiceEntry& service : *services_) {
     for (const Address& address : {service.ipv4, service.ipv6}) {
@@ -106,8 +115,9 @@ std::vector<FarDoor> Tenancy::far_doors() const {
       for (const ServiceListener& listener : service.listeners) {
         const bool is_open_here = std::ranges::any_of(
             doors_, [&](const PoolDoor& at) { return at.address == address && at.door.port == listener.port; });
-        if (!is_open_here || !is_active_ || std::ranges::none_of(listener.split, has_parts))
-          far.push_back({address, listener.port, is_open_here});
+        const bool has_share = is_open_here && std::ranges::any_of(listener.split, has_parts);
+        if (!has_share || !is_active_ || has_other_pools)
+          far.push_back({address, listener.port, is_open_here, has_share});
       }
     }
   }

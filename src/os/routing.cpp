@@ -144,7 +144,7 @@ std::set<unsigned> devices_to_routers(std::span<const Address> toward) {
     const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
     const auto& route = header_of<rtmsg>(answer);
     const auto is_covered = [&](const Address& address) {
-      return route.rtm_family == family_of(address) &&
+      return route.rtm_family == family_of(address) && route.rtm_table == RT_TABLE_MAIN &&
              (route.rtm_dst_len == 0 || network_of(address_in(find(RTA_DST)), route.rtm_dst_len).contains(address));
     };
     if (find(RTA_OIF) == nullptr || (find(RTA_GATEWAY) == nullptr && find(RTA_VIA) == nullptr)) return;

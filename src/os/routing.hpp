@@ -20,7 +20,7 @@ namespace hover {
 [[nodiscard]] bool has_preferred_ipv6_address(unsigned device);
 
 // The devices by which a single-path route of the host's leads to a router. If any addresses are given, the route must
-// cover one of them.
+// be in the main table, and cover one of them.
 [[nodiscard]] std::set<unsigned> devices_to_routers(std::span<const Address> toward = {});
 
 // The networks of a family that have routes of their own, outside `own_table`. Nothing if other destinations may differ

@@ -41,8 +41,7 @@ HOVER_INLINE void record_call(const PlainSegment& syn) {
     if (where_sent(syn) != nullptr) call<long>(BPF_FUNC_map_delete_elem, &hover_guests_1, &key);
     return;
   }
-  const Served* door = find_served(syn.destination, syn.destination_port);
-  const Served where = door != nullptr ? *door : Served::here;
+  const Served where = where_served(syn.destination, syn.destination_port);
   call<long>(BPF_FUNC_map_update_elem, &hover_guests_1, &key, &where, uint64_t{BPF_ANY});
 }
 
@@ -81,9 +80,13 @@ extern "C" [[gnu::noinline]] int hover_is_for_guest(__sk_buff* buffer) {
 // reach the wrong server. On a host that forwards for no guest, a door that is open may be an older balancer's way in.
 HOVER_STEP(answers_stray_guest) {
   const Packet& packet = work.in.packet;
-  const Served* door = find_served(packet.source, packet.source_port);
-  if (door == nullptr || (*door != Served::elsewhere && !detail::forwards_guests(packet.source.is_ipv4()))) return 0;
-  return hover_is_for_guest(buffer);
+  const Served door = detail::where_served(packet.source, packet.source_port);
+  if (door == Served::here || (door != Served::elsewhere && !detail::forwards_guests(packet.source.is_ipv4())))
+    return 0;
+  // A call that the host took before its door changed may be connected already.
+  const Served* sent =
+      detail::where_sent({packet.destination, packet.source, packet.destination_port, packet.source_port});
+  return sent != nullptr && *sent == Served::here ? 0 : hover_is_for_guest(buffer);
 }
 
 // No relay or router has a way to a guest.

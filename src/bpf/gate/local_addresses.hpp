@@ -13,6 +13,9 @@ enum class Served : uint32_t {
   elsewhere,  //
   // The door is open here too, but the fleet sends this backend none of its phones. Health checks still call it.
   elsewhere_for_now,
+  // The door is served here, by a backend that is not active or in a fleet of several pools. That holds only while the
+  // gate takes phones.
+  here_for_now,
 };
 
 // Marks for the packets of a call that is for another host, although this one has its address. See guest_calls.hpp.

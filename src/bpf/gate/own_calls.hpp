@@ -76,6 +76,15 @@ HOVER_INLINE bool is_abandoned() {
   return tables == nullptr || tables->is_abandoned();
 }
 
+// A gate that is paused or down may have missed a split. Its host's calls then go to the fleet, as its phones do.
+HOVER_INLINE Served where_served(const Address& address, uint16_t port) {
+  const Served* door = find_served(address, port);
+  if (door == nullptr || *door != Served::here_for_now) return door != nullptr ? *door : Served::here;
+  const GateTables* tables = find_tables();
+  const uint64_t now_ms = call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000;
+  return tables != nullptr && now_ms < tables->answers_until_ms.get() ? Served::here : Served::elsewhere_for_now;
+}
+
 HOVER_INLINE bool read_arrival(__sk_buff* buffer, PlainSegment& segment) {
   return read_plain_segment(buffer, segment) && buffer->pkt_type == PACKET_HOST && buffer->vlan_present == 0 &&
          !is_abandoned();
@@ -122,11 +131,12 @@ HOVER_INLINE int route_own_call(__sk_buff* buffer) {
   detail::PlainSegment segment;
   if (!detail::read_plain_segment(buffer, segment) || !is_local(segment.destination) || detail::is_abandoned())
     return not_ours;
-  const Served* served = segment.opens ? find_served(segment.destination, segment.destination_port) : nullptr;
+  const Served served =
+      segment.opens ? detail::where_served(segment.destination, segment.destination_port) : Served::here;
   // No reply could come back to a service's address, but neither may another pool's call reach this host's server.
-  if (is_local(segment.source))
-    return served != nullptr && *served == Served::elsewhere ? drop(Drop::not_service) : not_ours;
-  if (segment.opens && served == nullptr) return detail::find_home_mark(buffer, BPF_SK_STORAGE_GET_F_CREATE), not_ours;
+  if (is_local(segment.source)) return served == Served::elsewhere ? drop(Drop::not_service) : not_ours;
+  if (segment.opens && served == Served::here)
+    return detail::find_home_mark(buffer, BPF_SK_STORAGE_GET_F_CREATE), not_ours;
   if (detail::find_home_mark(buffer, 0) || detail::has_server_here(buffer, segment)) return not_ours;
 
   alignas(8) bpf_fib_lookup route;

@@ -45,7 +45,8 @@ bool let_marks_pass(const Address& service, std::span<const Link> uplinks, std::
   const bool has_guests = std::ranges::any_of(to_guests, forwards);
   if (!has_guests && !has_rules_of_its_own(ipv4, gate_routing_table)) return false;
   // IPv4's replies come by the loopback, where the host would take a forged one if it did not pass the local table too.
-  pass_local_table(ipv4, call_mark, ipv4 ? ~(call_mark ^ reply_mark) : ~0U);
+  // IPv6's must pass it in a firewall's reverse-path check.
+  pass_local_table(ipv4, call_mark, ~(call_mark ^ reply_mark));
   if (!has_guests) return false;
   pass_captures(service, reply_mark, gate_routing_table);
   // A firewall may redirect a guest's call to a proxy on the host, after the call has been marked.

@@ -15,8 +15,10 @@ OwnCalls::OwnCalls(int map_fd, Ipv4 self, std::span<const Address> addresses,
   const auto add = [&](uint64_t key, Served served) { entries_.emplace_back(key, static_cast<uint32_t>(served)); };
   for (const Address& address : addresses) add(local_key(address), Served::here);
   if (!doors) return;
-  for (const FarDoor& door : *doors)
-    add(local_key(door.address, door.port), door.is_open_here ? Served::elsewhere_for_now : Served::elsewhere);
+  for (const FarDoor& door : *doors) {
+    const Served if_open = door.has_share ? Served::here_for_now : Served::elsewhere_for_now;
+    add(local_key(door.address, door.port), door.is_open_here ? if_open : Served::elsewhere);
+  }
   for (const Address& address : addresses) {
     if (std::ranges::count(*doors, address, &FarDoor::address) == 0) continue;
     const Address source =
