@@ -152,7 +152,9 @@ Outcome RecordKeeper::rule_on(Draft& draft, const Change& change, Instant now) c
   const std::optional<uint64_t> fence = fence_for(change, now);
   if (!fence) return draft.add(change);
   Change fenced = change;
-  fenced.as_of = *fence;
+  // A controller that had yet to read the store has only the wall clock to go by.
+  const uint64_t age_ms = (now - *change.sent_after + replication::Clocks::tolerance) / 1ms;
+  fenced.as_of = *fence != 0 ? *fence : (unix_ms_ - std::min(unix_ms_, age_ms)) * 1000;
   return as_late(draft.add(fenced));
 }
 

@@ -44,6 +44,21 @@ TEST(LateCopies, OneFromBeforeTheHorizonIsRefusedAndNamed) {
   EXPECT_THAT(rig.controller().view(rig.now).refused_copies, testing::ElementsAre(testing::HasSubstr("1.2")));
 }
 
+TEST(LateRequests, OneThatWaitedForAControllersStartIsRefusedOnlyIfItUndoesAnother) {
+  ControlRig rig(2);
+  rig.commit({.targets = {{first}, {second}}});
+  rig.run(3s);
+  const Instant sent = rig.now;
+  rig.commit({.op = Op::weight, .targets = {{second, 2}}});
+  rig.restart_all();
+  rig.run(1s);
+  const auto weigh = [&](Ipv4 backend) {
+    return rig.commit({.op = Op::weight, .targets = {{backend, 3}}, .sent_after = sent}).effect.ruling;
+  };
+  EXPECT_EQ(weigh(first), Ruling::done);
+  EXPECT_EQ(weigh(second), Ruling::unavailable);
+}
+
 TEST(LateCopies, TheSetFollowsTheIdThatAGateStampsWith) {
   ControlRig rig(2);
   rig.commit({.targets = {{first}}});
