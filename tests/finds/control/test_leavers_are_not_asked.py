@@ -59,6 +59,10 @@ def test_an_empty_controller_waits_for_silent_leavers(tmp_path, leavers):
     def listed():
         return set(plane.members([0]))
 
+    def has_decided():
+        answer = plane.ask(0, "/v1/status")[1]
+        return answer.get("stale") is False or "--bootstrap" in (answer.get("changes_wait") or "")
+
     with Plane(tmp_path) as plane:
         plane.start_balancers()
         plane.bootstrap()
@@ -74,8 +78,8 @@ def test_an_empty_controller_waits_for_silent_leavers(tmp_path, leavers):
         config.write_text(re.sub(r"(?m)^controllers = .*", f"controllers = {plane.addresses[:1]}", config.read_text()))
         plane.start_balancers()
         plane.start(0)
-        eventually(lambda: plane.ask(0, "/v1/status")[0] == 200)
-        time.sleep(2)
+        eventually(has_decided, 30)
+        time.sleep(1)
         status = plane.ask(0, "/v1/status")[1]
         assert status["stale"] and "--bootstrap" in status["changes_wait"], "BROKEN: it serves without their changes"
         if leavers == "wake":
