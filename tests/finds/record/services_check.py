@@ -1298,10 +1298,17 @@ class Record:
 
     def is_capped(self, call, until):
         """A connected phone waits for a place at a full backend. A call holds a place from its SYN to its end."""
+        def freed_at(each, node):
+            """A call that went on to another backend left this one when it connected."""
+            if each["node"] == node:
+                return max(held["until"] for held in each["sockets"])
+            return each["connected"][0]["t"] if each["node"] and each["connected"] else each["ended"]
+
         def most_at_once(node):
-            steps = sorted(step for each in self.calls.values() if node in (each["node"], *each["syns"])
-                           if (end := max([held["until"] for held in each["sockets"]] or [each["ended"]]))
-                           > call["t"] - SPREADS_S and each["t"] < until for step in ((each["t"], 1), (end, -1)))
+            steps = sorted(step for each in self.calls.values()
+                           if node in (each["node"], *each["syns"]) and each["t"] < until
+                           and (end := freed_at(each, node)) > call["t"] - SPREADS_S
+                           for step in ((each["t"], 1), (end, -1)))
             return max(itertools.accumulate(change for _, change in steps), default=0)
 
         caps = {(node, change["state"]["backends"][node]["cap"]) for node in call["nodes"]
