@@ -22,7 +22,8 @@
 
 ## Two runs
 
-We looked again at resetting a flow that keeps coming, once every member has denied it and a quorum vouches for the set.
+We built [a reset for any flow that keeps coming](../experiments/reset-what-all-deny.patch) for 3 s, if no member claims it and a quorum vouches for the set. All 20 clients without stamps were then told.
+But we also sent a live server's 20 connections to the balancers for 9 s before it was a member. All 20 were reset, and without the patch all 20 went on.
 
 In one run a NAT has given the client a new port. In the other, the client's server is up and holds the connection, but is no member: it has yet to be added, or the controllers have lost their disks and will get it back from a backup.
 Every node sees the same packets and the same set. In the second run the connection goes on as soon as that server is added, which may be at any time, so no wait is long enough.

@@ -3,7 +3,7 @@
 - **Found by:** Reading, and the record checks.
 - **How it shows:** A client without stamps has to time out if its backend's disk, both heirs' copies and the balancers' entries all lack it. One that was accepted in the last 0.2 s may never have been in any.
 - **Cause:** A reset needs evidence that some backend opened the connection.
-- **Why every member's no is not enough:** See [the client that its NAT has forgotten](nat_forgets_phone.md#two-runs), which looks the same.
+- **What failed:** Resetting on every member's no. It was built for [the client that its NAT has forgotten](nat_forgets_phone.md#two-runs), which looks the same, and it reset live connections.
 - **On paper:** A gate could copy each connection to an heir before it opens the socket. That closes only the 0.2 s, and makes every new client wait for another host.
 - **Test:** `Resets.AKeepaliveDrawsAResetEvenThen`, marked.
 - **Status:** Open.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "unit/balancer_rig.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -191,6 +192,19 @@ TEST_F(LargeFleetTest, AThirdOfTheGatesAreLeftOutInTwoSecondsThoughAThirdOfTheBa
   for (size_t gate = 0; gate < gates.size(); gate += 3) gates[gate].up = false;
   run_for(2s);
   for (size_t gate = 0; gate < gates.size(); ++gate) ASSERT_EQ(users_of(gate, 11), gate % 3 == 0 ? 0 : 21) << gate;
+}
+
+TEST_F(LargeFleetTest, ARackIsLeftOutInTwoSecondsThoughTheNetworkLosesManyPackets) {
+  constexpr size_t rack = 60;
+  std::mt19937 random(1);
+  cut([&](Ipv4 /*from*/, Ipv4 /*to*/) { return random() % 100 < 40; });
+  for (size_t gate = 0; gate < rack; ++gate) gates[gate].up = false;
+  run_for(2s);
+  size_t users = 0;
+  for (const Instant end = now + 1s; now < end; run_for(50ms)) {
+    for (size_t gate = 0; gate < rack; ++gate) users += users_of(gate);
+  }
+  KNOWN_ISSUE("Health", EXPECT_EQ(users, 0));
 }
 
 TEST_F(LargeFleetTest, ABalancerCountsOnNoPeerThatSendsNoHints) {
