@@ -66,8 +66,10 @@ void Withdrawal::review(Measurements measured, Instant now) {
   // balancer that is behind even while it reaches them all.
   count(steady_for_, std::exchange(regained_, measured.regained) == measured.regained || losses_.are_most());
   const Betters betters = peers_.count_better(losses_, now).at_least(peers_.told_better(now));
+  // One with room may be a standby that the routers pass over, so all must have it.
+  const size_t with_room = betters.with_room >= betters.all ? betters.all : 0;
   const bool is_behind =
-      (losses_.any() && is_outdone(losses_, betters.all)) || (!losses_.gates.empty() && fits_into(betters.with_room));
+      (losses_.any() && is_outdone(losses_, betters.all)) || (!losses_.gates.empty() && fits_into(with_room));
   count(behind_for_, is_behind);
 
   // If the handicap alone decides the matter, there is no need to wait for the peers' polls.

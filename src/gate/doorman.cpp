@@ -33,8 +33,9 @@ void Doorman::keep_bound(uint32_t connections, Instant now) {
   for (const Booking& booking : awaited_) awaited += booking.places;
   const double excess = answers * (1.0 * connections - bound_) + std::max(awaited, 0.0);
   const uint32_t step = bound_ / steps_per_bound + 1;
-  crowding_.set(static_cast<int32_t>(std::clamp(excess, -most_excess, most_excess)),
-                now < bound_until_ ? static_cast<uint32_t>(answers * step) : 0);
+  crowding_.set(
+      static_cast<int32_t>(std::clamp(excess, -most_excess, most_excess)),
+      now < bound_until_ ? static_cast<uint32_t>(std::min(answers * step, most_excess / syn_rounds_by_load)) : 0);
 }
 
 // A socket is counted a moment before its notice is sent. So the room is measured from the last tick's count, all of

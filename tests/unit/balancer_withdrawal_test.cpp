@@ -126,6 +126,21 @@ TEST_F(Withdrawal, InAQuietFleetTheyDoUntilItGetsBusy) {
   expect_all_stay();
 }
 
+TEST(QuietFleet, AnIdleStandbyKeepsNobodyOutWhileAnotherBalancerIsBusy) {
+  std::vector<Ipv4> balancers;
+  for (uint32_t number = 1; number <= 12; ++number) balancers.push_back({number});
+  Peers peers(balancers[0], balancers);
+  hover::Withdrawal withdrawal(peers);
+  Instant now{1h};
+  for (const uint16_t with_room : {2, 1}) {
+    for (const Instant end = now + 5s; now < end; now += 100ms) {
+      peers.note_better({99}, {2, with_room}, now);
+      withdrawal.review({.losses = {.gates = {backend_id(0)}, .members = 8}}, now);
+    }
+    EXPECT_EQ(withdrawal.has_left(), with_room == 2);
+  }
+}
+
 TEST_F(Withdrawal, MostBalancersLeaveForAQuarterOfTheGates) {
   cut_off(3, 2);
   EXPECT_EQ(ready_after(6s), 1);
