@@ -97,6 +97,7 @@ We chose 8 since 4 missed the target in turn, with 1.12 and 1.10.
 
 So the scatter doubles the memory and triples a search, but a lookup for an open connection still asks one gate.
 The model has no claims of whole buckets. Those scatter too, which lets more blind ACKs name a claimant, and that is not measured.
+`Deploys.ScatterClaimsLittleMoreByConnectionsThanByWeight` is the marked test: with 100 backends, 5.6 gates hold a range where 3.2 do by weight.
 
 ## Caps
 

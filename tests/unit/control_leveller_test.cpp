@@ -1,7 +1,10 @@
 // How the controllers turn counts into weights and bounds, and what those do to a pool over time.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "support/pool_cases.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -197,6 +200,34 @@ TEST(LevelledPool, ALiarGetsTwiceItsShareAtMost) {
   const std::vector<Spread> spreads = liar.play();
   expect_level(spreads, 60);
   EXPECT_LT(peak_of_first(spreads), 2);
+}
+
+// The gates that hold connections in a range of four slots, as a bucket of the largest table has, once every backend
+// has been drained and restarted.
+double claimants_after_a_deploy(Balance balance) {
+  constexpr size_t batch = 5;
+  PoolModel pool(20 * batch, 100'000, {.balance = balance});
+  pool.has_weights = pool.has_bounds = balance != Balance::weight;
+  for (size_t first = 0; first < pool.servers.size(); first += batch) {
+    for (size_t id = first; id < first + batch; ++id) {
+      pool.set_state(id, BackendState::draining);
+      pool.close(id);
+    }
+    pool.run_for(1s);
+    for (size_t id = first; id < first + batch; ++id) pool.set_state(id, BackendState::active);
+    pool.run_for(9s);
+  }
+  const uint32_t ranges = LiveTable::unpack(pool.tables().live_table.get()).size / 4;
+  std::set<std::pair<uint32_t, size_t>> claims;
+  for (size_t id = 0; id < pool.servers.size(); ++id) {
+    for (const uint32_t hash : pool.servers[id].held) claims.emplace(scale(hash, ranges), id);
+  }
+  return static_cast<double>(claims.size()) / ranges;
+}
+
+TEST(Deploys, ScatterClaimsLittleMoreByConnectionsThanByWeight) {
+  const double by_weight = claimants_after_a_deploy(Balance::weight);
+  KNOWN_ISSUE("Rehashes", EXPECT_LT(claimants_after_a_deploy(Balance::connections), 1.25 * by_weight));
 }
 
 }  // namespace
