@@ -108,6 +108,17 @@ void change_rule(uint16_t type, const fib_rule_hdr& header, uint32_t table, uint
     fail(type == RTM_NEWRULE ? "add a routing rule" : "remove a routing rule", error);
 }
 
+// Of the single-path routes that lead to a router, and pass the test.
+std::set<unsigned> devices_of_routes(auto test) {
+  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
+  const auto devices = list_whole<unsigned>("list the host's routes", ask, [&](const nlmsghdr& answer, auto& found) {
+    const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
+    if (find(RTA_OIF) == nullptr || (find(RTA_GATEWAY) == nullptr && find(RTA_VIA) == nullptr)) return;
+    if (test(header_of<rtmsg>(answer), find(RTA_DST))) found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
+  });
+  return {devices.begin(), devices.end()};
+}
+
 }  // namespace
 
 unsigned device_index(const std::string& device) {
@@ -138,19 +149,22 @@ bool has_preferred_ipv6_address(unsigned device) {
   });
 }
 
-std::set<unsigned> devices_to_routers(std::span<const Address> toward) {
-  const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
-  const auto devices = list_whole<unsigned>("list the host's routes", ask, [&](const nlmsghdr& answer, auto& found) {
-    const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
-    const auto& route = header_of<rtmsg>(answer);
+std::set<unsigned> devices_to_routers() {
+  return devices_of_routes([](const rtmsg& /*route*/, const nlattr* /*destination*/) { return true; });
+}
+
+std::set<unsigned> devices_with_default_routes() {
+  return devices_of_routes([](const rtmsg& route, const nlattr* /*destination*/) { return route.rtm_dst_len == 0; });
+}
+
+std::set<unsigned> devices_toward(std::span<const Address> addresses) {
+  return devices_of_routes([&](const rtmsg& route, const nlattr* destination) {
     const auto is_covered = [&](const Address& address) {
-      return route.rtm_family == family_of(address) && route.rtm_table == RT_TABLE_MAIN &&
-             (route.rtm_dst_len == 0 || network_of(address_in(find(RTA_DST)), route.rtm_dst_len).contains(address));
+      return route.rtm_family == family_of(address) &&
+             (route.rtm_dst_len == 0 || network_of(address_in(destination), route.rtm_dst_len).contains(address));
     };
-    if (find(RTA_OIF) == nullptr || (find(RTA_GATEWAY) == nullptr && find(RTA_VIA) == nullptr)) return;
-    if (toward.empty() || std::ranges::any_of(toward, is_covered)) found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
+    return route.rtm_table == RT_TABLE_MAIN && std::ranges::any_of(addresses, is_covered);
   });
-  return {devices.begin(), devices.end()};
 }
 
 bool has_rules_of_its_own(bool ipv4, uint32_t own_table) {

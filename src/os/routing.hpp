@@ -19,9 +19,12 @@ namespace hover {
 // Whether the device has a global one that is ready and not deprecated. Linux prefers that to any other device's.
 [[nodiscard]] bool has_preferred_ipv6_address(unsigned device);
 
-// The devices by which a single-path route of the host's leads to a router. If any addresses are given, the route must
-// be in the main table, and cover one of them.
-[[nodiscard]] std::set<unsigned> devices_to_routers(std::span<const Address> toward = {});
+// The devices by which a single-path route of the host's leads to a router.
+[[nodiscard]] std::set<unsigned> devices_to_routers();
+// Those of them whose route is a default one.
+[[nodiscard]] std::set<unsigned> devices_with_default_routes();
+// Those whose route is in the main table, and covers one of these addresses.
+[[nodiscard]] std::set<unsigned> devices_toward(std::span<const Address> addresses);
 
 // The networks of a family that have routes of their own, outside `own_table`. Nothing if other destinations may differ
 // too, as they do with routing rules or a default route of several paths.

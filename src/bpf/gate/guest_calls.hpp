@@ -73,7 +73,9 @@ extern "C" [[gnu::noinline]] int hover_is_for_guest(__sk_buff* buffer) {
   }
   const auto* next_hop = reinterpret_cast<const uint8_t*>(route.ipv6_dst);
   const bool is_direct = (ipv4 ? Address::from_ipv4(next_hop) : Address::from_ipv6(next_hop)) == segment.destination;
-  return is_direct && route.ifindex != device(&GateLocal::fleet_device) ? 1 : 0;
+  const auto* local = only_value<GateLocal>(&local_map);
+  if (local == nullptr || !is_direct || route.ifindex == local->fleet_device) return 0;
+  return local->other_ways[route.ifindex % GateLocal::way_cells].get() != route.ifindex ? 1 : 0;
 }
 
 // For a SYN-ACK of the host's that is about to leave. A guest's call can lack its mark, and must then hang rather than
@@ -87,6 +89,14 @@ HOVER_STEP(answers_stray_guest) {
   const Served* sent =
       detail::where_sent({packet.destination, packet.source, packet.destination_port, packet.source_port});
   return sent != nullptr && *sent == Served::here ? 0 : hover_is_for_guest(buffer);
+}
+
+// For a SYN from a balancer. If a guest's call to the fleet were answered here, its later segments would meet that
+// socket without passing the gate.
+HOVER_INLINE bool is_own_guests(const Packet& syn) {
+  if (!detail::forwards_guests(syn.source.is_ipv4())) return false;
+  const Served* sent = detail::where_sent({syn.source, syn.destination, syn.source_port, syn.destination_port});
+  return sent != nullptr && *sent != Served::here;
 }
 
 // No relay or router has a way to a guest.

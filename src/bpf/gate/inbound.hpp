@@ -3,7 +3,7 @@
 #pragma once
 
 #include "bpf/gate/action.hpp"
-#include "bpf/gate/own_calls.hpp"
+#include "bpf/gate/guest_calls.hpp"
 #include "bpf/gate/services.hpp"
 #include "packet/knock.hpp"
 
@@ -51,6 +51,7 @@ HOVER_STEP(judge_stranger) {
 }
 
 HOVER_STEP(screen_syn) {
+  if (is_own_guests(work.in.packet)) work.socket.listener = Listener::none;
   const auto* local = only_value<GateLocal>(&local_map);
   uint32_t source = 0;
   if (local == nullptr || !read_bytes(buffer, ethernet_size + 12, &source, sizeof source)) return 0;

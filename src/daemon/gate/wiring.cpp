@@ -184,14 +184,15 @@ void Wiring::hear_own_balancer(std::span<const Link> devices) const {
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
 }
 
-// A guest can be the router of a network behind it. So its kind of device counts only once it has led to a service.
+// A guest can be the router of a network behind it. So its kind of device counts only once it has led to a service,
+// or if it had a default route in some table as the gate started.
 bool Wiring::is_uplink(const Link& link) const {
   return ways_to_services_.contains(link.index) || (likely_ways_out_.contains(link.index) && !may_lead_to_guests(link));
 }
 
 void Wiring::carry_own_calls(std::span<const Link> devices) {
   accept_own_sources("lo");
-  if (!plan_.addresses.empty()) ways_to_services_.merge(devices_to_routers(plan_.addresses));
+  ways_to_services_.merge(devices_toward(plan_.addresses));
   attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
   std::vector<Link> uplinks;
   std::vector<Link> to_guests;
@@ -203,6 +204,7 @@ void Wiring::carry_own_calls(std::span<const Link> devices) {
     } else if (may_lead_to_guests(link)) {
       to_guests.push_back(link);
     }
+    if (!is_among(to_guests, link)) programs_.local().other_ways[link.index % GateLocal::way_cells].set(link.index);
   }
   for (const Address& service : {plan_.ipv4, plan_.ipv6}) {
     if (!service) continue;

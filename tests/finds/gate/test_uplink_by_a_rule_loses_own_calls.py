@@ -1,0 +1,31 @@
+"""C1, N27. A backend's public link is a bridge or a veth, and its default route is in a table that a rule names. The gate
+takes that link for a container's, and no replies from it. When a split gives the host the service's address, its open
+calls hang. In the control the route is in the main table."""
+
+from boxes_kit import await_address
+from conftest import eventually
+from hosts import ROUTER
+from routed_kit import TRIGGER, A, B, ask_again, fleet  # noqa: F401
+
+
+@TRIGGER
+def test_a_hosts_calls_by_a_rules_uplink_outlive_a_split(fleet, trigger):  # noqa: F811
+    fleet.start(backends=2, gates=[A])
+    for host in A, B:
+        fleet.echo(host)
+    fleet.join(A)
+    fleet.sh(ROUTER, f"""ip link add public up type veth peer eth1 netns $(cat /mnt/{B}/process)
+        ip address add 10.9.0.254/24 dev public; ethtool -K public tx off""")
+    fleet.sh(B, f"""ip link set eth1 up; ethtool -K eth1 tx off; ip address add 10.9.0.2/24 dev eth1
+        ip route add 10.0.0.0/16 via 10.1.0.254; ip route delete default
+        ip route add default via 10.9.0.254 table {100 if trigger else "main"}; ip rule add priority 40000 table 100""")
+    fleet.launch(B, "gate")
+    eventually(lambda: "is up" in fleet.log(B), 60)
+    fleet.say(f"backend add {B} --pool canary")
+    await_address(fleet, B, False)
+    calls = fleet.dial(10, host=B)
+    assert ask_again(calls) == {A: 10}
+    fleet.say("service split default default=100 canary=0")
+    await_address(fleet, B, True)
+    found = ask_again(calls)
+    assert found == {A: 10}, f"BROKEN: the open calls are {dict(found)}"
