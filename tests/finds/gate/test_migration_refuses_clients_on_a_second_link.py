@@ -1,6 +1,6 @@
 """K8. An old direct-return balancer still sends a backend its clients, who are on the backend's second link. The host
-also forwards for containers. Once its gate runs, and until it is added, those clients pass for containers, and their new
-calls hang. In the control the host forwards nothing."""
+also forwards for containers. Once its gate runs, and until it is added, those clients pass for containers, and their
+new calls hang. In the control the host forwards nothing."""
 
 import time
 

@@ -6,19 +6,20 @@ import time
 
 from boxes_kit import add_box, await_address
 from hosts import IPV6
+from known import known_issue
 from routed_kit import TRIGGER, A, B, ask_again, fleet  # noqa: F401
 
 CHECK = """nft 'table inet check { chain early { type filter hook prerouting priority 10;
     meta nfproto ipv6 meta l4proto tcp fib saddr . mark . iif oif missing drop; }; }'"""
 
 
-def start(fleet, trigger):  # noqa: F811
+def start(fleet, trigger, check=CHECK):  # noqa: F811
     fleet.start(backends=2)
     add_box(fleet, B)
     fleet.sh(B, """ip address add fd00::1/64 dev boxes nodad; sysctl net.ipv6.conf.all.forwarding=1
         nft 'table ip6 boxes { chain out { type nat hook postrouting priority 100; iifname boxes masquerade; }; }'""")
     fleet.sh("box", "ip address add fd00::2/64 dev eth0 nodad; ip route add default via fd00::1")
-    fleet.sh(B, CHECK if trigger else "true")
+    fleet.sh(B, check if trigger else "true")
     for host in A, B:
         fleet.echo(host)
     fleet.join(A)
@@ -45,3 +46,10 @@ def test_a_containers_open_calls_outlive_a_split(fleet, trigger):  # noqa: F811
     await_address(fleet, B, True)
     found = ask_again(calls)
     assert found == {A: 10}, f"BROKEN: the open calls are {dict(found)}"
+
+
+@known_issue("Service addresses", at="BROKEN")
+def test_they_are_answered_if_the_check_leaves_out_the_mark(fleet):  # noqa: F811
+    start(fleet, True, CHECK.replace(" . mark", ""))
+    found = fleet.tally(10, IPV6, host="box", patience_s=3)
+    assert found == {A: 10}, f"BROKEN: the calls are {dict(found)}"

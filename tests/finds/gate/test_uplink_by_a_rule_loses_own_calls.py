@@ -1,6 +1,6 @@
-"""C1, N27. A backend's public link is a bridge or a veth, and its default route is in a table that a rule names. The gate
-takes that link for a container's, and no replies from it. When a split gives the host the service's address, its open
-calls hang. In the control the route is in the main table."""
+"""C1, N27. A backend's public link is a bridge or a veth, and its default route is in a table that a rule names. The
+gate takes that link for a container's, and no replies from it. When a split gives the host the service's address, its
+open calls hang. In the control the route is in the main table."""
 
 from boxes_kit import await_address
 from conftest import eventually
