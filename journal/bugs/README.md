@@ -9,6 +9,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | Bug | What happened |
 | --- | --- |
 | [backoff_lengthens_a_cut](backoff_lengthens_a_cut.md) | TCP's backoff makes a cut of 7 s a wait of over 10 s (open) |
+| [balancer_keeps_a_former_route](balancer_keeps_a_former_route.md) | A balancer's host keeps the route to an address that the fleet has given up |
 | [blind_ack_opens_a_socket](blind_ack_opens_a_socket.md) | After a flood, a blind ACK opened a socket from a forged address |
 | [bound_call_hangs_at_a_shared_address](bound_call_hangs_at_a_shared_address.md) | A host's calls that are bound to a device hang when it gets the address |
 | [closed_listener_strands_phones](closed_listener_strands_phones.md) | A phone is never told that its server has stopped listening |
@@ -26,27 +27,34 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [garbage_shuts_a_sound_backend](garbage_shuts_a_sound_backend.md) | An outsider's garbage can have a sound backend left out (open) |
 | [late_copies_that_do_not_fit](late_copies_that_do_not_fit.md) | What a late copy still loses |
+| [long_move_passes_the_cap](long_move_passes_the_cap.md) | A socket that is moved for over 15 s exceeds a cap |
 | [lookups_need_the_process](lookups_need_the_process.md) | Lookups wait while a gate's process is down |
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
 | [lost_members_id_is_given_again](lost_members_id_is_given_again.md) | A recovered store gives a lost member's id to another backend |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |
+| [older_gate_keeps_local_routes](older_gate_keeps_local_routes.md) | An older gate keeps this release's local routes |
 | [partly_failing_server_stays](partly_failing_server_stays.md) | A server that fails under half of its clients stays (open) |
 | [paused_gate_keeps_its_hosts_calls](paused_gate_keeps_its_hosts_calls.md) | A host whose gate is paused keeps its own calls after a split |
 | [published_port_takes_own_calls](published_port_takes_own_calls.md) | A published port takes the host's calls to another pool |
+| [restarted_gate_waits_for_the_verifier](restarted_gate_waits_for_the_verifier.md) | A restarted gate takes no clients until its programs are verified |
 | [resumed_snapshot_votes](resumed_snapshot_votes.md) | A controller that resumes from a snapshot votes |
 | [rewritten_echo_strays](rewritten_echo_strays.md) | A rewritten timestamp outranked the right entry |
 | [scanners_syn_holds_a_drain](scanners_syn_holds_a_drain.md) | One unanswered SYN holds an empty drain until its deadline |
 | [silent_phone_loses_contest](silent_phone_loses_contest.md) | A phone with no signal loses its socket to its port's last phone |
 | [single_syn_slows_bbr](single_syn_slows_bbr.md) | TCP takes the gate's handshake for the phone's round trip, now only behind a firewall that may limit SYNs |
+| [splices_show](splices_show.md) | A splice can be noticed |
+| [split_to_a_new_pool_delays_clients](split_to_a_new_pool_delays_clients.md) | Clients wait 1 s after a split to a pool that has never had the address |
 | [stale_entries_never_end](stale_entries_never_end.md) | A tracking entry outlived its connection, and took packets from behind it |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
+| [switch_drops_reply_probes](switch_drops_reply_probes.md) | No reply is relayed behind a switch that drops the gate's probes |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
 | [trust_is_wide](trust_is_wide.md) | Nodes trust each other widely |
 | [turning_seals_reset_a_silent_phone](turning_seals_reset_a_silent_phone.md) | A busy gate refuses a silent phone that a flood pushed out |
 | [unconfirmed_boot_gets_no_share](unconfirmed_boot_gets_no_share.md) | A backend that boots without a quorum gets no share |
 | [unrecorded_phone_is_never_told](unrecorded_phone_is_never_told.md) | A dead backend's client of which no record is left is never told (open) |
+| [way_to_a_relay_is_not_measured](way_to_a_relay_is_not_measured.md) | A detour does not avoid dead paths to its relay |
 
 ## Retired
 
@@ -350,6 +358,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [many_stopped_gates_are_evicted](many_stopped_gates_are_evicted.md) | Live backends were evicted when many gates' processes stopped |
 | [many_threads_exceed_the_units_files](many_threads_exceed_the_units_files.md) | A balancer with many threads cannot start within its unit's open files |
 | [merge_changes_an_id](merge_changes_an_id.md) | A merge changes a backend's id, and its stamped phones hang |
+| [migration_refuses_clients_on_a_second_link](migration_refuses_clients_on_a_second_link.md) | Clients on a second link pass for containers in a migration |
 | [mixed_door_leaves_sound_backends_out](mixed_door_leaves_sound_backends_out.md) | Sound backends are left out where nine clients in ten need no answer |
 | [mixed_etcd_ends_the_old_members](mixed_etcd_ends_the_old_members.md) | Nothing kept etcd 3.4 and 3.6 apart |
 | [moved_backend_frees_last_server](moved_backend_frees_last_server.md) | A backend that had just been moved freed the last server |
@@ -577,6 +586,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [smaller_receive_buffer](smaller_receive_buffer.md) | A server that shrank its receive buffer hung a phone |
 | [source_routes_ignored](source_routes_ignored.md) | Replies ignored the host's rules for the service's address |
 | [split_from_a_stopped_pool_delays_clients](split_from_a_stopped_pool_delays_clients.md) | Clients wait when a pool is switched off just after a split |
+| [split_hangs_a_routed_containers_calls](split_hangs_a_routed_containers_calls.md) | A split from 0% hangs a routed container's calls |
 | [split_lets_two_backends_answer](split_lets_two_backends_answer.md) | A change of pools let two backends answer one SYN |
 | [split_of_a_removed_service_reads_as_no_change](split_of_a_removed_service_reads_as_no_change.md) | A split of a service that was being removed read as no change |
 | [split_segment_hides_damage](split_segment_hides_damage.md) | A balancer gives damaged bytes a new checksum |
@@ -647,6 +657,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [upgrade_leaves_quiet_servers_out](upgrade_leaves_quiet_servers_out.md) | An upgrade left the older one-way servers out |
 | [upgrade_places_syns_apart](upgrade_places_syns_apart.md) | During an upgrade, balancers chose different gates for a dead backend's SYNs |
 | [upgrade_stops_backups](upgrade_stops_backups.md) | An upgrade stops backups to the same file |
+| [uplink_by_a_rule_loses_own_calls](uplink_by_a_rule_loses_own_calls.md) | A virtual uplink that a rule routes by passes for a container's device |
 | [useless_balancer_stays](useless_balancer_stays.md) | A balancer that could deliver nothing stayed in ECMP |
 | [viewers_block_operator](viewers_block_operator.md) | Viewers kept the operator out |
 | [wait_asks_a_cut_off_controller](wait_asks_a_cut_off_controller.md) | `--wait` believes the one controller that is cut off |
