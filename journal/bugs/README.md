@@ -498,6 +498,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [resets_go_on_after_removal_is_called_off](resets_go_on_after_removal_is_called_off.md) | Resets went on after a service's removal was called off |
 | [resized_table_forgets_a_move](resized_table_forgets_a_move.md) | A table that changed size forgot the move before that |
 | [restart_after_flood_never_greets](restart_after_flood_never_greets.md) | A gate that restarts after a small flood never greets a waiting phone |
+| [restart_beside_a_containers_default_route](restart_beside_a_containers_default_route.md) | A gate that starts beside a default route through a container resets containers' calls |
 | [restart_between_key_files](restart_between_key_files.md) | A controller that restarts between two key files refuses every later reload |
 | [restart_forgets_island](restart_forgets_island.md) | A restarted controller called a drain on an island a success |
 | [restart_forgets_reprieve](restart_forgets_reprieve.md) | A restart of the gate forgot which old cookies were still good |

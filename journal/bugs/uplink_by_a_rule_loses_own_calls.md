@@ -4,6 +4,5 @@
 - **Promise:** C1, N27.
 - **How it showed:** A split hung 10 of 10 open calls of a host whose second link was a veth, with its default route in a rule's table.
 - **Cause:** Only the main table's routes made such a device an uplink.
-- **Fix:** So does a default route in any table, if it is there when the gate starts.
-- **What is left:** That is a guess. A gate that starts while some table's default route leads through a container takes its device for an uplink, and so resets the far calls of containers behind it. One program for both kinds would need no guess, but would take forged replies from containers.
+- **Fix:** If such a device has a default route in any table when the gate starts, its program takes replies as well as containers' calls. Taking it for an uplink alone [reset containers' calls](restart_beside_a_containers_default_route.md). Taking replies from every device would let any container forge one.
 - **Test:** `tests/finds/gate/test_uplink_by_a_rule_loses_own_calls.py`.

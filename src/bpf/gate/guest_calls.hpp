@@ -45,6 +45,11 @@ HOVER_INLINE void record_call(const PlainSegment& syn) {
   call<long>(BPF_FUNC_map_update_elem, &hover_guests_1, &key, &where, uint64_t{BPF_ANY});
 }
 
+HOVER_INLINE bool may_be_uplink(uint32_t index) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && local->mixed_ways[index % GateLocal::way_cells].get() == index;
+}
+
 }  // namespace detail
 
 // For a frame that has come in from a container. A new call goes where its door is served, and an open one to where its
@@ -53,7 +58,8 @@ HOVER_INLINE int route_guest_call(__sk_buff* buffer) {
   detail::PlainSegment segment;
   if (!detail::read_arrival(buffer, segment)) return not_ours;
   if (segment.opens) detail::record_call(segment);
-  if (!is_local(segment.destination)) return not_ours;
+  if (!is_local(segment.destination))
+    return detail::may_be_uplink(buffer->ifindex) ? hover_take_reply(buffer) : not_ours;
   const Served* sent = detail::where_sent(segment);
   if ((sent == nullptr || *sent != Served::here) && !detail::has_server_here(buffer, segment)) buffer->mark = call_mark;
   return not_ours;

@@ -42,6 +42,7 @@ struct GateLocal {
   Shared<bool>
       forwards_guests[2];  // The host forwards IPv4 or IPv6 for containers, and lets marks pass its local table.
   Shared<uint32_t> other_ways[way_cells];  // The devices that lead to no container, each at its index's low bits.
+  Shared<uint32_t> mixed_ways[way_cells];  // Those that may lead to containers or to a router, likewise.
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

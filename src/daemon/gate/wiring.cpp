@@ -184,8 +184,7 @@ void Wiring::hear_own_balancer(std::span<const Link> devices) const {
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
 }
 
-// A guest can be the router of a network behind it. So its kind of device counts only once it has led to a service,
-// or if it had a default route in some table as the gate started.
+// A guest can be the router of a network behind it. So its kind of device counts only once it has led to a service.
 bool Wiring::is_uplink(const Link& link) const {
   return ways_to_services_.contains(link.index) || (likely_ways_out_.contains(link.index) && !may_lead_to_guests(link));
 }
@@ -203,6 +202,8 @@ void Wiring::carry_own_calls(std::span<const Link> devices) {
       if (!is_fleets) attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::side);
     } else if (may_lead_to_guests(link)) {
       to_guests.push_back(link);
+      if (default_ways_.contains(link.index))
+        programs_.local().mixed_ways[link.index % GateLocal::way_cells].set(link.index);
     }
     if (!is_among(to_guests, link)) programs_.local().other_ways[link.index % GateLocal::way_cells].set(link.index);
   }

@@ -114,7 +114,8 @@ class Wiring {
   std::atomic<bool> has_mended_ = false;
   Outcome outcome_;
   std::set<unsigned> likely_ways_out_ = devices_to_routers();  // These are guarded before their first reply.
-  std::set<unsigned> ways_to_services_ = devices_with_default_routes();
+  std::set<unsigned> ways_to_services_;
+  std::set<unsigned> default_ways_ = devices_with_default_routes();  // In any table.
   Plan plan_;
 };
 
