@@ -258,6 +258,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [gate_takes_a_containers_ingress_qdisc](gate_takes_a_containers_ingress_qdisc.md) | A gate takes the qdisc that a container's runtime needs |
 | [gate_withdraws_its_hosts_balancer](gate_withdraws_its_hosts_balancer.md) | A gate made its host's balancer withdraw |
 | [gates_never_learn_of_new_controllers](gates_never_learn_of_new_controllers.md) | Gates never learnt the addresses of new controllers |
+| [given_up_controllers_undo_changes](given_up_controllers_undo_changes.md) | In format 1, controllers that were given up undo changes when they return |
 | [going_back_drops_a_port](going_back_drops_a_port.md) | Going back to 0.3.0 lost a port |
 | [going_back_loses_the_route](going_back_loses_the_route.md) | Going back to 0.3.0 left no route |
 | [going_back_shuts_a_multipath_server](going_back_shuts_a_multipath_server.md) | Going back to 0.5.0 shut a server that listens with Multipath TCP |

@@ -28,6 +28,9 @@ constexpr unsigned audits_per_reading = 12;  // Of the whole chain.
 constexpr int max_failures = 3;
 constexpr std::string_view list_file = "listed";  // The controllers that fleet.toml listed when this one last served.
 constexpr size_t max_list_bytes = 1024;
+constexpr std::string_view unmerged_file = "unmerged";  // The chain of a later cluster than the one that it has joined.
+constexpr size_t max_chain_bytes = size_t{64} << 20;
+constexpr Duration offer_interval = 1s;
 
 std::string cluster_token(const Founding& cluster) {
   return cluster == Founding{} ? "windhover" : fmt::format("windhover-{}-{:016x}", cluster.generation, cluster.token);
@@ -166,7 +169,24 @@ void EtcdMember::watch_voter() {
   if (!said_.empty()) spdlog::info("this member of etcd is in a quorum");
   said_.clear();
   note_leader(status.leader);
+  if (now() >= offer_at_) offer_unmerged();
   if (now() >= audit_at_) audit();
+}
+
+// Controllers that were given up can resume their old cluster. What this one took without them is restored into it.
+void EtcdMember::offer_unmerged() {
+  offer_at_ = now() + offer_interval;
+  const std::filesystem::path path = options_.state_dir / unmerged_file;
+  Change change{
+      .op = Op::restore, .backup = read_or_nothing(path, max_chain_bytes), .backup_is_ours = true, .who = "controller"};
+  if (change.backup.empty()) return;
+  change.request_id = fmt::format("{:02x}", fmt::join(digest(change.backup), ""));
+  options_.post([path, change](Controller& controller, Instant time) {
+    if (controller.ledger().find(entry_for(change, 0).request) == nullptr)
+      return controller.submit(no_answer, change, time);
+    std::error_code ignored;
+    std::filesystem::remove(path, ignored);
+  });
 }
 
 bool EtcdMember::begin_serving(const EtcdGlance& glance) {
@@ -182,6 +202,9 @@ bool EtcdMember::begin_serving(const EtcdGlance& glance) {
     local_.remove_member(std::ranges::find_if(members, std::bind_front(&EtcdMember::is_unlisted, this))->id);
     return false;
   }
+  const std::optional<Salvage> saved = folder_.saved();
+  if (saved && saved->position.cluster > decode_checked<Founding>(glance.founding).value_or(saved->position.cluster))
+    replace_file(options_.state_dir / unmerged_file, saved->record.bytes);
   folder_.settle();
   replace_file(options_.state_dir / list_file, encode(options_.controllers));
   has_leavers_ = false;
@@ -307,7 +330,8 @@ Reports EtcdMember::gather_reports(const EtcdFolder::Survey& survey) {
 // nobody's vote, so it is far more often slow than broken.
 Duration EtcdMember::waited() {
   if (!stuck_since_) stuck_since_ = now();
-  const int doublings = everyone_.size() == 1 && failures_ < max_failures ? 4 : std::clamp(foundings_ - 1, 0, 3);
+  const int doublings =
+      everyone_.size() == 1 && failures_ < max_failures && !has_leavers_ ? 4 : std::clamp(foundings_ - 1, 0, 3);
   return (now() - *stuck_since_) / (1 << doublings);
 }
 

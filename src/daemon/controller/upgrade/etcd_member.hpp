@@ -56,6 +56,7 @@ class EtcdMember : public StoreHost {
   [[nodiscard]] bool is_unlisted(const EtcdMemberInfo& member) const;
   [[nodiscard]] bool drops_a_majority_of(const std::vector<Ipv4>& old_list) const;
   void note_leader(uint64_t id);
+  void offer_unmerged();
   void audit();
   [[nodiscard]] bool is_outvoted();
   void finish_joining();
@@ -96,6 +97,7 @@ class EtcdMember : public StoreHost {
   Instant well_at_;                     // When it was started, or last had a quorum.
   std::optional<Instant> stuck_since_;  // Since then it has had no quorum, and could have done something about it.
   int foundings_ = 0;                   // Since it last had a quorum.
+  Instant offer_at_;
   Instant audit_at_;
   unsigned audits_ = 0;
   uint64_t leader_id_ = 0;
