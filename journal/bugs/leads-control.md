@@ -19,7 +19,7 @@ Each was read out of the code or the documents of 0.4.0, and had no test. This s
 | A disk that is full for a second voids a good seal | Not a bug now, by reading; it was not run. A seal is written in place, two anchors take turns so that a failed write leaves the last good, and etcd's exits no longer break it | `EtcdFolder::seal` |
 | A shrink with leavers on 0.6.0 and `--bootstrap` loses their changes | Not seen in four runs, with a kept or an empty disk and running or frozen leavers | |
 | A restore calls off a service's `closing` | Not seen with a backup from before the removal or during it, nor after a loss of every disk. A removal that only a backup has is held, as documented | |
-| Controllers on 0.6.0 lose every disk while an upgraded balancer has yet to fetch its blocks | Real: changes get 503, since they cannot fetch a set without its blocks. Upgraded controllers recover, and the changelog says to upgrade them first | One run of each, with 800,000 prefixes |
+| Controllers on 0.6.0 lose every disk while an upgraded balancer has yet to fetch its blocks | Real: changes get 503, since they cannot fetch a set without its blocks. Upgraded controllers recover, and the changelog says to upgrade them first | `test_older_controllers_wait_for_blocks.py`, marked |
 | A first try that is delivered late undoes a later change | Fixed | [late_first_try_undoes_undrain](late_first_try_undoes_undrain.md) |
 | Changes of etcd's members get only 500 ms | Fixed | [far_controller_never_rejoins](far_controller_never_rejoins.md) |
 | With five or seven controllers, a recovery needs all disks but one to be empty | Fixed: a founding takes the best of any disks. With five, only the rejoin has been run | `may_found`, [two_of_five_never_rejoin](two_of_five_never_rejoin.md) |
