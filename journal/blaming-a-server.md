@@ -83,7 +83,7 @@ A backend without a past cannot be told from a sound one whose replies an outsid
   In the tester's 12 runs, a server that hung up cost 62 to 86 clients of 1,500, and 58 to 94 on 0.6.0. Two runs on starved cores cost over 300.
 - In a flood, or without a better past, a backend that loses most of its replies is found 2 s later than on 0.6.0, [if its share has just risen](bugs/steady_mute_backend_is_found_late.md). Two such backends of a small pool are not found.
 - A door with no real clients can still be shut by an outsider who finishes handshakes elsewhere and floods it. So can one whose usual rate the outsider has first raised. It returns after 5 s.
-- An outsider who makes servers hang up, as by sending garbage, and who favours half of the backends with real connections, can have the rest left out, [if it calls from enough networks](bugs/garbage_shuts_a_sound_backend.md).
+- An outsider who makes servers hang up, as by sending garbage, and who favours half of the backends with real connections, [can have the rest left out](bugs/garbage_shuts_a_sound_backend.md).
 - A health check that ends with a RST counts as served, and so can hide a server that hangs up.
 
 The last four were read from the code, and not run.

@@ -561,6 +561,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [second_upgrade_drops_a_port](second_upgrade_drops_a_port.md) | A second upgrade dropped a port |
 | [served_counter_goes_backwards](served_counter_goes_backwards.md) | A gate's counter of served connections falls |
 | [server_bound_to_device](server_bound_to_device.md) | The gate's process saw no socket that is bound to a device |
+| [server_that_fails_the_largest_network_stays](server_that_fails_the_largest_network_stays.md) | A server that hung up on one large network stayed in |
 | [service_wait_says_nothing_changed](service_wait_says_nothing_changed.md) | `service remove --wait` said that nothing had changed |
 | [shared_address_call_meets_wrong_pool](shared_address_call_meets_wrong_pool.md) | A backend's call to another service is answered by its own host |
 | [shared_loss_moves_balancers](shared_loss_moves_balancers.md) | A loss that all balancers shared moved them in and out of ECMP |

@@ -53,7 +53,6 @@ void Outcomes::note_hung_up(const Flow& flow) {
   if (!forget(flow)) return;
   ++recent_.hung_up;
   ++brief_;
-  callers_.note(flow.phone, false);
 }
 
 void Outcomes::note_unused(const Flow& flow) {
@@ -66,11 +65,9 @@ bool Outcomes::forget(const Flow& flow) {
 
 void Outcomes::note_behind(bool is_left_behind) {
   if (shut_for_ != 0) return;
-  const double hung_up = callers_.are_served() ? 0 : recent_.hung_up;
   const std::array<std::pair<double, Ill>, 3> causes{
-      {{recent_.dropped, Ill::dropping}, {hung_up, Ill::hanging_up}, {recent_.kept_waiting, Ill::slow}}};
-  const double failed = recent_.dropped + hung_up + recent_.kept_waiting;
-  if (failed >= least_failures && failed > recent_.opened / 2) {
+      {{recent_.dropped, Ill::dropping}, {recent_.hung_up, Ill::hanging_up}, {recent_.kept_waiting, Ill::slow}}};
+  if (recent_.failed() >= least_failures && recent_.failed() > recent_.opened / 2) {
     shut(std::ranges::max(causes).second);
   } else if (mute_.is_mute() || (is_left_behind && mute_.may_be_mute())) {
     shut(Ill::unanswered);
@@ -90,7 +87,6 @@ void Outcomes::forgive() {
 
 void Outcomes::start_afresh() {
   recent_ = {};
-  callers_ = {};
   mute_.restart();
   brief_ = lasting_ = 0;
   served_at_return_ = served_;
@@ -104,22 +100,19 @@ void Outcomes::tick(absl::FunctionRef<bool(const Flow&)> is_unanswered) {
     const auto lasted = std::exchange(young_.at(newest_), {});
     lasting_ += static_cast<double>(lasted.size());
     const bool is_one_way = brief_ >= brief_until_one_way * lasting_;
-    for (const Flow& flow : lasted) {
-      const bool is_in_doubt = is_one_way && is_unanswered(flow);
-      ++(is_in_doubt ? in_doubt_ : served_);
-      if (!is_in_doubt) callers_.note(flow.phone, true);
-    }
+    const size_t in_doubt = is_one_way ? std::ranges::count_if(lasted, is_unanswered) : 0;
+    in_doubt_ += in_doubt;
     if (!lasted.empty()) {
       const auto order = [](const Flow& flow) { return std::pair(flow.phone_port, flow.phone.tail); };
       const bool is_answered = !is_unanswered(std::ranges::min(lasted, {}, order));
       answered_share_ = std::lerp(answered_share_, is_answered ? 1.0 : 0.0, weight_of_a_sample);
     }
+    served_ += lasted.size() - in_doubt;
   }
   if (shut_for_ != 0) {
     --shut_for_;
     return start_afresh();
   }
-  callers_.tick();
   mute_.tick(last_spell_ == 0);
   for (double* count : {&brief_, &lasting_}) *count *= kept_of_habit;
   stands_ *= kept_of_stands;

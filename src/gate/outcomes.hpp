@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "fleet/checkup.hpp"
-#include "gate/callers.hpp"
 #include "gate/mute_watch.hpp"
 
 namespace hover {
@@ -16,8 +15,8 @@ namespace hover {
 //
 // That needs two things. A balancer must have found that it serves far fewer than its pool (balancer/laggards.hpp).
 // And most of the phones that it took must have failed through this host's own doing, so a backend is not blamed for
-// being sent few, or fakes, or monitors, or a few networks' garbage. Afterwards it gets SYNs on trial, which the same
-// two things end. It stays shut for longer each time.
+// being sent few, or fakes, or monitors. Afterwards it gets SYNs on trial, which the same two things end. It stays shut
+// for longer each time.
 //
 // Time is counted in calls of tick(), which should come every 100 ms.
 class Outcomes {
@@ -59,6 +58,7 @@ class Outcomes {
     double kept_waiting = 0;
 
     void fade(double kept);
+    [[nodiscard]] double failed() const { return dropped + hung_up + kept_waiting; }
   };
 
   [[nodiscard]] bool forget(const Flow& flow);
@@ -70,7 +70,6 @@ class Outcomes {
   uint32_t served_ = 0;
   uint32_t in_doubt_ = 0;
   Recent recent_;
-  Callers callers_;
   MuteWatch mute_;
   double brief_ = 0;    // Connections of the last half minute that were hung up on,
   double lasting_ = 0;  // and those that were not.

@@ -314,26 +314,6 @@ TEST(Outcomes, NorDoTheyShutADoorThatServesItsOwnPhones) {
   KNOWN_ISSUE("Health", EXPECT_FALSE(outcomes.ill()));
 }
 
-// Each tick brings one phone from a new network. For the last 2 s, it also brings five calls from one stranger.
-bool is_shut_beside_garbage(uint16_t one_phone_served_in) {
-  Outcomes outcomes;
-  for (uint16_t tick = 0; tick < 620; ++tick) {
-    for (uint16_t call = 0; call <= (tick >= 600 ? 5 : 0); ++call) {
-      const Flow flow{Address::of({0x64000000U + (call == 0 ? tick << 12 : 0)}), tick, call};
-      outcomes.note_opened(flow);
-      if (call != 0 || (tick >= 600 && tick % one_phone_served_in != 0)) outcomes.note_hung_up(flow);
-    }
-    outcomes.tick();
-  }
-  outcomes.note_behind();
-  return outcomes.ill().has_value();
-}
-
-TEST(Outcomes, OneNetworksGarbageShutsNoDoorThatServesTheOthersAndHidesNoneThatFailsThem) {
-  EXPECT_FALSE(is_shut_beside_garbage(1));
-  EXPECT_TRUE(is_shut_beside_garbage(2));
-}
-
 TEST(Outcomes, AConnectionThatWaitsInTheQueueHasNotBeenServed) {
   Outcomes outcomes;
   outcomes.note_opened({});
