@@ -549,6 +549,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [scoped_token_bars_the_way_back](scoped_token_bars_the_way_back.md) | A team's token stopped a controller that went back to 0.5.0 |
 | [scoped_token_is_unlimited_in_format_1](scoped_token_is_unlimited_in_format_1.md) | A service's token has no limit in format 1 |
 | [second_backup_erases_the_first](second_backup_erases_the_first.md) | A recovery that is run again writes an empty backup over the good one |
+| [second_capped_pool_strands_phones](second_capped_pool_strands_phones.md) | A burst still stranded phones beside a second capped pool, or a dead backend with no cap |
 | [second_link_needs_the_process](second_link_needs_the_process.md) | Packets that came by a second link needed the gate's process |
 | [second_migration_resets_phones](second_migration_resets_phones.md) | A second migration resets a backend's phones |
 | [second_offer_is_passed_over](second_offer_is_passed_over.md) | While a balancer is down, only the first returning gate's set is merged |

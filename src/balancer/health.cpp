@@ -55,6 +55,15 @@ bool has_reopened(const Tables& tables, std::span<const Backend> pool, std::span
   return (opening & served) != 0;
 }
 
+// A capped pool may fill before the next poll. So it is left out if the others have half of the parts, which spares a
+// small canary with no cap.
+std::vector<Directory::Share> uncapped(const Tables& tables, std::vector<Directory::Share> shares) {
+  const auto is_capped = [&](const Directory::Share& share) { return tables.is_capped[share.door.pool].get(); };
+  int64_t lead = 0;
+  for (const Directory::Share& share : shares) lead += is_capped(share) ? -int64_t{share.parts} : share.parts;
+  return lead >= 0 ? roomiest(shares, is_capped) : shares;
+}
+
 Split split_among(std::vector<Directory::Share> shares) {
   Split split{};
   if (shares.empty()) {
@@ -206,7 +215,7 @@ void HealthBoard::publish() {
     // Under any other policy a gate also turns SYNs away for being over its bound.
     tables_.is_capped[pool.number].set(
         set_->policy.balance == Balance::weight && std::ranges::all_of(pool.members, [&](const Backend& member) {
-          return member.state != BackendState::active || set_->terms_of(member.id).max_connections != 0;
+          return doors_open[index_of(member.id)] == 0 || set_->terms_of(member.id).max_connections != 0;
         }));
     for (const Backend& member : pool.members)
       tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
@@ -221,7 +230,7 @@ void HealthBoard::publish() {
   for (const Directory::Entrance& entrance : directory_.entrances()) {
     const std::vector<Directory::Share> shares = best_of(entrance.shares, ranks);
     const auto is_full = [&](const Directory::Share& share) { return tables_.is_full(share.door); };
-    tables_.overflows[entrance.number].become(split_among(roomiest(shares, is_full)));
+    tables_.overflows[entrance.number].become(split_among(uncapped(tables_, roomiest(shares, is_full))));
     const Split split = split_among(shares);
     if (is_informed_) former_.note_split(entrance.number, split);
     tables_.splits[entrance.number].become(split);
