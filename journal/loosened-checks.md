@@ -147,8 +147,8 @@ Three more read the later changes, and the three files that the first had not se
 | Its last check of shares waits for new weights by load, if a backend has a cap | | Only in seeds with services, and that delay is in the manual |
 | `test_a_window_that_opens_is_heard_of` waits for either timer | | The old wait was wrong |
 | The kits take 202 for an acknowledgement | | As strict, since that answer was a 200 |
-| `TheLastPhonesLateSynAndSegmentOnlyDelayTheNextPhone` no longer ages the contest by 7 s for a phone without timestamps | | Stricter. That phone now [names a duplicate](two-phones.md#a-duplicate-sack), as Linux does, and wins after 2 s |
-| `ARivalWithoutTimestampsIsServedWithin10s` does so too, and is unmarked | | The same limit. Its old workload, a phone that names nothing, stays marked as `SoIsOneWithoutSacksEither` |
+| `TheLastPhonesLateSynAndSegmentOnlyDelayTheNextPhone` no longer ages the contest by 7 s for a phone without timestamps | | That phone now [names a duplicate](two-phones.md#a-duplicate-sack), as Linux does, and wins after 2 s. **Weaker** for one that agrees to SACKs and names none: it won after 9 s, and now after 30 |
+| `ARivalWithoutTimestampsIsServedWithin10s` does so too, and is unmarked | | The same limit. Its old workload, a phone that names nothing, stays marked as `SoIsOneThatAgreesToSacksAndNamesNoDuplicate` |
 | The simulation gives up a socket that is away at a deadline also if only a paced drain's word is good | | The old model was wrong: the gate may close every other socket then. It concerns only `--moves` |
 | `test_a_firewall_that_clears_marks_sends_no_containers_call_to_the_wrong_pool` switches the bridge's netfilter off | | Stricter. With it on, the call kept its mark and never met the host's server. It hung only because the right pool's answer was dropped |
 | `Withdrawal.MostBalancersDoNotLeaveForOneGate` now has 12,000 packets a second | | It had none, and so demanded [a bug](bugs/cut_majority_stays.md). A new test holds the quiet case, and the return in a flood |

@@ -19,6 +19,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [dead_member_of_a_bundle_goes_unseen](dead_member_of_a_bundle_goes_unseen.md) | A balancer stays although one link of its bundle is dead (open) |
 | [dense_deadline_runs_late](dense_deadline_runs_late.md) | A deadline on a dense backend runs late |
 | [drain_overruns_without_a_quorum](drain_overruns_without_a_quorum.md) | A drain runs past its deadline without a quorum |
+| [few_ports_starve_a_backend](few_ports_starve_a_backend.md) | A backend that the hash starves is not helped |
 | [firewall_on_a_second_service_goes_unseen](firewall_on_a_second_service_goes_unseen.md) | A balancer stays while its firewall bars a further service (open) |
 | [firewall_refuses_after_connect](firewall_refuses_after_connect.md) | A client connects before the backend's firewall refuses it |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
@@ -205,7 +206,6 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [far_controller_never_rejoins](far_controller_never_rejoins.md) | A distant controller never rejoined |
 | [feed_refreshes_grow_etcd](feed_refreshes_grow_etcd.md) | Each refresh of a block list grows etcd's memory |
 | [few_fakes_stall_one_phone](few_fakes_stall_one_phone.md) | A thousand fakes a second stalled a chosen phone |
-| [few_ports_starve_a_backend](few_ports_starve_a_backend.md) | A backend that the hash starves is not helped |
 | [filter_on_merger_hangs_uploads](filter_on_merger_hangs_uploads.md) | Another filter on `hover-merged` hangs every upload |
 | [filter_on_own_device_hides_gate](filter_on_own_device_hides_gate.md) | Another filter on `hover0` stops every reply |
 | [firewall_drops_multicast](firewall_drops_multicast.md) | A firewall that drops multicast hung every phone |

@@ -30,9 +30,10 @@ constexpr double most_surplus = 1.0 / 3;
 bool ShareKeeper::Account::is_steady() const { return steady_periods >= periods_until_steady; }
 
 // A backend that is this far behind may be losing the SYNs that it gets, and must not be sent more for that. But one
-// that finishes nearly all that it answers is only being sent too few.
+// that finishes nearly all that it answers is taken to be sent too few, unless it is further behind than a hash
+// explains.
 bool ShareKeeper::Account::is_failing() const {
-  return landed < 0.8 * due - 2 * std::sqrt(due) && (begun == 0 || finished < 0.9 * begun);
+  return landed < 0.8 * due - 2 * std::sqrt(due) && (begun == 0 || finished < 0.9 * begun || landed < 0.6 * due);
 }
 
 void ShareKeeper::note_opened(BackendId gate, uint32_t opened, std::optional<uint32_t> answered, Instant now) {

@@ -349,6 +349,19 @@ TEST_F(ReusedPort, ASynsTryAt3sWaitsForASilentGateOnlyIfThatHadALaterCopyToo) {
   }
 }
 
+// Its crash is noticed only after the phone's second try, as in a large fleet. The try after this one is at 7 s.
+TEST_F(ReusedPort, APhoneThatSentTwoTriesToADeadGateIsServedAtItsThird) {
+  const Segment syn = segment(0, tcp::syn);
+  ScriptedGate& dead = gates[tables_choice(syn)];
+  send(syn);
+  run_for(990ms);
+  dead.up = false;
+  send(syn);
+  run_for(2s);
+  ASSERT_EQ(dead.packets.size(), 2);
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(send(syn).reason, Drop::none));
+}
+
 TEST_F(ReusedPort, ASynThatWasOnlyOfferedToASilentGateDoesNotWaitForIt) {
   const Segment syn = segment(0, tcp::syn);
   gates[former].claims.hold(claim_of(syn));

@@ -8,6 +8,7 @@
 #include "fleet/error.hpp"
 #include "os/socket.hpp"
 #include "os/udp.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover::testing {
 namespace {
@@ -32,6 +33,15 @@ TEST(ReferralQueue, NoKindWaitsForAnotherToRunDry) {
     ASSERT_EQ(push(queue, errand, 1), 1);
     EXPECT_EQ(std::ranges::count(queue.pop(8), errand, &Referral::errand), 1);
   }
+}
+
+TEST(ReferralQueue, AServicesLookupDoesNotWaitForThoseOfAnothersFlood) {
+  ReferralQueue queue;
+  for (uint64_t flow = 0; flow < 1'000; ++flow) ASSERT_EQ(push(queue, Errand::handshake_lookup, flow), 1);
+  std::vector<Referral> other{{Errand::handshake_lookup, {.hash = {1}, .to = {.service = 1}}, Bytes(60)}};
+  ASSERT_EQ(queue.push(other), 0);
+  const auto is_others = [](const Referral& referral) { return referral.arrival.to.service == 1; };
+  KNOWN_ISSUE("Floods", EXPECT_TRUE(std::ranges::any_of(queue.pop(100), is_others)));
 }
 
 TEST(SendCrew, ALargeLoadShowsProgressAllAlong) {

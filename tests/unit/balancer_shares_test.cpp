@@ -6,6 +6,7 @@
 
 #include "balancer/shares.hpp"
 #include "os/files.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -40,8 +41,9 @@ class Pool {
             while (taker == id) taker = by_weight(random_);
             ++passed_on;
           }
-          ++answered_[taker];
-          opened[taker] += std::bernoulli_distribution(finished_shares[taker])(random_) ? 1 : 0;
+          const bool finishes = std::bernoulli_distribution(finished_shares[taker])(random_);
+          opened[taker] += finishes ? 1 : 0;
+          answered_[taker] += finishes || answers_lost_syns ? 1 : 0;
         }
         if ((now_.time_since_epoch() / step + id) % (round_ / step) == 0)
           keeper_.note_opened(backend_id(id), opened[id], answered_[id], now_);
@@ -61,6 +63,7 @@ class Pool {
   std::vector<double> skews;
   std::vector<double> finished_shares;
   std::vector<uint32_t> opened;
+  bool answers_lost_syns = false;
   size_t passed_on = 0;
 
  private:
@@ -122,6 +125,21 @@ TEST(Shares, ABackendThatLosesItsSynsIsSentNoMoreForThat) {
     pool.run_for(2min);
     EXPECT_EQ(pool.passed_on, 0) << finished_share;
   }
+}
+
+TEST(Shares, NorIsOneThatAnswersThemAllAndFinishesTwoInThree) {
+  Pool pool(8, 50, 400ms);
+  pool.answers_lost_syns = true;
+  pool.finished_shares[1] = 0.67;
+  pool.run_for(2min);
+  EXPECT_EQ(pool.passed_on, 0);
+}
+
+TEST(Shares, ABackendThatTheHashStarvesByHalfEndsWithinItsShare) {
+  Pool pool(8, 50, 400ms);
+  pool.skews[1] = 0.5;
+  pool.run_for(2min);
+  KNOWN_ISSUE("Shares", EXPECT_LT(pool.worst_error(), 0.1));
 }
 
 TEST(Shares, CorrectingStopsOnceTheHashIsFairAgain) {

@@ -39,7 +39,7 @@ Segment naming(const Phone& phone, uint32_t sent, const Packet& duplicate) {
 }
 
 // The last phone of a port has got its socket, and the next one speaks at each of Linux's timeouts for 10 s.
-bool is_rival_served_within_10s(bool has_sack) {
+bool is_rival_served_within_10s(bool has_sack, bool names_duplicates) {
   ModelBench bench;
   bench.begin();
   bench.set_options({.sack = has_sack});
@@ -52,7 +52,7 @@ bool is_rival_served_within_10s(bool has_sack) {
   for (Duration waited{}, timeout = 200ms; waited < 10s; waited += timeout, timeout *= 2) {
     if (next.say("") == opened) return true;
     for (const Packet& heard : next.hear()) {
-      if (has_sack && heard.payload_size() != 0 && next.send(naming(next, 0, heard)) == opened) return true;
+      if (names_duplicates && heard.payload_size() != 0 && next.send(naming(next, 0, heard)) == opened) return true;
     }
     bench.pass(timeout);
   }
@@ -264,9 +264,15 @@ const std::vector<Case> cases = {
 };
 // clang-format on
 
-TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) { EXPECT_TRUE(is_rival_served_within_10s(true)); }
+TEST(Contest, ARivalWithoutTimestampsIsServedWithin10s) { EXPECT_TRUE(is_rival_served_within_10s(true, true)); }
 
-TEST(Contest, SoIsOneWithoutSacksEither) { KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_rival_served_within_10s(false))); }
+TEST(Contest, SoIsOneWithoutSacksEither) {
+  KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_rival_served_within_10s(false, false)));
+}
+
+TEST(Contest, SoIsOneThatAgreesToSacksAndNamesNoDuplicate) {
+  KNOWN_ISSUE("Handshakes", EXPECT_TRUE(is_rival_served_within_10s(true, false)));
+}
 
 TEST(Contest, NoAcksThatAre10sLateTakeASilentPhonesSocket) { EXPECT_FALSE(do_late_acks_take_socket(true)); }
 
