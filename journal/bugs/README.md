@@ -350,6 +350,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [lost_diverter_resets_other_backends_phones](lost_diverter_resets_other_backends_phones.md) | A gate on a balancer's host resets other backends' phones once its filter is gone |
 | [lost_folder_reads_twice](lost_folder_reads_twice.md) | After a reboot with an empty disk and a flood, first messages are read again |
 | [lost_folder_stops_reboot_resets](lost_folder_stops_reboot_resets.md) | A gate that lost its folder after a reboot never reset its old phones |
+| [lost_gate_is_not_awaited_after_a_move](lost_gate_is_not_awaited_after_a_move.md) | A lost gate was not awaited if it had changed pool, or its slots had moved twice |
 | [lost_repeat_ends_a_hold](lost_repeat_ends_a_hold.md) | A second late copy ended a drain's hold |
 | [lost_reprieve_closes_a_service](lost_reprieve_closes_a_service.md) | A service was closed although its gate knew that the removal was off |
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |

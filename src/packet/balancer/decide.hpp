@@ -429,6 +429,10 @@ HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, Back
 inline constexpr uint32_t recent_attempts = 3;
 inline constexpr uint32_t table_attempts = attempts_per_round - 1;
 
+HOVER_INLINE bool is_or_was_in(const Tables& tables, const DoorIndex& door, BackendId gate) {
+  return tables.is_in(door.pool, gate) || tables.moves.has_changed_pool(gate);
+}
+
 HOVER_INLINE bool may_have_been_shut(const Tables& tables, const DoorIndex& door, BackendId gate) {
   return !tables.is_open(door, gate) || tables.moves.has_changed_door(gate, door);
 }
@@ -440,7 +444,7 @@ HOVER_INLINE bool for_each_recent_choice(const View& view, const FlowHash& hash,
   const Tables& tables = view.tables();
   if (!tables.moves.any()) return true;
   const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
-    if (!tables.is_in(door.pool, gate) && !tables.moves.has_changed_pool(gate)) return;
+    if (!is_or_was_in(tables, door, gate)) return;
     if (may_have_answered(view, hash, gate)) visit(gate);
   };
 #pragma GCC unroll 1
@@ -495,8 +499,8 @@ HOVER_INLINE bool may_be_peers(const RecentSyns::Memory& last, const Arrival& ar
   return !last.is_known || (last.was_offered && !arrival.bounced);
 }
 
-// Whether the gate that would have had this flow's SYN has just been lost, and may have answered a copy that came by
-// another balancer. No earlier choice is waited for, or the waits of a bad minute would add up.
+// Whether a gate that would have had this flow's SYN has just been lost, and may have answered a copy that came by
+// another balancer. None beyond the first open one is waited for, or the waits of a bad minute would add up.
 template <uint32_t attempts>
 HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const DoorIndex& door,
                                const Verdict& placed) {
@@ -507,8 +511,12 @@ HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const
     const Stretch slots = tables.slots_of(door.pool, live);
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
     if (slots.size == 0) return false;
-    const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
-    if (former.is_recent && tables.is_in(door.pool, former.gate) && was_just_lost(tables, former.gate)) return true;
+#pragma GCC unroll 1
+    for (uint32_t moves_ago = 0; moves_ago < 2; ++moves_ago) {
+      const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), moves_ago);
+      if (former.is_recent && is_or_was_in(tables, door, former.gate) && was_just_lost(tables, former.gate))
+        return true;
+    }
     const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
     if (placed.next_hop && gate == placed.label.backend) return false;
     if (was_just_lost(tables, gate)) return true;

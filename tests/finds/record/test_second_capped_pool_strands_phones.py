@@ -4,6 +4,7 @@ it overflows into, still connects phones that it has no place for, although a po
 import time
 
 from clients_kit import TRIGGER, Radio, begin_dialling, connected, fates, own_wire  # noqa: F401
+from known import known_issue
 
 PHONES, CAP = 120, 10
 
@@ -35,5 +36,16 @@ def test_a_capped_canary_whose_fellow_is_down_connects_no_more_than_it_can_take(
     fleet.lab.hover("backend", "add", "10.128.0.2", "--max-connections", 0 if trigger else CAP, "--pool", "canary")
     fleet.lab.hover("service", "split", "default", "default=67", "canary=33")
     fleet.lab.do("kill", "backend:1")
+    time.sleep(12)
+    burst(fleet)
+
+
+@known_issue("Shares", at="BROKEN")
+@TRIGGER
+def test_a_capped_canary_connects_no_more_than_it_can_take_under_balancing_by_connections(fleet, trigger):
+    """The control balances by weight."""
+    fleet.lab.hover("backend", "add", "10.128.0.3", "--max-connections", CAP, "--pool", "canary")
+    fleet.lab.hover("service", "split", "default", "default=67", "canary=33")
+    fleet.lab.hover("settings", "--balance", "connections" if trigger else "weight")
     time.sleep(12)
     burst(fleet)
