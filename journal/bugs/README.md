@@ -248,6 +248,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [full_canary_hangs_its_clients](full_canary_hangs_its_clients.md) | A full canary left its part of the clients unanswered |
 | [full_disk_never_ends_a_removal](full_disk_never_ends_a_removal.md) | A wait for a backend whose disk is full never ends |
 | [full_pool_is_not_reported](full_pool_is_not_reported.md) | A full pool was not reported if another had room |
+| [full_queues_flood_a_canary](full_queues_flood_a_canary.md) | A pool whose queues were briefly full gave its clients to a canary |
 | [gate_answers_stale_lookups](gate_answers_stale_lookups.md) | A starved gate answered every lookup too late |
 | [gate_keeps_abandoned_set](gate_keeps_abandoned_set.md) | A gate kept a set from a history that was given up |
 | [gate_keeps_drain_of_twin_epoch](gate_keeps_drain_of_twin_epoch.md) | A gate kept a drain from another epoch of the same number |

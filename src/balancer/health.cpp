@@ -213,10 +213,10 @@ void HealthBoard::publish() {
     if (is_informed_ && has_reopened(tables_, pool.members, doors_open)) tables_.moves.note_reopening(pool.number);
     tables_.full_doors[pool.number].set(full_doors);
     // Under any other policy a gate also turns SYNs away for being over its bound.
-    tables_.is_capped[pool.number].set(
-        set_->policy.balance == Balance::weight && std::ranges::all_of(pool.members, [&](const Backend& member) {
-          return doors_open[index_of(member.id)] == 0 || set_->terms_of(member.id).max_connections != 0;
-        }));
+    tables_.is_capped[pool.number].set(set_->policy.balance == Balance::weight &&
+                                       std::ranges::all_of(pool.members, [&](const Backend& member) {
+                                         return doors_open[index_of(member.id)] == 0 || of(member.id).is_near_cap;
+                                       }));
     for (const Backend& member : pool.members)
       tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
   }

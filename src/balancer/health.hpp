@@ -23,6 +23,7 @@ struct Condition {
   bool listening = true;
   bool unconfirmed = false;  // No quorum has confirmed its entry since it booted, so its disk may be an old one.
   bool is_booked = false;    // It has no place left under its cap.
+  bool is_near_cap = false;  // A burst could fill it before the next poll.
   std::vector<Ailment> ailments;
 
   // What is wrong, for people. Empty if nothing is known to be.

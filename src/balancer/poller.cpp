@@ -41,6 +41,9 @@ constexpr Duration out_of_touch_after = 3s;
 // As long as a gate claims a connection that it has aborted.
 constexpr Duration time_to_tell_departed = 1h;
 
+// Of new connections at one gate, between two polls.
+constexpr uint32_t largest_burst = 1'000;
+
 // Turns that have fallen behind are made up a little faster than they come due, and never all at once.
 constexpr double catch_up_pace = 1.25;
 constexpr uint32_t least_turns_per_tick = 16;
@@ -395,11 +398,13 @@ void Poller::note_life(Watched& gate, const GateStatus& status, Instant now) {
 
 void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_way) {
   const Watched& gate = gates_[index_of(id)];
+  const uint32_t cap = set_->terms_of(id).max_connections;
   const Condition told{.heard = true,
                        .accepting = status.accepting && gate.was_reached,
                        .listening = status.listening,
                        .unconfirmed = !is_confirmed(gate),
                        .is_booked = status.is_booked,
+                       .is_near_cap = cap != 0 && uint64_t{status.connections} + largest_burst > cap,
                        .ailments = gate.ailments};
   if (by_phones_way && gate.was_reached) hearsay_.see(id, told);
   note_contact(id, told);

@@ -292,7 +292,7 @@ struct Tables {
   // so that every copy meets the same gate.
   Split overflows[DoorTable::numbers];
   Shared<uint32_t> full_doors[pool_numbers];
-  Shared<bool> is_capped[pool_numbers];  // Each of its active backends has a cap, so it can fill between two polls.
+  Shared<bool> is_capped[pool_numbers];  // All that serve are near their caps, so it can fill between two polls.
   Shared<uint16_t> service_at[DoorTable::numbers];
   Shared<bool> is_closed[DoorTable::numbers];  // Its connections are carried, but it takes no SYNs.
   ServiceLoads loads;
