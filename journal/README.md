@@ -16,6 +16,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [ranking-evidence](ranking-evidence.md) | A grave or an old entry never beats a live socket |
 | [loose-entries](loose-entries.md) | A silent gate's entry is followed only once the others deny the packet; the odds of a stray |
 | [syn-copies](syn-copies.md) | A slot's former gate keeps two backends from answering one SYN |
+| [placing-trials](placing-trials.md) | What dropping, waiting and asking would cost, for the bugs of placing that are left |
 | [unconfirmed-boots](unconfirmed-boots.md) | What a backend gets that boots while no quorum is in reach |
 | [no-evidence](no-evidence.md) | Telling new phones from an ACK flood |
 | [lookup-speed](lookup-speed.md) | Lookups use every thread |

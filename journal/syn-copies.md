@@ -41,7 +41,7 @@ Bounded memory and time leave these, each of which also needs the SYN's place to
 
 - the former gate's process has just restarted, or it runs 0.5.0;
 - the copy comes over 4 s after the first, or a balancer lacks a change for over 8 s, or the slot has moved three times in 8 s;
-- a flood has used up the 2,000 offers a second, or pushed the mark out. The gate has 32,768 cells, so at 2,000 bounces a second a mark was lost within a second once in 17. [It now has rows of four](bugs/remembered_syns_collide.md), and that is once in 8,000.
+- a flood that repeats its SYNs has [used up the offers](#in-a-flood), or has pushed the mark out. The gate has 32,768 cells, so at 2,000 bounces a second a mark was lost within a second once in 17. [It now has rows of four](bugs/remembered_syns_collide.md), and that is once in 8,000.
 
 A copy matters only if the first answer reaches the phone, so that answer must take longer than the phone's timeout of 1 s, or the network must duplicate the SYN. Suppose that 1% of handshakes do.
 At 150,000 a second, a rehash of one balancer in 96 then splits the copies of 16 SYNs. If the two balancers disagree about a third of the backends just then, 5 are answered twice, and about half of those that are behind such a NAT hang.
@@ -160,9 +160,13 @@ An offer's bounce used to spend the same budget. A starting balancer, which offe
 
 ## Counting second answers
 
-`tests/finds/record/answers_check.py` meets one fault with one change, under 400 slow phones a second, and counts every second answer. `services_check.py` has a real NAT, but needs several runs to meet one such phone.
+`tests/finds/record/answers_check.py` meets one fault with one change, under 400 slow phones a second, and counts every second answer. It found the starting balancer above.
+
+A SYN that was seen to bounce 16 times had met a pool of one crowded gate, which is its choice in every round. That costs only those hops.
+
+`services_check.py` has a real NAT, but needs several runs to meet one such phone.
 
 ## What is left
 
 The two sides of a partition, as above, which has a marked test. Waiting is no answer there. The partition can last for hours, and a side that dropped the SYNs of every silent gate for that long
-would do the same after each crash. The other bounds are those of memory and time that are listed above.
+would do the same after each crash. We [built and measured](placing-trials.md) a wait for each SYN, and a longer hold for round trips of over 3 s. The other bounds are those of memory and time that are listed above.

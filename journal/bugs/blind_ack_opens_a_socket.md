@@ -7,3 +7,4 @@
 - **Test:** `ACookieThatWasNeverGivenOutOpensNothing` in `tests/unit/gate_overflow_test.cpp`, on the model and on the kernel.
 - **Cost:** 21 MB at the default size.
 - **Status:** Open after a flood of over 2 million SYNs at one gate. `ACookieThatWasNeverGivenOutOpensNothingEvenThen` is marked.
+- **Built and rejected:** Taking no forgotten cookie passes the test, and refuses real phones. See [the trials](../placing-trials.md).

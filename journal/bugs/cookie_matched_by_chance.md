@@ -12,3 +12,4 @@
 - **Peers are asked too:** If such a cookie would win over another backend's claim, the balancer first asks its peers for their entries, and waits 0.1 s. That delays only a new phone that a flood pushed out and that matches a claim. `tests/unit/balancer_evidence_test.cpp` holds it.
 - **The overflow:** The proof above holds only for a gate that has forgotten a handshake. It now [remembers those that it pushes out](../overflow.md), so it bounces a cookie that it never gave. That is the test's case `called_off`.
 - **Status:** Open after a flood of over 2 million SYNs at one gate, if no node that is up remembers the connection. The marked case `lost` stands for that: its set-up leaves the other backend with a pending handshake at the very same numbers.
+- **Built and rejected:** Taking no forgotten cookie refuses real phones. See [the trials](../placing-trials.md).

@@ -8,3 +8,4 @@
 - **Status:** Open if the fakes are from such networks too, or the phone is not. [No order within the budget can mend that](../who-is-asked-again.md#what-cannot-be-done) if fakes and phone come from the same networks.
   That proof does not cover a flood that finishes one handshake from a /20 of its own, and sends its fakes from there. 10 of 10 phones went ungreeted then too. Now a network with 500 unfinished handshakes
   is no longer familiar, and all 10 are greeted. A flood that has hosts in so many networks that each stays under 500 is one of the crowd, and the proof applies.
+- **Built and rejected:** Answering only a SYN that comes twice passes the test, costs every client 1 s, and fails against a flood that sends twice. See [the trials](../placing-trials.md).

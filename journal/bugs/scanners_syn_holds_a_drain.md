@@ -7,3 +7,4 @@
 - **Rejected, by reasoning:** Answering only a SYN whose sender has first returned a keyed number in a RST. It costs every client a round trip and a retransmission, and shuts out those whose NAT drops a stray ACK.
 - **Test:** `AScannersSynDoesNotHoldItUp` in `tests/unit/gate_drain_test.cpp`, which is marked.
 - **Status:** Open. It costs only time.
+- **Built and rejected:** Answering only a SYN that comes twice frees the drain, and costs every client 1 s. See [the trials](../placing-trials.md).

@@ -7,3 +7,4 @@
 - **Test:** `AnEntryLeadsNowhereOnceItsConnectionHasEnded` and `AnEntryThatIsMadeInMidStreamTakesNoLateSegmentEither` in `tests/unit/balancer_evidence_test.cpp`.
 - **Cost:** The control thread reads up to 10,000 buckets a second. A retransmission from before an entry was made needs one more lookup.
 - **Status:** Open until the sweep comes by, which takes up to about 25 s at the default size. `NorDoesItInTheSecondsAfterThat` is marked.
+- **Built and rejected:** Asking before each use of an entry needs a lookup for each packet. See [the trials](../placing-trials.md).

@@ -5,4 +5,5 @@
 - **Cause:** Only the balancer that placed the first copy knew where it went, and a slot remembered one former owner.
 - **Fix:** A gate that has bounced a SYN drops a copy from another balancer, and a slot remembers two former owners. See [Copies of a SYN](../syn-copies.md).
 - **Test:** `tests/finds/balancer/test_syn_copies_meet_two_tables.py`.
-- **Status:** Open for copies that come on the two sides of a partition, which no fix can end, and for [two more cases](../syn-copies.md#what-is-left).
+- **Status:** Open for copies that come on the two sides of a partition, and for [round trips of over 3 s and the largest floods](../syn-copies.md#what-is-left).
+- **Built and rejected:** Waiting on both sides ends it, and costs every new client 3 s whenever a balancer and a backend are down. See [the trials](../placing-trials.md).

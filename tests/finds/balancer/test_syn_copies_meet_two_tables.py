@@ -72,7 +72,7 @@ def test_a_copy_whose_slot_has_moved_twice_gets_no_second_answer(fleet):
 
 @known_issue("Handshakes")
 def test_copies_on_both_sides_of_a_partition_get_one_answer(fleet):
-    """No fix is possible: see journal/syn-copies.md."""
+    """Only a wait for every new client ends it: see journal/placing-trials.md."""
     fleet.activate(0, 1)
     dialling = Dialling(fleet)
     fleet.lab.do("partition", "balancer:1", "from=balancer:0,balancer:2,backend:0", "for_s=60")
