@@ -25,3 +25,5 @@ brought the two together: the held ACKs arrived 0.11 s after the cut had ended, 
 The delay only moved the race. With an ACK replayed just after the MTU fell, 0.6.0 had 11 segments refused, and the new programs none.
 On Linux 7.3 the socket of 0.6.0 then survived, and sent the rest at its probe timer, 6.5 s later. So the loss itself was not seen again, and
 [the test](bugs/lower_mtu_cuts_reply_short.md) looks for the refusals as well as for the bytes.
+
+The dropped ACK can be a connection's last. By our reading that costs one timeout: the socket retransmits, and its phone answers with another ACK, or with a RST once it has every byte and has gone.

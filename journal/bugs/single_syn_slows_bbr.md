@@ -7,3 +7,4 @@
 - **Fix:** The gate reads the firewall's rules, and plays the SYN twice unless the second could reach a limit. See [second-syn](../second-syn.md).
 - **Test:** `tests/finds/clients/test_single_syn_slows_bbr.py`.
 - **Status:** Open where a limit comes before the rule for established connections, or the host has rules that the gate does not read, as in `iptables-legacy`. It costs time and gives no wrong answer. Linux skips the sample only for a second SYN, which that limit would count.
+- **What failed:** [Letting the host answer the phone's own SYN](firewall_refuses_after_connect.md) gives it the true round trip, but lets fakes spend that same limit. We did not time a download with it.
