@@ -5,4 +5,15 @@
 - **How it showed:** A gate was killed, and its balancer was restarted. A client without timestamps then hung. With the gate's process up it went on.
 - **Cause:** Only the process answers lookups. It also joins fragments, raises a shrunk buffer, and keeps the programs ahead of another's filter.
 - **Test:** `tests/finds/gate/test_lookups_need_the_process.py`.
-- **Status:** Open, and no fix has been built. The wait ends when the process is back. The programs would have to answer a signed query, and a new balancer would have to ask gates whose claims it has never heard. Pinning the link that overtakes another's filter would hide an older release's filter after going back.
+- **Status:** Open. [A fix](../experiments/socket-knocks.patch) is built, but came too late to be tested by others. With it this test passes, as does a new one with 20 spliced connections at two silent gates. An earlier form also passed `ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown`. The simulation and Debian's kernels have not run it.
+
+## The patch
+
+A balancer also puts the question to the programs of a silent gate that returns its knocks. It asks such a candidate at once. After one round it also asks each such gate whose claims it lacks.
+The programs say yes if an open socket owns the numbers, and otherwise nothing. That costs a balancer up to 10,000 datagrams a second.
+
+Sending the packet itself would let it stray. Returning the question unchanged would let anyone on the way say yes. A no would have to cover handshakes, graves and moved sockets, and only a reset needs one.
+
+Linux 7.3 refused the first form, naming an unset register in code that had not changed, and we suspected its verifier. A later form showed that the chain of calls took 576 bytes of stack. Run `test_bpf_stack.py` first.
+
+No peer relays such a question, so a detour would still need the process. So would fragments, a shrunk buffer, and keeping the programs ahead of another's filter. Pinning the link that overtakes such a filter would hide an older release's after going back.
