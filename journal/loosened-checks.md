@@ -160,7 +160,7 @@ These tests of the store demanded a bug, or could not both pass.
 | Test | Change | Why |
 | --- | --- | --- |
 | `test_a_prompt_request_on_a_connection_that_was_opened_ahead_succeeds` | It is now `test_a_connection_that_has_rested_costs_at_most_one_retry`, and expects one 503 before the 200 | A request that was [held up](bugs/late_request_undoes_a_later_drain.md) looks the same, and must be refused. **Weaker** for availability |
-| The record of recoveries | A client gives up a request after five refusals that name the clocks. Either value then passes, as after any 503 | It [hung](record-recoveries.md#with-a-tenure) on a refusal that the manual describes |
+| The record of recoveries | A client gives up a request after five refusals that name the clocks while a controller is down. Either value then passes, as after any 503. A second reader had that narrowed | It [hung](record-recoveries.md#with-a-tenure) on a refusal that the manual describes |
 | `ARetryThatIsOlderThanTheLogIsRefused` | Its last request has a new id | It demanded that an id be applied twice |
 | `AQuietFleetOfTwoDoesNotGoByAClockThatIsAnHourBehind`, marked | It asks only that nothing is timed by that clock, and a test of real controllers checks the block | The test before it demands the earlier clock in a case that looks the same |
 

@@ -70,7 +70,8 @@ class Writer:
         body["request_id"], unsure, refusals = uuid.uuid4().hex, False, 0
         for _ in range(2000):
             status, answer = self.plane.ask(self.draw.randrange(3), "/v1/changes", body)
-            refusals += status == 503 and "clocks" in answer["error"]
+            one_is_down = any(node not in self.plane.processes for node in range(3))
+            refusals += status == 503 and one_is_down and "clocks" in answer["error"]
             if status not in (0, 503) or refusals == CLOCK_REFUSALS or done.wait(0.05):
                 break
             unsure = True
