@@ -376,7 +376,7 @@ A fourth ran it while the fixes for those landed.
 | 42004, with an upgrade | Eight hangs after [second answers](bugs/moved_slot_forgets_passed_syns.md). Also what 0.6.0 does to own calls, and phones not reset |
 | 42006 | Four phones not reset, three of them answered twice after a forced removal |
 | 42007, with an upgrade | Second answers and stalls. **Two established connections hung for good as a backend's firewall came back on.** See [below](#the-firewall-that-came-back) |
-| 42010 | Three aborted phones were never reset after their backends lost their disks. Three second answers, and two late greetings |
+| 42010 | Three aborted phones were never reset after their backends lost their disks. Three second answers, and two late greetings. It held in one later run, on 5409ae2e. The three were not traced, but fit [a client of which no record is left](bugs/unrecorded_phone_is_never_told.md), since an abort takes its line out of the will |
 
 ## The firewall that came back
 

@@ -34,3 +34,4 @@ def test_a_backend_that_hangs_up_on_one_outsider_keeps_its_phones(tmp_path, trig
         assert len(landed) == 300
         missed = max(len(list(run)) for is_its, run in itertools.groupby(landed, "backend:0".__eq__) if not is_its)
         assert missed < 35, f"BROKEN: backend:0 got none of {missed} phones in a row; {fleet.ailments()}"
+        assert landed[120:].count("backend:0") >= 35, "BROKEN: backend:0 was due 60 of the last 180 phones"
