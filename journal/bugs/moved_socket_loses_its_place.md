@@ -13,7 +13,7 @@ an ACK is now dropped.
 
 ## The simulation's other finds
 
-`hover-sim --services --moves` failed 7 of its first 3,000 seeds. None was shown on real programs. All seven pass now, and so do the first 100.
+`hover-sim --services --moves` failed 7 of its first 3,000 seeds. None was shown on real programs. All seven pass now, and so do the first 100. `tests/unit/gate_restored_test.cpp` shows the second and third.
 
 | Seeds | Cause | Fix |
 | --- | --- | --- |
