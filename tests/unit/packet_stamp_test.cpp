@@ -4,6 +4,7 @@
 
 #include "packet/gate/echo.hpp"
 #include "packet/gate/handshake.hpp"
+#include "unit/known_issue.hpp"
 
 namespace hover {
 namespace {
@@ -119,6 +120,12 @@ TEST(StampMark, IsNotOnAClockInMicrosecondsOrOneWithNoOffset) {
   EXPECT_FALSE(StampMark::is_on({.in_microseconds = true, .offset = 0}));
   EXPECT_FALSE(StampMark::is_on({.in_microseconds = true, .offset = StampMark::offset}));
   EXPECT_FALSE(StampMark::is_on({.offset = 0}));
+}
+
+// That release marked a socket by a clock in microseconds that starts at the host's. Its phone holds a stamp, and
+// refuses the socket's own clock.
+TEST(StampMark, IsOnASocketThatAGateOf040Stamped) {
+  KNOWN_ISSUE("Upgrades", EXPECT_TRUE(StampMark::is_on({.in_microseconds = true, .offset = 0})));
 }
 
 RC_GTEST_PROP(Echo, MovesTheCountPastWhateverAStuckPhoneHolds, (bool leaked, bool repeats)) {
