@@ -9,6 +9,7 @@
 #include "cli/api_client.hpp"
 #include "cli/bird.hpp"
 #include "cli/gate_checks.hpp"
+#include "cli/json_text.hpp"
 #include "cli/path_check.hpp"
 #include "cli/scrape.hpp"
 #include "cli/text_table.hpp"
@@ -382,6 +383,8 @@ class Doctor {
   std::string api() const {
     const auto status = ApiClient(find_api(patient_.config_path)).get("/v1/status", {{"backends", "false"}});
     if (status.at("stale") == true) throw Error("the controllers have no quorum. Start those that are down");
+    if (const boost::json::value why = field(status, "changes_wait"); why.is_string())
+      throw Error("changes wait, since {}", why.get_string().c_str());
     return fmt::format("{} accepts the token", status.at("controller").as_string().c_str());
   }
 
