@@ -389,6 +389,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [new_cap_comes_a_tick_late](new_cap_comes_a_tick_late.md) | A backend that is added with a cap exceeds it |
 | [new_deadline_leaves_a_service_closing](new_deadline_leaves_a_service_closing.md) | A new deadline left a service closing |
 | [new_container_meets_wrong_pool](new_container_meets_wrong_pool.md) | A new container's call reaches the wrong pool |
+| [new_gate_overlooks_a_second_service](new_gate_overlooks_a_second_service.md) | A new gate reset a second service's clients under an old drain |
 | [new_gate_takes_default_address](new_gate_takes_default_address.md) | Starting a gate resets its host's calls to the default service |
 | [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
 | [new_service_deadline_reads_as_no_change](new_service_deadline_reads_as_no_change.md) | A command said "Already so", and reset every client |

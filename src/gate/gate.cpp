@@ -85,16 +85,16 @@ void Gate::call_every_balancer() {
 void Gate::follow_standing(Instant now) {
   const Enrolment& standing = member_.standing();
   const bool knows = is_abreast() && standing.version != Version{};
-  newcomer_.follow(member_);
-  member_.set_holding(newcomer_.is_new());
   if (is_abreast()) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
     tenancy_.follow(member_.services(), member_.pool(), member_.is_active());
+    newcomer_.follow(member_);
     if (!newcomer_.is_new()) service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
   }
+  member_.set_holding(newcomer_.is_new());
   if (knows && standing.entry.is_member() && !must_keep_id()) {
     tables_.id = standing.entry.id;
     std::atomic_thread_fence(std::memory_order_release);
@@ -207,7 +207,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   } else {
     answer.findings = health_.findings(poll.soundings);
     answer.findings->spared = paced_.spared();
-    answer.findings->holds_drain = newcomer_.holds_drain() && census_ended_;
+    answer.findings->holds_drain = newcomer_.holds_drain();
     answer.findings->testators = heir_.heard(GateFindings::max_testators);
   }
   channel_.reply(message, std::move(answer));
@@ -296,7 +296,8 @@ Instant Gate::tick(Instant now) {
 bool Gate::begin_census(Instant now) {
   if (in_census_ || drain_.is_closing()) return false;
   const bool urgent = drain_.needs_census() || paced_.needs_census() || service_closing_.needs_census() ||
-                      tenancy_.needs_census() || claims_.needs_census(now) || tables_.lost_notice.get() != 0;
+                      tenancy_.needs_census() || newcomer_.needs_census() || claims_.needs_census(now) ||
+                      tables_.lost_notice.get() != 0;
   if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
     return false;
   }
@@ -304,6 +305,7 @@ bool Gate::begin_census(Instant now) {
   tables_.lost_notice.set(0);
   claims_.begin_census();
   drain_.begin_census();
+  newcomer_.begin_census();
   paced_.begin_census();
   census_began_ = now;
   return in_census_ = true;
@@ -321,7 +323,7 @@ void Gate::finish_census(Census census, Instant now) {
   tenancy_.finish_census(census, now);
   testator_.note_census(census);
   has_sockets_ = claims_.connections() != 0 || has_any;
-  if (census.is_empty()) newcomer_.note_empty_host();
+  newcomer_.finish_census(census);
   is_listed_ = true;
   end_census(now);
 }

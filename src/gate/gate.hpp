@@ -147,7 +147,7 @@ class Gate {
   TapServer taps_{channel_};
   Referee referee_{channel_};
   Member member_;
-  Newcomer newcomer_{host_.notes()};
+  Newcomer newcomer_{view_, host_.notes()};
   Seals seals_;
   Claims claims_;
   Reminders reminders_;
