@@ -17,6 +17,13 @@ std::vector<TcpSockets::Connection> list_sessions() {
   }
 }
 
+// It has the highest TTL, since a router may take no other.
+Bytes probe_for(const TcpSockets::Connection& session) {
+  constexpr size_t bare_segment_size = 20;
+  const Bytes packet = build_segment({session.own, session.peer, session.own_port, session.peer_port});
+  return build_ip(session.own, session.peer, protocol::tcp, ByteView(packet).last(bare_segment_size), UINT8_MAX);
+}
+
 }  // namespace
 
 void BgpWatch::tick(Instant now) {
@@ -24,8 +31,7 @@ void BgpWatch::tick(Instant now) {
   const std::vector<TcpSockets::Connection> sessions = list_sessions();
   std::vector<Bytes> probes;
   for (const TcpSockets::Connection& session : sessions) {
-    if (session.is_repeating)
-      probes.push_back(build_segment({session.own, session.peer, session.own_port, session.peer_port}));
+    if (session.is_repeating) probes.push_back(probe_for(session));
   }
   sender_.send_probes(probes);
   has_session_ = !sessions.empty();
