@@ -170,6 +170,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [doctor_misleads](doctor_misleads.md) | `doctor` misled in three ways |
 | [doctor_passes_a_gates_old_keys](doctor_passes_a_gates_old_keys.md) | `doctor` passes a gate that runs on retired keys |
 | [doctor_passes_unloaded_keys](doctor_passes_unloaded_keys.md) | `doctor` passes a node that runs on retired keys |
+| [doctor_passes_while_changes_wait](doctor_passes_while_changes_wait.md) | `hover doctor` found no fault while changes waited for the clocks |
 | [doctor_refuses_a_large_set](doctor_refuses_a_large_set.md) | `hover doctor` refused a large fleet's stored set |
 | [door_numbers_run_out](door_numbers_run_out.md) | A balancer ran out of numbers for doors |
 | [drain_not_written_down](drain_not_written_down.md) | A drain was confirmed though it was not on disk |

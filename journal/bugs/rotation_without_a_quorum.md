@@ -7,4 +7,4 @@
 - **Test:** `tests/finds/operator/test_rotation_without_a_quorum.py`.
 - **Fix:** A controller that takes new keys signs its committed version again, which needs no quorum, and serves that once the old key is retired. A restore waits only 5 s for a copy that does not come.
 - **Second fix:** A controller that had restarted since the quorum was lost had no committed version to sign. It now signs what its disk holds, if that is exactly the version with which a running balancer greets it. Signing it in any case would let an old disk give a stale set to an empty balancer.
-- **What is left:** If every balancer restarts as well before such a controller has heard one, nobody has a set until there is a quorum.
+- **What is left:** If every balancer restarts as well before such a controller has heard one, nobody has a set until there is a quorum. That case of the test is marked. Storing the new signature on the balancers before `retire` would mend it, and has not been tried.

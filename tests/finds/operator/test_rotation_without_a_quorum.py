@@ -8,6 +8,7 @@ import time
 
 import pytest
 from conftest import eventually
+from known import known_issue
 from operator_kit import CASES, Fleet, Phones, Plane, served, within
 
 STEPS = "add", "use", "retire"
@@ -69,7 +70,8 @@ def test_a_backup_is_restored_after_a_rotation(tmp_path, trigger):
         assert is_restored, "BROKEN: " + plane.cli("restore", tmp_path / "backup").stderr
 
 
-@pytest.mark.parametrize("restarts_after", ["add", "retire"])
+@pytest.mark.parametrize("restarts_after", [
+    "add", "retire", pytest.param("balancer", marks=known_issue("Lost stores"))])
 def test_a_controller_that_has_restarted_meanwhile_signs_the_set_too(tmp_path, restarts_after):
     with Plane(tmp_path) as plane:
         plane.bootstrap()
@@ -86,5 +88,8 @@ def test_a_controller_that_has_restarted_meanwhile_signs_the_set_too(tmp_path, r
                 plane.start(0)
                 time.sleep(3)
         plane.stop("balancer0")
+        if restarts_after == "balancer":
+            plane.stop(0)
+            plane.start(0)
         plane.start_balancers()
         assert within(5, lambda: plane.counter_of_balancer() == counter), "BROKEN: the restarted balancer has no set"
