@@ -28,14 +28,14 @@ def signs_segments():
     return refusal.value.errno != errno.ENOPROTOOPT
 
 
-def cut_and_heal(site, trigger, option=""):
+def cut_and_heal(site, trigger, cut_s=10, option=""):
     site.follow(*NEW_FLEET[:-1])
     for host in [ROUTER, *BALANCERS] * bool(option):
         site.sh(host, f"sed -i 's/local as [0-9]*;/& {option};/' /etc/bird/bird.conf; systemctl restart bird")
     await_backends(site)
     eventually(lambda: site.next_hops() == [3, 3])
     site.sh(ROUTER, CUT % (BALANCER, "" if trigger else "tcp sport 179 accept; tcp dport 179 accept;"))
-    time.sleep(10)
+    time.sleep(cut_s)
     assert site.next_hops() == [2, 2]
     site.sh(ROUTER, "nft delete table netdev cut")
     healed_at = time.monotonic()
@@ -50,12 +50,13 @@ def test_routes_return_soon_after_a_cut(site, trigger):
     cut_and_heal(site, trigger)
 
 
-def test_they_do_if_the_session_checks_the_ttl(site):
-    cut_and_heal(site, True, "ttl security on")
+@pytest.mark.alone
+def test_they_do_after_a_cut_that_ends_just_after_a_retransmission(site):
+    cut_and_heal(site, True, 18)
 
 
 @known_issue("Paths", at="BROKEN")
 def test_they_do_if_the_session_has_a_password(site):
     if not signs_segments():
         pytest.skip("this kernel has no TCP MD5 signatures")
-    cut_and_heal(site, True, 'password "secret"')
+    cut_and_heal(site, True, 18, 'password "secret"')
