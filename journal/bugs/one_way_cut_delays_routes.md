@@ -6,4 +6,5 @@
 - **Fix:** The balancer already looks at its host's BGP sockets. While one is repeating a segment, it sends the router a bare segment of that connection four times a second. That is out of the router's window, so TCP answers with an ACK of all that it has, and the first to arrive ends the backoff.
 - **Rejected, without a trial:** A short hold time, or aborting the socket. Either gives up the session, which is what makes this template the faster one after a cut of both ways.
 - **Test:** `tests/finds/networks/test_one_way_cut_delays_routes.py`.
+- **Why it often passed:** If a keepalive goes unacknowledged first, TCP holds the withdrawal back, and the router never hears it. The newer tests send none.
 - **What is left:** A router drops that segment if the session has a password, which only BIRD knows. The routes then wait as before, and that test is marked. The segment has a TTL of 255, for routers that check that. We could not bring such a session up on the test's hosts, so that is untested.

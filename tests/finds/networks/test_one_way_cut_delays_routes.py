@@ -19,6 +19,8 @@ site = hosts.site
 # Neighbours are still found, so that their timers add nothing.
 CUT = """nft 'table netdev cut { chain out { type filter hook egress device "%s" priority 0; policy drop;
     ether type arp accept; meta l4proto ipv6-icmp accept; %s }; }'"""
+# One that is lost before the withdrawal holds that back too, and the cut is then like one of both ways.
+NO_KEEPALIVE = "hold time 240; keepalive time 80"
 
 
 def signs_segments():
@@ -52,11 +54,11 @@ def test_routes_return_soon_after_a_cut(site, trigger):
 
 @pytest.mark.alone
 def test_they_do_after_a_cut_that_ends_just_after_a_retransmission(site):
-    cut_and_heal(site, True, 18)
+    cut_and_heal(site, True, 18, NO_KEEPALIVE)
 
 
 @known_issue("Paths", at="BROKEN")
 def test_they_do_if_the_session_has_a_password(site):
     if not signs_segments():
         pytest.skip("this kernel has no TCP MD5 signatures")
-    cut_and_heal(site, True, 18, 'password "secret"')
+    cut_and_heal(site, True, 18, NO_KEEPALIVE + '; password "secret"')
