@@ -283,6 +283,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [held_ack_loses_splice](held_ack_loses_splice.md) | A phone is reset when a firewall holds its splice's last ACK |
 | [held_ack_meets_next_cookie](held_ack_meets_next_cookie.md) | A connection hangs when the host's cookie changes within its splice |
 | [held_answer_spoils_splice](held_answer_spoils_splice.md) | A firewall's short pause leaves connected phones unaccepted |
+| [held_drain_stays_in_format_1](held_drain_stays_in_format_1.md) | In format 1, repeating a drain that a new gate held did nothing |
 | [held_drain_stops_heirs](held_drain_stops_heirs.md) | Heirs reset nobody if a backend rebooted while its drain was held |
 | [hook_posts_after_undrain](hook_posts_after_undrain.md) | The drain hook posted after an `undrain` |
 | [host_answers_splice_twice](host_answers_splice_twice.md) | A phone hangs when its splice draws a cookie and then a half-open socket |

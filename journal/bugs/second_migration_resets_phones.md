@@ -10,4 +10,4 @@
 - **Third fix:** A drain that never emptied was still carried out. Its sockets look the same whether the old balancer brought them, or an earlier gate whose programs were all lost. We had held that the deadline must close the second kind, but a late drain is the lesser harm. So a gate that finds no programs on its host is a *newcomer*, until its host has been empty, it has been active, or it is given another drain. A newcomer seeks no word, and its drain shows as held. Repeating the command starts a new drain.
 - **Rejected:** Going by the gate's folder, which outlasts the gate and says the same in both cases. Going by the sockets' age, which the kernel does not keep.
 - **Test:** `tests/finds/operator/test_second_migration_resets_phones.py`.
-- **Cost:** If every filter of a stopped gate is removed during a drain, that drain must be asked for again. In format 1, or with controllers of 0.6.0, that takes another deadline or an `undrain`.
+- **Cost:** If every filter of a stopped gate is removed during a drain, that drain must be asked for again. With controllers of 0.6.0, that takes another deadline or an `undrain`.

@@ -83,17 +83,20 @@ class Edit {
     if (!backend.is_member() || backend.changed_at == 0) check_not_a_node(change_, "a backend", target.address);
     backend.weight = target.weight.value_or(backend.is_member() && !listed ? backend.weight : 1);
     const bool deploying = listed && backend.drain != 0;
-    move(backend, target.state.value_or(deploying ? BackendState::draining : BackendState::active));
+    move(backend, target.state.value_or(deploying ? BackendState::draining : BackendState::active),
+         target.state.has_value());
   }
 
-  // A drain keeps its id, and so its deadline, from draining to leaving and back.
-  void move(Backend& backend, BackendState state) {
+  // A drain keeps its id, and so its deadline, from draining to leaving and back. One that its gate holds starts afresh
+  // if it `is_asked` for.
+  void move(Backend& backend, BackendState state, bool is_asked = true) {
     const size_t index = index_of(backend.id);
     if (state == BackendState::abandoned) after_.crashed[index] = true;
     backend.state = state == BackendState::removed && after_.crashed[index] ? BackendState::abandoned : state;
     if (state != BackendState::draining && state != BackendState::leaving) {
       backend.drain = 0;
-    } else if (backend.drain == 0 || has_other_deadline(backend)) {
+    } else if (backend.drain == 0 || has_other_deadline(backend) ||
+               (is_asked && std::ranges::count(change_.holding, backend.address) != 0)) {
       // The fleet's deadline is copied in, so that no later change of it can cut this drain short.
       const auto usual = settings_ ? std::optional(settings_->drain_deadline_s) : std::nullopt;
       backend.drain = drain_id({after_.set.epoch, counter_}, change_.deadline_s ? change_.deadline_s : usual);
