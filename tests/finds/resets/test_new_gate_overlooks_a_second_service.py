@@ -5,7 +5,7 @@ address, so it takes the host for empty, and resets them. In the control they ar
 import time
 
 import pytest
-from resets_kit import Phones, server
+from resets_kit import Phones, server, within
 
 TAKE_AWAY = """ip link del hover0; ip link del hover-decoy
 for filter in "ingress priority 6080" "egress priority 6080" "egress priority 6082" "ingress priority 6083" \\
@@ -25,7 +25,8 @@ def test_a_new_gate_holds_an_old_drain(lab, trigger):
     time.sleep(2)
     phones = Phones(lab)
     phones.dial(20, "SPARE_VIP" if trigger else "VIP")
-    lab.do("stop", "gate:0")
+    lab.do("kill", "gate:0")
+    assert within(10, lambda: not lab.sh("backend:0", "ss -Hltn sport = :6083"))
     lab.sh("backend:0", TAKE_AWAY)
     lab.exec("operator", "hover", "backend", "drain", lab.address("backend:0"), "--deadline-s", "1", "--force")
     time.sleep(2)
