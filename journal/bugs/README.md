@@ -309,6 +309,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [large_fleets_starve_their_neighbours](large_fleets_starve_their_neighbours.md) | A scenario failed when two large fleets started beside it |
 | [large_load_unit_is_ignored](large_load_unit_is_ignored.md) | Every load over 100,000 read alike |
 | [large_mtu_hangs_phones](large_mtu_hangs_phones.md) | An MTU that no host can carry hangs new phones |
+| [large_restore_gives_up](large_restore_gives_up.md) | `hover restore` of a large backup failed, or was committed several times |
 | [last_disk_splits_store](last_disk_splits_store.md) | Recovering from the last disk split etcd |
 | [last_server_after_restart](last_server_after_restart.md) | A controller that had just started drained the last server |
 | [late_ack_draws_reset](late_ack_draws_reset.md) | An overtaken ACK drew a RST to a live phone |

@@ -6,6 +6,18 @@
 namespace hover {
 namespace {
 
+// The backup may reach several controllers, so it gets an id. One that is no JSON is left for them to refuse.
+boost::json::object restore(ApiClient& api, std::string backup) {
+  constexpr Duration patience_per_mib = 1s;
+  boost::system::error_code fault;
+  if (boost::json::value request = boost::json::parse(backup, fault); request.is_object()) {
+    request.get_object().emplace("request_id", fmt::format("{:016x}{:016x}", random_seed(), random_seed()));
+    backup = boost::json::serialize(request);
+  }
+  const Duration patience = ApiClient::usual_patience + patience_per_mib * static_cast<int>(backup.size() >> 20);
+  return api.post("/v1/restore", std::move(backup), patience);
+}
+
 void add_log(CLI::App& app) {
   const auto limit = std::make_shared<unsigned>(20);
   add_api_command(app, "log", "List who changed what", log_view,
@@ -44,7 +56,7 @@ void add_backup_and_restore(CLI::App& app) {
       .add_option("FILE", *file, "Where to write it")
       ->required();
   add_api_command(app, "restore", "Bring back what a backup has and the fleet has lost", restore_view,
-                  [file](ApiClient& api) { return api.post("/v1/restore", read_text(*file, max_backup_mib)); })
+                  [file](ApiClient& api) { return restore(api, read_text(*file, max_backup_mib)); })
       .add_option("FILE", *file, "What `hover backup` wrote")
       ->required();
 }
