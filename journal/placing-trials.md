@@ -19,7 +19,7 @@ The seventh is not in the patch. It is one line of `find_finish`, which takes on
 
 ## Why none was kept
 
-1. A side of a partition cannot tell it from a lost zone, and both sides must wait, or the one whose own gate is the table's choice answers at once. So every new client of the fleet would wait 3 s for as long as a balancer and a backend are both down, which in a large fleet is always. It also holds only if a flow moves once.
+1. A side of a partition cannot tell it from a lost zone, and both sides must wait, or the one whose own gate is the table's choice answers at once. So every new client of the fleet would wait 3 s for as long as a balancer and a backend are both down. It also holds only if a flow moves once.
 2. Any limit leaves a longer round trip, and the next after 7 s is 15, which breaks the promise of 10 s.
 3. It ends nothing: a flood or a scanner that sends each SYN twice gets the old behaviour. And a scanner is no flood, so the wait could not be kept for floods.
 4. At the target's size a lost balancer moves a million connections, and each of the others would need a lookup and an entry for all of its part. Every stamped connection would also stall from the death of its gate's process until that is noticed. That is a lot to pay for one bounced packet in 9,300 moves of a rewritten connection.
