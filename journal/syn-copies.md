@@ -162,6 +162,9 @@ An offer's bounce used to spend the same budget. A starting balancer, which offe
 
 `tests/finds/record/answers_check.py` meets one fault with one change, under 400 slow phones a second, and counts every second answer. It found the starting balancer above.
 
+With that mended, 20 rounds of seed 2 without XDP had one second answer among 113,121 SYNs. A balancer had stopped for 1 s, a weight changed meanwhile, and the answer came 0.3 s after its start.
+Our guess is that it then had only outlines of the claims, and so offered the SYN to nobody. We have not checked that.
+
 A SYN that was seen to bounce 16 times had met a pool of one crowded gate, which is its choice in every round. That costs only those hops.
 
 `services_check.py` has a real NAT, but needs several runs to meet one such phone.
