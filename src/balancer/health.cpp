@@ -186,6 +186,17 @@ HealthBoard::Best HealthBoard::best_at(Door door, std::span<const Backend> pool)
   return found;
 }
 
+// Whether the pool is near its caps, and which of its gates have yet to hear of their drains.
+void HealthBoard::publish_limits(const Directory::Pool& pool, std::span<const uint32_t> doors_open) {
+  // Under any other policy a gate also turns SYNs away for being over its bound.
+  tables_.is_capped[pool.number].set(set_->policy.balance == Balance::weight &&
+                                     std::ranges::all_of(pool.members, [&](const Backend& member) {
+                                       return doors_open[index_of(member.id)] == 0 || of(member.id).is_near_cap;
+                                     }));
+  for (const Backend& member : pool.members)
+    tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
+}
+
 // A door may have a new index. So doors are opened before the splits name them, and closed only afterwards.
 void HealthBoard::publish() {
   stale_ = false;
@@ -212,13 +223,7 @@ void HealthBoard::publish() {
     }
     if (is_informed_ && has_reopened(tables_, pool.members, doors_open)) tables_.moves.note_reopening(pool.number);
     tables_.full_doors[pool.number].set(full_doors);
-    // Under any other policy a gate also turns SYNs away for being over its bound.
-    tables_.is_capped[pool.number].set(set_->policy.balance == Balance::weight &&
-                                       std::ranges::all_of(pool.members, [&](const Backend& member) {
-                                         return doors_open[index_of(member.id)] == 0 || of(member.id).is_near_cap;
-                                       }));
-    for (const Backend& member : pool.members)
-      tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
+    publish_limits(pool, doors_open);
   }
   std::vector<uint32_t> changed;
   for (uint32_t id = 0; id < max_backends; ++id) {

@@ -67,6 +67,7 @@ class HealthBoard {
   void leave_out_unconfirmed(Best& best) const;
   [[nodiscard]] Best best_at(Door door, std::span<const Backend> pool) const;
   void publish();
+  void publish_limits(const Directory::Pool& pool, std::span<const uint32_t> doors_open);
 
   Tables& tables_;
   const Directory& directory_;

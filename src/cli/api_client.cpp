@@ -142,6 +142,18 @@ std::string stored_token(const KeyFolder& keys) {
   throw Error("no token: set HOVER_TOKEN, or put one in {}", keys.secret_of("admin").string());
 }
 
+// Throws if it is a refusal.
+json::object body_of(Attempt settled) {
+  if (settled.status == 412) throw Overtaken("{}", settled.error);
+  if (settled.status / 100 != 2) throw Error("{}", settled.error);
+  settled.body.erase("error");  // The commands judge a 202 by its lists, since a wait may yet confirm it.
+  return std::move(settled.body);
+}
+
+void keep_newer(std::optional<Attempt>& kept, const Attempt& other) {
+  if (!kept || other.version() >= kept->version()) kept = other;
+}
+
 }  // namespace
 
 ApiEndpoint parse_endpoint(const std::string& text) {
@@ -190,17 +202,14 @@ json::object ApiClient::call(const Compose& compose, Duration head_start, Durati
     if (!result) continue;
     if (result->settled()) {
       preferred_ = result->controller;
-      if (result->status == 412) throw Overtaken("{}", result->error);
-      if (result->status / 100 != 2) throw Error("{}", result->error);
-      result->body.erase("error");  // The commands judge a 202 by its lists, since a wait may yet confirm it.
-      return std::move(result->body);
+      return body_of(std::move(*result));
     }
     errors[result->controller] = result->error;
     if (!is_late) race->start(result->controller, retry_pause);
     if (result->stale()) {
       // An old answer is better than none, but the others get a moment to give a current one.
       deadline = std::min(deadline, now() + stale_patience);
-      if (!fallback || result->version() >= fallback->version()) fallback = result;
+      keep_newer(fallback, *result);
     }
     tried.insert(result->controller);
     if (fallback && tried.size() == count) deadline = std::min(deadline, now() + 2 * read_head_start);

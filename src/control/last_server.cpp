@@ -89,7 +89,7 @@ class DoorCheck {
         if (is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door)) {
           const Sounding door{demand.address, demand.door.port};
           const auto found = std::ranges::find(entry.sounded, door, &Soundings::Result::door);
-          if (found == entry.sounded.end()) staying.may_improve = true;
+          staying.may_improve = staying.may_improve || found == entry.sounded.end();
           if (found != entry.sounded.end() && found->is_ready) return {Serves::yes};
           continue;
         }

@@ -284,7 +284,9 @@ TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {
 TEST_F(ManyServices, EachPoolOfADrawnSetKeepsItsSharesWithAndWithoutItsHeaviestBackend) {
   static uint32_t seed = 0;
   std::mt19937 random(++seed);
-  const auto up_to = [&](double most) { return static_cast<int>(std::pow(most, random() / 4'294'967'296.0) + 0.5); };
+  const auto up_to = [&](double most) {
+    return static_cast<int>(std::lround(std::pow(most, random() / 4'294'967'296.0)));
+  };
   const SignedSet before = set;
   for (const std::string pool : {"default", "stable", "canary"}) {
     add_backends(pool, up_to(3), up_to(max_weight));

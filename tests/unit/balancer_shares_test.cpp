@@ -41,9 +41,7 @@ class Pool {
             while (taker == id) taker = by_weight(random_);
             ++passed_on;
           }
-          const bool finishes = std::bernoulli_distribution(finished_shares[taker])(random_);
-          opened[taker] += finishes ? 1 : 0;
-          answered_[taker] += finishes || answers_lost_syns ? 1 : 0;
+          take_syn(taker);
         }
         if ((now_.time_since_epoch() / step + id) % (round_ / step) == 0)
           keeper_.note_opened(backend_id(id), opened[id], answered_[id], now_);
@@ -67,6 +65,12 @@ class Pool {
   size_t passed_on = 0;
 
  private:
+  void take_syn(size_t taker) {
+    const bool finishes = std::bernoulli_distribution(finished_shares[taker])(random_);
+    opened[taker] += finishes ? 1 : 0;
+    answered_[taker] += finishes || answers_lost_syns ? 1 : 0;
+  }
+
   std::vector<uint32_t> answered_;
   double per_second_;
   Duration round_;

@@ -593,6 +593,13 @@ HOVER_INLINE bool is_past_offers(const View& view, const Arrival& arrival, const
 // XDP's view has its own version, which spares the verifier.
 inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { return verdict; }
 
+// For a SYN that has had its offers. If its place has moved, a peer may have had a copy answered by another table.
+template <typename View>
+HOVER_INLINE Verdict place_insistent(const View& view, const Arrival& arrival, const Verdict& placed, bool has_moved) {
+  if (has_moved && view.credits(arrival.to.service).sought_syns.spend()) return {.errand = Errand::claimed_syn};
+  return note_placed(view, arrival, placed);
+}
+
 // If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
 // to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
 // before the table places it. If that gate is lost, the SYN waits (journal/syn-copies.md).
@@ -617,11 +624,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (is_lost && !insists) return seek_copy(view, arrival);
   const bool has_moved =
       is_lost || ((insists || !last.is_known || last.was_offered) && may_have_moved(view, arrival, placed));
-  if (insists) {
-    // A peer may have had a copy answered meanwhile, by another table.
-    if (has_moved && view.credits(arrival.to.service).sought_syns.spend()) return {.errand = Errand::claimed_syn};
-    return note_placed(view, arrival, placed);
-  }
+  if (insists) return place_insistent(view, arrival, placed, has_moved);
   if (is_claimed || has_moved) {
     if (const Verdict verdict = ask_for_offers(view, arrival, has_moved);
         verdict.errand != Errand::none || verdict.reason != Drop::none)

@@ -97,6 +97,11 @@ HOVER_INLINE void deliver(const GateView& gate, const SocketView& socket, const 
   }
 }
 
+HOVER_INLINE bool serves_door(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms) {
+  const bool listens = socket.listener == Listener::ready || socket.listener == Listener::full;
+  return listens && takes_phones(gate, in.packet.inbound_flow(), now_ms);
+}
+
 // A NAT follows the latest SYN-ACK, and a phone the first. So a SYN's copies get the same number, and while an answer
 // may be on its way, the 5-tuple gets no other from this backend or the next.
 HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms,
@@ -115,14 +120,13 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
   // Only the table's first choice can tell another balancer that it has passed a SYN on, so it claims the bucket too.
   if (in.evidence != Evidence::tracked && !in.is_later_round) tables.answered.add(in.hash);
   const Handshake cached = find_handshake(gate, in.hash, in.syn, now_ms);
-  const bool listens = socket.listener == Listener::ready || socket.listener == Listener::full;
-  const bool serves = listens && takes_phones(gate, in.packet.inbound_flow(), now_ms);
+  const bool serves = serves_door(gate, socket, in, now_ms);
+  if (cached && !serves) {
+    if (cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
+    return;
+  }
   Handshake next;
   if (cached) {
-    if (!serves) {
-      if (cached.age_ms(now_ms) < longest_answer_ms) judgement.drop(Drop::out_of_order);
-      return;
-    }
     next = cached.offering(offer_for_copy(tables.host, cached.offer(), in.syn.offer))
                .in(Handshake::State::repeated, now_ms);
   } else {
@@ -131,10 +135,10 @@ HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, con
                .in(Handshake::State::answered, now_ms);
     if (gate.is_spent(in.hash, next.cookie, now_ms)) return;
     // Any other SYN has come only in case this backend knows it. A flood may have pushed it out of the cache.
-    if (!serves || in.evidence != Evidence::table || socket.listener != Listener::ready || in.lacks_room) {
-      if (recall(gate, in.hash, in.syn.isn, next.cookie, now_ms) != Recall::kept) return;
-      if (!serves) return judgement.drop(Drop::out_of_order);
-    }
+    const bool is_welcome =
+        serves && in.evidence == Evidence::table && socket.listener == Listener::ready && !in.lacks_room;
+    if (!is_welcome && recall(gate, in.hash, in.syn.isn, next.cookie, now_ms) != Recall::kept) return;
+    if (!serves) return judgement.drop(Drop::out_of_order);
     tables.bookings.push_through();
     tables.crowding.count_answer();
   }
