@@ -31,6 +31,7 @@ These ran later, on four cores that compilers and other labs shared, with a load
 | `grey/flapping` | 735cf469 twice, then 2f005064 | Failed twice, with 4,459 and 9 waits of over 10 s, and then passed | 491 |
 | `calm/idle`, `phone-loss` and `storm` | 735cf469 | Passed | 467, 639 and 69 |
 | `alarms/idle`, `radio` and `storm` | 735cf469 | Passed | 279, 1,032 and 73 |
+| `alarms/floods`. There was no time for `calm/floods` | 5409ae2e | Passed | 278 |
 | `load/flood` and `shares/lost-rack` | 2f005064 | Passed | 369 and 330 |
 | `shares/reuse` | 2f005064 | Failed, with a share 30% off. The lab reached a sixth of its flood, and up to eight gates of nine read as unhealthy | 89,895 |
 | The same at `--scale 0.3` | 5409ae2e | Passed, with a share 5.0% off | 3,496 |
