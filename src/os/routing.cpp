@@ -290,13 +290,15 @@ void DeviceRouting::edit_address(Edit edit, const Address& address) {
   // A deprecated address is never picked as the source of this host's own connections.
   const ifa_cacheinfo lifetimes{.ifa_prefered = 0, .ifa_valid = UINT32_MAX};
   mnl_attr_put(request, IFA_CACHEINFO, sizeof lifetimes, &lifetimes);
+  // A route to it in the main table would hide the way to the address's other hosts.
+  if (!address.is_ipv4()) mnl_attr_put_u32(request, IFA_FLAGS, IFA_F_NODAD | IFA_F_NOPREFIXROUTE);
   finish(adds ? "add an address to" : "remove an address from", edit);
   if (address.is_ipv4()) return;
 
   // Linux makes an IPv6 address's route later, in one queue for all namespaces, which can be many seconds behind.
   edit_local_route(edit, {.called = address}, of_address);
 
-  // It also makes one in the main table, which would hide the way to the address's other hosts.
+  // An address that an older gate added has that route in the main table.
   const rtmsg route{.rtm_family = AF_INET6, .rtm_dst_len = prefix_length(address), .rtm_table = RT_TABLE_MAIN};
   request = netlink_.begin(RTM_DELROUTE, NLM_F_ACK, route);
   mnl_attr_put(request, RTA_DST, address.size(), address.data());

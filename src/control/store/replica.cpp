@@ -15,6 +15,7 @@ constexpr Duration heard_for = 2s;
 constexpr Duration gathering_patience = 2s;
 constexpr Duration trial_pause = 4s;
 constexpr Duration trial_patience = 60s;
+constexpr uint64_t latest_reading_ms = uint64_t{1} << 42;  // Sums of later ones overflow a Duration.
 constexpr size_t max_asked = 64;
 constexpr size_t trim_bytes = size_t{1} << 20;
 
@@ -353,6 +354,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
   peer.asking = false;
   peer.report.reset();
   if (!report) return;
+  for (uint64_t* reading : {&report->unix_ms, &report->steady_ms}) *reading = std::min(*reading, latest_reading_ms);
 
   // That peer no longer counts this controller's vote, so their majorities need not overlap.
   peer.omits_us = std::ranges::count(report->controllers, options_.address) == 0;
