@@ -2,6 +2,7 @@
 
 import collections
 import time
+from typing import Any
 
 import pytest
 
@@ -9,7 +10,7 @@ from pools_kit import fleet_of, results
 
 
 @pytest.mark.parametrize("faults", [["kill backend:0"], ["kill backend:0", "crash balancer:0"]])
-def test_waits(tmp_path, faults):
+def test_waits(tmp_path: Any, faults: Any) -> None:
     with fleet_of(tmp_path) as fleet:
         fleet.exec("phone", "sysctl", "-e", "net.ipv4.tcp_syn_linear_timeouts=0")
         time.sleep(9)

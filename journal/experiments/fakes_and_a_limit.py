@@ -4,6 +4,7 @@ import contextlib
 import socket
 import threading
 import time
+from typing import Any
 
 from scapy.layers.inet import IP, TCP
 
@@ -16,7 +17,7 @@ LIMIT = """nft 'table ip f { chain in { type filter hook input priority 0; ct st
     ip saddr != 10.0.0.0/8 tcp flags syn limit rate over 100/second burst 20 packets drop; }; }'"""
 
 
-def test_fakes_and_a_limit(site):  # noqa: F811
+def test_fakes_and_a_limit(site: Any) -> None:  # noqa: F811
     site.start()
     site.sh(HOST, LIMIT)
     site.start_gate(HOST)
@@ -26,7 +27,7 @@ def test_fakes_and_a_limit(site):  # noqa: F811
     fakes = [bytes(IP(src=f"198.18.{n >> 8}.{n & 255}", dst=IPV4) / TCP(sport=4000, dport=PORT, seq=n))
              for n in range(4000)]
 
-    def flood():
+    def flood() -> None:
         for number, fake in enumerate(fakes):
             raw.sendto(fake, (IPV4, 0))
             if number % 10 == 0:

@@ -8,6 +8,7 @@ import socket
 import struct
 import threading
 import time
+from typing import Any
 
 from conftest import eventually
 from hosts import BACKENDS, IPV4, IPV6, PHONES, ipv6_of
@@ -20,31 +21,31 @@ FIREWALL = """table inet host { chain input { type filter hook input priority 0;
 SEED, OLD, SECONDS = int(os.environ.get("SEED", 1)), os.environ.get("OLD_HOVER"), 30
 
 
-def serve(connection):
+def serve(connection: socket.socket) -> None:
     with connection, contextlib.suppress(OSError, ValueError):
         for line in connection.makefile("rb"):
             connection.sendall(b"x" * int(line.split()[0]) + b"\n")
 
 
-def ask(phone, up, down):
+def ask(phone: socket.socket, up: int, down: int) -> Any:
     phone.sendall(b"%d " % down + b"y" * up + b"\n")
     while not (data := phone.recv(1 << 20)).endswith(b"\n"):
         if not data:
             raise EOFError
 
 
-def test_switching(site):  # noqa: F811
+def test_switching(site: Any) -> None:  # noqa: F811
     site.start()
     [listener] = site.sockets(HOST, [socket.AF_INET6])
     listener.bind(("::", PORT))
     listener.listen(500)
 
-    def accept():
+    def accept() -> None:
         with contextlib.suppress(OSError):
             while True:
                 threading.Thread(target=serve, args=[listener.accept()[0]], daemon=True).start()
 
-    def start_gate(program):
+    def start_gate(program: Any) -> Any:
         site.sh(HOST, f"""kill $(cat /run/gate.pid) || true; sleep 0.5; {program} gate --address {HOST} \
             --state-dir /mnt/gate-{HOST} > /run/windhover-gate.log 2>&1 & echo $! > /run/gate.pid""")
         eventually(lambda: "is up" in site.sh(HOST, "cat /run/windhover-gate.log"), 60)
@@ -56,9 +57,10 @@ def test_switching(site):  # noqa: F811
     site.operate(f"backend add {HOST} --wait")
     site.sh(PHONES, "sysctl -e net.ipv4.tcp_rto_max_ms=2000 net.ipv4.tcp_max_tw_buckets=0 net.ipv4.tcp_retries2=100 "
                     f"net.ipv4.tcp_timestamps={SEED % 2}")
-    end, fates = time.monotonic() + SECONDS, collections.Counter()
+    end = time.monotonic() + SECONDS
+    fates: collections.Counter[Any] = collections.Counter()
 
-    def call(number):
+    def call(number: int) -> None:
         draw, address = random.Random(f"{SEED} {number}"), [IPV4, IPV6, HOST, ipv6_of(HOST)][number % 4]
         kind = "gate" if number % 4 < 2 else "plain"
         while time.monotonic() < end:

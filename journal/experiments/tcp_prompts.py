@@ -13,6 +13,7 @@ import struct
 import subprocess
 import sys
 import time
+from typing import Any
 
 from scapy.layers.inet import ICMP, IP, TCP
 
@@ -24,13 +25,13 @@ fcntl.ioctl(tun, 0x400454ca, struct.pack("16sH", b"cut0", 0x1001))  # TUNSETIFF,
 subprocess.run(f"ip address add {CLIENT}/24 dev cut0; ip link set cut0 up", shell=True, check=True)
 
 
-def segments(until):
+def segments(until: float) -> Any:
     while select.select([tun], [], [], max(until - time.monotonic(), 0))[0]:
         if (raw := os.read(tun, 2000))[0] >> 4 == 4 and TCP in IP(raw):
             yield IP(raw)
 
 
-def answer(seq, flags="A", window=30000, **more):
+def answer(seq: int, flags: str = "A", window: int = 30000, **more: Any) -> None:
     header = TCP(sport=5222, dport=syn.sport, seq=seq, ack=syn.seq + 1, flags=flags, window=window, **more)
     os.write(tun, bytes(IP(src=SERVER, dst=CLIENT) / header))
 

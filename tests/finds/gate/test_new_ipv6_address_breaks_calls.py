@@ -1,8 +1,8 @@
 """N25, N27. A split at 0% gives a host a service's IPv6 address. For a moment Linux's own routes for it are in force.
 
 By the one in the main table, a container's packet leaves by another device. Masquerading then forgets the call, and the
-host resets it. By the one in the local table, the host's new calls have the service's address as their source, and reach
-the server of a pool that has 0%. In the controls the services have IPv4 addresses."""
+host resets it. By the one in the local table, the host's new calls have the service's address as their source, and
+reach the server of a pool that has 0%. In the controls the services have IPv4 addresses."""
 
 import collections
 import socket
