@@ -74,9 +74,25 @@ The same for the later fixes, up to 87014d3a. They were timed together, and thos
 | A short connection behind a firewall | 2.06, 1.89, 1.60 | 1.95, 1.95, 1.90 |
 | A fake SYN | 0.72, 0.68, 0.70 | 0.68, 0.68, 0.76 |
 
-Memory is calculated, and not measured. A balancer needs 8 MB more. A gate of the default size needs about 22 MB more, nearly all for [the overflow](overflow.md).
+And up to 40c27c5b, on a noisier host. Each run also played `waits/firewalled-services.toml`, in which 400,000 connections meet two floods, a deploy and two crashes.
+
+| | 0.6.0 | 40c27c5b |
+| --- | --- | --- |
+| The mix, ns a packet, with 96 to 124 of harness | 218, 287, 262 | 322, 221, 271 |
+| A message and its reply, times a decapsulator's | 1.61, 1.60, 1.64 | 1.61, 1.61, 1.39 |
+| A short connection, the same | 1.47, 1.57, 1.52 | 1.47, 1.52, 1.81 |
+| A short connection behind a firewall | 2.00, 2.03, 1.92 | 1.96, 1.96, 1.97 |
+| A fake SYN | 0.74, 0.85, 0.79 | 0.75, 0.76, 0.79 |
+| The largest balancer in the scenario, MB | 108, 107, 107 | 117, 117, 117 |
+| The largest gate | 25, 24, 24 | 35, 34, 34 |
+| The largest controller | 21, 20, 20 | 22, 22, 22 |
+| Connections that waited over 10 s or got no answer | 3,906; 0; 21,248 | 5; 0; 0 |
+| Added wait at p99.9, s | 11.5, 2.4, 17.6 | 5.2, 0.7, 1.7 |
+
+Each build ran its own lab, so the last two rows do not tell the product's fixes from the lab's. The five long waits are untraced.
+A gate of the default size needs about 22 MB more by calculation, nearly all for [the overflow](overflow.md).
 
 | Availability | 0.6.0 | 0.6.1 |
 | --- | --- | --- |
-| Clients that dial a backend as it crashes, of 1,800 calls in one run | 72 wait 1 s | 69 wait 3 s |
-| A client without timestamps whose port's last client has a late segment | Waits 2 s | [Waits about 15 s](two-phones.md#outliving-every-late-packet) |
+| Clients that dial a backend as it crashes, of 1,800 calls in one run | 72 wait 1 s | 21 wait 3 s |
+| A client without timestamps whose port's last client has a late segment | Waits 2 s | Waits 2 s, or [15 to 32 s](two-phones.md#outliving-every-late-packet) if it sends no duplicate SACKs |

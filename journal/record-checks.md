@@ -388,3 +388,14 @@ In four runs, three with the upgrade, 3 of 767 connections through the gate hung
 Each hung connection had a sound socket, and a tracking entry in `TIME_WAIT`. The port's previous connection had left that entry, and the new one had opened while no rule tracked anything.
 When tracking resumes, Linux refreshes only the entries of established connections. So the firewall drops every packet as invalid until the entry's two minutes are over, which outlasts a run.
 The gate has no part in it. That fits the lost record, whose phones reuse ports, but cannot be proved of it.
+
+Model testers then ran it on 87014d3a and on the fixes that followed, on a machine that was often overloaded. No run showed a double read, a stray, a lost change or a new connection on a draining backend.
+
+| Seeds | Build | Result |
+| --- | --- | --- |
+| 53001 to 53009, 53012, 53024, 53028 | 87014d3a | All broke. Nine had second answers, which led to five finds, and four had own calls at the wrong pool. Most second answers were not traced one by one |
+| 54001 to 54003 | 87014d3a | Second answers, own calls at the wrong pool, and one stall and one hang behind the NAT |
+| 54004 | 87014d3a | Held |
+| 55004, 55012, 55020, 77001 | During the fixes | Held |
+| 55001 to 55003, 55005, 55008, 55016, 55021 | During the fixes | Broke, mostly by known causes. Untraced: second answers in 55001, 55002, 55008 and 55021, a client that a rebooted backend never accepted in 55005, and two own calls at the wrong pool as a gate was upgraded in 55016 |
+| 47001, 47003 | Late in the fixes | Four stalls of 17 to 26 s, and one client that was never greeted. They are untraced |

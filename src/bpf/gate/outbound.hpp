@@ -162,6 +162,11 @@ HOVER_INLINE bool may_leave(const Packet& packet, bool is_the_gates) {
   return packet.kind != PacketKind::too_big && !packet.opens() && (is_the_gates || !is_reply_probe(packet));
 }
 
+// Another host's reply to a guest is routed here if a firewall has replaced its mark.
+HOVER_INLINE bool is_reply_to_guest(__sk_buff* buffer, bool is_the_gates) {
+  return !is_the_gates && buffer->ingress_ifindex != 0 && hover_is_for_guest(buffer) == 1;
+}
+
 // `stamped` says that the gate's process made the packet, and it is finished.
 HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
   Work work;
@@ -171,8 +176,7 @@ HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
     fault = static_cast<Drop>(parse_fragment(buffer, work));
   if (fault != Drop::none) return lose(fault);
   if (!may_leave(packet, stamped)) return lose(Drop::not_service);
-  // Another host's reply to a guest is routed here if a firewall has replaced its mark.
-  if (!stamped && buffer->ingress_ifindex != 0 && hover_is_for_guest(buffer) == 1) return send_to_guest(buffer, work);
+  if (is_reply_to_guest(buffer, stamped)) return send_to_guest(buffer, work);
   place_outbound(buffer, work);
   if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
   if (!stamped && is_probe(packet.outbound_flow()))
