@@ -4,6 +4,8 @@ over a second to find either fault, and until then its answers list none, which 
 control the drain comes 3 s later, and is refused.
 """
 
+import time
+
 import pytest
 from commands_kit import CASES, CHAT_PORT, MEDIA_PORT, Phones, Services, served
 
@@ -27,5 +29,6 @@ def test_a_backend_that_has_not_tried_its_server_stands_in_for_none(lab, tmp_pat
 
     script = f"sleep 3; {bring_in}; sleep {0 if trigger else 3}; hover backend drain {last} 2>&1; echo exit $?"
     said = fleet.lab.sh("operator", script)
+    time.sleep(2)  # Balancers have this long to leave the faulty backend out.
     answers = Phones(fleet.lab).dial(20, fleet.media, MEDIA_PORT)
     assert said.endswith("exit 1") and served(answers) == 20, f"BROKEN: new phones got {answers} after:\n{said}"
