@@ -187,3 +187,8 @@ Our first rule for shares gave false alarms in two of four seeds. It counted con
 
 `hover keys use` and `retire` now refuse while a node lacks the last step. Three tests of `hover doctor` leave nodes behind on purpose, and so give `--force`: `test_doctor_passes_unloaded_keys`, `test_doctor_passes_a_gates_old_keys` and one in `test_on_call`. They check what they did before.
 | `ReportedLoad` expects the server's own unit from `load_in` | | As strict: it still checks the thousandths that 0.6.0 gets |
+
+| Changed after the last reading | Change | Why |
+| --- | --- | --- |
+| `test_untried_backend_frees_last_server` | Its phones dial 2 s later | The drain was rightly refused, but 4 of 20 phones met the faulty backend within the 2 s that the fifth promise allows. It still fails without the fix |
+| `test_restarted_balancer_forgets_passed_syns` | Marked, and otherwise unchanged | The test is right, and the [bug has come back](bugs/restarted_balancer_forgets_passed_syns.md) |

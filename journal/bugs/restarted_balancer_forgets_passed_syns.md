@@ -6,3 +6,5 @@
 - **Fix:** [A balancer that has just started](../syn-copies.md#a-balancer-that-starts) first offers each SYN to the gates that have answered any in its bucket.
 - **Test:** `tests/finds/record/test_restarted_balancer_forgets_passed_syns.py`.
 - **Cost:** For its first 6 s, a balancer's control thread handles up to 2,000 SYNs a second, and each may be bounced once by each of those gates.
+- **Status:** Open again, and marked. One of the later fixes brought it back. On a busy machine 40c27c5b failed 4 runs of 7, with 16 and 26 of 120 phones broken in the two that we read. 87014d3a passed 4 of 4 beside it.
+  It is untraced. We suspect 1aa461f2, by which a gate claims the bucket of a SYN that it passes on, or df95d6fd, which changed when a gate may pass one on.
