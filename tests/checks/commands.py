@@ -1,16 +1,28 @@
 """Lets a check that is a program of its own wait in the tests' queue."""
 
 import json
+import re
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
+FAILED_CASE = re.compile(r"^\[  FAILED  \] ([\w/]+\.[\w/]+)", re.MULTILINE)
+FAILED_LINE = re.compile(r"(\w+\.[ch]pp:\d+): Failure$", re.MULTILINE)
 
 
 def assert_passes(*command):
-    assert subprocess.run(command, cwd=ROOT, stdin=subprocess.DEVNULL).returncode == 0, "see its output below"
+    """A summary shows only a failure's first line, so that names the gtest cases and the lines that failed."""
+    with tempfile.TemporaryFile("w+", errors="replace") as output:
+        try:
+            status = subprocess.run(command, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=output).returncode
+        finally:
+            output.seek(0)
+            print(text := output.read(), end="")
+    failed = list(dict.fromkeys(FAILED_CASE.findall(text)))[:5] + list(dict.fromkeys(FAILED_LINE.findall(text)))[:5]
+    assert status == 0, f"exit {status}: {'; '.join(failed) or 'see its output below'}"
 
 
 def each_ctest(build):
