@@ -141,6 +141,23 @@ TEST_P(GateMoves, AFinIsAcknowledgedThoughLaterConnectionsHavePushedOutItsSplice
   }
 }
 
+// One splice in 256 leaves the phone's numbers so close behind the host's that the FIN passes for a late one.
+TEST_P(GateMoves, AFinIsAcknowledgedThoughItsLostSpliceShiftedLittle) {
+  if (!GetParam()) return;
+  for_each_phone([&](Phone& phone) {
+    phone.connect();
+    close_socket(phone);
+    phone.listen();
+    EXPECT_EQ(phone.say(""), delivered);
+    erase("hover_ends_1", phone);
+    bench.view().graves(phone.hash()) = {};
+    phone.server_seq = bench.socket(phone.flow).send_next - 2'500'000;
+
+    EXPECT_EQ(phone.send(phone.next("", tcp::fin | tcp::ack), {.evidence = Evidence::tracked}), delivered);
+    EXPECT_EQ(phone.hear().at(0).seq, phone.server_seq);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Spliced, GateMoves, ::testing::Bool());
 
 }  // namespace

@@ -274,8 +274,7 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   if (splice != nullptr && socket != nullptr && work.judgement.action == Action::deliver && !work.judgement.replaced)
     work.overshoot = overshoot_of(socket, packet);
   if (work.overshoot != 0) pass_ack_alone(buffer, work, splice);
-  if (splice == nullptr && work.socket.state == SocketState::time_wait && work.judgement.action == Action::bounce)
-    rebuild_splice(buffer, work);
+  if (splice == nullptr && work.socket.state == SocketState::time_wait) rebuild_splice(buffer, work);
   follow_echo(buffer, socket, work);
   follow_life(buffer, socket, splice, work);
   const int action = act(buffer, socket, splice, work);

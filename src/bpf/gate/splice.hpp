@@ -364,8 +364,9 @@ HOVER_STEP(recall_splice) {
   return 0;
 }
 
-// For a segment that a TIME_WAIT with no splice does not own. If it gives the splice back, it is judged again.
+// For a segment that meets a TIME_WAIT with no splice. If it gives the splice back, it is judged again.
 HOVER_STEP(rebuild_splice) {
+  if (!may_have_lost_splice(work.socket, work.in.packet, work.judgement.action)) return 0;
   if (work.in.step != Step::none || !is_fin_of_lost_splice(gate, work.socket, work.in)) return 0;
   Splice splice{};
   splice.rebuild(work.socket, work.in.packet);

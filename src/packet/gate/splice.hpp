@@ -196,6 +196,12 @@ HOVER_INLINE bool is_fin_of_lost_splice(const GateView& gate, const SocketView& 
   return in.evidence == Evidence::tracked && graves.find(in.hash, any) == nullptr;
 }
 
+// Whether a TIME_WAIT with no splice may have lost one. It owns a segment whose ACK lags by up to 16 MB, and one splice
+// in 256 shifts the numbers by no more than that.
+HOVER_INLINE bool may_have_lost_splice(const SocketView& remnant, const Packet& packet, Action action) {
+  return action == Action::bounce || (action == Action::deliver && remnant.send_next - packet.ack > Position::slack);
+}
+
 // How far the phone's segment has got. Each step uses it up, and a copy comes again.
 namespace splicing {
 inline constexpr Step sent_syn{250};
