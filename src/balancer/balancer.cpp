@@ -95,7 +95,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
 
 void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   notice_pause(now);
-  if (poller_.take_knock(source, datagram)) return;
+  if (poller_.take_knock(source, datagram) || lookups_.take_knock(source, datagram, now)) return;
   const auto received = channel_.receive(source, datagram, port == data_port ? Aim::data_path : Aim::control_path);
   if (!received) return;
   const Ipv4 from = received->from;
@@ -665,6 +665,7 @@ std::vector<Datagram> Balancer::take_datagrams(bool is_behind) {
     if (message.port == data_port && message.bytes[1] != Knock::type)
       message.path = poller_.message_path_to(message.to);
   }
+  std::ranges::move(lookups_.take_knocks(), std::back_inserter(messages));
   return messages;
 }
 

@@ -136,7 +136,11 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   const bool is_over_share = begun > lookups_per_flow_per_second;
   if (is_over_share && !(is_tracked_to_silent_gate(view_, arrival) && leaps_.spend())) return Drop::over_budget;
 
-  Pending fresh{.inquiry = Inquiry(poller_), .began = now, .posed_at = now, .is_extra = begun >= sure_lookups_per_flow};
+  Pending fresh{.inquiry = Inquiry(poller_),
+                .service = arrival.packet.destination,
+                .began = now,
+                .posed_at = now,
+                .is_extra = begun >= sure_lookups_per_flow};
   Inquiry& inquiry = fresh.inquiry;
   inquiry.pose(view_, arrival, next_serial(key));
   inquiry.gather(view_, claims_);
@@ -165,7 +169,10 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   }
   unstarted_timers_.push_back({.key = key, .number = fresh.number, .is_orphan = fresh.is_orphan});
   const auto placed = pending_.emplace(key, std::move(fresh)).first;
-  if (!finish_if_settled(placed, now)) ask(placed->second);
+  if (finish_if_settled(placed, now)) return Drop::none;
+  Pending& pending = placed->second;
+  ask(pending);
+  knocks_.ask(pending.inquiry, pending.service, pending.reserved, false);
   return Drop::none;
 }
 
@@ -370,6 +377,12 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer, Instant now) {
   finish_if_settled(found, now);
 }
 
+bool Lookups::take_knock(Ipv4 source, ByteView datagram, Instant now) {
+  const auto answer = knocks_.read(source, datagram);
+  if (answer) take(answer->gate, {answer->serial, Ownership::established}, now);
+  return answer.has_value();
+}
+
 // Finishes a lookup that has an owner and no answer left to wait for. Returns whether it did.
 bool Lookups::finish_if_settled(PendingMap::iterator found, Instant now) {
   const Inquiry& inquiry = found->second.inquiry;
@@ -396,6 +409,7 @@ void Lookups::answer_recall(const Received& message, const Lookup& question) {
 void Lookups::tick(Duration elapsed, Instant now) {
   for (Budget* budget : {&repeats_, &impatience_, &proofs_, &long_shots_, &recalls_, &leaps_}) budget->earn(elapsed);
   obituaries_.tick(elapsed, now);
+  knocks_.tick(elapsed);
   if (elapsed < longest_idle_tick) former_ports_.tick();
   if (now >= next_second_) {
     next_second_ = now + 1s;
@@ -423,7 +437,7 @@ void Lookups::play_rounds(std::deque<Timer>& timers, size_t most, Instant now) {
 // Returns whether the lookup goes on.
 bool Lookups::play_round(Pending& pending) {
   Inquiry& inquiry = pending.inquiry;
-  ++pending.rounds;
+  if (++pending.rounds == 1) knocks_.ask(inquiry, pending.service, pending.reserved, true);
   // Widening asks a dozen gates, which is wasted on an orphan that will find no room.
   const bool awaits_room =
       !pending.is_orphan && orphans_room_.lookups >= most_long_odds_orphans && is_denied_orphan(inquiry);

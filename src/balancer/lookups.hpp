@@ -9,6 +9,7 @@
 #include "balancer/obituaries.hpp"
 #include "balancer/outbox.hpp"
 #include "balancer/questions.hpp"
+#include "balancer/socket_knocks.hpp"
 
 namespace hover {
 
@@ -26,6 +27,9 @@ class Lookups {
   void hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
   void take(BackendId gate, const LookupAnswer& answer, Instant now);
   void take(BackendId gate, const Located& place);
+  // Returns whether the datagram was the answer of a gate's programs.
+  bool take_knock(Ipv4 source, ByteView datagram, Instant now);
+  [[nodiscard]] std::vector<Datagram> take_knocks() { return knocks_.take_outgoing(); }
   void take(const Recalled& memory, bool is_heirs);
   void take(Ipv4 heir, const Obituary& obituary, Instant now) { obituaries_.take(heir, obituary, now); }
   void answer_recall(const Received& message, const Lookup& question);
@@ -63,6 +67,7 @@ class Lookups {
   // The packets of one connection that wait for one answer.
   struct Pending {
     Inquiry inquiry;
+    Address service;
     std::vector<Held> held;
     std::optional<Latecomer> latecomer;
     BackendId likeliest{};  // Whose share of the room it takes.
@@ -140,6 +145,7 @@ class Lookups {
   FormerPorts former_ports_{view_.tables(), claims_, poller_};
   PendingMap pending_;
   Questions questions_{poller_};
+  SocketKnocks knocks_{view_.tables(), poller_};
   Instant questions_sent_at_;
   std::array<std::deque<Timer>, 2> timers_;  // Live phones', orphans'.
   std::vector<Timer> unstarted_timers_;      // A lookup's first round begins when its questions leave.

@@ -1,6 +1,6 @@
 #include "simulation/gated_host.hpp"
 
-#include "packet/knock.hpp"
+#include "support/knocks.hpp"
 
 namespace hover::sim {
 
@@ -67,12 +67,9 @@ bool GatedHost::count_arrival(Ipv4 source, const Bytes& datagram) {
 }
 
 bool GatedHost::answer_knock(Ipv4 source, const Bytes& datagram) {
-  GateTables& tables = *gate_.tables;
-  if (datagram.size() < Knock::read_size || !Knock::is_in(datagram.data(), tables.key, source, tables.self))
-    return false;
-  tables.balancers.add(source);
-  world_.network.send(address_, source, Port::control, datagram);
-  return true;
+  auto answer = testing::answer_knock(gate_, *this, source, datagram);
+  if (answer) world_.network.send(address_, source, Port::control, std::move(*answer));
+  return answer.has_value();
 }
 
 // The server took the trial's first phones itself, as one does before a gate is put under it.

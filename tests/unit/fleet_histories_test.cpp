@@ -2,7 +2,6 @@
 #include "control/draft.hpp"
 #include "control/upgrade/import.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
 #include "unit/small_fleet.hpp"
 
@@ -91,10 +90,10 @@ TEST_F(Recovered, ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown)
   std::ranges::copy(connect_many(30), std::back_inserter(calls));
   ASSERT_EQ(status(0).id, status(1).id);
 
-  backends[0].is_deaf = backends[1].is_deaf = true;
+  for (const size_t gate : {0, 1}) backends[gate].is_deaf = backends[gate].answers_knocks = true;
   run_for(3s);
   const auto hangs = [&](const Call& call) { return send(1, call.from_phone()) != call.backend; };
-  KNOWN_ISSUE("Lost stores", EXPECT_EQ(std::ranges::count_if(calls, hangs), 0));
+  EXPECT_EQ(std::ranges::count_if(calls, hangs), 0);
 }
 
 struct ForgottenRemoval : Recovered {

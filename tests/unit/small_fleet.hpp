@@ -12,6 +12,7 @@
 #include "control/notary.hpp"
 #include "gate/gate.hpp"
 #include "os/files.hpp"
+#include "support/knocks.hpp"
 #include "support/model_host.hpp"
 #include "unit/call.hpp"
 
@@ -36,7 +37,8 @@ class SmallFleet {
     ModelHost host;
     std::optional<Gate> machine;
     bool is_deaf = false;  // Its programs run, but it answers no message, as when its process is down.
-    Bytes standing;        // Its files.
+    bool answers_knocks = false;
+    Bytes standing;  // Its files.
     Bytes opened;
     Bytes seals;
     std::vector<Bytes>& delivered = host.delivered;  // To the kernel.
@@ -252,6 +254,10 @@ class SmallFleet {
       if (const auto* probe = vouches_ ? part_of(got->message, &Quorum::seek) : nullptr) {
         control_.reply(*got, Quorum{.path = QuorumPath{.sent_at = probe->sent_at, .newest = control_set_.version()}});
       }
+    }
+    if (auto* node = running(backends, backend_address(0), datagram.to); node != nullptr && node->answers_knocks) {
+      if (auto answer = answer_knock(node->host.view(), node->host, from, datagram.bytes))
+        return messages_.push_back({datagram.to, {from, std::move(*answer)}});
     }
     if (auto* node = running(backends, backend_address(0), datagram.to); node != nullptr && !node->is_deaf) {
       ++node->messages;

@@ -5,7 +5,7 @@
 #include "bpf/gate/action.hpp"
 #include "bpf/gate/guest_calls.hpp"
 #include "bpf/gate/services.hpp"
-#include "packet/knock.hpp"
+#include "packet/socket_knock.hpp"
 
 namespace hover {
 
@@ -152,6 +152,32 @@ struct ByStep {
   HOVER_INLINE void refuse() const { judge_stranger(buffer, work); }
 };
 
+// Returns 1 if an open socket owns the numbers of the SocketKnock that is in the frame.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_owns_knock(__sk_buff* buffer) {
+  SocketKnock knock;
+  if (!read_bytes(buffer, datagram_at, &knock, sizeof knock)) return 0;
+  bpf_sock* socket = find_socket(buffer, knock.service, {knock.phone, knock.phone_port, knock.service_port});
+  if (socket == nullptr) return 0;
+  SocketView view;
+  if (socket->state != BPF_TCP_LISTEN) view_open_socket(socket, view);
+  if (const auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL))
+    splice->translate(view);
+  call<long>(BPF_FUNC_sk_release, socket);
+  return knock.is_answered_by(view) ? 1 : 0;
+}
+
+// For a balancer's SocketKnock, returns the high word of the answer's pass. Otherwise zero.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_pass_for_knock(__sk_buff* buffer, uint32_t balancer) {
+  SocketKnock knock;
+  const GateTables* tables = find_gate().tables;
+  if (tables == nullptr || !read_bytes(buffer, datagram_at, &knock, sizeof knock) || !knock.is_one()) return 0;
+  const SocketKnock::Passes passes = knock.passes(tables->key, {balancer}, tables->self);
+  if (knock.pass != passes.question || !is_held(tables->service, knock.service)) return 0;
+  return static_cast<int>(passes.answer >> 32);
+}
+
 // For a control message. Swapping the addresses and the ports leaves both checksums as they are.
 // NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
@@ -166,8 +192,15 @@ extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
     return not_ours;
   }
   const Ipv4 balancer{__builtin_bswap32(ends.from)};
-  if (!Knock::is_in(datagram, tables->key, balancer, tables->self)) return not_ours;
-  tables->balancers.add(balancer);
+  if (Knock::is_in(datagram, tables->key, balancer, tables->self)) {
+    tables->balancers.add(balancer);
+  } else {
+    const uint32_t word = datagram[1] == Knock::type ? hover_pass_for_knock(buffer, balancer.value) : 0;
+    const uint64_t pass = uint64_t{word} << 32 | ~word;
+    if (word == 0 || hover_owns_knock(buffer) != 1 ||
+        !overwrite(buffer, datagram_at + SocketKnock::pass_at, &pass, sizeof pass))
+      return not_ours;
+  }
   ends = {ends.to, ends.from, ends.to_port, ends.from_port};
   if (!overwrite(buffer, ethernet_size + 12, &ends, sizeof ends)) return drop(Drop::send_failed);
   return buffer->ifindex == loopback_index ? not_ours : send(buffer, Address::of(balancer), {});

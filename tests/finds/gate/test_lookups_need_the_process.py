@@ -3,14 +3,19 @@ that process answers, so it waits until the process is back. In the control the 
 
 from conftest import eventually
 from gate_kit import fates
-from hosts import BACKENDS, IPV4, PHONES
-from known import known_issue
+from hosts import BACKENDS, IPV4, IPV6, PHONES
+from move_kit import FIREWALL
 from site_kit import BALANCER, TRIGGER, site  # noqa: F401
 
 HOST = BACKENDS[0]
 
 
-@known_issue("Backend hosts", at="BROKEN")
+def restart_balancer(site):  # noqa: F811
+    site.sh(BALANCER, "kill -9 $(cat /run/balancer.pid); sleep 0.5; rm /run/windhover-balancer.log")
+    site.launch(BALANCER, "balancer", "--threads 1 --interface none")
+    eventually(lambda: "is ready" in site.sh(BALANCER, "cat /run/windhover-balancer.log", check=False), 60)
+
+
 @TRIGGER
 def test_a_phone_without_stamps_flows_while_its_gates_process_is_down(site, trigger):  # noqa: F811
     site.start("--interface none")
@@ -20,8 +25,20 @@ def test_a_phone_without_stamps_flows_while_its_gates_process_is_down(site, trig
     calls = site.calls(PHONES, [IPV4])
     if trigger:
         site.sh(HOST, "kill -9 $(cat /run/gate.pid)")
-    site.sh(BALANCER, "kill -9 $(cat /run/balancer.pid); sleep 0.5; rm /run/windhover-balancer.log")
-    site.launch(BALANCER, "balancer", "--threads 1 --interface none")
-    eventually(lambda: "is ready" in site.sh(BALANCER, "cat /run/windhover-balancer.log", check=False), 60)
+    restart_balancer(site)
     found = fates(calls)
     assert found == {"works": 1}, f"BROKEN: {found}"
+
+
+def test_only_the_owner_says_yes_for_spliced_sockets_of_either_family(site):  # noqa: F811
+    site.start("--interface none")
+    for host in BACKENDS[:2]:
+        site.sh(host, FIREWALL)
+        site.start_gate(host)
+        site.operate(f"backend add {host} --wait")
+    site.sh(PHONES, "sysctl net.ipv4.tcp_timestamps=0")
+    calls = site.calls(PHONES, [IPV4, IPV6] * 10)
+    for host in BACKENDS[:2]:
+        site.sh(host, "kill -9 $(cat /run/gate.pid)")
+    restart_balancer(site)
+    assert fates(calls) == {"works": 20}

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "balancer/budget.hpp"
+#include "balancer/inquiry.hpp"
+
+namespace hover {
+
+// Puts lookups to the programs of gates whose processes are silent. See packet/socket_knock.hpp.
+class SocketKnocks {
+ public:
+  struct Answer {
+    BackendId gate;
+    uint64_t serial;
+  };
+
+  SocketKnocks(const Tables& tables, const Poller& poller) : tables_(tables), poller_(poller) {}
+
+  // Asks each such gate that is a candidate. If `is_overdue`, it also asks those whose claims this balancer lacks.
+  void ask(const Inquiry& inquiry, const Address& service, bool is_reserved, bool is_overdue);
+  // Nothing unless the datagram is a gate's yes.
+  [[nodiscard]] std::optional<Answer> read(Ipv4 source, ByteView datagram) const;
+
+  void tick(Duration elapsed);
+  [[nodiscard]] std::vector<Datagram> take_outgoing() { return std::exchange(outgoing_, {}); }
+
+ private:
+  static constexpr double per_second = 5'000;
+
+  [[nodiscard]] bool has_only_programs(BackendId gate) const;
+
+  const Tables& tables_;
+  const Poller& poller_;
+  std::array<Budget, 2> budgets_{Budget(per_second), Budget(per_second)};  // Best effort, reserved.
+  std::optional<std::vector<BackendId>> unclaimed_;                        // As of this tick.
+  std::vector<Datagram> outgoing_;
+};
+
+}  // namespace hover

@@ -1,0 +1,55 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0
+// A lookup that a gate's programs answer themselves, for when their process does not. They send it back, with another
+// pass, if an open socket owns its numbers. They never say no, since only the process knows all that may own a packet.
+#pragma once
+
+#include "packet/gate/socket_view.hpp"
+#include "packet/knock.hpp"
+
+namespace hover {
+
+// The whole datagram. Its numbers are little-endian. A gate of an earlier release ignores it.
+struct SocketKnock {
+  static constexpr uint32_t pass_at = 8;
+
+  uint8_t format = control_format;
+  uint8_t type = Knock::type;
+  uint16_t size = sizeof(SocketKnock);
+  uint16_t phone_port = 0;
+  uint16_t service_port = 0;
+  uint64_t pass = 0;
+  uint64_t serial = 0;  // The lookup's.
+  Address service;
+  Address phone;
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+
+  // Each is a word and its complement, so that either gives the datagram the same checksum.
+  struct Passes {
+    uint64_t question;
+    uint64_t answer;
+  };
+
+  // Only who has the flow key can make either. No flow or cookie is hashed at this length.
+  [[nodiscard]] HOVER_INLINE Passes passes(const FlowKey& key, Ipv4 balancer, Ipv4 gate) const {
+    SipHash hash(key);
+    hash.add(uint64_t{balancer.value} << 32 | gate.value);
+    hash.add(serial);
+    hash.add(service.head);
+    hash.add(service.tail);
+    hash.add(phone.head);
+    hash.add(phone.tail);
+    hash.add(uint64_t{seq} << 32 | ack);
+    const uint64_t both = hash.finish(uint32_t{phone_port} << 16 | service_port, 60);
+    return {both << 32 | static_cast<uint32_t>(~both), both >> 32 << 32 | ~both >> 32};
+  }
+
+  [[nodiscard]] HOVER_INLINE bool is_one() const { return type == Knock::type && size == sizeof(SocketKnock); }
+
+  [[nodiscard]] HOVER_INLINE bool is_answered_by(const SocketView& socket) const {
+    return socket.state == SocketState::open && socket.owns({Proof::seq_and_ack, seq, ack});
+  }
+};
+static_assert(sizeof(SocketKnock) == 64);
+
+}  // namespace hover
