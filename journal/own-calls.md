@@ -29,7 +29,7 @@ The gate hands it to the loopback instead, and only if a socket has that very 4-
 ## What went wrong on the way
 
 - IPv6 calls hung at first. Linux gives each IPv6 address a route in the main table too, and the filter's lookup found that. The gate now removes it.
-- Only the kernel's own IPv6 route can have metric 0, so ours counts only once that is deleted. The kernel adds it late, and a call that starts in between has the service's address as its source. It is dropped, or for a pool with 0% stays on the host.
+- Only the kernel's own IPv6 route can have metric 0, so ours counts only once that is deleted. The kernel adds it late, and a call that started in between had the service's address as its source. [Two more routes](bugs/new_ipv6_address_breaks_calls.md) now cover that time.
 - The far doors of an address that had gone stayed in the map, and stopped a container's calls. A new test showed that.
 - A model tester then found five faults in it, mostly because calls to the host's own server had a new source. They are about [those calls](bugs/calls_to_own_server_pass_for_phones.md), [the readiness check](bugs/ready_check_asks_another_backend.md), [narrow ways](bugs/own_calls_hang_on_a_narrow_way.md), [link-local hosts](bugs/link_local_host_loses_ipv6.md) and [going back](bugs/older_gate_leaves_own_calls_hanging.md).
 

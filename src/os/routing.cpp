@@ -307,11 +307,12 @@ void DeviceRouting::edit_address(Edit edit, const Address& address) {
 }
 
 // Of IPv4's equal routes the latest is used. IPv6 goes by the metric, and lets only the kernel's have 0.
-void DeviceRouting::edit_local_route(Edit edit, const CallSource& route, uint8_t protocol) {
+bool DeviceRouting::edit_local_route(Edit edit, const CallSource& route, uint8_t protocol, std::optional<bool> half) {
   const auto& [called, source] = route;
   const bool adds = edit == Edit::add;
   const rtmsg header{.rtm_family = family_of(called),
                      .rtm_dst_len = prefix_length(called),
+                     .rtm_src_len = static_cast<uint8_t>(half ? 1 : 0),
                      .rtm_table = RT_TABLE_LOCAL,
                      .rtm_protocol = protocol,
                      .rtm_scope = RT_SCOPE_HOST,
@@ -320,6 +321,10 @@ void DeviceRouting::edit_local_route(Edit edit, const CallSource& route, uint8_t
   nlmsghdr* request = netlink_.begin(adds ? RTM_NEWROUTE : RTM_DELROUTE, flags, header);
   mnl_attr_put(request, RTA_DST, called.size(), called.data());
   mnl_attr_put_u32(request, RTA_OIF, index_);
+  if (half) {
+    const std::array<uint8_t, 16> sources{static_cast<uint8_t>(*half ? 0x80 : 0)};
+    mnl_attr_put(request, RTA_SRC, sources.size(), sources.data());
+  }
   if (source) mnl_attr_put(request, RTA_PREFSRC, source.size(), source.data());
   if (adds && protocol == of_source) {
     // TCP would size its segments for the loopback, and learns of no narrower way by a local route.
@@ -328,11 +333,28 @@ void DeviceRouting::edit_local_route(Edit edit, const CallSource& route, uint8_t
     mnl_attr_put_u32(request, RTAX_MTU, fits_any_way);
     mnl_attr_nest_end(request, metrics);
   }
-  if (protocol == of_source && !called.is_ipv4()) mnl_attr_put_u32(request, RTA_PRIORITY, 1);
-  finish(adds ? "add a local route on" : "remove a local route from", edit);
+  // If no route is for certain sources, a request to remove one takes any other with the same metric.
+  if (protocol == of_source && !called.is_ipv4()) mnl_attr_put_u32(request, RTA_PRIORITY, half ? 2 : 1);
+  return finish(adds ? "add a local route on" : "remove a local route from", edit);
 }
 
-void DeviceRouting::prefer_source(const CallSource& preferred) { edit_local_route(Edit::add, preferred, of_source); }
+// Only a route for certain sources beats the one that the kernel makes for a new IPv6 address. It also hides that
+// address from all other sources, so there is one for each half of them.
+void DeviceRouting::edit_cover(Edit edit, const CallSource& route) {
+  if (route.called.is_ipv4()) return;
+  const bool first = edit == Edit::remove;  // The lower half has the global addresses, and is never the one left out.
+  for (const bool half : {first, !first}) edit_local_route(edit, route, of_source, half);
+}
+
+void DeviceRouting::prefer_source(const CallSource& preferred) {
+  edit_local_route(Edit::add, preferred, of_source);
+  if (preferred.called.is_ipv4() || std::ranges::count(host_addresses(index_), preferred.called) != 0) return;
+  try {
+    edit_cover(Edit::add, preferred);
+  } catch (const Error&) {  // As on a kernel without CONFIG_IPV6_SUBTREES. One half must not stay alone.
+    edit_cover(Edit::remove, preferred);
+  }
+}
 
 void DeviceRouting::prefer_only(std::span<const CallSource> kept) {
   const auto ask = [](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{}); };
@@ -348,9 +370,10 @@ void DeviceRouting::prefer_only(std::span<const CallSource> kept) {
   };
   for (const CallSource& listed : list_whole<CallSource>("list the host's routes", ask, read)) {
     if (std::ranges::count(kept, listed) == 0) {
+      edit_cover(Edit::remove, listed);
       edit_local_route(Edit::remove, listed, of_source);
-    } else if (!listed.called.is_ipv4()) {
-      edit_local_route(Edit::remove, {.called = listed.called}, RTPROT_KERNEL);
+    } else if (!listed.called.is_ipv4() && edit_local_route(Edit::remove, {.called = listed.called}, RTPROT_KERNEL)) {
+      edit_cover(Edit::remove, listed);
     }
   }
 }
@@ -420,10 +443,11 @@ void DeviceRouting::edit_rule(Edit edit, const SourceRule& which, uint32_t table
   });
 }
 
-void DeviceRouting::finish(std::string_view what, Edit edit) {
+bool DeviceRouting::finish(std::string_view what, Edit edit) {
   const int error = netlink_.finish();
   const bool is_so = edit == Edit::add ? error == EEXIST : error == ENOENT || error == ESRCH || error == EADDRNOTAVAIL;
   if (error != 0 && !is_so) fail(fmt::format("{} {}", what, device_), error);
+  return error == 0;
 }
 
 }  // namespace hover

@@ -83,7 +83,7 @@ class DeviceRouting {
   // Makes `address` one of this host's own.
   void add_address(const Address& address);
 
-  // Adds a local route with that source. For IPv6 it counts only after prefer_only(), since the kernel's own is better.
+  // Adds a local route with that source. If the host has that IPv6 address already, it counts only after prefer_only().
   void prefer_source(const CallSource& preferred);
   // Undoes prefer_source() for all but these, and removes the kernel's routes that hide them.
   void prefer_only(std::span<const CallSource> kept);
@@ -105,9 +105,11 @@ class DeviceRouting {
   enum class Edit : uint8_t { add, remove };
 
   void edit_address(Edit edit, const Address& address);
-  void edit_local_route(Edit edit, const CallSource& route, uint8_t protocol);
+  // `half` limits it to IPv6 sources with that first bit. Returns whether anything changed.
+  bool edit_local_route(Edit edit, const CallSource& route, uint8_t protocol, std::optional<bool> half = {});
+  void edit_cover(Edit edit, const CallSource& route);
   static void edit_rule(Edit edit, const SourceRule& which, uint32_t table, uint32_t priority);
-  void finish(std::string_view what, Edit edit = Edit::add);
+  bool finish(std::string_view what, Edit edit = Edit::add);
 
   std::string device_;
   uint32_t index_;

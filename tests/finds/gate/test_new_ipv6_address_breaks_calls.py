@@ -10,7 +10,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from boxes_kit import add_box, await_address
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, B, ask, fleet  # noqa: F401
 
 
@@ -67,7 +66,6 @@ def test_a_containers_open_calls_outlive_a_split(fleet, trigger):  # noqa: F811
     assert found == {"works": 150}, f"BROKEN: the open calls are {dict(found)}"
 
 
-@known_issue("Service addresses")
 @TRIGGER
 def test_a_hosts_new_calls_avoid_a_pool_with_no_share(fleet, trigger):  # noqa: F811
     fleet.start(backends=2)
