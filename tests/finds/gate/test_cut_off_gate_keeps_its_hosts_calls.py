@@ -1,0 +1,32 @@
+"""N25. A gate hears no controller and no balancer while a split takes a port from its pool. Its host can still reach the
+fleet through the router, but its own new calls go on reaching its own server. In the control only the controller is cut
+off, and the gate has the split from the balancer."""
+
+import pytest
+
+from conftest import eventually
+from gate_kit import comes_true
+from known import known_issue
+from routed_kit import A, B, ask_again, fleet  # noqa: F401
+
+
+@pytest.mark.parametrize("trigger", [pytest.param(True, marks=known_issue("Service addresses", at="BROKEN")), False],
+                         ids=["trigger", "control"])
+def test_a_hosts_calls_follow_a_split_while_its_gate_is_cut_off(fleet, trigger):  # noqa: F811
+    fleet.start(backends=2)
+    for host in A, B:
+        fleet.echo(host)
+    fleet.join(A)
+    fleet.say(f"backend add {B} --pool green")
+    fleet.say("service split default default=100 green=0")
+    eventually(lambda: "proto boot" in fleet.sh(A, "ip -details route show table local dev hover0"), 30)
+    eventually(lambda: fleet.tally(5, host=A) == {A: 5}, 30)
+    calls = fleet.dial(5, host=A)
+    unheard = ", ".join(fleet.controllers + (fleet.balancers if trigger else []))
+    fleet.sh(A, f"""nft 'table ip cut {{ chain in {{ type filter hook input priority 0;
+        ip saddr {{ {unheard} }} drop; }}; }}'""")
+    fleet.say("service split default green=100 --force")
+    fleet.await_service([B])
+    follows = comes_true(lambda: fleet.tally(5, host=A) == {B: 5}, 5 if trigger else 30)
+    assert ask_again(calls) == {A: 5}
+    assert follows, f"BROKEN: calls to the pool of {B} are {dict(fleet.tally(5, host=A))}"
