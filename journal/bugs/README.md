@@ -33,7 +33,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
 | [lost_members_id_is_given_again](lost_members_id_is_given_again.md) | A recovered store gives a lost member's id to another backend |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
-| [new_ipv6_address_breaks_calls](new_ipv6_address_breaks_calls.md) | For a moment, a host that has just got an IPv6 address takes its own calls |
 | [newcomers_take_a_waiting_phones_place](newcomers_take_a_waiting_phones_place.md) | A client that waits at a cap loses freed places to later ones |
 | [restarted_balancer_forgets_passed_syns](restarted_balancer_forgets_passed_syns.md) | A balancer's restart let two backends answer a SYN that had been passed on |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
@@ -68,6 +67,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | Bug | What happened |
 | --- | --- |
 | [deaf_pair_misses_old_peers_return](deaf_pair_misses_old_peers_return.md) | Two deaf balancers stay in service when a sound one of 0.4.0 returns |
+| [new_ipv6_address_breaks_calls](new_ipv6_address_breaks_calls.md) | For a moment, a host that had just got an IPv6 address took its own calls |
 | [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
 | [upgrade_drops_old_handshakes](upgrade_drops_old_handshakes.md) | Upgrading a 0.3.0 gate loses handshakes that its kernel had given up |
 
