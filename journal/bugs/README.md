@@ -67,7 +67,6 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | Bug | What happened |
 | --- | --- |
 | [deaf_pair_misses_old_peers_return](deaf_pair_misses_old_peers_return.md) | Two deaf balancers stay in service when a sound one of 0.4.0 returns |
-| [new_ipv6_address_breaks_calls](new_ipv6_address_breaks_calls.md) | For a moment, a host that had just got an IPv6 address took its own calls |
 | [second_upgrade_moves_the_service](second_upgrade_moves_the_service.md) | A second upgrade brings back the former address and deadline |
 | [upgrade_drops_old_handshakes](upgrade_drops_old_handshakes.md) | Upgrading a 0.3.0 gate loses handshakes that its kernel had given up |
 
@@ -397,6 +396,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [new_container_meets_wrong_pool](new_container_meets_wrong_pool.md) | A new container's call reaches the wrong pool |
 | [new_gate_overlooks_a_second_service](new_gate_overlooks_a_second_service.md) | A new gate reset a second service's clients under an old drain |
 | [new_gate_takes_default_address](new_gate_takes_default_address.md) | Starting a gate resets its host's calls to the default service |
+| [new_ipv6_address_breaks_calls](new_ipv6_address_breaks_calls.md) | For a moment, a host that had just got an IPv6 address took its own calls |
 | [new_phones_not_reset_after_reboot](new_phones_not_reset_after_reboot.md) | Phones that had just connected were not reset after a reboot |
 | [new_service_deadline_reads_as_no_change](new_service_deadline_reads_as_no_change.md) | A command said "Already so", and reset every client |
 | [newcomer_frees_last_server](newcomer_frees_last_server.md) | A newcomer lets a port's last server go |

@@ -3,7 +3,6 @@
 // pass, if an open socket owns its numbers. They never say no, since only the process knows all that may own a packet.
 #pragma once
 
-#include "packet/gate/socket_view.hpp"
 #include "packet/knock.hpp"
 
 namespace hover {
@@ -45,10 +44,6 @@ struct SocketKnock {
   }
 
   [[nodiscard]] HOVER_INLINE bool is_one() const { return type == Knock::type && size == sizeof(SocketKnock); }
-
-  [[nodiscard]] HOVER_INLINE bool is_answered_by(const SocketView& socket) const {
-    return socket.state == SocketState::open && socket.owns({Proof::seq_and_ack, seq, ack});
-  }
 };
 static_assert(sizeof(SocketKnock) == 64);
 

@@ -19,7 +19,10 @@ inline std::optional<Bytes> answer_knock(const GateView& gate, Host& host, Ipv4 
   if (!knock.is_one()) return std::nullopt;
   const SocketKnock::Passes passes = knock.passes(tables.key, balancer, tables.self);
   const Flow flow{knock.phone, knock.phone_port, knock.service_port, called_at(tables.service, knock.service)};
-  if (knock.pass != passes.question || !knock.is_answered_by(host.socket(knock.service, flow))) return std::nullopt;
+  if (knock.pass != passes.question) return std::nullopt;
+  const SocketView socket = host.socket(knock.service, flow);
+  if (socket.state != SocketState::open || !socket.owns({Proof::seq_and_ack, knock.seq, knock.ack}))
+    return std::nullopt;
   std::memcpy(&datagram[SocketKnock::pass_at], &passes.answer, sizeof passes.answer);
   return datagram;
 }

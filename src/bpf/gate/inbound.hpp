@@ -164,7 +164,7 @@ extern "C" [[gnu::noinline]] int hover_owns_knock(__sk_buff* buffer) {
   if (const auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL))
     splice->translate(view);
   call<long>(BPF_FUNC_sk_release, socket);
-  return knock.is_answered_by(view) ? 1 : 0;
+  return view.state == SocketState::open && view.owns({Proof::seq_and_ack, knock.seq, knock.ack}) ? 1 : 0;
 }
 
 // For a balancer's SocketKnock, returns the high word of the answer's pass. Otherwise zero.

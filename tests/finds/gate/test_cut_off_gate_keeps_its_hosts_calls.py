@@ -1,6 +1,6 @@
-"""N25. A gate hears no controller and no balancer while a split takes a port from its pool. Its host can still reach the
-fleet through the router, but its own new calls go on reaching its own server. In the control only the controller is cut
-off, and the gate has the split from the balancer."""
+"""N25. A gate hears no controller and no balancer while a split takes a port from its pool. Its host can still reach
+the fleet through the router, but its own new calls go on reaching its own server. In the control only the controller is
+cut off, and the gate has the split from the balancer."""
 
 import pytest
 
