@@ -110,8 +110,8 @@ At first only a peer with a yes replied, so each SYN waited 0.1 s, and three tes
 
 ## A balancer that starts
 
-It has no former table, and no memory of [where bounced SYNs went](bugs/restarted_balancer_forgets_passed_syns.md). But a gate that has answered a SYN claims its bucket, and a balancer has the claims before it takes traffic.
-So until it is 6 s old it offers each SYN to those claimants. Staying out of service for that long instead would slow every restart, and leave a fleet of one with no balancer.
+It has no former table, and no memory of [where bounced SYNs went](bugs/restarted_balancer_forgets_passed_syns.md). But a gate that has answered a SYN claims its bucket.
+So until it is 6 s old it offers each SYN to those claimants, and holds the SYN if it has only their outlines so far. Staying out of service for that long instead would slow every restart, and leave a fleet of one with no balancer.
 
 ## Splits, pools and sizes
 
@@ -163,7 +163,7 @@ An offer's bounce used to spend the same budget. A starting balancer, which offe
 `tests/finds/record/answers_check.py` meets one fault with one change, under 400 slow phones a second, and counts every second answer. It found the starting balancer above.
 
 With that mended, 20 rounds of seed 2 without XDP had one second answer among 113,121 SYNs. A balancer had stopped for 1 s, a weight changed meanwhile, and the answer came 0.3 s after its start.
-Our guess is that it then had only outlines of the claims, and so offered the SYN to nobody. We have not checked that.
+A balancer that had only outlines of the claims [offered SYNs to nobody](bugs/restarted_balancer_forgets_passed_syns.md#it-came-back). That fits, and has been fixed.
 
 A SYN that was seen to bounce 16 times had met a pool of one crowded gate, which is its choice in every round. That costs only those hops.
 

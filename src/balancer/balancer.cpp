@@ -81,6 +81,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       lookups_(view, claims_, poller_, peers_, channel_, outbox_),
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
+      new_until_(now + longest_unseen_change),
       relays_(relays_per_second),
       last_tick_(now),
       last_ran_(now),
@@ -89,6 +90,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
   channel_.set_relay_rule([this](const Envelope& envelope) { return may_relay(envelope); });
   channel_.set_path_finder([this](Ipv4 node) { return poller_.path_to(node); });
   configure_tables(view.tables(), config, keys.flow, identity.address);
+  view.tables().moves.set_new(true);  // Routers may still be sending it the last process's packets.
   exchange_.let_blocks_lag();
   if (exchange_.adopt(stored)) follow_set(now);
 }
@@ -279,6 +281,7 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
 }
 
 void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
+  if (early_syns_.is_early(arrival)) return early_syns_.hold(arrival, syn, now);
   const bool insists =
       is_past_offers(view_, arrival, view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq));
   const bool follows_loss = !insists && former_choices_.follows_loss(arrival);
@@ -360,13 +363,15 @@ void Balancer::tick(Instant now) {
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
   clearing_.tick(now);
+  for (const auto& [arrival, bytes] : early_syns_.tick(now)) take_syn(arrival, bytes, now);
   for (const auto& [arrival, bytes] : syn_search_.tick(paid, now)) offer_to_claimant(arrival, bytes);
   if (!catch_up_ && !self_check_.is_starved()) entry_sweep_.tick(paid, poller_.claims_heard_at(), now);
   reassembler_.tick(now);
   if (catch_up_ && has_caught_up(now)) {
     catch_up_.reset();
     health_.note_informed();
-    if (claims_.size() != 0) new_until_ = started_at_ + longest_unseen_change;
+    // Only when all the claims have come can it know that no handshake is under way.
+    if (claims_.size() == 0 && view_.tables().unfiltered_buckets.get() == 0) new_until_ = now;
     view_.tables().moves.set_new(now < new_until_);
     greet_routers_at_ = greet_peers_at_ = now;
   }

@@ -3,6 +3,7 @@
 #include "balancer/allowances.hpp"
 #include "balancer/catch_up.hpp"
 #include "balancer/clearing.hpp"
+#include "balancer/early_syns.hpp"
 #include "balancer/fleet_clock.hpp"
 #include "balancer/fragments.hpp"
 #include "balancer/lookups.hpp"
@@ -172,6 +173,7 @@ class Balancer {
   Lookups lookups_;
   Clearing clearing_{view_.tables(), claims_, poller_, channel_};
   SynSearch syn_search_{view_.tables(), peers_, channel_, outbox_.drops};
+  EarlySyns early_syns_{view_.tables(), claims_, poller_, outbox_.drops};
   EntrySweep entry_sweep_{view_, claims_};
   Reassembler reassembler_;
   std::optional<CatchUp> catch_up_;

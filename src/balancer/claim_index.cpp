@@ -78,13 +78,18 @@ void ClaimIndex::settle(absl::FunctionRef<void(ClaimShard&)> and_then) {
 }
 
 // A silent gate is not waited for, here as in catching up.
-void ClaimIndex::narrow_outline() {
-  uint64_t told_below = ClaimCursor::complete;
+uint64_t ClaimIndex::told_below(absl::FunctionRef<bool(BackendId)> is_excused) const {
+  uint64_t least = ClaimCursor::complete;
   for (uint32_t index = 0; index < max_backends; ++index) {
-    if (!view_.tables().route(backend_id(index)).silent)
-      told_below = std::min(told_below, claimants_[index].told_below);
+    const BackendId gate = backend_id(index);
+    if (claimants_[index].told_below < least && !view_.tables().route(gate).silent && !is_excused(gate))
+      least = claimants_[index].told_below;
   }
-  outline_.drop_below(told_below);
+  return least;
+}
+
+void ClaimIndex::narrow_outline() {
+  outline_.drop_below(told_below([](BackendId /*gate*/) { return false; }));
   view_.tables().unfiltered_buckets.set(outline_.buckets());
 }
 

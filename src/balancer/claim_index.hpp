@@ -57,6 +57,9 @@ class ClaimIndex {
   // Changes whenever the bucket of this hash gains a claim.
   [[nodiscard]] uint16_t edition(uint32_t hash_high) const { return shard_of({hash_high}).edition({hash_high}); }
 
+  // Every gate has told of its claims below this one, unless it is silent or excused.
+  [[nodiscard]] uint64_t told_below(absl::FunctionRef<bool(BackendId)> is_excused) const;
+
   // Whether all of an outline that has come was kept.
   [[nodiscard]] bool keeps_outlines() const { return outline_.is_whole(); }
 

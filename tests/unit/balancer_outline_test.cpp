@@ -142,6 +142,47 @@ TEST_F(OutlineTest, ADeadGateDoesNotKeepTheFilterOutOfUse) {
   EXPECT_EQ(nodes[0].view.tables().unfiltered_buckets.get(), 0);
 }
 
+// The neighbour has answered a SYN that the table places elsewhere.
+struct EarlySynTest : OutlineTest {
+  EarlySynTest() {
+    packet.flags = tcp::syn;
+    gates[neighbour].claims.hold(claim_of(packet).whole_bucket());
+    for (size_t gate = 0; gate < gates.size(); ++gate) gates[gate].bounces_offers = gate != neighbour;
+  }
+
+  void expect_copies_to_reach_only_the_neighbour() {
+    for (int tries = 0; tries < 4; ++tries, run_for(1s)) send(packet);
+    EXPECT_FALSE(gates[neighbour].packets.empty());
+    EXPECT_TRUE(gates[tables_choice(packet)].packets.empty());
+  }
+};
+
+TEST_F(EarlySynTest, ACopyWaitsForTheClaimOfTheGateThatAnswered) {
+  restart_on_outlines();
+  expect_copies_to_reach_only_the_neighbour();
+}
+
+TEST_F(EarlySynTest, SoDoesOneThatComesBeforeTheBalancerIsReady) {
+  start_balancer(0);
+  for (int ticks = 0; ticks < 2'000 && !nodes[0].machine->ready(); ++ticks, run_for(tick_interval)) send(packet);
+  expect_copies_to_reach_only_the_neighbour();
+}
+
+TEST_F(EarlySynTest, ACopyIsOfferedToThatGateOnceTheClaimsHaveCome) {
+  restart_on_outlines();
+  run_for(3s);
+  expect_copies_to_reach_only_the_neighbour();
+}
+
+TEST_F(EarlySynTest, ANewSynNeedsNoSecondTryIfTheClaimsComeSoon) {
+  gates[neighbour].bounces_offers = true;
+  restart_on_outlines();
+  for (ScriptedGate& gate : gates) gate.streams = true;
+  send(packet);
+  run_for(700ms);
+  EXPECT_EQ(gates[tables_choice(packet)].placed, 1);
+}
+
 struct OutlineAmongPeersTest : OutlineTest {
   OutlineAmongPeersTest() : OutlineTest(2) {}
 

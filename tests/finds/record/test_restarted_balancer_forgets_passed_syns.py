@@ -8,12 +8,10 @@ import time
 from calls_kit import TRIGGER, fleet  # noqa: F401
 from clients_kit import Radio, begin_dialling, connected, fates
 from conftest import eventually
-from known import known_issue
 
 PHONES, CAP = 120, 100
 
 
-@known_issue("Handshakes")
 @TRIGGER
 def test_a_balancers_restart_breaks_no_phone_whose_syn_was_passed_on(fleet, trigger):  # noqa: F811
     fleet.activate(0)
