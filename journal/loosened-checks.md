@@ -191,4 +191,3 @@ Our first rule for shares gave false alarms in two of four seeds. It counted con
 | Changed after the last reading | Change | Why |
 | --- | --- | --- |
 | `test_untried_backend_frees_last_server` | Its phones dial 2 s later | The drain was rightly refused, but 4 of 20 phones met the faulty backend within the 2 s that the fifth promise allows. It still fails without the fix |
-| `test_restarted_balancer_forgets_passed_syns` | Marked, and otherwise unchanged | The test is right, and the [bug has come back](bugs/restarted_balancer_forgets_passed_syns.md) |

@@ -34,7 +34,6 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [lost_members_id_is_given_again](lost_members_id_is_given_again.md) | A recovered store gives a lost member's id to another backend |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
 | [newcomers_take_a_waiting_phones_place](newcomers_take_a_waiting_phones_place.md) | A client that waits at a cap loses freed places to later ones |
-| [restarted_balancer_forgets_passed_syns](restarted_balancer_forgets_passed_syns.md) | A balancer's restart let two backends answer a SYN that had been passed on |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |
 | [older_gate_keeps_local_routes](older_gate_keeps_local_routes.md) | An older gate keeps this release's local routes |
@@ -517,6 +516,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [restart_hides_a_dead_bfd](restart_hides_a_dead_bfd.md) | A restart made a balancer without BFD pass for one with traffic |
 | [restart_loses_gate_with_shut_control_port](restart_loses_gate_with_shut_control_port.md) | A balancer that detours loses a gate whose control port is shut |
 | [restart_withdraws_the_rest](restart_withdraws_the_rest.md) | One balancer's restart withdrew all the others |
+| [restarted_balancer_forgets_passed_syns](restarted_balancer_forgets_passed_syns.md) | A balancer's restart let two backends answer a SYN that had been passed on |
 | [restarts_keep_claims](restarts_keep_claims.md) | Each restart gave every old claim a new hour |
 | [restore_drops_log](restore_drops_log.md) | A restore dropped most of the log |
 | [restore_finishes_an_upgrade](restore_finishes_an_upgrade.md) | A restore can finish an upgrade that nobody finished |
