@@ -20,12 +20,12 @@ A gate's first start on a real host adds such a rule too, and may cost that host
 
 ## Clients' packets, between the router and a backend
 
-This one is not explained. Two whole runs of the tests lost six and four tries that the router had sent to a healthy balancer, some of which
+This was [the balancer's own doing](bugs/late_hello_costs_a_packet.md), which we found much later. Two whole runs of the tests lost six and four tries that the router had sent to a healthy balancer, some of which
 needed only XDP. In the first, their neighbours arrived within microseconds, and one of the six fell in a long wait and so failed the check.
 The serial numbers of the balancer's lookups show that it never began one for that packet.
 
 Three later trials lost none, none and one. The [XDP dispatcher](network-lock.md) was full in those, and the two that were traced showed no failed allocation and no XDP error.
-The test machine initialises its memory only when that is first needed, and had stopped doing so by then. So one suspect is the page
+The test machine initialises its memory only when that is first needed, and had stopped doing so by then. So we wrongly suspected the page
 that a veth allocates for each XDP frame, whose lack it does not log.
 
 ## The other failures of those trials

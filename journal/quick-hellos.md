@@ -37,6 +37,7 @@ A queue of its own for the hellos would depend on the card, and we had none to t
 router only wants to hear from us, and any frame of the router's proves the way here as well as a hello does. So XDP keeps its last answer to each router. Where it already reads the
 clock, once in 256 frames, it checks whether that frame's router is a quarter of an interval overdue, and if so turns the frame into a copy of the answer. The heavier the flood, the
 sooner it notices. The price is one frame an interval, and only while hellos are missing. The other 255 frames run no more instructions.
+That price was also paid when a router was merely late, so since 0.6.1 [a thread forwards the frame's packet](bugs/late_hello_costs_a_packet.md).
 
 | False withdrawals | Interval | Load on the machine | Offered, packets/s | Lost at the ring |
 | --- | --- | --- | --- | --- |

@@ -319,6 +319,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [late_balancer_undoes_changes](late_balancer_undoes_changes.md) | A returning balancer undid later changes |
 | [late_first_try_undoes_undrain](late_first_try_undoes_undrain.md) | A drain's first try undid a later undrain |
 | [late_gate_passes_for_a_fork](late_gate_passes_for_a_fork.md) | A gate that fetched late passed for a lost history |
+| [late_hello_costs_a_packet](late_hello_costs_a_packet.md) | A router's late hello cost a client a packet |
 | [late_move_loses_splice](late_move_loses_splice.md) | An old spliced connection hangs when its server moves it |
 | [late_probe_crashes_gate](late_probe_crashes_gate.md) | A reply probe that came back late crashed its gate |
 | [late_request_undoes_a_later_drain](late_request_undoes_a_later_drain.md) | A request that was held up undoes a later drain |

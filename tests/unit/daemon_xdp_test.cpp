@@ -36,7 +36,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     cut(balancer_address(0), backend_address(7));
     run_for(1500ms);
     std::ranges::copy(balancers[0].memory->bytes(), memory.bytes().begin());
-    renew_lease(tables);
+    tables.lease_ns.set(UINT64_MAX);  // A slow machine would outlast a real lease.
     exits_in(engine.map_pulse()).assume_one_router(0, router_mac);
   }
 
@@ -279,7 +279,6 @@ TEST_F(Xdp, OnAVirtualLinkOnlyAnUnfinishedChecksumPassesUp) {
   const XdpEngine on_veth(TableLayout(config), true);
   const Mapping its_memory = on_veth.map_tables();
   exits_in(on_veth.map_pulse()).assume_one_router(0, router_mac);
-  renew_lease(tables);
   std::ranges::copy(memory.bytes(), its_memory.bytes().begin());
   for (const auto& [ipv6, size] : {std::pair{false, 0}, {true, 0}, {false, 1}, {true, 77}, {false, 1301}}) {
     Segment segment = Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn);

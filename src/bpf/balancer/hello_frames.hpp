@@ -127,7 +127,7 @@ HOVER_INLINE bool restore_answer(xdp_md* context, Session& session) {
   const auto size = call<long>(BPF_FUNC_xdp_get_buff_len, context);
   if (call<long>(BPF_FUNC_xdp_adjust_tail, context, answer_size<ipv4> - size) != 0) return false;
   const Frame frame(context);
-  if (frame.begin + answer_size<ipv4> > frame.end) return false;
+  if (frame.begin + answer_size < ipv4 >> frame.end) return false;
   for_each_word<ipv4>(session, [&](auto& word, uint32_t at) { store(frame.begin + at, word.get()); });
   return true;
 }
@@ -144,9 +144,16 @@ HOVER_INLINE Session* find_overdue(Pulse& pulse, const uint8_t* frame, uint64_t 
   return nullptr;
 }
 
+// A hello may also be overdue because its router is late, and then nothing else loses packets.
+HOVER_INLINE void leave_to_a_thread(xdp_md* context, DisplacedFrames& displaced) {
+  const auto copy = [&](uint8_t* to, uint64_t size)
+                        __attribute__((always_inline)) { call<long>(BPF_FUNC_xdp_load_bytes, context, 0, to, size); };
+  displaced.add(call<uint64_t>(BPF_FUNC_ktime_get_boot_ns), call<uint64_t>(BPF_FUNC_xdp_get_buff_len, context), copy);
+}
+
 // A card that is offered more than its core can take loses hellos with the rest, and the router would then pass the
 // load on to the next balancer. Any frame from the router shows as much as a hello does. So if its hello is overdue,
-// this gives the frame up, and makes it into a copy of the last answer. Returns whether it has.
+// this leaves the packet to a thread, and makes the frame into a copy of the last answer. Returns whether it has.
 HOVER_INLINE bool repeat_answer(xdp_md* context, Ipv4 self, Pulse& pulse) {
   const auto now_ns = call<uint64_t>(BPF_FUNC_ktime_get_ns);
   if (pulse.host_answers.get() != 0 || pulse.ready.get() == 0 || now_ns > pulse.ends_at_ns.get()) return false;
@@ -158,6 +165,7 @@ HOVER_INLINE bool repeat_answer(xdp_md* context, Ipv4 self, Pulse& pulse) {
   const uint64_t answered_by = mac_in(session->answer[0].get() >> 48 | session->answer[1].get() << 16);
   if (answered_by != mac_in(load<uint64_t>(frame.begin)) || !process_lives(context, self)) return false;
   session->overdue_at_ns.set(now_ns + session->interval_ns.get() / 4 * 3);
+  leave_to_a_thread(context, pulse.displaced);
   return session->router().is_ipv4() ? restore_answer<true>(context, *session)
                                      : restore_answer<false>(context, *session);
 }

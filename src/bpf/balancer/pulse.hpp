@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bpf/balancer/exits.hpp"
+#include "packet/packet_ring.hpp"
 
 namespace hover {
 
@@ -24,6 +25,10 @@ struct Session {
   }
 };
 
+// Copies of the frames that XDP has made into answers, for a packet thread to forward. Each is noted with when it came,
+// by CLOCK_BOOTTIME.
+using DisplacedFrames = PacketRing<uint64_t, 1U << 18, 9'300>;
+
 // What the process leaves for the XDP program beside the tables, and for the thread that answers routers' hellos.
 struct Pulse {
   // Forwarding includes lookups, so hellos go unanswered once the process has stood still for this long.
@@ -38,6 +43,7 @@ struct Pulse {
   Shared<uint32_t> link_mtu;      // The least of the devices that frames leave by. Zero stands for any.
   Session sessions[16];           // Written by the answerers. Further routers are answered, but not remembered.
   Exits exits;
+  DisplacedFrames displaced;
 
   // Notes that `router` has asked, and returns its session, if there is room. It may come to have two.
   HOVER_INLINE Session* note(const Address& router, uint64_t now_ns) {

@@ -57,7 +57,7 @@ void Forwarding::start() {
   }
   screening_.emplace(view().tables(), pointer_to(xdp_));
   threads_.emplace(options_.address, options_.fleet.routers, options_.threads, pointer_to(plain_), view(), referrals_,
-                   *screening_);
+                   *screening_, &pulse().displaced);
   control_thread_.watch_this_thread();
   hellos_.emplace(pulse(), tables, pointer_to(beacon_), [this] { renew_pulse(); });
   upkeep_.emplace(Upkeep::Parts{options_, pulse(), attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_),

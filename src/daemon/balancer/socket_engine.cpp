@@ -1,6 +1,7 @@
 #include "daemon/balancer/socket_engine.hpp"
 
 #include "balancer/departure.hpp"
+#include "bpf/frame.hpp"
 #include "os/socket.hpp"
 #include "packet/balancer/ecn.hpp"
 
@@ -10,12 +11,24 @@ namespace {
 // By then a packet's connection has gone on without it, and perhaps ended.
 constexpr Duration longest_wait = 2s;
 
+// What follows a frame's Ethernet header and any VLAN tag. Empty unless that is IP, and long enough to be a phone's.
+ByteView ip_packet_in(ByteView frame) {
+  constexpr uint16_t ethertype_vlan = 0x8100;
+  constexpr size_t tag_size = 4;
+  if (frame.size() < ethernet_size + tag_size + outer_size) return {};
+  const size_t ip_at = ethernet_size + (load16(&frame[ethernet_size - 2]) == ethertype_vlan ? tag_size : 0);
+  const uint16_t ethertype = load16(&frame[ip_at - 2]);
+  return ethertype == ethertype_ipv4 || ethertype == ethertype_ipv6 ? frame.subspan(ip_at) : ByteView();
+}
+
 }  // namespace
 
 SocketEngine::SocketEngine(Ipv4 address, const std::vector<Ipv4>& routers, unsigned threads, ServiceDevice* plain,
-                           const TableView& view, ReferralQueue& referrals, const Screening& screening) {
+                           const TableView& view, ReferralQueue& referrals, const Screening& screening,
+                           DisplacedFrames* displaced) {
   while (workers_.size() < threads) {
-    workers_.emplace_back(address, routers, plain, workers_.size(), view, referrals, screening);
+    workers_.emplace_back(address, routers, plain, workers_.size(), view, referrals, screening,
+                          workers_.empty() ? displaced : nullptr);
   }
 }
 
@@ -32,10 +45,12 @@ uint64_t SocketEngine::last_at_work_ns() {
 }
 
 SocketEngine::Worker::Worker(Ipv4 address, const std::vector<Ipv4>& routers, ServiceDevice* device, size_t index,
-                             const TableView& view, ReferralQueue& queue, const Screening& screening)
+                             const TableView& view, ReferralQueue& queue, const Screening& screening,
+                             DisplacedFrames* displaced)
     : view_(view),
       queue_(queue),
       screening_(screening),
+      displaced_(displaced),
       device_(device),
       plain_(device != nullptr ? &device->queue(index) : nullptr),
       listener_(address, data_port, UdpSocket::Sharing::between_threads),
@@ -55,6 +70,7 @@ PacketCounts SocketEngine::Worker::counts() {
 void SocketEngine::Worker::run(const std::stop_token& stop) {
   sign_.watch_this_thread();
   while (!stop.stop_requested()) {
+    if (displaced_ != nullptr) take_displaced_frames();
     const size_t datagrams = take_datagrams();
     const size_t packets = plain_ != nullptr ? take_plain_packets() : 0;
     if (plain_ != nullptr) plain_backlog_.note_batch(ServiceDevice::queue_length, packets);
@@ -74,18 +90,42 @@ size_t SocketEngine::Worker::take_datagrams() {
     return count;
   }
   const Screening::Loan loan = screening_.lend();
-  for (size_t i = 0; i < count; ++i) {
-    const auto datagram = in_.bytes(i);
-    const uint8_t* end = datagram.data() + datagram.size();
-    Arrival arrival;
-    Verdict verdict = decide_datagram(view_, in_.source(i), datagram.data(), end, arrival, loan.screen);
-    const bool is_packet = verdict.reason == Drop::none && verdict.errand != Errand::message;
-    if (is_packet && !inherit_ecn(ecn_in(in_.tos(i)), &datagram[arrival.packet_at], end)) {
-      verdict = Verdict::drop(Drop::bad_tunnel);
-    }
-    act(verdict, arrival, datagram, backlog_);
-  }
+  for (size_t i = 0; i < count; ++i) take_datagram(in_.source(i), in_.tos(i), in_.bytes(i), loan.screen);
   return count;
+}
+
+void SocketEngine::Worker::take_datagram(Ipv4 source, uint8_t tos, std::span<uint8_t> datagram, const Screen& screen) {
+  const uint8_t* end = datagram.data() + datagram.size();
+  Arrival arrival;
+  Verdict verdict = decide_datagram(view_, source, datagram.data(), end, arrival, screen);
+  const bool is_packet = verdict.reason == Drop::none && verdict.errand != Errand::message;
+  if (is_packet && !inherit_ecn(ecn_in(tos), &datagram[arrival.packet_at], end)) {
+    verdict = Verdict::drop(Drop::bad_tunnel);
+  }
+  act(verdict, arrival, datagram, backlog_);
+}
+
+void SocketEngine::Worker::take_displaced_frames() {
+  displaced_->take([&](uint64_t came_at_ns, const uint8_t* frame, size_t size) {
+    const ByteView ip = ip_packet_in({frame, size});
+    if (ip.empty()) return counts_.drops.count(Drop::not_service);
+    if (now() - Instant(came_at_ns * 1ns) > longest_wait) return counts_.drops.count(Drop::queue_full);
+    Bytes& copy = pieces_.emplace_back(label_size);
+    copy.insert(copy.end(), ip.begin(), ip.end());
+    take_displaced(std::span(copy).subspan(label_size), screening_.lend().screen);
+  });
+  const uint64_t lost = displaced_->lost();
+  counts_.drops.count(Drop::queue_full, lost - std::exchange(displaced_lost_, lost));
+}
+
+void SocketEngine::Worker::take_displaced(std::span<uint8_t> ip, const Screen& screen) {
+  if (is_tunnelled(ip.data(), view_.tables().self)) {
+    const size_t length = load16(&ip[2]);  // A short frame is padded.
+    if (length < outer_size || length > ip.size()) return counts_.drops.count(Drop::truncated);
+    return take_datagram({load32(&ip[12])}, ip[1], ip.first(length).subspan(outer_size), screen);
+  }
+  Arrival arrival;
+  act(decide_packet(view_, ip.data(), ip.data() + ip.size(), arrival, {}, screen), arrival, ip, plain_backlog_);
 }
 
 size_t SocketEngine::Worker::take_plain_packets() {

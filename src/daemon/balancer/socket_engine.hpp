@@ -3,6 +3,7 @@
 #include <list>
 #include <thread>
 
+#include "bpf/balancer/pulse.hpp"
 #include "daemon/balancer/backlog.hpp"
 #include "daemon/balancer/plain_ip.hpp"
 #include "daemon/balancer/referral_queue.hpp"
@@ -18,9 +19,10 @@ namespace hover {
 // nothing that they write but the referral queue. Making the engine starts them.
 class SocketEngine {
  public:
-  // `plain` has a queue for each thread, or is null.
+  // `plain` has a queue for each thread, or is null. The first thread also takes what XDP leaves in `displaced`.
   SocketEngine(Ipv4 address, const std::vector<Ipv4>& routers, unsigned threads, ServiceDevice* plain,
-               const TableView& view, ReferralQueue& referrals, const Screening& screening);
+               const TableView& view, ReferralQueue& referrals, const Screening& screening,
+               DisplacedFrames* displaced = nullptr);
 
   [[nodiscard]] PacketCounts counts();
 
@@ -31,7 +33,7 @@ class SocketEngine {
   class Worker {
    public:
     Worker(Ipv4 address, const std::vector<Ipv4>& routers, ServiceDevice* device, size_t index, const TableView& view,
-           ReferralQueue& queue, const Screening& screening);
+           ReferralQueue& queue, const Screening& screening, DisplacedFrames* displaced);
 
     [[nodiscard]] PacketCounts counts();
     [[nodiscard]] uint64_t last_at_work_ns() { return sign_.last_at_work_ns(); }
@@ -40,6 +42,9 @@ class SocketEngine {
     void run(const std::stop_token& stop);
     size_t take_datagrams();
     size_t take_plain_packets();
+    void take_displaced_frames();
+    void take_displaced(std::span<uint8_t> ip, const Screen& screen);
+    void take_datagram(Ipv4 source, uint8_t tos, std::span<uint8_t> datagram, const Screen& screen);
     void observe(const Verdict& verdict, ByteView packet);
     void act(Verdict verdict, const Arrival& arrival, std::span<uint8_t> datagram, const Backlog& backlog);
     void send(const Verdict& verdict, FlowHash hash, std::span<uint8_t> packet);
@@ -48,6 +53,8 @@ class SocketEngine {
     TableView view_;
     ReferralQueue& queue_;
     const Screening& screening_;
+    DisplacedFrames* displaced_;
+    uint64_t displaced_lost_ = 0;
     uint32_t observed_ = 0;
     ServiceDevice* device_;
     const TunQueue* plain_;
@@ -55,7 +62,7 @@ class SocketEngine {
     UdpSocket listener_;
     ReceiveBatch in_;
     SpreadSender out_;
-    std::vector<Bytes> pieces_;  // Of split packets, until `out_` has sent them.
+    std::vector<Bytes> pieces_;  // Of split packets and displaced frames, until `out_` has sent them.
     ReplySender replies_;
     Backlog backlog_;
     Backlog plain_backlog_;
