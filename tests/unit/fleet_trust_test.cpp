@@ -1,4 +1,6 @@
 // What the keys that all nodes share do not prevent (journal/bugs/trust_is_wide.md).
+#include "packet/knock.hpp"
+#include "unit/kernel_bench.hpp"
 #include "unit/known_issue.hpp"
 #include "unit/small_fleet.hpp"
 
@@ -27,6 +29,18 @@ TEST_F(Trust, ATunnelledPacketNeedsMoreThanABalancersAddress) {
   keyless.send({.next_hop = backend_address(0)}, build_segment(Call(1, true).from_phone(tcp::syn)));
   KNOWN_ISSUE("Trust", EXPECT_EQ(backends[0].host.take_in(balancer_address(0), keyless.packets.front().bytes).action,
                                  Action::drop));
+}
+
+TEST_F(Trust, AKnockIsGoodOnlyOnce) {
+  KernelBench bench;
+  Channel knocker(Bench::router, keys.control, 1);
+  knocker.send(Bench::self, Knock::between(bench.tables().key, Bench::router, Bench::self));
+  const Bytes knock = in_udp(Bench::router, Bench::self, knocker.take_outgoing().back().bytes);
+  bench.inject(knock);
+  ASSERT_TRUE(bench.tables().balancers.contains(Bench::router));
+  std::memset(static_cast<void*>(&bench.tables().balancers), 0, sizeof bench.tables().balancers);
+  bench.inject(knock);
+  KNOWN_ISSUE("Trust", EXPECT_FALSE(bench.tables().balancers.contains(Bench::router)));
 }
 
 }  // namespace
