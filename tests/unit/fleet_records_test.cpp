@@ -273,6 +273,17 @@ TEST(Views, NodesAgreeOnAMemberThatAJoinHadNoRoomFor) {
   EXPECT_TRUE(view_of(store.copy(), default_name, before)->set == view_of(store.copy(), default_name)->set);
 }
 
+TEST(Views, NodesAgreeOnAnIdWhoseLatestHolderLeftFirst) {
+  Requests store;
+  store.edit(second, {.id = {backend_id(0), {9}}, .presence = {Presence::forced_out, {9}}});
+  SharedSet view = view_of(store.copy(), default_name);
+  for (const Presence presence : {Presence::in, Presence::forced_out}) {
+    store.edit(first, {.id = {backend_id(0), {5}}, .presence = {presence, store.date()}});
+    view = view_of(store.copy(), default_name, view);
+    EXPECT_TRUE(view->set == view_of(store.copy(), default_name)->set);
+  }
+}
+
 TEST(RecordKeys, ServicesAreListedWithoutReadingTheirMembers) {
   Requests store;
   for (const char* service : {"chat", "a", "chats"}) store.add(first, service[0] == 'a' ? 1 : 50, service);

@@ -37,9 +37,11 @@ void read_members(SignedSet& view, const Records& records, std::string_view serv
   for (const Row& row : records.rows(keys_of(service_document(service), RecordKind::member))) {
     const Membership member = membership_of(records, row);
     const std::pair rank(member.backend.is_member(), record_in<MemberRecord>(row).id.date);
-    if (rank.first && best[member.backend.id].first) view.is_overfull = true;
-    if (rank < best[member.backend.id]) continue;
-    best[member.backend.id] = rank;
+    const auto [holder, is_only] = best.try_emplace(member.backend.id, rank);
+    const auto [loser, winner] = std::minmax({rank, holder->second});
+    if (!is_only && winner.first && (loser.first || loser.second >= winner.second)) view.is_overfull = true;
+    if (rank < holder->second) continue;
+    holder->second = rank;
     put(view, member);
   }
 }
@@ -50,6 +52,9 @@ bool update_members(SignedSet& view, const Records& before, const Records& after
   const auto is_shown = [&](const Row& row) {
     const size_t index = index_of(record_in<MemberRecord>(row).id.value);
     return index < view.set.backends.size() && view.set.backends[index].address == member_in(row.key);
+  };
+  const auto is_latest_holder = [&](const Row& row, const Backend& former) {
+    return record_in<MemberRecord>(row).id.date > member_key(service, former.address).in(before).id.date;
   };
   const auto update = [&](const Row* old, const Row* now) {
     const RecordKind kind = kind_in((now != nullptr ? now : old)->key);
@@ -63,7 +68,8 @@ bool update_members(SignedSet& view, const Records& before, const Records& after
                           record_in<MemberRecord>(*old).id == record_in<MemberRecord>(*now).id;
     // A member outranks every former holder of its id. But an id that it leaves may have another former holder.
     const bool takes_spare_id = index < view.set.backends.size() && !view.set.backends[index].is_member() &&
-                                member.backend.is_member() && (old == nullptr || !is_shown(*old));
+                                member.backend.is_member() && (old == nullptr || !is_shown(*old)) &&
+                                is_latest_holder(*now, view.set.backends[index]);
     put(view, member);
     return is_new_id || keeps_id || takes_spare_id;
   };
