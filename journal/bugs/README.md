@@ -361,6 +361,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [lost_repeat_ends_a_hold](lost_repeat_ends_a_hold.md) | A second late copy ended a drain's hold |
 | [lost_reprieve_closes_a_service](lost_reprieve_closes_a_service.md) | A service was closed although its gate knew that the removal was off |
 | [lost_rule_shows_clock](lost_rule_shows_clock.md) | Replies by a second link showed the real clock while the rule was missing |
+| [lost_splices_fin_fits_by_chance](lost_splices_fin_fits_by_chance.md) | One FIN in 256 of a lost splice was answered in the host's numbers |
 | [lower_mtu_cuts_reply_short](lower_mtu_cuts_reply_short.md) | A lower MTU cuts a closed socket's reply short |
 | [many_aborts_forget_phones](many_aborts_forget_phones.md) | Many aborts pushed out the phones that had missed theirs |
 | [many_pools_leave_a_backend_no_slot](many_pools_leave_a_backend_no_slot.md) | Many pools left a light backend no slot |
@@ -675,6 +676,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [useless_balancer_stays](useless_balancer_stays.md) | A balancer that could deliver nothing stayed in ECMP |
 | [viewers_block_operator](viewers_block_operator.md) | Viewers kept the operator out |
 | [wait_asks_a_cut_off_controller](wait_asks_a_cut_off_controller.md) | `--wait` believes the one controller that is cut off |
+| [view_depends_on_its_past](view_depends_on_its_past.md) | A view that was updated could differ from one that was read afresh |
 | [wait_passes_a_dead_server_in_an_idle_pool](wait_passes_a_dead_server_in_an_idle_pool.md) | `undrain --wait` passed a dead server in a pool that no service named |
 | [wait_passes_unreachable_backend](wait_passes_unreachable_backend.md) | `--wait` passed a backend that no balancer hears |
 | [wait_passes_with_no_balancer_heard](wait_passes_with_no_balancer_heard.md) | `--wait` passed while the controllers heard no balancer |
