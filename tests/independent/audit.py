@@ -1,10 +1,11 @@
 """What the operator is told once the faults are over, and the checks of it against what the servers hold."""
 
 import random
+import re
 import time
 
 from .diary import now
-from .fleet import BACKEND_NAMES, BACKENDS, BALANCERS, SECOND_PORT, address_of
+from .fleet import BACKEND_NAMES, BACKENDS, BALANCER_NAMES, BALANCERS, SECOND_PORT, address_of
 
 RECOVERY_S = 10
 FRESH_S = 3  # A count is only as old as the last poll.
@@ -48,6 +49,14 @@ def count(fleet):
     fleet.diary.write("counted", list(watch_counts(fleet)))
 
 
+def own_drops(fleet):
+    """What each balancer and gate says that it has dropped since its last start, by reason. Only for the reader."""
+    nodes = BALANCER_NAMES[:BALANCERS] + BACKEND_NAMES[:BACKENDS]
+    pages = {node: fleet.shell(node, "curl -sm2 $HOVER_ADDRESS:6083/metrics || true")
+             for node in nodes if node in fleet.nodes}
+    return {node: dict(re.findall(r'_drops_total{reason="(\w+)"} ([1-9]\S*)', page)) for node, page in pages.items()}
+
+
 def take(fleet, record):
     deadline = now() + RECOVERY_S
     while ailments(status := fleet.settle()) and now() < deadline:
@@ -61,7 +70,7 @@ def take(fleet, record):
         explained.append([call.phone, address_of(call.backend), answer and answer["flows"][0]["holders"]])
     for words in HARMLESS:
         fleet.hover(*words)
-    return {"status": status, "explained": explained, "later": fleet.settle()}
+    return {"status": status, "explained": explained, "later": fleet.settle(), "drops": own_drops(fleet)}
 
 
 def fleet_recovers(record, _):

@@ -133,6 +133,7 @@ class Record:
         self.options, self.audit, self.losses, self.backwards, self.switches = {}, {}, defaultdict(list), [], []
         self.sightings, self.exits, self.carried, self.miscounts = Sightings(folder), [], defaultdict(list), []
         self.congestion = []  # When a packet between two machines was slow or lost.
+        self.card_drops = []  # Of (time, address, in, out). They excuse nothing.
 
     def update(self):
         for path in sorted(self.folder.rglob("*.jsonl")):
@@ -224,6 +225,9 @@ class Record:
 
     def on_exited(self, _, *fields):
         self.exits.append(fields)
+
+    def on_dropped(self, _, *fields):
+        self.card_drops.append(fields)
 
     def on_carried(self, _, at, balancer):
         self.carried[balancer].append(at)

@@ -4,6 +4,7 @@ from itertools import groupby
 from math import inf
 
 from .causes import causes, cuts, journeys_of, packets_of
+from .fleet import node_at
 from .tap import ACK, FIN, RST, SYN, timestamps_in
 
 MARGIN_S = 2
@@ -88,6 +89,8 @@ def surroundings(record, call):
     yield from ((each.asked, f"CHANGE acknowledged at {each.acknowledged:.3f}: {each.op} {each.backend} {each.extra}")
                 for each in record.changes if each.backend in backends)
     yield from ((each.asked, f"SETTINGS {each.flag} {each.value}") for each in record.settings)
+    yield from ((at, f"THE CARD of {node_at(address)} has dropped {inward} in and {outward} out")
+                for at, address, inward, outward in record.card_drops if node_at(address) in backends | balancers)
     yield from ((at, f"STAMPS {value}") for at, value in record.switches)
     yield from ((at, f"STALL of the machine until {until:.3f}") for at, until in record.stalls)
 

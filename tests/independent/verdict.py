@@ -34,6 +34,7 @@ def judge(record):
                     "network lock held, s": sum(end - at for at, end in record.locks),
                     "longest in the lab's router, s": longest_in_router(record),
                     "slow or lost between machines": sum(began < at < record.switched_off for at in record.congestion),
+                    "packets that a card dropped": sum(inward + outward for *_, inward, outward in record.card_drops),
                     "packets that a tap missed": record.missed,
                     "captures that missed packets": len(record.sightings.overflowed())})
     breaches = {check.__name__: lines for check in CHECKS if (lines := list(check(record, seen)))}
@@ -49,4 +50,6 @@ def summary(record, breaches, seen, stories):
             lines.append(f"    {breach}")
             if index < stories and isinstance(breach, Breach):
                 lines += [f"        {line}" for line in story.tell(record, breach.call, breach.start, breach.end)]
+    if breaches:
+        lines += [f"{node} dropped since its start: {drops}" for node, drops in record.audit.get("drops", {}).items()]
     return "\n".join(lines if breaches else [*lines, "Every promise held."])
