@@ -43,15 +43,16 @@ Seventeen trials ran on that busy machine after the dispatcher was filled, while
 For the last of these, a needed balancer now stops waiting for overdue gates only once it has reached at least one. Otherwise it waits until they are silent, about 0.5 s longer.
 Waiting until it had reached most of them would be safer still, but in a large fleet with half its gates dead that could take many seconds. A unit test holds the rule; we did not force the case on the real programs.
 
-The halt and the share could recur then. With every fix but this last, and [quicker starts](verifier-time.md), the default seed passed 16 trials of 16, two at a time on seven cores each.
+The halt and the share can recur. The checks are unchanged. With every fix but this last, and [quicker starts](verifier-time.md), the default seed passed 16 trials of 16, two at a time on seven cores each.
 
 ## The halt and the share
 
-Neither can be mended in the fleet. A phone whose timeout is 16 s waits that long for a try that met a crash of every balancer, and [a prompt does not shorten it](bugs/backoff_lengthens_a_cut.md).
+We know no cure for either. A phone whose timeout is 16 s waits that long for a try that met a crash of every balancer, and [a prompt does not shorten it](bugs/backoff_lengthens_a_cut.md).
 And a balancer [cannot tell](bugs/unconfirmed_boot_gets_no_share.md) an unconfirmed boot from an old disk. Both have marked tests of their own.
 
 The default seed comes close to the second in most trials. In one, two backends booted 1.0 and 0.4 s before all controllers were killed for 6 s, and both happened to be confirmed in time.
-So since 0.6.1 the checker [leaves out these two things](loosened-checks.md#the-independent-checks-backoff-and-boots), and no more.
+
+We wrote [a patch](experiments/allow-backoff-and-boots.patch) by which the checker leaves out these two things, and took it back. Clients do wait and shares are off in those cases, so it made the check weaker and the fleet no better.
 
 ## A burst that went stale
 

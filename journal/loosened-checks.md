@@ -191,14 +191,3 @@ Our first rule for shares gave false alarms in two of four seeds. It counted con
 | Changed after the last reading | Change | Why |
 | --- | --- | --- |
 | `test_untried_backend_frees_last_server` | Its phones dial 2 s later | The drain was rightly refused, but 4 of 20 phones met the faulty backend within the 2 s that the fifth promise allows. It still fails without the fix |
-
-## The independent check's backoff and boots
-
-[Both failed it by chance](lone-lost-packets.md#the-halt-and-the-share), for what no fleet can prevent. Its seed, workload and numbers are unchanged, but it is weaker in these two ways.
-
-| Check | What it no longer counts | What still fails it |
-| --- | --- | --- |
-| `waits_are_short`, `streams_keep_moving` | The part of a timeout beyond 1, 2, 4 and 8 s, if a fault took that try and an earlier fault had struck the connection | Four such tries in a row; a long timeout with no earlier fault; a try that was lost in no fault |
-| `shares_are_fair` | A backend that booted without 1 s of sound controllers, while two or more are then dead | One that had 1.1 s; any once the controllers have been back for 3 s |
-
-Forgeries in the test lie on each side of both rules. Each bug keeps its marked test.

@@ -236,53 +236,6 @@ def lose_a_try(record):
     record.calls = {"forged": replace(call, sent=[(at, "")], answers=[(at + 4, "")], first_numbers={ELSEWHERE: 0})}
 
 
-def wait_through(record, earlier_loss, tries, kills):
-    """A message whose last try arrives. Times count from its first, and all balancers die at each of `kills`."""
-    call, at = survivor(record), record.end + 100
-    record.faults = [Fault(at + each, at + each, at + each + 0.1, "kill", "balancer:0-3", {}) for each in kills]
-    record.end += 200
-    segment = Segment(call.phone, ACK, 1, 1, b"", 0, 0)
-    earlier = Sighting(at - 5, "lost", "phone", False, segment._replace(sequence=0), "")
-    record.sightings = {call.phone: [earlier] * earlier_loss + [
-        Sighting(at + each, "phone", "phone", False, segment, "") for each in tries]}
-    record.calls = {"forged": replace(call, sent=[(at, "")], answers=[(at + tries[-1] + 0.01, "")])}
-
-
-def inherit_a_backoff(record):
-    wait_through(record, True, [0, 3.5, 10.5], [0, 3.5])
-
-
-def back_off_from_the_start(record):
-    wait_through(record, True, [0, 1, 3, 7, 15], [0, 1, 3, 7])
-
-
-def back_off_for_no_reason(record):
-    wait_through(record, False, [0, 3.5, 10.5], [0, 3.5])
-
-
-def back_off_in_no_fault(record):
-    wait_through(record, True, [0, 3.5, 10.5], [])
-
-
-def starve_after_a_boot(record, controllers_fail_after_s):
-    """The heavy backends boot only before the first call, and the controllers are then down to the end."""
-    at = min(call.dialled for call in record.calls.values()) - 10
-    down, heavy = at + controllers_fail_after_s, BACKEND_NAMES[1::2]
-    starve_the_heavy(record)
-    record.sightings = Sighted()
-    record.faults = [*(fault._replace(action="pause") if fault.target in heavy else fault for fault in record.faults),
-                     *(Fault(at - 1, at - 1, at, "kill", name, {}) for name in heavy),
-                     Fault(down, down, record.end, "kill", "control:0-1", {})]
-
-
-def starve_after_an_unconfirmed_boot(record):
-    starve_after_a_boot(record, 0.9)
-
-
-def starve_after_a_confirmed_boot(record):
-    starve_after_a_boot(record, 1.1)
-
-
 def ignore_an_ack(record):
     call, at = survivor(record), record.end + 5
     offer, ack = Segment(call.phone, SYN | ACK, 0, 0, b"", 1, 0), Segment(call.phone, ACK, 0, 1, b"", 1, 0)
@@ -395,10 +348,4 @@ FORGERIES = {
 NEAR_MISSES = [(placement.silent_gates_are_left_out, steer_long_after_starving),
                (handshakes.terms_agree, offer_an_old_mtu), (resets.resets_arrive, ignore_a_reset),
                (resets.gone_connections_are_reset, hang_once_the_former_gate_is_back),
-               (handshakes.unanswered_handshakes_are_repeated, ask_nothing_with_a_bare_ack),
-               (waits.waits_are_short, back_off_from_the_start), (waits.waits_are_short, back_off_for_no_reason),
-               (waits.waits_are_short, back_off_in_no_fault),
-               (placement.shares_are_fair, starve_after_a_confirmed_boot)]
-
-# Each lies just inside one.
-EXCUSED = [(waits.waits_are_short, inherit_a_backoff), (placement.shares_are_fair, starve_after_an_unconfirmed_boot)]
+               (handshakes.unanswered_handshakes_are_repeated, ask_nothing_with_a_bare_ack)]

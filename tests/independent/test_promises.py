@@ -10,7 +10,7 @@ import pytest
 
 from . import trial, verdict
 from .checks import connections, strays
-from .forgeries import EXCUSED, FORGERIES, NEAR_MISSES
+from .forgeries import FORGERIES, NEAR_MISSES
 from .scripts import MANNERS
 
 # The phones, taps and router alone would fill a small machine at the full load. The fleet and its faults stay the same.
@@ -41,12 +41,11 @@ def test_every_promise_holds_and_every_forged_breach_is_caught(tmp_path):
     assert [name for name in EVIDENCE if not seen[name]] == []
 
     assert set(FORGERIES) == set(verdict.CHECKS)
-    for check, forge in [*FORGERIES.items(), *NEAR_MISSES, *EXCUSED]:
+    for check, forge in [*FORGERIES.items(), *NEAR_MISSES]:
         forged = copy.copy(record)
         forged.stalls = []
         forge(forged)
-        is_caught = any(check(forged, seen.copy()))
-        assert is_caught != ((check, forge) in EXCUSED), f"{check.__name__} misjudged {forge.__name__}"
+        assert any(check(forged, seen.copy())), f"{check.__name__} missed {forge.__name__}"
     shutil.rmtree(record.folder)  # The captures take a gigabyte.
 
 

@@ -1,13 +1,12 @@
 """Promise 5: new phones connect, to backends that serve and by their weights."""
 
 from collections import Counter
-from functools import cache
 from itertools import pairwise
 from math import inf
 
 from ..breach import Breach
 from ..causes import journeys_of
-from ..fleet import BALANCER_NAMES, BACKEND_NAMES, CONTROLLERS, address_of
+from ..fleet import BALANCER_NAMES, BACKEND_NAMES, address_of
 from ..limits import LEFT_OUT_S, LONGEST_WAIT_S, PROPAGATION_S
 from ..record import AILMENTS, first_clear, names
 from ..tap import SYN
@@ -16,7 +15,6 @@ from .changes import standing
 SHARE_ERROR = 0.10
 SHARE_SAMPLE = 2500
 CONNECT_SUCCESS = 0.999
-CONFIRMATION_S = 1  # Balancers ask a quorum twice a second, and then tell the gate.
 
 
 def phones_connect(record, seen):
@@ -29,32 +27,13 @@ def phones_connect(record, seen):
         yield from (Breach(call, f"{call.how}, connected at {call.connected:.3f}") for call in failed)
 
 
-def until_settled(record, fault):
-    """From a controller's fault until all three were next seen with a quorum."""
-    later = [each.answered for each in record.listings if each.asked > fault.ended]
-    return fault.began, min(later, default=fault.ended)
-
-
-def unconfirmed_spells(record, backend):
-    """The spans without a quorum that came before one could confirm its boot. docs/limits.md gives it no share then."""
-    troubles = [fault for fault in record.faults if fault.target.startswith("control")]
-    for crash in (fault for fault in record.faults if fault.action == "kill" and fault.hits(backend)):
-        confirmed = first_clear(record.sightings.next_poll_answer(backend, crash.ended), CONFIRMATION_S,
-                                [until_settled(record, fault) for fault in troubles])
-        for fault in (fault for fault in troubles if fault.action == "kill" and "-" in fault.target):
-            start, end = until_settled(record, fault)
-            outlived = fault.target == CONTROLLERS and crash.began > fault.in_force + PROPAGATION_S
-            if start < confirmed and crash.ended < end and not outlived:
-                yield max(start, crash.ended), end
-
-
-def steady_weights(record, at, unconfirmed):
-    """The weights of the active backends that have had no change, fault or unconfirmed boot in the last 3 s."""
+def steady_weights(record, at):
+    """The weights of the active backends that have had no change or fault of their own in the last 3 s."""
     weights = {}
     for backend in BACKEND_NAMES:
         spells = [(each.asked, each.acknowledged) for each in record.changes if each.backend == backend]
         spells += [(fault.began, fault.ended) for fault in record.outages(backend) + record.starvations(backend)
-                   + record.cuts_with_controllers(backend)] + unconfirmed[backend]
+                   + record.cuts_with_controllers(backend)]
         states, weight = standing(record, backend, at)
         if states == {"active"} and not any(start - 0.2 < at < end + PROPAGATION_S for start, end in spells):
             weights[backend] = weight
@@ -62,15 +41,12 @@ def steady_weights(record, at, unconfirmed):
 
 
 def shares_are_fair(record, seen):
-    due, got = Counter(), Counter()
-    unconfirmed = {backend: list(unconfirmed_spells(record, backend)) for backend in BACKEND_NAMES}
-    seen["documented limit: boots left unconfirmed, s"] = sum(
-        end - start for spells in unconfirmed.values() for start, end in spells)
-    weights_at = cache(lambda moment: steady_weights(record, moment, unconfirmed))
+    due, got, weights_at = Counter(), Counter(), {}
     for call in record.calls.values():
         if call.acceptances and len(record.calls_of[call.phone]) == 1:
             moment = round(call.connected if call.connected < inf else call.dialled, 1)
-            if call.backend in (weights := weights_at(moment)):
+            weights = weights_at.get(moment) or weights_at.setdefault(moment, steady_weights(record, moment))
+            if call.backend in weights:
                 got[call.backend, weights[call.backend]] += 1
                 due.update({entry: entry[1] / sum(weights.values()) for entry in weights.items()})
     pools = {}

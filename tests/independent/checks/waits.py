@@ -1,7 +1,7 @@
 """A connection that is kept must also keep working."""
 
 from bisect import bisect_right
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from math import inf
 
 from ..breach import Breach
@@ -13,37 +13,6 @@ from .connections import covered_until, directions, streams
 from .handshakes import can_open
 
 TRACED_WAIT_S = 3
-FRESH_TIMEOUT_S = 1  # TCP's first, by RFC 6298. Linux's is shorter on a path that has lost nothing.
-BURST_S = 0.1
-
-
-def inherited_backoff(record, call, start, end):
-    """What a wait owes to a timeout that faults had stretched before it began. Only a fault's losses earn any of it.
-
-    Without a clean round trip TCP keeps its backoff, and no fleet can make a phone try sooner.
-    """
-    journeys = journeys_of(record, call)
-    losses = [each.at for each in journeys if not each.arrived and each.at < end and causes(record, call, each)]
-    if not (losses and losses[0] < start - BURST_S or any(
-            call.dialled < fault.ended < start for fault in record.outages(call.backend or ""))):
-        return 0
-
-    def excess(to_phone):
-        tries = [each.at for each in journeys
-                 if each.is_try and each.to_phone == to_phone and start - BURST_S < each.at < end + BURST_S]
-        timeouts = [(at, later - at) for at, later in pairwise(tries) if later - at > BURST_S]
-        return sum(max(0, length - FRESH_TIMEOUT_S * 2**count) for count, (at, length) in enumerate(timeouts)
-                   if any(abs(lost - at) < BURST_S + record.options["rtt_ms"] / 1000 for lost in losses))
-
-    return max(excess(False), excess(True))
-
-
-def is_too_long(record, seen, call, start, end):
-    if (wait := record.running_time(start, end)) <= LONGEST_WAIT_S:
-        return False
-    is_breach = wait - inherited_backoff(record, call, start, end) > LONGEST_WAIT_S
-    seen["documented limit: waits over 10 s by an inherited backoff"] += not is_breach
-    return is_breach
 
 
 def waits_are_short(record, seen):
@@ -58,7 +27,7 @@ def waits_are_short(record, seen):
                     fault.overlaps(since, end) for _, home in call.homes() for fault in outages[home]):
                 wait = record.running_time(sent, end)
                 seen["longest wait, s"] = max(seen["longest wait, s"], wait)
-                if is_too_long(record, seen, call, sent, end):
+                if wait > LONGEST_WAIT_S:
                     yield Breach(call, f"waited {wait:.1f} s from {sent:.3f}", since, end)
                     break
 
@@ -105,7 +74,7 @@ def streams_keep_moving(record, seen):
             if not outages:
                 wait = record.running_time(start, end)
                 seen["longest halt of a stream, s"] = max(seen["longest halt of a stream, s"], wait)
-                if is_too_long(record, seen, call, start, end):
+                if wait > LONGEST_WAIT_S:
                     yield Breach(call, f"halted for {wait:.1f} s from {start:.3f}", since, end)
 
 
