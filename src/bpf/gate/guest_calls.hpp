@@ -23,11 +23,6 @@ extern "C" {
 namespace hover {
 namespace detail {
 
-HOVER_INLINE uint64_t call_key(const PlainSegment& segment) {
-  return remix(local_key(segment.source, segment.source_port)) ^
-         local_key(segment.destination, segment.destination_port);
-}
-
 // Null if the call is not among the latest.
 HOVER_INLINE const Served* where_sent(const PlainSegment& segment) {
   const uint64_t key = call_key(segment);

@@ -13,8 +13,7 @@ extern "C" {
 [[gnu::section(".maps")]] SocketWord homes_map;  // NOLINT(misc-definitions-in-headers)
 }
 
-namespace hover {
-namespace detail {
+namespace hover::detail {
 
 struct PlainSegment {
   Address source;
@@ -27,6 +26,29 @@ struct PlainSegment {
     return {destination, source, destination_port, source_port};
   }
 };
+
+}  // namespace hover::detail
+
+// For each of the latest calls that the host's NAT has changed, how its replies read once that is undone.
+struct TranslatedCalls {
+  int (*type)[BPF_MAP_TYPE_LRU_HASH];
+  int (*max_entries)[8'192];
+  int (*key_size)[sizeof(uint64_t)];
+  int (*value_size)[sizeof(hover::detail::PlainSegment)];
+};
+
+// The next process takes it over.
+extern "C" {
+[[gnu::section(".maps")]] TranslatedCalls hover_nats_1;  // NOLINT(misc-definitions-in-headers)
+}
+
+namespace hover {
+namespace detail {
+
+HOVER_INLINE uint64_t call_key(const PlainSegment& segment) {
+  return remix(local_key(segment.source, segment.source_port)) ^
+         local_key(segment.destination, segment.destination_port);
+}
 
 // Returns false unless the frame holds a whole TCP segment, with no IPv6 extension header.
 HOVER_INLINE bool read_plain_segment(__sk_buff* buffer, PlainSegment& segment) {
@@ -62,6 +84,37 @@ HOVER_INLINE Receiver receiver_of(__sk_buff* buffer, const PlainSegment& segment
 // For a caller's segment. A TIME_WAIT is an earlier call's, and would hand a SYN to the listener.
 HOVER_INLINE bool has_server_here(__sk_buff* buffer, const PlainSegment& segment) {
   return receiver_of(buffer, segment) > Receiver::remnant;
+}
+
+HOVER_INLINE Address address_of(bool ipv4, const uint32_t& short_form, const volatile uint32_t* long_form) {
+  if (ipv4) return Address::from_ipv4(reinterpret_cast<const uint8_t*>(&short_form));
+  return {uint64_t{long_form[1]} << 32 | long_form[0], uint64_t{long_form[3]} << 32 | long_form[2]};
+}
+
+// For a segment of the host's that has passed its NAT. Even with no rule for it, a call gets another port there if a
+// container's call has its own. Returns 0. NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_note_translation(__sk_buff* buffer) {
+  PlainSegment sent;
+  const bpf_sock* sender = buffer->sk;
+  if (sender == nullptr || sender->state == BPF_TCP_CLOSE || !read_plain_segment(buffer, sent)) return 0;
+  const bool ipv4 = buffer->protocol == __builtin_bswap16(ethertype_ipv4);
+  PlainSegment reply;
+  __builtin_memset(static_cast<void*>(&reply), 0, sizeof reply);
+  reply.source = address_of(ipv4, sender->dst_ip4, sender->dst_ip6);
+  reply.destination = address_of(ipv4, sender->src_ip4, sender->src_ip6);
+  reply.source_port = __builtin_bswap16(sender->dst_port);
+  reply.destination_port = sender->src_port;
+  const uint64_t key = call_key(sent.reversed());
+  if (key != call_key(reply)) call<long>(BPF_FUNC_map_update_elem, &hover_nats_1, &key, &reply, uint64_t{BPF_ANY});
+  return 0;
+}
+
+// For a reply that has yet to pass the host's NAT.
+HOVER_INLINE Receiver caller_of(__sk_buff* buffer, const PlainSegment& reply) {
+  if (const Receiver caller = receiver_of(buffer, reply); caller != Receiver::none) return caller;
+  const uint64_t key = call_key(reply);
+  const auto* restored = call<const PlainSegment*>(BPF_FUNC_map_lookup_elem, &hover_nats_1, &key);
+  return restored != nullptr ? receiver_of(buffer, *restored) : Receiver::none;
 }
 
 // Whether the socket that sent this has the mark. With BPF_SK_STORAGE_GET_F_CREATE it gets one.
@@ -139,6 +192,7 @@ HOVER_INLINE int route_own_call(__sk_buff* buffer) {
     return detail::find_home_mark(buffer, BPF_SK_STORAGE_GET_F_CREATE), not_ours;
   if (detail::find_home_mark(buffer, 0) || detail::has_server_here(buffer, segment)) return not_ours;
 
+  detail::hover_note_translation(buffer);
   alignas(8) bpf_fib_lookup route;
   return detail::find_way_out(buffer, segment, route) ? send_by(buffer, route) : lose(Drop::send_failed);
 }
@@ -152,7 +206,7 @@ extern "C" [[gnu::noinline]] int hover_take_reply(__sk_buff* buffer) {
       is_local(segment.destination)) {
     return not_ours;
   }
-  const detail::Receiver caller = detail::receiver_of(buffer, segment);
+  const detail::Receiver caller = detail::caller_of(buffer, segment);
   if (caller == detail::Receiver::none) {
     buffer->mark = reply_mark;
     if (!segment.source.is_ipv4() || !detail::forwards_guests(true)) return not_ours;
