@@ -29,7 +29,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   if (buffer->tc_index == released || buffer->mark == reply_mark) return not_ours;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
-  return let_out(buffer, false);
+  return hover_is_too_big_for_guest(buffer) == 1 ? not_ours : let_out(buffer, false);
 }
 
 // What the process writes into the gate's own device: a packet for a phone, a probe, or a datagram that came in
@@ -38,7 +38,9 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
-  if (is_from_service(buffer, tables->service) || is_reset(buffer)) return let_out(buffer, true);
+  const bool resets = is_reset(buffer);
+  if (resets ? hover_is_for_this_host(buffer) != 1 : is_from_service(buffer, tables->service))
+    return let_out(buffer, true);
   vouch_for_checksum(buffer);
   return send_inward(buffer);
 }

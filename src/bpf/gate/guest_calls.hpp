@@ -79,6 +79,20 @@ extern "C" [[gnu::noinline]] int hover_is_for_guest(__sk_buff* buffer) {
   return local->other_ways[route.ifindex % GateLocal::way_cells].get() != route.ifindex ? 1 : 0;
 }
 
+// For a packet from a service's address. The host answers a guest's long IPv6 packet from the address that it was for.
+// Returns 1 or 0. NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_is_too_big_for_guest(__sk_buff* buffer) {
+  constexpr uint8_t too_big = 2;
+  uint8_t ip[41];
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv6) || !read_bytes(buffer, ethernet_size, ip, sizeof ip) ||
+      ip[6] != protocol::icmpv6 || ip[40] != too_big || !detail::forwards_guests(false)) {
+    return 0;
+  }
+  const auto* local = only_value<GateLocal>(&local_map);
+  const uint32_t way = buffer->ifindex;
+  return local != nullptr && local->other_ways[way % GateLocal::way_cells].get() != way ? 1 : 0;
+}
+
 // For a SYN-ACK of the host's that is about to leave. A guest's call can lack its mark, and must then hang rather than
 // reach the wrong server. On a host that forwards for no guest, a door that is open may be an older balancer's way in.
 HOVER_STEP(answers_stray_guest) {

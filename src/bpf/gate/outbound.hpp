@@ -118,6 +118,16 @@ HOVER_INLINE bool is_reset(__sk_buff* buffer) {
          read_bytes(buffer, ethernet_size + (ipv4 ? 20 : 40) + 13, &flags, 1) && flags == tcp::rst;
 }
 
+// For a reset of the process's. The host may itself have called a backend whose heir it is. Returns 1 or 0.
+// NOLINTNEXTLINE(misc-definitions-in-headers)
+extern "C" [[gnu::noinline]] int hover_is_for_this_host(__sk_buff* buffer) {
+  detail::PlainSegment reset;
+  alignas(8) bpf_fib_lookup route{};
+  const GateTables* tables = find_tables();
+  if (tables == nullptr || tables->router_count != 0 || !detail::read_plain_segment(buffer, reset)) return 0;
+  return find_way_to_phone(buffer, *tables, reset.destination, {}, route) == BPF_FIB_LKUP_RET_NOT_FWDED ? 1 : 0;
+}
+
 HOVER_STEP(place_outbound) {
   Packet& packet = work.in.packet;
   packet.called = called_at(gate.tables->service, packet.source);
