@@ -50,7 +50,8 @@ Tenancy::Tenancy(const GateView& gate, Host& host) : gate_(gate), table_(*gate.s
   }
 }
 
-void Tenancy::follow(const SharedServices& services, const std::string& pool, bool is_active) {
+void Tenancy::follow(const SharedServices& services, const std::string& pool, bool is_active, bool is_cut_off) {
+  const bool is_cut_news = std::exchange(is_cut_off_, is_cut_off) != is_cut_off;
   if (services != services_ || pool != pool_ || is_active != is_active_) {
     services_ = services;
     pool_ = pool;
@@ -60,6 +61,8 @@ void Tenancy::follow(const SharedServices& services, const std::string& pool, bo
     choose_addresses(*services);
     host_.route_own_calls(far_doors());
     is_settled_ = false;
+  } else if (is_cut_news && services_) {
+    host_.route_own_calls(far_doors());
   }
   if (is_settled_) return;
   publish_addresses();
@@ -115,7 +118,8 @@ std::vector<FarDoor> Tenancy::far_doors() const {
       for (const ServiceListener& listener : service.listeners) {
         const bool is_open_here = std::ranges::any_of(
             doors_, [&](const PoolDoor& at) { return at.address == address && at.door.port == listener.port; });
-        const bool has_share = is_open_here && std::ranges::any_of(listener.split, has_parts);
+        const bool has_share =
+            is_open_here && !(is_cut_off_ && has_other_pools) && std::ranges::any_of(listener.split, has_parts);
         if (!has_share || !is_active_ || has_other_pools)
           far.push_back({address, listener.port, is_open_here, has_share});
       }

@@ -21,7 +21,8 @@ class Tenancy {
 
   Tenancy(const GateView& gate, Host& host);
 
-  void follow(const SharedServices& services, const std::string& pool, bool is_active = true);
+  // `is_cut_off` says that the gate may have missed a split.
+  void follow(const SharedServices& services, const std::string& pool, bool is_active = true, bool is_cut_off = false);
   void finish_census(const Census& census, Instant now);
   // Whether a door waits for another address to give up its place.
   [[nodiscard]] bool needs_census() const { return lacking_places() != 0; }
@@ -49,6 +50,7 @@ class Tenancy {
   SharedServices services_;
   std::string pool_;
   bool is_active_ = false;
+  bool is_cut_off_ = false;
   std::vector<PoolDoor> doors_;
   std::vector<Address> needed_;
   std::vector<Leftover> leftovers_;
