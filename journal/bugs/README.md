@@ -13,6 +13,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [blind_ack_opens_a_socket](blind_ack_opens_a_socket.md) | After a flood, a blind ACK opened a socket from a forged address |
 | [bound_call_hangs_at_a_shared_address](bound_call_hangs_at_a_shared_address.md) | A host's calls that are bound to a device hang when it gets the address |
 | [closed_listener_strands_phones](closed_listener_strands_phones.md) | A phone is never told that its server has stopped listening |
+| [containers_port_hangs_hosts_call](containers_port_hangs_hosts_call.md) | A host's call hangs if its own NAT changes it |
 | [cookie_matched_by_chance](cookie_matched_by_chance.md) | A crashed backend's phone was taken over in mid-stream |
 | [cut_majority_stays](cut_majority_stays.md) | Balancers that lack a backend and a detour stayed while under half did better |
 | [cut_off_backend_is_evicted](cut_off_backend_is_evicted.md) | Eviction resets the clients of a backend that is only cut off |
@@ -27,7 +28,9 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [forged_syns_use_up_a_clients_limit](forged_syns_use_up_a_clients_limit.md) | Forged SYNs use up a client's allowance (open) |
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [garbage_shuts_a_sound_backend](garbage_shuts_a_sound_backend.md) | An outsider's garbage can have a sound backend left out (open) |
+| [going_back_resets_own_calls](going_back_resets_own_calls.md) | Going back to an older gate resets its host's calls to the fleet |
 | [late_copies_that_do_not_fit](late_copies_that_do_not_fit.md) | What a late copy still loses |
+| [lodgers_container_cannot_call_by_ipv6](lodgers_container_cannot_call_by_ipv6.md) | A container cannot call by IPv6 from a host with a balancer and a draining backend |
 | [long_move_passes_the_cap](long_move_passes_the_cap.md) | A socket that is moved for over 15 s exceeds a cap |
 | [lookups_need_the_process](lookups_need_the_process.md) | Lookups wait while a gate's process is down |
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
@@ -37,6 +40,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |
 | [older_gate_keeps_local_routes](older_gate_keeps_local_routes.md) | An older gate keeps this release's local routes |
+| [own_calls_outrun_a_drain](own_calls_outrun_a_drain.md) | A host's own calls open on it just after its drain |
 | [partly_failing_server_stays](partly_failing_server_stays.md) | A server that fails under half of its clients stays (open) |
 | [paused_gate_keeps_its_hosts_calls](paused_gate_keeps_its_hosts_calls.md) | A host whose gate is paused keeps its own calls after a split |
 | [published_port_takes_own_calls](published_port_takes_own_calls.md) | A published port takes the host's calls to another pool |
@@ -268,6 +272,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [going_back_shuts_a_multipath_server](going_back_shuts_a_multipath_server.md) | Going back to 0.5.0 shut a server that listens with Multipath TCP |
 | [greeting_never_comes](greeting_never_comes.md) | Phones whose last ACKs were lost together were never greeted |
 | [growing_in_format_1_loses_changes](growing_in_format_1_loses_changes.md) | Growing to three controllers in format 1 makes two clusters |
+| [guard_drops_a_containers_too_big](guard_drops_a_containers_too_big.md) | A container's long IPv6 messages hung behind a narrow uplink |
 | [guard_outlives_its_gate](guard_outlives_its_gate.md) | A filter that the manual leaves behind drops every reply of a backend whose gate is gone |
 | [half_close_hides_a_hang_up](half_close_hides_a_hang_up.md) | A client's half close hid a server that hangs up |
 | [half_closed_connections_pass_the_cap](half_closed_connections_pass_the_cap.md) | Half-closed connections do not count |
@@ -275,6 +280,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [healed_partition_evicts_backends](healed_partition_evicts_backends.md) | A partition that healed got its backends evicted |
 | [health_checks_fail_every_trial](health_checks_fail_every_trial.md) | Health checks kept a mended backend out |
 | [health_checks_leave_sound_backends_out](health_checks_leave_sound_backends_out.md) | Health checks and a scale-out left the old backends out |
+| [heir_cannot_reset_its_own_host](heir_cannot_reset_its_own_host.md) | An heir could not reset its own host's calls |
 | [heirs_ignore_phone_after_download](heirs_ignore_phone_after_download.md) | Heirs ignore a phone that speaks after a download |
 | [heirs_reset_a_later_connection](heirs_reset_a_later_connection.md) | An heir could reset a later connection on the same 5-tuple |
 | [heirs_spare_unreachable_backend](heirs_spare_unreachable_backend.md) | A forced removal reset nobody while the heirs still heard the backend |
