@@ -56,8 +56,9 @@ We wrote [a patch](experiments/allow-backoff-and-boots.patch) by which the check
 
 ## A burst that went stale
 
-This is open. One trial lost 51 segments of one two-way stream without timestamps, which was moving about 20 MB a second each way.
+One trial lost 51 segments of one two-way stream without timestamps, which was moving about 20 MB a second each way.
 They had gone to a lookup, as we infer because later acknowledgements had overtaken theirs and moved the tracking entry on. The balancer asked 13 ms later.
 By then the server had sent 267 KB more, the gate answered "unsure", and the packets were dropped. TCP had repeated them within 15 ms.
 
 The check passed, since it looks only at tries before a long wait. It would fail if the same transfer then met an outage, and it has no excuse for this.
+We left the gate alone. Owning a segment whose two numbers both lag would raise the odds of a chance match, to deliver bytes that have been sent again.
