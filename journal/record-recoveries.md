@@ -148,3 +148,7 @@ A client now gives up after five such refusals, and that seed holds.
 
 A third kind of record sets every clock back by five minutes at each loss. Seed 601 broke the first build, and 607 and 609 the second, each because a list lost to a late copy.
 A model tester found the first gap as well. On the third build, 607, 609 and 611 to 617 held, which are all that were run. `make test` runs 601.
+
+## On the last code of 0.6.1
+
+The wide seeds 8101 to 8120 ran on dd096a55 for 60 s each, seven at a time on four cores. All twenty held, with 2,670 acknowledged changes and 145 losses.
