@@ -7,3 +7,18 @@
 - **Rejected:** The 3 s that `--wait` allows, which would delay every such drain, and each first one after a controller's restart.
 - **Test:** `tests/finds/operator/test_untried_backend_frees_last_server.py`.
 - **Cost:** Such a change can wait 2.5 s, not 1 s.
+
+## A new door took an old one's answer
+
+- **How it showed:** The test's firewall case failed in a whole run of the checks, and in 3 runs of 12 alone. The drain was accepted, and no new client was answered.
+- **Cause:** The programs keep a probe's answer under its door's index, until the next look. When a backend changed pool in that tenth of a second, the new door at that index took the answer for its own, and its trial ended at once. One look in five has an answer waiting.
+- **Wrong guess:** We suspected that the test's wait of 2 s had been added for this very failure. It was for another: there the drain was refused, and phones dialled before the balancers' next poll. 60 runs without the wait did not show that again, but nothing orders the two, so it stays.
+- **Fix:** A door that has a new index discards the answer that it finds there, and is probed at once. That also covers doors that shift when a port is added or dropped, and a new process.
+- **Test:** `ANewDoorIsNotGivenTheAnswerOfTheOneWhosePlaceItTakes` in `tests/unit/gate_health_test.cpp`.
+
+## The trial ran out before a frozen server was found
+
+- **How it showed:** Once that was fixed, the frozen case failed 5 runs of 15 on busy cores, in the same way.
+- **Cause:** A gate knocks at every sixth look at a port that no thread attends, and a draining gate went on counting. So its first knock after an `undrain` could come at the sixth look and not the third, and the 15 looks were over before that connection had waited its ten.
+- **Fix:** The count stands still while the gate may not knock, and a trial does not run out while a connection waits.
+- **Test:** `AServerThatFrozeDuringADrainIsOnTrialUntilThatIsFound`, in the same file.

@@ -126,27 +126,31 @@ void Health::watch_queue(Watched& watched, bool may_knock) {
   } else if (watched.stuck_for != 0) {
     watched.stuck_for = queue.oldest == 0 && !queue.unattended ? 0 : watched.stuck_for - 1;
   }
-  if (may_knock && watched.unattended % (2 * unattended_until_knock) == unattended_until_knock) {
+  if (!may_knock) watched.unattended = std::min(watched.unattended, unattended_until_knock - 1);
+  if (watched.unattended % (2 * unattended_until_knock) == unattended_until_knock) {
     host_.knock(service, watched.at.door.port);
   }
 }
 
 // A new door has had no probe, and a gate that is not active does not knock. An answer and a thread that waits to
-// accept end the trial early.
+// accept end the trial early. It does not run out while a connection waits, which may yet show a frozen server.
 void Health::judge_trial(Watched& watched, bool is_active) {
   const bool is_sound = watched.has_answered && watched.oldest == 0 && watched.unattended == 0;
   if (is_sound && !watched.ill()) {
     watched.trial_left = 0;
   } else if (!is_active || watched.ill() || watched.trial_left > longest_trial) {
     watched.trial_left = longest_trial;
-  } else if (watched.trial_left != 0) {
+  } else if (watched.trial_left > (watched.waited != 0 ? 1 : 0)) {
     --watched.trial_left;
   }
 }
 
 void Health::probe(Watched& watched, uint32_t index) {
   const Address& service = watched.at.address;
-  if (const ProbeAnswer answer = host_.take_probe_answer(index); answer != ProbeAnswer::none) {
+  const ProbeAnswer answer = host_.take_probe_answer(index);
+  if (std::exchange(watched.place, index) != index) {
+    watched.probe_in = 0;  // That answer was for the door that had this place before.
+  } else if (answer != ProbeAnswer::none) {
     watched.unanswered = 0;
     watched.has_answered = true;
     watched.diverted = answer == ProbeAnswer::diverted;

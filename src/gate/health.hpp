@@ -61,6 +61,7 @@ class Health {
     uint8_t prober = 0;        // The caller that probes come from, until one is unanswered.
     uint8_t spare_prober = 0;  // The last that was tried.
     uint8_t probes = 0;
+    uint32_t place = UINT32_MAX;  // Its index at the last look, under which the host keeps a probe's answer.
     bool diverted = false;
     bool has_answered = false;         // A probe.
     uint32_t trial_left = UINT32_MAX;  // Looks until it would have found any fault.

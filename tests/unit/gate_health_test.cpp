@@ -160,6 +160,33 @@ TEST_F(Examining, ANewPortDoesNotClearWhatIsKnownOfAnother) {
   EXPECT_THAT(examiner.ailments(), ElementsAre(Ailment{ipv4_door, Ill::blocked}));
 }
 
+TEST_F(Examining, ANewDoorIsNotGivenTheAnswerOfTheOneWhosePlaceItTakes) {
+  for (int phase = 0; phase < 5; ++phase) {
+    host.ipv4_answer = ProbeAnswer::answered;
+    service.ports[0] = 5222;
+    look(10 + phase);
+    host.ipv4_answer = ProbeAnswer::none;
+    service.ports[0] = 443;
+    for (look(1); examiner.ailments().empty(); look(1)) ASSERT_TRUE(examiner.findings({}).is_on_trial) << phase;
+  }
+}
+
+TEST_F(Examining, AServerThatFrozeDuringADrainIsOnTrialUntilThatIsFound) {
+  for (int phase = 0; phase < 12; ++phase) {
+    host.ipv4 = {Listener::ready};
+    look(20);
+    host.ipv4.unattended = true;
+    look(10 + phase, false);
+    const int knocks = host.knocks;
+    int looks = 0;
+    for (; examiner.ailments().empty() && looks < 100; ++looks, look(1)) {
+      ASSERT_TRUE(examiner.findings({}).is_on_trial) << phase;
+      if (host.knocks != knocks) host.ipv4.oldest = 7;
+    }
+    EXPECT_LE(looks, 14) << phase;
+  }
+}
+
 // ---- With the real kernel ----
 
 struct ExaminingTheKernel : ::testing::Test {
