@@ -191,3 +191,12 @@ Our first rule for shares gave false alarms in two of four seeds. It counted con
 | Changed after the last reading | Change | Why |
 | --- | --- | --- |
 | `test_untried_backend_frees_last_server` | Its phones dial 2 s later | The drain was rightly refused, but 4 of 20 phones met the faulty backend within the 2 s that the fifth promise allows. It still fails without the fix |
+
+## Late repeats of a SYN-ACK
+
+Two tests demanded a SYN-ACK seconds after the last answer, which is [a bug](bugs/repeated_answer_meets_a_second.md).
+
+| Test | Now |
+| --- | --- |
+| `test_a_syn_that_reached_two_backends_resets_neither` | The phone answers any segment with the loser's number, and there must be one |
+| `APhoneOutlastsBriefRestartsOfItsServerThatMeetItsRepeats` | The phone must hear a bare ACK, and must then get its socket |

@@ -23,6 +23,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [few_ports_starve_a_backend](few_ports_starve_a_backend.md) | A backend that the hash starves is not helped |
 | [firewall_on_a_second_service_goes_unseen](firewall_on_a_second_service_goes_unseen.md) | A balancer stays while its firewall bars a further service (open) |
 | [firewall_refuses_after_connect](firewall_refuses_after_connect.md) | A client connects before the backend's firewall refuses it |
+| [first_gates_question_draws_a_reset](first_gates_question_draws_a_reset.md) | The first gate's question drew a RST that ended the second backend's connection |
 | [flood_delays_change](flood_delays_change.md) | A flood delays a change at a starved balancer |
 | [flood_imitates_addresses](flood_imitates_addresses.md) | A flood with the phones' options and networks delays their greeting |
 | [forged_syns_use_up_a_clients_limit](forged_syns_use_up_a_clients_limit.md) | Forged SYNs use up a client's allowance (open) |
@@ -67,6 +68,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 
 These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longer run in the fleet.
 
+| [repeated_answer_meets_a_second](repeated_answer_meets_a_second.md) | A repeated SYN-ACK met another backend's answer |
 | Bug | What happened |
 | --- | --- |
 | [deaf_pair_misses_old_peers_return](deaf_pair_misses_old_peers_return.md) | Two deaf balancers stay in service when a sound one of 0.4.0 returns |

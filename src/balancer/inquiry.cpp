@@ -15,6 +15,11 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
     poller_->for_each_bearer(id, [&](BackendId gate) { named_.push_back(gate); });
   });
 
+  // If two gates have answered a SYN, the first goes on asking about its handshake. A NAT that follows the second may
+  // answer with a RST, whose one number fits both. Only the first is told of it.
+  const RecentSyns::Memory syn = view.tables().recent_syns.find(hash_, packet.seq - 1);
+  if (question_.proof == Proof::seq && syn.is_second) spared_ = syn.gate;
+
   echo_ = packet.timestamp_echo;
   if (carries_stamp(view.tables(), arrival)) heed_stamp(view);
   presumed_ = arrival.bounced ? std::nullopt : silent_bearer(view.tables());
@@ -32,7 +37,6 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
     // A RST may be for the loser of a race between a SYN and its copy.
     consider(view, placed.label.backend, ends_handshake_ || packet.has(tcp::rst) ? nullptr : &Candidate::long_odds);
   }
-  const RecentSyns::Memory syn = view.tables().recent_syns.find(hash_, packet.seq - 1);
   for (const BackendId gate : named_) {
     const bool was_sent_syn = syn.is_known && syn.gate == gate;
     if ((was_sent_syn || has_or_had_slot(view.tables(), arrival, gate)) && consider(view, gate) != nullptr)
@@ -89,6 +93,7 @@ void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
 Inquiry::Candidate* Inquiry::consider(const TableView& view, BackendId gate, bool Candidate::* reason) {
   const bool is_evidence =
       reason == &Candidate::claims || reason == &Candidate::stamped || reason == &Candidate::tracked;
+  if (gate == spared_) return nullptr;
   if (!view.tables().route(gate).next_hop && !(is_evidence && poller_->has_departed(gate))) return nullptr;
   auto* found = std::ranges::find(candidates_, gate, &Candidate::gate);
   Candidate& candidate = found == candidates_.end() ? candidates_.emplace_back(Candidate{gate}) : *found;

@@ -124,6 +124,7 @@ class Inquiry {
   std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.
   std::optional<uint16_t> gathered_;     // The edition of the claims that the candidates are from.
   std::optional<BackendId> testator_;
+  std::optional<BackendId> spared_;  // A gate that is never a candidate.
   bool has_outlined_ = false;
   bool has_timestamp_ = false;
   bool is_tracked_ = false;     // Even to a backend that is no candidate, since it left long ago.

@@ -14,9 +14,11 @@ namespace {
 
 // After 1, 3, 7, 15 and 31 s, as Linux does, and then on for as long as the cookie is good.
 constexpr Duration first_wait = 1s;
+// From this long after a SYN's last answer, a balancer may be about to give its next copy to another backend.
+constexpr uint32_t sole_answer_ms = 2'500;
 constexpr Duration time_to_open = 50ms;
 constexpr Duration longest_tick = 200ms;
-constexpr Duration longest_restart = 30s;  // Of a server.
+constexpr Duration longest_restart = 31s;  // Of a server.
 constexpr double unearned_per_second = 20;
 constexpr double earned_by_handshake = 1.0 / 3;  // Enough for a radio that loses one ACK in four.
 
@@ -36,6 +38,15 @@ constexpr uint32_t least_crowd = 32;
 
 // At about 2 microseconds each, a tenth of a core.
 constexpr uint32_t waits_per_tick = 5'000;
+
+// A Linux NAT follows another backend's answer only if nothing has passed since the SYN's copy. Phones send copies a
+// little after whole seconds, so a late repeat waits until it is clear of those.
+Duration wait_for_lull(uint32_t age_ms) {
+  constexpr uint32_t lull_from_ms = 400;
+  constexpr uint32_t lull_ms = 400;
+  const uint32_t since_lull_ms = (age_ms - lull_from_ms) % 1000;
+  return age_ms >= sole_answer_ms && since_lull_ms >= lull_ms ? (1000 - since_lull_ms) * 1ms : 0ms;
+}
 
 uint64_t sender_of(const Flow& flow) { return flow.phone.is_ipv4() ? flow.phone.tail : flow.phone.head; }
 
@@ -144,31 +155,50 @@ void Reminders::tick(Duration elapsed, Instant now) {
   gate_.tables->waits.set(waits_per_tick);
 
   if (!floods_.empty() && budget_ < most_saved / 2) repeat_one_familiar(now);
-  // A first repeat that is on time is the likeliest to reach a real phone, so the others leave it half of the budget.
   while (!queue_.empty() && queue_.top().at <= now) {
     const Due due = queue_.top();
     queue_.pop();
-    const bool is_first = due.next_wait == 2 * first_wait;
-    const bool is_floods = due.next_wait != Duration{} && floods_.contains(due.look);
-    const bool is_affordable = is_first && budget_ >= 1 + (is_floods ? repeats_kept_from_flood : 0);
-    // Looking for a socket takes a system call. A flood's handshake that must wait is looked at only if its turn comes.
-    const Handshake cached = is_floods && !is_affordable ? unfinished(due) : pending(due);
-    if (due.next_wait == Duration{}) continue;
-    if (is_first && --fresh_[due.look] == 0) fresh_.erase(due.look);
-    asked_.erase({due.flow, due.syn.isn});
-    if (!cached) {
-      dismiss(due);
-    } else if (is_affordable) {
-      repeat(due, cached, now);
-    } else {
-      put_off(due);
-    }
+    if (!waits_for_lull(due, now)) attend_to(due, now);
   }
   // By turns it is the youngest of all, so that a flood delays no phone that comes after it, and the youngest with the
   // rarest look, so that a flood delays no phone that it does not imitate.
   const auto youngest_in = [](const auto& backlog) { return backlog.second.rbegin()->first; };
   while (!overdue_.empty() && budget_ >= most_saved / 2)
     repeat_youngest(sent_ % 2 == 0 ? std::ranges::max_element(overdue_, {}, youngest_in) : shortest_backlog(), now);
+}
+
+// A first repeat that is on time is the likeliest to reach a real phone, so the others leave it half of the budget.
+void Reminders::attend_to(const Due& due, Instant now) {
+  const bool is_first = due.next_wait == 2 * first_wait;
+  const bool is_floods = due.next_wait != Duration{} && floods_.contains(due.look);
+  const bool is_affordable = is_first && budget_ >= 1 + (is_floods ? repeats_kept_from_flood : 0);
+  // Looking for a socket takes a system call. A flood's handshake that must wait is looked at only if its turn comes.
+  const Handshake cached = is_floods && !is_affordable ? unfinished(due) : pending(due);
+  if (due.next_wait == Duration{}) return;
+  if (is_first && --fresh_[due.look] == 0) fresh_.erase(due.look);
+  asked_.erase({due.flow, due.syn.isn});
+  if (!cached) {
+    dismiss(due);
+  } else if (is_affordable) {
+    repeat(due, cached, now);
+  } else {
+    put_off(due);
+  }
+}
+
+// Queues it again if it does. A process whose ticks are far apart might miss every lull, so it waits only once.
+bool Reminders::waits_for_lull(Due due, Instant now) {
+  if (due.next_wait == Duration{} || std::exchange(due.has_waited, true)) return false;
+  const Handshake cached = unfinished(due);
+  const uint64_t clock_ms = host_.clock_ms();
+  const Duration wait = cached ? wait_for_lull(cached.age_ms(clock_ms)) : Duration{};
+  if (wait == Duration{}) return false;
+  // No copy follows a later SYN.
+  if (find_rival(gate_, hash_flow(gate_.tables->key, due.flow), due.syn.isn, cached.age_ms(clock_ms), clock_ms))
+    return false;
+  due.at = now + wait;
+  queue_.push(due);
+  return true;
 }
 
 // A flood's first repeats spend the budget as it comes, and no overdue repeat would go until 12 s after its end.
@@ -304,8 +334,8 @@ void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
   Syn syn = due.syn;
   syn.offer = cached.offer();
   const uint64_t clock_ms = host_.clock_ms();
-  // Without the cache, a copy of its SYN may have had another answer since.
-  const bool may_invite = takes_phones(gate_, due.flow, clock_ms) &&
+  // A copy of its SYN may have had another answer since, if that is long ago or the cache has lost it.
+  const bool may_invite = takes_phones(gate_, due.flow, clock_ms) && cached.age_ms(clock_ms) < sole_answer_ms &&
                           find_cookie(gate_, hash, cached.cookie, clock_ms) &&
                           !find_rival(gate_, hash, syn.isn, cached.age_ms(clock_ms), clock_ms);
   host_.send_to_phone(service, due.flow,
@@ -318,6 +348,7 @@ void Reminders::repeat(Due due, const Handshake& cached, Instant now) {
   asked_.emplace(due.flow, syn.isn);
   due.at = now + due.next_wait;
   due.next_wait *= 2;
+  due.has_waited = false;
   due.known = cached;
   queue_.push(due);
 }

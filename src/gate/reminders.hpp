@@ -59,6 +59,7 @@ class Reminders {
     Instant rank = Instant::min();  // When it began, unless its first repeat was late, as in a flood.
     Handshake known;                // In case the cache loses it.
     Seat* seat = nullptr;
+    bool has_waited = false;  // For a lull, since its last repeat.
 
     bool operator<(const Due& other) const { return at > other.at; }
   };
@@ -80,6 +81,8 @@ class Reminders {
   void dismiss(const Due& due);
   [[nodiscard]] Seat* take_seat(const Seat& waiting);
 
+  [[nodiscard]] bool waits_for_lull(Due due, Instant now);
+  void attend_to(const Due& due, Instant now);
   void put_off(Due due);
   void drop_oldest_of_longest();
   [[nodiscard]] Backlogs::iterator shortest_backlog();

@@ -14,11 +14,11 @@ def works_everywhere(phone, backend):
     return [phone.ask(via) for via in range(BALANCERS)] == [(f"backend:{backend}", "hello")] * BALANCERS
 
 
-def answer_strangers(phone, seconds):
+def answer_strangers(phone, seconds, losers_seq=None):
     """Sends a challenge ACK through every balancer for each segment that does not fit, and returns their number."""
     strangers = 0
     for segment in phone.receive(seconds):
-        if "S" in segment[TCP].flags or data_of(segment):
+        if "S" in segment[TCP].flags or data_of(segment) or segment[TCP].seq == losers_seq:
             strangers += 1
             for via in range(BALANCERS):
                 phone.send(via)
@@ -34,10 +34,10 @@ def test_a_syn_that_reached_two_backends_resets_neither(wire, winner, timestamps
     wire.activate(1)
     second = phone.syn(via=1, wanted=lambda segment: segment[TCP].seq != first[TCP].seq)
     if winner == 1:
-        wire.activate(0, 1)  # A draining gate repeats no SYN-ACK.
+        wire.activate(0, 1)
     phone.believe([first, second][winner])
     assert works_everywhere(phone, winner)
-    eventually(lambda: answer_strangers(phone, 0.2))  # The loser repeats its SYN-ACK.
+    eventually(lambda: answer_strangers(phone, 0.2, [second, first][winner][TCP].seq))  # The loser asks for its ACK.
     assert works_everywhere(phone, winner)
 
 

@@ -210,6 +210,23 @@ TEST_F(InquiryTest, ABareResetReachesTheTablesChoice) {
   EXPECT_EQ(asks_of(tables_choice(packet)), 1);
 }
 
+TEST_F(InquiryTest, ABareResetIsKeptOnlyFromAGateThatWasTheSecondToAnswer) {
+  Segment reset = segment(0, tcp::rst);
+  RecentSyns& syns = nodes[0].view.tables().recent_syns;
+  own(first, packet);
+  run_for(500ms);
+  for (const auto& [at_first_gate, asks] : {std::pair{3000ms, 0}, {100ms, 1}}) {
+    ++reset.seq;
+    syns.add(hash_of(reset), reset.seq - 1, backend_id(first));
+    run_for(at_first_gate);
+    for (int copy = 0; copy < 2; ++copy) syns.add(hash_of(reset), reset.seq - 1, backend_id(tables_choice(packet)));
+    const auto before = asks_of(first);
+    send(reset);
+    EXPECT_EQ(asks_of(first), before + 1);
+    EXPECT_EQ(asks_of(tables_choice(packet)), asks);
+  }
+}
+
 TEST_F(InquiryTest, AnExplanationNamesAGateWhoseClaimsHaveYetToCome) {
   gates[first].up = false;
   start_balancer(0);

@@ -58,6 +58,24 @@ TEST_F(Reminding, APhoneWhoseServerSpeaksFirstIsAskedAgainAsLinuxWouldAndThenUnt
   EXPECT_THAT(reminded_within(2h, phone), ElementsAre(1, 5, 13, 29, 61, 125, 253, 509, 1021, 2045));
 }
 
+TEST_F(Reminding, OnceAnotherBackendMayAnswerItIsAskedBetweenItsTriesAndWithNoSynAck) {
+  for (Duration pause = 2500ms; pause < 3500ms; pause += 100ms) {
+    Phone phone = next_phone();
+    phone.dial();
+    const Instant dialled = bench.now;
+    tick();
+    bench.now += pause;
+    for (int heard = 0; heard < 3 && bench.now < dialled + 1min;) {
+      tick();
+      if (phone.hear().empty()) continue;
+      ++heard;
+      EXPECT_EQ(parsed(phone.last_heard).flags, tcp::ack);
+      EXPECT_THAT((bench.now - dialled) % 1s / 1ms, ::testing::AllOf(::testing::Ge(400), ::testing::Le(800)));
+    }
+    EXPECT_EQ(phone.say(""), opened);
+  }
+}
+
 TEST_F(Reminding, APhoneWhoseServerStaysAwayIsResetAfterAMinute) {
   Phone phone = next_phone();
   phone.dial();
@@ -74,8 +92,9 @@ TEST_F(Reminding, APhoneOutlastsBriefRestartsOfItsServerThatMeetItsRepeats) {
     bench.set_listener(Listener::none);
     std::ignore = reminded_within(8s, phone);
     bench.set_listener(Listener::ready);
-    EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::syn | tcp::ack);
+    EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::ack);
   }
+  EXPECT_EQ(phone.say(""), opened);
 }
 
 TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
