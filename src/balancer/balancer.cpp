@@ -33,6 +33,10 @@ constexpr Duration memory_of_deafness = 3s;
 // A change takes 3 s to reach every balancer, and a SYN's copies come for 3 s more.
 constexpr Duration longest_unseen_change = 6s;
 
+// A balancer that has heard nobody for this long was paused or cut off. It fetches what it has missed soon afterwards.
+constexpr Duration least_absence = 500ms;
+constexpr Duration time_to_fetch_set = 3s;
+
 constexpr Duration longest_wait_for_lost_gate = 3s;
 
 constexpr uint32_t tellings_of_a_change = 3;
@@ -82,6 +86,7 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
       reassembler_(outbox_.drops),
       catch_up_(CatchUp(now, now)),
       new_until_(now + longest_unseen_change),
+      had_company_at_(now),
       relays_(relays_per_second),
       last_tick_(now),
       last_ran_(now),
@@ -205,6 +210,11 @@ void Balancer::hear_version(const Received& message, const Version& version, boo
 }
 
 void Balancer::follow_set(Instant now) {
+  // Its peers have placed SYNs by a set that it will never see.
+  if (now < returned_at_ + time_to_fetch_set && exchange_.version().counter > table_version_.counter + 1) {
+    new_until_ = now + longest_unseen_change;
+    view_.tables().moves.set_new(true);
+  }
   new_set_ = weights_.applied_to(exchange_.set());
   poller_.follow(new_set_, now);
   const Service before = view_.tables().service;
@@ -422,6 +432,7 @@ void Balancer::notice_pause(Instant now) {
 }
 
 void Balancer::note_company(Instant now) {
+  if (now - std::exchange(had_company_at_, now) > least_absence) returned_at_ = now;
   self_check_.hear_at(control_port);
   if (std::exchange(cut_off_, false)) start_over(now);
 }

@@ -188,6 +188,8 @@ class Balancer {
   Instant moved_at_;
   Instant peers_wait_until_;  // For the answers of a gate that they have lost.
   Instant new_until_;         // See Moves::is_new().
+  Instant had_company_at_;
+  Instant returned_at_ = Instant::min();
   PacketCounts engine_counts_;
   SharedBudget relays_;
   uint32_t retellings_ = 0;  // Greetings that are yet to tell every peer of its fitness.

@@ -407,6 +407,18 @@ TEST_F(ReusedPort, JustAfterAChangeASynIsOfferedEvenToAGateThatClaimsNothing) {
   EXPECT_EQ(receivers_of(syn), std::vector{first});
 }
 
+// That gate had the slot only under the set that the balancer missed.
+TEST_F(ReusedPort, ABalancerThatHasSleptThroughTwoChangesOffersASynToEveryGateThatMayHaveAnswered) {
+  const Segment syn = segment(0, tcp::syn);
+  run_for(10s);
+  gates[live].claims.hold(claim_of(syn).whole_bucket());
+  set_state(former, BackendState::draining);
+  set_state(former, BackendState::active);
+  now += 2s;
+  run_for(1s);
+  EXPECT_EQ(receivers_of(syn), std::vector{live});
+}
+
 // A balancer that is needed takes traffic before it has given such a gate up.
 TEST_F(ReusedPort, ANewBalancerOffersNoSynToAGateThatHasMissedAllItsPolls) {
   const Segment syn = segment(0, tcp::syn);
