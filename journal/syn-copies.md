@@ -169,6 +169,11 @@ A SYN that was seen to bounce 16 times had met a pool of one crowded gate, which
 
 `services_check.py` has a real NAT, but needs several runs to meet one such phone.
 
+## A late copy
+
+A copy that comes over 3.6 s after the last goes by the table, and [met the first gate's repeated answer](bugs/repeated_answer_meets_a_second.md). `experiments/late-copy-stays.patch` keeps it with that gate for as long as the gate gets new SYNs.
+It passed a unit test of its own and failed another, which expects such a copy to return to the table's choice. It also misses a changed split, and a copy that comes by another balancer. So the gate's repeats were changed instead.
+
 ## What is left
 
 The two sides of a partition, as above, which has a marked test. Waiting is no answer there. The partition can last for hours, and a side that dropped the SYNs of every silent gate for that long

@@ -210,8 +210,9 @@ void Balancer::hear_version(const Received& message, const Version& version, boo
 }
 
 void Balancer::follow_set(Instant now) {
-  // Its peers have placed SYNs by a set that it will never see.
-  if (now < returned_at_ + time_to_fetch_set && exchange_.version().counter > table_version_.counter + 1) {
+  // Its peers have placed SYNs by a set that it will never see. This one may have come by the data port.
+  const bool was_absent = now > had_company_at_ + least_absence || now < returned_at_ + time_to_fetch_set;
+  if (was_absent && exchange_.version().counter > table_version_.counter + 1) {
     new_until_ = now + longest_unseen_change;
     view_.tables().moves.set_new(true);
   }
@@ -406,7 +407,7 @@ void Balancer::follow_moves(Instant now) {
   moves.set_rehashing(peers_.may_be_rehashing(now));
   if (std::exchange(moves_seen_, moves.count()) != moves.count()) moved_at_ = now;
   if (moves.is_spreading() && now > moved_at_ + poller_.interval() && poller_.claims_heard_at() > moved_at_ &&
-      !peers_.any_table_before(table_version_.counter)) {
+      !peers_.any_lacks_table(table_version_.counter, table_digest_)) {
     moves.note_spread();
   }
 }
@@ -610,7 +611,14 @@ void Balancer::greet_peers(const Greeting& greeting, Instant now) {
     }
   }
   next_briefed_ += Reach::peers_per_greeting;
+  if (!peers.empty()) pass_weights_on(peers[next_probed_ % peers.size()], now);
   ++next_probed_;
+}
+
+// Balancers with different weights would place a SYN's copies on different backends.
+void Balancer::pass_weights_on(Ipv4 peer, Instant now) {
+  if (!peers_.lacks_table(peer, table_version_.counter, table_digest_)) return;
+  for (const WeightsPart& part : weights_.to_pass_on(now)) channel_.send(peer, Status{.weights = part});
 }
 
 // Controllers and gates then say hello at the data port, and gates answer there. A quarter of the gates are told at

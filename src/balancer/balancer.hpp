@@ -140,6 +140,7 @@ class Balancer {
   void start_over(Instant now);
   void greet(Instant now);
   void greet_peers(const Greeting& greeting, Instant now);
+  void pass_weights_on(Ipv4 peer, Instant now);
   void tell_of_deafness();
   void report(Instant now);
   void run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);

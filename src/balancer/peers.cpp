@@ -34,6 +34,7 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   known.known_until = now + unlisted_lifetime;
   known.heard_until = now + greeting_lifetime;
   known.table_counter = greeting.ready ? greeting.table_counter : UINT64_MAX;
+  known.table_digest = greeting.table_digest;
   known.alive_until = greeting.ready ? now + greeting_lifetime : now;
   const Fitness* fitness = known.fitness.at(now);
   known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
@@ -106,8 +107,13 @@ std::vector<Ipv4> Peers::addresses() const {
   return addresses;
 }
 
-bool Peers::any_table_before(uint64_t counter) const {
-  return std::ranges::any_of(peers_, [&](const auto& entry) { return entry.second.table_counter < counter; });
+bool Peers::lacks_table(Ipv4 peer, uint64_t counter, const Digest& digest) const {
+  const Peer& known = peers_.at(peer);
+  return known.table_counter < counter || (known.table_counter == counter && known.table_digest != digest);
+}
+
+bool Peers::any_lacks_table(uint64_t counter, const Digest& digest) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) { return lacks_table(entry.first, counter, digest); });
 }
 
 bool Peers::most_are_out(Instant now) const {

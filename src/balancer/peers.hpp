@@ -35,8 +35,9 @@ class Peers {
   // Whether one of them has lately been dropping packets as in a flood. Routers spread a flood over all balancers.
   [[nodiscard]] bool are_flooded(Instant now) const { return now < flooded_until_; }
 
-  // Whether one of them, when last heard, placed SYNs by the table of an earlier set than this.
-  [[nodiscard]] bool any_table_before(uint64_t counter) const;
+  // Whether the peer, when last heard, placed SYNs by an earlier set than this table's, or by other weights.
+  [[nodiscard]] bool lacks_table(Ipv4 peer, uint64_t counter, const Digest& digest) const;
+  [[nodiscard]] bool any_lacks_table(uint64_t counter, const Digest& digest) const;
 
   // Whether a balancer has entered or left service, or may have, within the time that a phone waits for an answer.
   // Routers may then send a SYN's copies to different balancers.
@@ -77,6 +78,7 @@ class Peers {
     HeardFitness fitness;
     Instant hinted_at = Instant::min();
     uint64_t table_counter = UINT64_MAX;
+    Digest table_digest{};
     uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
     Instant counted_at;
     Bytes reach = Bytes(max_backends / 8);

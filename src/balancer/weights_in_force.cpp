@@ -10,17 +10,23 @@ void WeightsInForce::take(const WeightsPart& part, std::span<const VerifyingKey>
   if (part.index >= part.count) return;
   if (std::exchange(gathering_, part.date) != part.date) parts_.clear();
   parts_.resize(part.count);
-  parts_[part.index] = part.bytes;
-  if (std::ranges::any_of(parts_, &Bytes::empty)) return;
+  parts_[part.index] = part;
+  if (std::ranges::any_of(parts_, [](const WeightsPart& piece) { return piece.bytes.empty(); })) return;
 
+  std::vector<WeightsPart> pieces = std::exchange(parts_, {});
   Bytes whole;
-  for (const Bytes& piece : std::exchange(parts_, {})) whole.insert(whole.end(), piece.begin(), piece.end());
+  for (const WeightsPart& piece : pieces) whole.insert(whole.end(), piece.bytes.begin(), piece.bytes.end());
   const auto statement = tagged::decode<Signed<LoadWeights>>(whole);
   std::optional<LoadWeights> weights = statement ? statement->open(keys) : std::nullopt;
   if (!weights || weights->date != part.date || weights->service != default_name) return;
   for (uint16_t& weight : weights->weights) weight = std::clamp<uint16_t>(weight, 1, LoadWeights::most);
   expires_at_ = now + weights->life_ms * 1ms;
   latest_ = std::move(weights);
+  latest_parts_ = std::move(pieces);
+}
+
+std::span<const WeightsPart> WeightsInForce::to_pass_on(Instant now) const {
+  return now < expires_at_ ? latest_parts_ : std::span<const WeightsPart>();
 }
 
 bool WeightsInForce::tick(Instant now) {

@@ -17,9 +17,13 @@ class WeightsInForce {
   // The set with these weights, if its policy asks for any.
   [[nodiscard]] SharedSet applied_to(const SharedSet& set) const;
 
+  // The latest weights as they came, for a peer that hears no controller. None once they have expired.
+  [[nodiscard]] std::span<const WeightsPart> to_pass_on(Instant now) const;
+
  private:
   Date gathering_;
-  std::vector<Bytes> parts_;
+  std::vector<WeightsPart> parts_;
+  std::vector<WeightsPart> latest_parts_;
   std::optional<LoadWeights> latest_;
   Instant expires_at_;
   std::vector<uint16_t> in_force_;
