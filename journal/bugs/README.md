@@ -154,6 +154,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [crossed_reset_stays_listed](crossed_reset_stays_listed.md) | A connection that its phone reset stayed among the living |
 | [crowded_pool_floods_its_canary](crowded_pool_floods_its_canary.md) | A pool that was only crowded gave its clients to a canary |
 | [cut_balancer_never_resets](cut_balancer_never_resets.md) | A balancer that was cut off from the controllers reset nobody |
+| [cut_off_balancer_lacks_the_weights](cut_off_balancer_lacks_the_weights.md) | Balancers with different weights by load let two backends answer |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
 | [cut_off_controller_keeps_the_weights](cut_off_controller_keeps_the_weights.md) | No weights came while one controller was cut off from the balancers |
 | [cut_off_verdict_frees_last_server](cut_off_verdict_frees_last_server.md) | A wrong `cut_off` let the last server be drained |
@@ -547,6 +548,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [retry_makes_deadline_late](retry_makes_deadline_late.md) | A command's own retries made a deadline late |
 | [retry_shortens_another_drain](retry_shortens_another_drain.md) | A retry cut another request's drain short |
 | [returning_backend_answers_twice](returning_backend_answers_twice.md) | A backend that returned answered SYNs that another had answered |
+| [returning_balancer_skips_a_table](returning_balancer_skips_a_table.md) | A balancer that skipped a table let two backends answer |
 | [returning_gate_is_overruled](returning_gate_is_overruled.md) | A drain that only its gate has is lost if the gate returns after the recovery |
 | [reused_id_strays](reused_id_strays.md) | A crashed backend's packets went to its successor |
 | [reused_port_meets_time_wait](reused_port_meets_time_wait.md) | A hardened backend hung a phone whose port was in TIME_WAIT |
