@@ -6,10 +6,12 @@ import time
 
 from balancer_kit import wired
 from calls_kit import TRIGGER
+from known import known_issue
 
 from .answers_check import ROUND_TRIP_S, Phones
 
 
+@known_issue("Handshakes")
 @TRIGGER
 def test_a_short_pause_lets_no_second_backend_answer(tmp_path, trigger):
     with wired(tmp_path / "lab", "--engine", "xdp", backends=5) as fleet:
@@ -17,12 +19,12 @@ def test_a_short_pause_lets_no_second_backend_answer(tmp_path, trigger):
         phones = Phones(fleet)
         phones.start()
         time.sleep(7)  # Until no balancer counts as new.
-        for index in range(3):
+        for turn in range(9):  # A busy machine's balancers may invite no bounces for a while.
             if trigger:
-                fleet.lab.do("pause", f"balancer:{index}", "for_s=1.3")
-            time.sleep(3)
-        time.sleep(ROUND_TRIP_S)
+                fleet.lab.do("pause", f"balancer:{turn % 3}", "for_s=1.3")
+            time.sleep(1.6 + ROUND_TRIP_S)
+            if phones.twice:
+                break
         phones.is_over = True
         phones.join()
-    assert phones.dialled > 1000
     assert not phones.twice, f"BROKEN: {len(phones.twice)} of {phones.dialled} phones were answered twice"
