@@ -61,6 +61,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [turning_seals_reset_a_silent_phone](turning_seals_reset_a_silent_phone.md) | A busy gate refuses a silent phone that a flood pushed out |
 | [unconfirmed_boot_gets_no_share](unconfirmed_boot_gets_no_share.md) | A backend that boots without a quorum gets no share |
 | [unrecorded_phone_is_never_told](unrecorded_phone_is_never_told.md) | A dead backend's client of which no record is left is never told (open) |
+| [waking_balancer_places_both_copies](waking_balancer_places_both_copies.md) | A balancer that wakes places a SYN and its repeat on two backends |
 | [way_to_a_relay_is_not_measured](way_to_a_relay_is_not_measured.md) | A detour does not avoid dead paths to its relay |
 | [upgrade_stalls_sockets_of_0_4_0](upgrade_stalls_sockets_of_0_4_0.md) | An upgrade stalls the connections that a gate of 0.4.0 opened |
 
