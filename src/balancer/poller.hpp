@@ -91,6 +91,11 @@ class Poller {
       if (!claims_.has_enough(id)) visit(id);
     }
   }
+  void for_each_with_claims(const auto& visit) const {
+    for (const auto& [address, id] : members_) {
+      if (claims_.has_enough(id)) visit(id);
+    }
+  }
   [[nodiscard]] bool any_silent() const { return any_silent_; }
   [[nodiscard]] size_t members() const { return members_.size(); }
   // How many answer by no way that phones' packets could take.

@@ -23,25 +23,37 @@ void SocketKnocks::ask(const Inquiry& inquiry, const Address& service, bool is_r
                     .seq = question.seq,
                     .ack = question.ack};
   // Returns whether the budget is spent.
-  const auto send = [&](BackendId gate) {
+  const auto send = [&](BackendId gate, Budget& budget) {
     if (!has_only_programs(gate)) return false;
-    if (!budgets_.at(is_reserved).spend()) return true;
+    if (!budget.spend()) return true;
     const Ipv4 address = tables_.route(gate).next_hop;
     knock.pass = knock.passes(tables_.key, tables_.self, address).question;
     const auto* bytes = reinterpret_cast<const uint8_t*>(&knock);
     outgoing_.push_back({address, {bytes, bytes + sizeof knock}, data_port});
     return false;
   };
-  if (inquiry.any([&](const Inquiry::Candidate& one) { return send(one.gate); }) || !is_overdue) return;
-  if (!unclaimed_) {
-    unclaimed_.emplace();
-    poller_.for_each_without_claims([&](BackendId gate) {
-      if (has_only_programs(gate)) unclaimed_->push_back(gate);
-    });
-  }
-  for (const BackendId gate : *unclaimed_) {
-    if (!inquiry.any([&](const Inquiry::Candidate& one) { return one.gate == gate; }) && send(gate)) return;
-  }
+  Budget& own = budgets_.at(is_reserved);
+  if (inquiry.any([&](const Inquiry::Candidate& one) { return send(one.gate, own); }) || !is_overdue) return;
+  const auto send_to_others = [&](std::span<const BackendId> gates, Budget& budget) {
+    for (const BackendId gate : gates) {
+      if (!inquiry.any([&](const Inquiry::Candidate& one) { return one.gate == gate; }) && send(gate, budget)) return;
+    }
+  };
+  const Silent& silent = list_silent();
+  send_to_others(silent.without_claims, own);
+  send_to_others(silent.with_claims, budgets_.at(0));  // These are long odds, and must not crowd out the claimants.
+}
+
+const SocketKnocks::Silent& SocketKnocks::list_silent() {
+  if (silent_) return *silent_;
+  Silent& silent = silent_.emplace();
+  poller_.for_each_without_claims([&](BackendId gate) {
+    if (has_only_programs(gate)) silent.without_claims.push_back(gate);
+  });
+  poller_.for_each_with_claims([&](BackendId gate) {
+    if (has_only_programs(gate)) silent.with_claims.push_back(gate);
+  });
+  return silent;
 }
 
 std::optional<SocketKnocks::Answer> SocketKnocks::read(Ipv4 source, ByteView datagram) const {
@@ -55,7 +67,7 @@ std::optional<SocketKnocks::Answer> SocketKnocks::read(Ipv4 source, ByteView dat
 
 void SocketKnocks::tick(Duration elapsed) {
   for (Budget& budget : budgets_) budget.earn(elapsed);
-  unclaimed_.reset();
+  silent_.reset();
 }
 
 }  // namespace hover
