@@ -37,10 +37,13 @@ struct TranslatedCalls {
   int (*value_size)[sizeof(hover::detail::PlainSegment)];
 };
 
-// The next process takes it over.
+// The next process takes them over. Calls that are opening or closing are kept apart, so that they crowd out no idle
+// one. NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {
-[[gnu::section(".maps")]] TranslatedCalls hover_nats_1;  // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] TranslatedCalls hover_nats_1;
+[[gnu::section(".maps")]] TranslatedCalls hover_brief_1;
 }
+// NOLINTEND(misc-definitions-in-headers)
 
 namespace hover {
 namespace detail {
@@ -96,7 +99,10 @@ HOVER_INLINE Address address_of(bool ipv4, const uint32_t& short_form, const vol
 extern "C" [[gnu::noinline]] int hover_note_translation(__sk_buff* buffer) {
   PlainSegment sent;
   const bpf_sock* sender = buffer->sk;
-  if (sender == nullptr || sender->state == BPF_TCP_CLOSE || !read_plain_segment(buffer, sent)) return 0;
+  if (sender == nullptr || !read_plain_segment(buffer, sent)) return 0;
+  const uint64_t key = call_key(sent.reversed());
+  const uint32_t state = sender->state;
+  if (state == BPF_TCP_CLOSE) return call<long>(BPF_FUNC_map_delete_elem, &hover_nats_1, &key), 0;
   const bool ipv4 = buffer->protocol == __builtin_bswap16(ethertype_ipv4);
   PlainSegment reply;
   __builtin_memset(static_cast<void*>(&reply), 0, sizeof reply);
@@ -104,8 +110,11 @@ extern "C" [[gnu::noinline]] int hover_note_translation(__sk_buff* buffer) {
   reply.destination = address_of(ipv4, sender->src_ip4, sender->src_ip6);
   reply.source_port = __builtin_bswap16(sender->dst_port);
   reply.destination_port = sender->src_port;
-  const uint64_t key = call_key(sent.reversed());
-  if (key != call_key(reply)) call<long>(BPF_FUNC_map_update_elem, &hover_nats_1, &key, &reply, uint64_t{BPF_ANY});
+  if (key == call_key(reply)) return 0;
+  if (state == BPF_TCP_ESTABLISHED)
+    return call<long>(BPF_FUNC_map_update_elem, &hover_nats_1, &key, &reply, uint64_t{BPF_ANY}), 0;
+  call<long>(BPF_FUNC_map_update_elem, &hover_brief_1, &key, &reply, uint64_t{BPF_ANY});
+  call<long>(BPF_FUNC_map_delete_elem, &hover_nats_1, &key);
   return 0;
 }
 
@@ -114,6 +123,7 @@ HOVER_INLINE Receiver caller_of(__sk_buff* buffer, const PlainSegment& reply) {
   if (const Receiver caller = receiver_of(buffer, reply); caller != Receiver::none) return caller;
   const uint64_t key = call_key(reply);
   const auto* restored = call<const PlainSegment*>(BPF_FUNC_map_lookup_elem, &hover_nats_1, &key);
+  if (restored == nullptr) restored = call<const PlainSegment*>(BPF_FUNC_map_lookup_elem, &hover_brief_1, &key);
   return restored != nullptr ? receiver_of(buffer, *restored) : Receiver::none;
 }
 

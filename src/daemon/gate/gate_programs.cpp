@@ -21,9 +21,9 @@ constexpr const char* notices_map = "hover_notices_1";
 constexpr const char* keepsake_map = "hover_former_1";
 constexpr const char* notes_map = "hover_notes_1";
 constexpr const char* splices_map = "hover_splices_1";
-constexpr std::array socket_maps = {"hover_shifts_1", splices_map,   "hover_ends_1",
-                                    "hover_sizes_1",  "answers_map", GatePrograms::living_map,
-                                    "hover_guests_1", "hover_nats_1"};
+constexpr std::array socket_maps = {"hover_shifts_1", splices_map,    "hover_ends_1",
+                                    "hover_sizes_1",  "answers_map",  GatePrograms::living_map,
+                                    "hover_guests_1", "hover_nats_1", "hover_brief_1"};
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {
