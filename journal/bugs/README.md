@@ -158,6 +158,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [cut_off_balancer_lacks_the_weights](cut_off_balancer_lacks_the_weights.md) | Balancers with different weights by load let two backends answer |
 | [cut_off_controller_drains_last_server](cut_off_controller_drains_last_server.md) | A controller that is cut off lets the last server be drained |
 | [cut_off_controller_keeps_the_weights](cut_off_controller_keeps_the_weights.md) | No weights came while one controller was cut off from the balancers |
+| [cut_off_gate_keeps_its_hosts_calls](cut_off_gate_keeps_its_hosts_calls.md) | A host whose gate was cut off kept its own calls after a split |
 | [cut_off_verdict_frees_last_server](cut_off_verdict_frees_last_server.md) | A wrong `cut_off` let the last server be drained |
 | [damaged_ack_resets_phone](damaged_ack_resets_phone.md) | One damaged bit in a last ACK resets a connected phone |
 | [damaged_disk_wedges](damaged_disk_wedges.md) | A damaged disk stopped changes for good |
@@ -412,6 +413,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [new_service_deadline_reads_as_no_change](new_service_deadline_reads_as_no_change.md) | A command said "Already so", and reset every client |
 | [newcomer_frees_last_server](newcomer_frees_last_server.md) | A newcomer lets a port's last server go |
 | [newest_backup_is_overruled](newest_backup_is_overruled.md) | The newest backup restored nothing |
+| [newest_phones_need_the_process](newest_phones_need_the_process.md) | A gate's newest phones waited for its process |
 | [nine_syns_are_a_flood](nine_syns_are_a_flood.md) | Nine SYNs from one port held a drain to its deadline |
 | [nine_syns_read_twice](nine_syns_read_twice.md) | Nine SYNs from one port let any closed connection be read again |
 | [no_route_for_ten_seconds](no_route_for_ten_seconds.md) | Ten seconds without a route reset every phone |
@@ -588,6 +590,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [service_wait_says_nothing_changed](service_wait_says_nothing_changed.md) | `service remove --wait` said that nothing had changed |
 | [shared_address_call_meets_wrong_pool](shared_address_call_meets_wrong_pool.md) | A backend's call to another service is answered by its own host |
 | [shared_loss_moves_balancers](shared_loss_moves_balancers.md) | A loss that all balancers shared moved them in and out of ECMP |
+| [short_calls_deafen_a_translated_call](short_calls_deafen_a_translated_call.md) | Short calls made a host's idle translated calls deaf |
 | [short_cut_lets_two_backends_answer](short_cut_lets_two_backends_answer.md) | A short cut let two backends answer one SYN |
 | [shrinking_in_format_1](shrinking_in_format_1.md) | Before an upgrade is finished, dropped controllers go on taking changes |
 | [shrinking_loses_acknowledged_changes](shrinking_loses_acknowledged_changes.md) | Shrinking to one controller loses a change |

@@ -10,11 +10,8 @@
 
 ## The fix
 
-A balancer also puts the question to the programs of a silent gate that returns its knocks. It asks such a candidate at once. After one round it asks all other such gates, first those whose claims it lacks.
+A balancer also puts the question to the programs of a silent gate that returns its knocks. It asks such a candidate at once. After one round it asks [all other such gates](newest_phones_need_the_process.md), first those whose claims it lacks.
 The programs say yes if an open socket owns the numbers, and otherwise nothing. That costs a balancer up to 10,000 datagrams a second.
-
-The first form asked no others whose claims it had. A model tester showed that the programs open connections after their last poll: 22 of 30 such clients hung at a rehash (`test_newest_phones_need_the_process.py`).
-With many gates down at once, the budget may run out before the owner of such a connection is asked.
 
 Sending the packet itself would let it stray. Returning the question unchanged would let anyone on the way say yes. A no would have to cover handshakes, graves and moved sockets, and only a reset needs one.
 
