@@ -89,7 +89,7 @@ struct SignedSet {
   std::optional<ServiceSettings> service;
   std::set<BackendId> held;                 // Members whose drains turned up late, and reset nothing.
   std::map<BackendId, BackendId> kept_ids;  // By member: the id that its gate stamps with, if that is not its own.
-  bool is_overfull = false;                 // A join has left a member without an id, so it has no entry.
+  bool is_overfull = false;                 // A member's id is another's too, or a later holder's that has left.
   std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
   Policy policy;
   std::vector<MemberTerms> terms;  // By id. Those beyond its end have the defaults.
