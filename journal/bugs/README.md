@@ -58,6 +58,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [switch_drops_reply_probes](switch_drops_reply_probes.md) | No reply is relayed behind a switch that drops the gate's probes |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
 | [trust_is_wide](trust_is_wide.md) | Nodes trust each other widely |
+| [turned_call_of_a_container_hangs](turned_call_of_a_container_hangs.md) | A container's call hangs if a NAT rule turns it to an address that its host has |
 | [turning_seals_reset_a_silent_phone](turning_seals_reset_a_silent_phone.md) | A busy gate refuses a silent phone that a flood pushed out |
 | [unconfirmed_boot_gets_no_share](unconfirmed_boot_gets_no_share.md) | A backend that boots without a quorum gets no share |
 | [unrecorded_phone_is_never_told](unrecorded_phone_is_never_told.md) | A dead backend's client of which no record is left is never told (open) |
