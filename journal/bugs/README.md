@@ -37,6 +37,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [lossy_network_delays_a_finding](lossy_network_delays_a_finding.md) | On a lossy network a failed backend stays in for over 2 s (open) |
 | [lost_members_id_is_given_again](lost_members_id_is_given_again.md) | A recovered store gives a lost member's id to another backend |
 | [nat_forgets_phone](nat_forgets_phone.md) | A phone that its NAT has forgotten is not told |
+| [new_host_keeps_other_ports_calls](new_host_keeps_other_ports_calls.md) | A host that has yet to be added keeps its calls to other ports |
 | [newcomers_take_a_waiting_phones_place](newcomers_take_a_waiting_phones_place.md) | A client that waits at a cap loses freed places to later ones |
 | [old_disk_on_an_island](old_disk_on_an_island.md) | A drained backend with an old disk takes phones on an island |
 | [old_retry_applies_twice](old_retry_applies_twice.md) | A retry is carried out again once its entry has left the log |

@@ -30,5 +30,6 @@ def test_a_host_that_has_yet_to_be_added_calls_another_service(tmp_path, trigger
         [call] = fleet.sockets("backend:3", 1, socket.AF_INET, socket.SOCK_STREAM)
         call.settimeout(1)
         call.connect_ex((fleet.services[False], PORT))
-        held = fleet.lab.sh("backend:3", f"ss -Htn state established sport = {PORT} and dport = {call.getsockname()[1]}")
+        ports = f"sport = {PORT} and dport = {call.getsockname()[1]}"
+        held = fleet.lab.sh("backend:3", f"ss -Htn state established {ports}")
     assert not held, f"BROKEN: the call reached the host's own server: {held}"
