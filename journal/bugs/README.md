@@ -408,6 +408,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [new_cap_comes_a_tick_late](new_cap_comes_a_tick_late.md) | A backend that is added with a cap exceeds it |
 | [new_deadline_leaves_a_service_closing](new_deadline_leaves_a_service_closing.md) | A new deadline left a service closing |
 | [new_container_meets_wrong_pool](new_container_meets_wrong_pool.md) | A new container's call reaches the wrong pool |
+| [new_fleet_withdraws_late](new_fleet_withdraws_late.md) | A balancer that heard only referees left too late for a client's sixth try |
 | [new_gate_overlooks_a_second_service](new_gate_overlooks_a_second_service.md) | A new gate reset a second service's clients under an old drain |
 | [new_gate_takes_default_address](new_gate_takes_default_address.md) | Starting a gate resets its host's calls to the default service |
 | [new_ipv6_address_breaks_calls](new_ipv6_address_breaks_calls.md) | For a moment, a host that had just got an IPv6 address took its own calls |

@@ -491,6 +491,8 @@ void Balancer::review_standing(Instant now) {
   measured.losses.more_gates = std::max(poller_.unreached(), Losses::max_gates) - Losses::max_gates;
   const uint8_t percent = measured.handicap.loss_percent;
   if (!withdrawal_.has_left() && now < service_changed_at_ + time_to_try_service) measured.handicap = {};
+  // Its patience begins only with the referees' answer, so it asks as soon as it has lost a gate.
+  if (withdrawal_.losses().gates.empty() && !measured.losses.gates.empty()) compared_at_ = Instant::min();
   withdrawal_.review(std::move(measured), now);
 
   if (was_fit == is_fit() && std::abs(percent - told_loss_percent_) < Losses::least_percent) return;
@@ -510,9 +512,11 @@ void Balancer::tell_of_change() {
   greet_routers_at_ = greet_peers_at_ = report_at_ = compared_at_ = Instant::min();
 }
 
-// While it is behind it asks more often, so that it returns quickly if its peers fail.
+// While it is behind it asks more often, so that it returns quickly if its peers fail. So does a new one, since no
+// peer can leave to it until the referees hear that its host has been tried.
 void Balancer::compare_through_referees(Instant now) {
-  if (now < compared_at_ + (withdrawal_.is_behind() ? peer_greeting_interval : report_interval)) return;
+  const bool is_urgent = withdrawal_.is_behind() || now < started_at_ + time_to_try_host + report_interval;
+  if (now < compared_at_ + (is_urgent ? peer_greeting_interval : report_interval)) return;
   compared_at_ = now;
   Status status;
   if (withdrawal_.losses().any()) {

@@ -1,5 +1,6 @@
 // A balancer leaves its phones only to balancers that would serve them better.
 #include "unit/balancer_rig.hpp"
+#include "unit/small_fleet.hpp"
 
 namespace hover::testing {
 namespace {
@@ -124,6 +125,24 @@ TEST_F(Withdrawal, InAQuietFleetTheyDoUntilItGetsBusy) {
   packets_per_s = 200'000;
   EXPECT_EQ(ready_after(2s), 4);
   expect_all_stay();
+}
+
+// A phone that speaks at the cut tries again after about 6.5 s, and then not until 13.
+TEST(QuietFleet, ABalancerThatHearsOnlyRefereesLeavesWellBeforeAPhonesSixthTry) {
+  for (Duration age = 500ms; age < 6s; age += 330ms) {
+    SmallFleet fleet(2, 8);
+    for (size_t i = 0; i < 2; ++i) {
+      fleet.start_balancer(i);
+      fleet.balancers[i].machine->set_has_session(true);
+    }
+    fleet.run_for(age);
+    fleet.cut(SmallFleet::balancer_address(0), SmallFleet::backend_address(0));
+    fleet.cut(SmallFleet::balancer_address(1), SmallFleet::balancer_address(0));
+    fleet.cut(SmallFleet::balancer_address(0), SmallFleet::balancer_address(1));
+    fleet.run_for(std::max<Duration>(4500ms, 6200ms - age));
+    EXPECT_FALSE(fleet.balancers[0].machine->ready()) << age / 1ms;
+    EXPECT_TRUE(fleet.balancers[1].machine->ready()) << age / 1ms;
+  }
 }
 
 TEST(QuietFleet, AnIdleStandbyKeepsNobodyOutWhileAnotherBalancerIsBusy) {
