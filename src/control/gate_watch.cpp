@@ -569,7 +569,7 @@ HealthSurvey GateWatch::survey(Instant since, Instant now) const {
     HealthSurvey::Entry& entry = survey.backends[gate.backend.address] = examine(gate);
     if (!gate.lacks_its_entry()) entry.tried = gate.tried;
     entry.is_reached = gate.is_reached(now);
-    entry.is_on_trial = gate.is_on_trial && gate.backend.state == BackendState::active && !gate.silent();
+    entry.is_on_trial = gate.is_on_trial && !gate.silent();
     entry.sounded = gate.soundings.heard_since(since);
   }
   return survey;

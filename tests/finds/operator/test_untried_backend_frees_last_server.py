@@ -7,7 +7,7 @@ control the drain comes 3 s later, and is refused.
 import time
 
 import pytest
-from commands_kit import CASES, CHAT_PORT, MEDIA_PORT, Phones, Services, served
+from commands_kit import CASES, CHAT_PORT, MEDIA_PORT, Phones, Services, backend_list, served
 
 BAR = "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }; add rule inet t c %s drop'"
 
@@ -32,3 +32,17 @@ def test_a_backend_that_has_not_tried_its_server_stands_in_for_none(lab, tmp_pat
     time.sleep(2)  # Balancers have this long to leave the faulty backend out.
     answers = Phones(fleet.lab).dial(20, fleet.media, MEDIA_PORT)
     assert said.endswith("exit 1") and served(answers) == 20, f"BROKEN: new phones got {answers} after:\n{said}"
+
+
+@CASES
+def test_nor_does_one_that_the_same_list_returns(lab, tmp_path, trigger):
+    """In the control its server is sound, and the list is taken."""
+    fleet = Services(lab, tmp_path, backends=3, balancers=1)
+    last, other, portless = fleet.addresses
+    fleet.restart_server("backend:2", ports=[MEDIA_PORT])
+    fleet.must("backend", "drain", other, "--wait")
+    fleet.restart_server("backend:1", ports=[CHAT_PORT], never_accepts=[CHAT_PORT] * trigger)
+    time.sleep(3)
+    swap = backend_list({last: {"state": "draining"}, other: {"state": "active"}, portless: {}})
+    done = fleet.cli("apply", fleet.write("list.toml", swap))
+    assert done.returncode == trigger, f"BROKEN: {done.stdout}{done.stderr}"
