@@ -13,7 +13,7 @@
 - **How it showed:** The test's firewall case failed in a whole run of the checks, and in 3 runs of 12 alone. The drain was accepted, and no new client was answered.
 - **Cause:** The programs keep a probe's answer under its door's index, until the next look. When a backend changed pool in that tenth of a second, the new door at that index took the answer for its own, and its trial ended at once. One look in five has an answer waiting.
 - **Wrong guess:** We suspected that the test's wait of 2 s had been added for this very failure. It was for another: there the drain was refused, and phones dialled before the balancers' next poll. 60 runs without the wait did not show that again, but nothing orders the two, so it stays.
-- **Fix:** A door that has a new index discards the answer that it finds there, and is probed at once. That also covers doors that shift when a port is added or dropped, and a new process.
+- **Fix:** A door that has a new index discards the answer that it finds there, and is probed at once. That also covers doors that shift when a port is added or dropped, and a new process. Each door first takes the answer at its old index: a model tester saw that, without this, services added in quick succession made sound doors seem blocked.
 - **Test:** `ANewDoorIsNotGivenTheAnswerOfTheOneWhosePlaceItTakes` in `tests/unit/gate_health_test.cpp`.
 
 ## The trial ran out before a frozen server was found
@@ -22,3 +22,12 @@
 - **Cause:** A gate knocks at every sixth look at a port that no thread attends, and a draining gate went on counting. So its first knock after an `undrain` could come at the sixth look and not the third, and the 15 looks were over before that connection had waited its ten.
 - **Fix:** The count stands still while the gate may not knock, and a trial does not run out while a connection waits.
 - **Test:** `AServerThatFrozeDuringADrainIsOnTrialUntilThatIsFound`, in the same file.
+
+## One list that returns a backend and drains the last
+
+- **Found by:** Reading the guard, for the two above.
+- **How it showed:** One `apply` undrained a backend whose server had frozen, and drained the port's last sound one. It was accepted.
+- **Cause:** The survey left out the trials of backends that were not active when it was taken. So did one from just before another operator's `undrain`.
+- **Fix:** It has them all. A draining gate does not knock, so its trial ends only if a thread waits to accept.
+- **Cost:** If the server has no such thread, the list is refused after 2.5 s at each controller, and the `undrain` must come first.
+- **Test:** `test_nor_does_one_that_the_same_list_returns`.

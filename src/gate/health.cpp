@@ -34,6 +34,7 @@ bool Health::watches(std::span<const PoolDoor> doors) const {
 void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
   ++looks_;
   if (!watches(doors)) {
+    for (uint32_t index = 0; index < doors_.size(); ++index) take_answer(doors_[index], index);
     std::vector<Watched> next;
     for (const PoolDoor& at : doors) {
       const Watched* known = find(at.door);
@@ -145,8 +146,7 @@ void Health::judge_trial(Watched& watched, bool is_active) {
   }
 }
 
-void Health::probe(Watched& watched, uint32_t index) {
-  const Address& service = watched.at.address;
+void Health::take_answer(Watched& watched, uint32_t index) {
   const ProbeAnswer answer = host_.take_probe_answer(index);
   if (std::exchange(watched.place, index) != index) {
     watched.probe_in = 0;  // That answer was for the door that had this place before.
@@ -155,6 +155,11 @@ void Health::probe(Watched& watched, uint32_t index) {
     watched.has_answered = true;
     watched.diverted = answer == ProbeAnswer::diverted;
   }
+}
+
+void Health::probe(Watched& watched, uint32_t index) {
+  const Address& service = watched.at.address;
+  take_answer(watched, index);
   // The kernel ignores a SYN while the queue is full.
   if (watched.listener != Listener::ready) return;
   const bool hurries = watched.unanswered != 0 && watched.unanswered <= unanswered_until_blocked;

@@ -77,6 +77,7 @@ class Health {
   }
   void watch_queue(Watched& watched, bool may_knock);
   static void judge_trial(Watched& watched, bool is_active);
+  void take_answer(Watched& watched, uint32_t index);
   void probe(Watched& watched, uint32_t index);
 
   Host& host_;

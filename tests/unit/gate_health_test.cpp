@@ -171,6 +171,15 @@ TEST_F(Examining, ANewDoorIsNotGivenTheAnswerOfTheOneWhosePlaceItTakes) {
   }
 }
 
+TEST_F(Examining, ADoorWhosePlaceChangesAtEveryLookKeepsItsAnswers) {
+  service.ports[1] = 443;
+  for (int i = 0; i < 20; ++i) {
+    std::swap(service.ports[0], service.ports[1]);
+    look(1);
+    ASSERT_THAT(examiner.ailments(), IsEmpty()) << i;
+  }
+}
+
 TEST_F(Examining, AServerThatFrozeDuringADrainIsOnTrialUntilThatIsFound) {
   for (int phase = 0; phase < 12; ++phase) {
     host.ipv4 = {Listener::ready};
