@@ -37,7 +37,7 @@ def cut(site, balancers, seconds, watch_s):
 def test_routes_return_within_a_second_of_the_path(site):
     phones = serve(site)
     cuts = [cut(site, BALANCERS, 0.45, 4.55) for _ in range(6)]
-    assert phones.ask("check")["longest_wait_s"] < 2
+    assert phones.ask("check")["longest_wait_s"] < 2, cuts
     assert [each["fewest_routes"] for each in cuts] == [0] * 6
     cuts.append(cut(site, [FIRST, SECOND], 10, 2))  # Longer than a BGP session with keepalives would last.
     assert max(each["late_s"] for each in cuts) < 1, cuts
