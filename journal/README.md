@@ -186,7 +186,8 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [flood-aftermath](flood-aftermath.md) | `flood_cost.py`, `too-few-machines.toml` |
 | [full-copy](full-copy.md) | `full_copy.cpp` |
 | [late_copies_that_do_not_fit](bugs/late_copies_that_do_not_fit.md) | `forgotten-lifts.patch`, `unseen-past-the-horizon.patch`, `seat-on-removal.patch`, `founding-counts-from-the-clock.patch` |
-| [own-calls](own-calls.md) | `own-calls-pass-nat.patch`, `drain-awaits-far-doors.patch`, `calls-outlast-going-back.patch` |
+| [own-calls](own-calls.md) | `own-calls-pass-nat.patch`, `drain-awaits-far-doors.patch`, `calls-outlast-going-back.patch`, `new-gates-ask-for-the-set.patch` |
+| [lookups_need_the_process](bugs/lookups_need_the_process.md), [restarted_gate_waits_for_the_verifier](bugs/restarted_gate_waits_for_the_verifier.md) | `pinned-overtaker.patch`, `invite-while-verifying.patch` |
 | [gate-cost](gate-cost.md) | `gate-fetch-rows.patch`, `gate-main-table.patch`, `gate-no-rule.patch` |
 | [gate-races](gate-races.md) | `first_bytes.py` |
 | [whole-path](whole-path.md) | `gate-stop-early.patch`, `gate-no-pull.patch`, `gate-pinned-route.patch`, `generic-xdp.patch` |

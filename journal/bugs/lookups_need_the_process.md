@@ -17,4 +17,4 @@ Sending the packet itself would let it stray. Returning the question unchanged w
 
 Linux 7.3 refused the first form, naming an unset register in code that had not changed, and we suspected its verifier. A later form showed that the chain of calls took 576 bytes of stack. Run `test_bpf_stack.py` first.
 
-No peer relays such a question, so a detour would still need the process. So would fragments, a shrunk buffer, and keeping the programs ahead of another's filter. Pinning the link that overtakes such a filter would hide an older release's after going back.
+No peer relays such a question, so a detour would still need the process. So would fragments, a shrunk buffer, and keeping the programs ahead of another's filter. [Pinning the link that overtakes such a filter](../experiments/pinned-overtaker.patch) made the marked test pass. But `tc` cannot remove such a link, so it would outlast taking the gate away, and hide an older release's filter after going back. Both are inferred.

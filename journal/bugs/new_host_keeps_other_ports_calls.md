@@ -4,4 +4,5 @@
 - **How it showed:** A second service had the default address, on another port. A host that had yet to be added called it, and reached its own listener.
 - **Cause:** A gate with no set takes the default address, and sends the fleet only the calls to the ports in `fleet.toml`. Nobody polls it, and `Member::ask_for_news` asks for nothing until it has a set.
 - **Test:** `tests/finds/record/test_new_host_keeps_other_ports_calls.py`.
-- **Status:** Open, and marked.
+- **What we tried:** [A gate with no set asks for one](../experiments/new-gates-ask-for-the-set.patch). The test then passed, as did 50 seeds of the simulation. A first form failed, since no node announces its copy to a request that names no version.
+- **Status:** Open. The patch leaves the gate's first 5 s, and any time without a controller. It also gives every spare host a copy of the set, which can count in a recovery, and no test on a real fleet has tried that.
