@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "fleet/time.hpp"
 #include "os/udp.hpp"
 
@@ -34,6 +36,24 @@ class QueueAge {
   size_t read_since_mark_ = 0;
   Instant came_after_;
   Instant marked_at_;
+};
+
+// The same, but only for what has waited because the reader stood still. A reader that is merely behind has none.
+class PauseWatch {
+ public:
+  PauseWatch(size_t capacity, Duration longest_pause, Instant now)
+      : age_(capacity, longest_pause, now), longest_pause_(longest_pause), read_at_(now) {}
+
+  [[nodiscard]] bool are_stale(size_t count, Instant began, Instant now) {
+    const bool has_paused = now - std::exchange(read_at_, now) > longest_pause_;
+    return are_stale_ = age_.are_stale(count, began, now) && (has_paused || are_stale_);
+  }
+
+ private:
+  QueueAge age_;
+  Duration longest_pause_;
+  Instant read_at_;
+  bool are_stale_ = false;
 };
 
 }  // namespace hover

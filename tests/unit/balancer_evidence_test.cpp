@@ -493,6 +493,19 @@ TEST(QueueAge, WhatWaitedThroughAPauseIsStaleUntilTheQueueIsEmpty) {
   EXPECT_FALSE(age.are_stale(3, time, time));
 }
 
+TEST(PauseWatch, OnlyWhatWaitedThroughAPauseIsStale) {
+  Instant time;
+  PauseWatch watch(1'000'000, 750ms, time);
+  for (int batch = 0; batch < 200; ++batch) {
+    time += 10ms;
+    ASSERT_FALSE(watch.are_stale(batch_size, time, time));
+  }
+  time += 1s;
+  EXPECT_TRUE(watch.are_stale(batch_size, time, time));
+  EXPECT_TRUE(watch.are_stale(3, time, time));
+  EXPECT_FALSE(watch.are_stale(3, time, time));
+}
+
 TEST(QueueAge, AQueueThatNeverEmptiesButMovesIsNotStale) {
   Instant time;
   QueueAge age(4096, 2s, time);

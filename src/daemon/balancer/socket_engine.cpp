@@ -10,6 +10,15 @@ namespace {
 
 // By then a packet's connection has gone on without it, and perhaps ended.
 constexpr Duration longest_wait = 2s;
+// After longer, XDP may have forwarded a SYN's next copy, and a gate may have answered that.
+constexpr Duration longest_wait_of_bounced_syn = 750ms;
+
+bool is_bounced_syn(const uint8_t* datagram, const uint8_t* end) {
+  Label label;
+  Packet packet;
+  return read_label(datagram, end, label) == Drop::none && label.leg == Leg::bounce &&
+         parse(datagram + label_size, end, packet) == Drop::none && packet.opens();
+}
 
 // What follows a frame's Ethernet header and any VLAN tag. Empty unless that is IP, and long enough to be a phone's.
 ByteView ip_packet_in(ByteView frame) {
@@ -58,6 +67,7 @@ SocketEngine::Worker::Worker(Ipv4 address, const std::vector<Ipv4>& routers, Ser
       replies_(address, routers),
       age_(most_queued_datagrams, longest_wait, now()),
       plain_age_(ServiceDevice::queue_length, longest_wait, now()),
+      pauses_(most_queued_datagrams, longest_wait_of_bounced_syn, now()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {
   set_option(listener_.fd(), IPPROTO_IP, IP_RECVTOS, 1);
 }
@@ -85,6 +95,7 @@ size_t SocketEngine::Worker::take_datagrams() {
   const Instant began = now();
   const size_t count = in_.receive(listener_);
   backlog_.note_batch(listener_, count);
+  are_bounces_stale_ = pauses_.are_stale(count, began, now());
   if (age_.are_stale(count, began, now())) {
     counts_.drops.count(Drop::queue_full, count);
     return count;
@@ -96,6 +107,7 @@ size_t SocketEngine::Worker::take_datagrams() {
 
 void SocketEngine::Worker::take_datagram(Ipv4 source, uint8_t tos, std::span<uint8_t> datagram, const Screen& screen) {
   const uint8_t* end = datagram.data() + datagram.size();
+  if (are_bounces_stale_ && is_bounced_syn(datagram.data(), end)) return counts_.drops.count(Drop::out_of_order);
   Arrival arrival;
   Verdict verdict = decide_datagram(view_, source, datagram.data(), end, arrival, screen);
   const bool is_packet = verdict.reason == Drop::none && verdict.errand != Errand::message;

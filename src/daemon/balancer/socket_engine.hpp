@@ -68,6 +68,8 @@ class SocketEngine {
     Backlog plain_backlog_;
     QueueAge age_;
     QueueAge plain_age_;
+    PauseWatch pauses_;
+    bool are_bounces_stale_ = false;  // In this batch.
     std::vector<Referral> referrals_;
     PacketCounts counts_;
     std::mutex published_mutex_;
