@@ -419,6 +419,26 @@ TEST_F(ReusedPort, ABalancerThatHasSleptThroughTwoChangesOffersASynToEveryGateTh
   EXPECT_EQ(receivers_of(syn), std::vector{live});
 }
 
+TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
+  const Segment moved = segment(0, tcp::syn);
+  const size_t first = tables_choice(moved);
+  uint32_t phone = 1;
+  while (tables_choice(segment(phone)) == first) ++phone;
+  gates[first].claims.hold(claim_of(moved).whole_bucket());
+  start_balancer(0);
+  run_for(1s);
+  set_state(first, BackendState::draining);
+  run_for(1s);
+  Tables& tables = nodes[0].view.tables();
+  ASSERT_TRUE(tables.moves.is_new());
+  for (Credits& credits : tables.credits) {
+    credits.claimed_syns.set(0);
+    credits.lacks_offers.set(true);
+  }
+  EXPECT_EQ(send(moved).reason, Drop::over_budget);
+  EXPECT_TRUE(send(segment(phone, tcp::syn)).next_hop);
+}
+
 // A balancer that is needed takes traffic before it has given such a gate up.
 TEST_F(ReusedPort, ANewBalancerOffersNoSynToAGateThatHasMissedAllItsPolls) {
   const Segment syn = segment(0, tcp::syn);

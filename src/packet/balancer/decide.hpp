@@ -560,7 +560,7 @@ HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bo
   Credits& credits = view.credits(arrival.to.service);
   const Verdict referral{.errand = Errand::claimed_syn};
   if ((arrival.bounced && credits.roaming_syns.spend()) || credits.claimed_syns.spend()) return referral;
-  if (!has_moved || arrival.bounced || view.tables().moves.is_new()) return {};
+  if (!has_moved || arrival.bounced) return {};
   if (credits.passed_up.spend()) return referral;
   if (!credits.lacks_offers.get()) return {};
   if (!view.tables().turned_away.comes_again(arrival.hash)) return Verdict::drop(Drop::over_budget);
@@ -622,10 +622,11 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   const bool is_lost = (insists || may_be_peers(last, arrival)) &&
                        follows_loss<recent_attempts>(tables, arrival.hash, arrival.to.door, placed);
   if (is_lost && !insists) return seek_copy(view, arrival);
-  const bool has_moved =
-      is_lost || ((insists || !last.is_known || last.was_offered) && may_have_moved(view, arrival, placed));
-  if (insists) return place_insistent(view, arrival, placed, has_moved);
-  if (is_claimed || has_moved) {
+  const bool may_be_copy = insists || !last.is_known || last.was_offered;
+  const bool has_moved = is_lost || (may_be_copy && may_have_moved(view, arrival, placed));
+  const bool is_in_doubt = has_moved || (may_be_copy && tables.moves.is_new());
+  if (insists) return place_insistent(view, arrival, placed, is_in_doubt);
+  if (is_claimed || is_in_doubt) {
     if (const Verdict verdict = ask_for_offers(view, arrival, has_moved);
         verdict.errand != Errand::none || verdict.reason != Drop::none)
       return verdict;
@@ -647,7 +648,7 @@ HOVER_INLINE Verdict place_new_syn(const View& view, const Arrival& arrival) {
   const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
   if (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
       tables.recent_syns.find(arrival.hash, arrival.packet.seq).is_known ||
-      tables.moves.touches(Moves::slot_for(door.pool, slot), gate) ||
+      tables.moves.touches(Moves::slot_for(door.pool, slot), gate) || tables.moves.is_new() ||
       tables.moves.has_shifted(arrival.to, arrival.hash)) {
     return {};
   }

@@ -59,12 +59,11 @@ class Moves {
   [[nodiscard]] HOVER_INLINE bool has_reopened(uint32_t pool) const {
     return is_recent(reopenings_[bounded(pool, pool_numbers)].get());
   }
-  // Whether this balancer has joined a busy fleet so lately that it may have missed a change.
+  // Whether this balancer has joined a busy fleet, or returned to it, so lately that it may have missed a change.
   [[nodiscard]] HOVER_INLINE bool is_new() const { return is_new_.get(); }
   // Whether the flow may have drawn another pool lately, or its pool has had a table of another size. The slots' marks
   // show neither, so only the control thread can tell where its SYN went.
   [[nodiscard]] HOVER_INLINE bool has_shifted(const Destination& to, FlowHash hash) const {
-    if (is_new()) return true;
     if (!any()) return false;
     const uint64_t split = splits_[bounded(to.entrance, DoorTable::numbers)].get();
     return (is_recent(split) && (split >> 32 >> Split::lot_of(hash) / lots_per_range & 1) != 0) ||
