@@ -427,7 +427,7 @@ TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
   gates[first].claims.hold(claim_of(moved).whole_bucket());
   start_balancer(0);
   run_for(1s);
-  set_state(first, BackendState::draining);
+  gates[first].ailments = {{{moved.destination_port, true}, Ill::not_ready}};
   run_for(1s);
   Tables& tables = nodes[0].view.tables();
   ASSERT_TRUE(tables.moves.is_new());

@@ -1,7 +1,7 @@
-"""B3, B6, C1. A balancer restarts in a SYN flood, and a weight changes just after it is back. It counts as new, so every
-fake uses up an offer, and it places the rest of the SYNs without one: also those whose slot it has just seen move. Two
-backends then answer a slow phone, which breaks it behind a NAT. In the control the balancer is back 7 s earlier, and the
-router rehashes."""
+"""B3, B6, C1. A balancer restarts in a SYN flood, and a weight changes just after it is back. If it counts all SYNs as
+moved, every fake uses up an offer, and it places the rest of the SYNs without one: also those whose slot it has just
+seen move. Two backends then answer a slow phone, which breaks it behind a NAT. In the control the balancer is back 7 s
+earlier."""
 
 import sys
 import time
