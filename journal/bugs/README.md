@@ -403,6 +403,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [new_address_resets_hosts_own_calls](new_address_resets_hosts_own_calls.md) | A host that gains a service's address resets its own calls to it |
 | [new_backend_unknown_for_minutes](new_backend_unknown_for_minutes.md) | A cut-off balancer did not learn of a new backend |
 | [new_balancer_dead_gate](new_balancer_dead_gate.md) | A gate whose process is down drops a new balancer's packets |
+| [new_balancer_in_a_flood_makes_no_offers](new_balancer_in_a_flood_makes_no_offers.md) | A new balancer in a flood made no offers |
 | [new_balancer_offers_syn_to_dead_gate](new_balancer_offers_syn_to_dead_gate.md) | A new balancer offers SYNs to a gate that has never answered it |
 | [new_boot_id_resets_live_phones](new_boot_id_resets_live_phones.md) | A gate's restart under another boot id had its live clients reset |
 | [new_cap_comes_a_tick_late](new_cap_comes_a_tick_late.md) | A backend that is added with a cap exceeds it |
