@@ -113,7 +113,10 @@ class Timeline:
         self.begin = next(int(fact[0]) for fact in facts if fact[1] == "begin") / 1000
         self.removed = {int(fact[3]) for fact in facts if fact[4] == "remove"}
         self.events = {event["do"]: event for event in tomllib.loads(SCENARIO.read_text())["event"]}
-        self.calls = [Call(*row) for row in read_records(folder, "call", "qQqq8xIB?2x")]
+        # A client learns its backend only from an answer, so a silent one's comes from the servers' records.
+        accepted = {flow: backend for _, flow, backend, kind in read_records(folder, "server", "qQII") if kind == 0}
+        self.calls = [Call(at, flow, took, lasted, backend or accepted.get(flow, 0), *rest)
+                      for at, flow, took, lasted, backend, *rest in read_records(folder, "call", "qQqq8xIB?2x")]
         self.comebacks = {flow: at for at, flow in read_records(folder, "comeback", "qQ")}
 
     def time_of(self, event: str) -> float:
@@ -175,7 +178,7 @@ def print_report(report: dict[str, Any]) -> None:
     keys = ("connections", "packets_per_s", "broken_by_cause", "strays", "new_on_draining", "worst_propagation_ms",
             "worst_share_error", "moved", "flood_flows", "shortfalls")
     print("ok" if report["ok"] else "FAILED", *(report[key] for key in keys))
-    for key in ("added_wait_ms", "moved_wait_ms"):
+    for key in ("added_wait_ms", "moved_wait_ms", "offline_ms"):
         print(key, [round(report[key][quantile]) for quantile in ("p50", "p99", "p999", "max")])
     print("MB", [round(report["costs"][f"most_{program}_mb"]) for program in ("balancer", "gate")])
 
