@@ -30,6 +30,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [fresh_store_with_a_slow_clock](fresh_store_with_a_slow_clock.md) | A slow clock lets an old store undo a fresh one's changes |
 | [garbage_shuts_a_sound_backend](garbage_shuts_a_sound_backend.md) | An outsider's garbage can have a sound backend left out (open) |
 | [going_back_resets_own_calls](going_back_resets_own_calls.md) | Going back to an older gate resets its host's calls to the fleet |
+| [half_closed_call_loses_its_answer](half_closed_call_loses_its_answer.md) | A host's half-closed call loses its answer if its NAT has changed it |
 | [late_copies_that_do_not_fit](late_copies_that_do_not_fit.md) | What a late copy still loses |
 | [lodgers_container_cannot_call_by_ipv6](lodgers_container_cannot_call_by_ipv6.md) | A container cannot call by IPv6 from a host with a balancer and a draining backend |
 | [long_move_passes_the_cap](long_move_passes_the_cap.md) | A socket that is moved for over 15 s exceeds a cap |
