@@ -439,6 +439,52 @@ TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
   EXPECT_TRUE(send(segment(phone, tcp::syn)).next_hop);
 }
 
+struct OffersInAFlood : ReusedPort {
+  // One tick's part of 20,000 fakes a second, and if it `repeats`, those of 0.2 s before.
+  void flood(bool repeats) {
+    run_for(tick_interval);
+    for (int count = 0; count < 200; ++count) {
+      offer(segment(++fakes, tcp::syn));
+      if (repeats) offer(segment(fakes - 4'000, tcp::syn));
+    }
+  }
+
+  // Returns how many of a phone's two tries go to the table's choice, while the `first` gate is offered none.
+  size_t tries_that_pass(size_t first, const Segment& syn, bool repeats) {
+    for (int tries = 0; tries < 2; ++tries) {
+      for (int ticks = 0; ticks < 100; ++ticks) flood(repeats);
+      send(syn);
+    }
+    const auto copies_at = [&](size_t gate) { return std::ranges::count(gates[gate].packets, build_segment(syn)); };
+    return copies_at(first) == 0 ? copies_at(tables_choice(syn)) : 0;
+  }
+
+  uint32_t fakes = 10'000;
+};
+
+TEST_F(OffersInAFlood, AMovedSynIsOfferedToItsFormerGateThoughTheFloodRepeatsItsSyns) {
+  const Segment syn = segment(0, tcp::syn);
+  const size_t first = tables_choice(syn);
+  run_for(10s);
+  for (size_t gate = 0; gate < gates.size(); ++gate) {
+    gates[gate].streams = true;
+    if (gate == former) continue;
+    for (uint32_t bucket = 0; bucket < Claim::buckets; ++bucket) gates[gate].claims.hold({bucket << Claim::rest_bits});
+    gates[gate].ailments = {{{syn.destination_port, true}, Ill::not_ready}};
+  }
+  run_for(2s);
+  ASSERT_EQ(tables_choice(syn), former);
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(tries_that_pass(first, syn, true), 0));
+}
+
+TEST_F(OffersInAFlood, ANewBalancerOffersASynToTheGateThatAnsweredIt) {
+  const Segment syn = segment(0, tcp::syn);
+  gates[former].claims.hold(claim_of(syn).whole_bucket());
+  start_balancer(0);
+  run_for(1s);
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(tries_that_pass(former, syn, false), 0));
+}
+
 // A balancer that is needed takes traffic before it has given such a gate up.
 TEST_F(ReusedPort, ANewBalancerOffersNoSynToAGateThatHasMissedAllItsPolls) {
   const Segment syn = segment(0, tcp::syn);
