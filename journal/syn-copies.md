@@ -156,6 +156,8 @@ So beyond the budget a moved SYN is dropped once, and gets an offer from a secon
 
 At first any SYN beyond the budget was dropped, and unit tests that send a burst of 5,000 just after a change failed. So the budget must have been short for 30 ms.
 
+A flood that sends each SYN twice uses up the second budget as well, and real SYNs then go with no offer. `OffersInAFlood` has a marked case, which passes if the fakes are not repeated.
+
 An offer's bounce used to spend the same budget. A starting balancer, which offers a SYN to about 11 gates in a busy fleet, thus ran out at 180 SYNs a second. Bounces now draw on the 40,000 a second for SYNs that are passed on.
 
 ## Counting second answers
@@ -163,7 +165,7 @@ An offer's bounce used to spend the same budget. A starting balancer, which offe
 `tests/finds/record/answers_check.py` meets one fault with one change, under 400 slow phones a second, and counts every second answer. It found the starting balancer above.
 
 With that mended, 20 rounds of seed 2 without XDP had one second answer among 113,121 SYNs. A balancer had stopped for 1 s, a weight changed meanwhile, and the answer came 0.3 s after its start.
-A balancer that had only outlines of the claims [offered SYNs to nobody](bugs/restarted_balancer_forgets_passed_syns.md#it-came-back). That fits, and has been fixed.
+A balancer that had only outlines of the claims [offered SYNs to nobody](bugs/restarted_balancer_forgets_passed_syns.md#it-came-back). That fits, and has been fixed, but we have not repeated the run.
 
 A SYN that was seen to bounce 16 times had met a pool of one crowded gate, which is its choice in every round. That costs only those hops.
 
