@@ -608,6 +608,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [silent_gate_stops_stamped_resets](silent_gate_stops_stamped_resets.md) | One silent gate stopped the resets of stamped phones |
 | [silent_gates_entry_strays](silent_gates_entry_strays.md) | A new connection followed a silent gate's entry |
 | [silent_socket_draws_a_reset](silent_socket_draws_a_reset.md) | A gate could answer a segment of a live socket with a RST |
+| [simulated_balancer_loses_its_blocks](simulated_balancer_loses_its_blocks.md) | The simulation's balancer lost its blocks with a set that came without them |
 | [slow_clock_makes_the_old_store_the_latest](slow_clock_makes_the_old_store_the_latest.md) | A slow clock made a store that was given up pass for the latest |
 | [slow_lone_controller_refounds](slow_lone_controller_refounds.md) | A lone controller that was short of CPU founded etcd again and again |
 | [slow_move_resets_phone](slow_move_resets_phone.md) | A phone that speaks while its socket is being moved is reset, now only if it was timing out and the gate's process was down |

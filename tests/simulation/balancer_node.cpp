@@ -122,11 +122,15 @@ void BalancerNode::flush() {
   for (Bytes& probe : balancer_->take_probes())
     world.network.send(address(), router_address, Port::data, std::move(probe));
   if (const std::optional<Holdings> held = balancer_->take_to_store()) keep(*held);
+  // The newest set may have come without its blocks.
+  if (const SharedSet& whole = balancer_->whole_set(); world.plan.has_services && whole && whole != blocks_from_) {
+    blocks_from_ = whole;
+    if (whole->copy) blocks_ = build_ranges(whole->copy->records, 0);
+  }
   if (!set) return;
   world.time.trace("{} has set {}", address(), set->version.counter);
   if (const std::pair next(set->version, set->load_serial); next <= std::exchange(newest_, next))
     throw Violation(4, "{} went back to an older set", address());
-  if (world.plan.has_services && set->copy) blocks_ = build_ranges(set->copy->records, 0);
   build(set);
 }
 

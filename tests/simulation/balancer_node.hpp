@@ -43,6 +43,7 @@ class BalancerNode : public Process {
   std::optional<LoadChecker> load_;
   std::pair<Version, uint32_t> newest_;
   RangeTable blocks_;
+  SharedSet blocks_from_;
   Holdings on_disk_;
   Holdings on_old_disk_;
 };
