@@ -62,3 +62,19 @@ By then the server had sent 267 KB more, the gate answered "unsure", and the pac
 
 The check passed, since it looks only at tries before a long wait. It would fail if the same transfer then met an outage, and it has no excuse for this.
 We left the gate alone. Owning a segment whose two numbers both lag would raise the odds of a chance match, to deliver bytes that have been sent again.
+
+## Just after a pause
+
+This is not traced. In two trials a balancer that had been paused for 1.07 s dropped 1 and 11 segments, between 0.25 and 0.45 s after it resumed. All were from clients without timestamps, and no lookup was seen for the three that we followed.
+Their next tries arrived. Another balancer had just been killed each time, so we suspect the room for lookups. The check would fail if such a try were part of a long wait.
+
+## How often, in 0.6.1
+
+Sixteen runs of the test had the fix for late hellos, on six cores that other tests shared, at a load of 60 to 150. All passed. Four of them ran with the patch above.
+
+| Way to fail | Nearest miss | Limit |
+| --- | --- | --- |
+| A try lost to a late hello | None. In one more trial 6,223 packets left while a hello was overdue, and no try was lost | |
+| TCP's backoff | 5.0 s | 10 s |
+| An unconfirmed boot | One run, 7.1% | 10% |
+| A stale burst; losses after a pause | One run; two runs. None was in a long wait | |
