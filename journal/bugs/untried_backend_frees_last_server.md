@@ -29,5 +29,6 @@
 - **How it showed:** One `apply` undrained a backend whose server had frozen, and drained the port's last sound one. It was accepted.
 - **Cause:** The survey left out the trials of backends that were not active when it was taken. So did one from just before another operator's `undrain`.
 - **Fix:** It has them all. A draining gate does not knock, so its trial ends only if a thread waits to accept.
-- **Cost:** If the server has no such thread, the list is refused after 2.5 s at each controller, and the `undrain` must come first.
+- **Cost:** If the server has no such thread, or is busy just then, the list is refused, and the `undrain` must come first.
+- **What failed:** At first the guard waited for that trial, which cannot end. A model tester found that `hover` then blamed the quorum, after 5 s. The refusal now comes at once.
 - **Test:** `test_nor_does_one_that_the_same_list_returns`.

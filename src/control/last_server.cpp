@@ -94,7 +94,7 @@ class DoorCheck {
           continue;
         }
         if (entry.is_on_trial && serves(*backend, old.door) == Serves::yes) {
-          staying = {Serves::perhaps, true};
+          staying = {Serves::perhaps, may_end_trial(*backend, staying)};
           continue;
         }
         staying.serves = std::max(staying.serves, serves(*backend, old.door));
@@ -142,6 +142,11 @@ class DoorCheck {
     const HealthSurvey::Entry& entry = entry_of(backend);
     return !survey_.is_final && entry.health != GateHealth::silent && !includes(entry.tried, door) &&
            was_active_in(pool, backend);
+  }
+
+  // Whether waiting can help, with this backend or an earlier one. A gate that is still draining does not knock.
+  [[nodiscard]] bool may_end_trial(const Backend& backend, const Staying& staying) const {
+    return staying.may_improve || was_active_in(before_.set.terms_of(backend.id).pool, backend);
   }
 
   [[nodiscard]] bool was_active_in(std::string_view pool, const Backend& backend) const {

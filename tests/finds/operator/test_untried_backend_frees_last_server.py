@@ -46,3 +46,4 @@ def test_nor_does_one_that_the_same_list_returns(lab, tmp_path, trigger):
     swap = backend_list({last: {"state": "draining"}, other: {"state": "active"}, portless: {}})
     done = fleet.cli("apply", fleet.write("list.toml", swap))
     assert done.returncode == trigger, f"BROKEN: {done.stdout}{done.stderr}"
+    assert not trigger or "undrain another first" in done.stderr and "may have been" not in done.stderr, done.stderr
