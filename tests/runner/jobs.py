@@ -23,12 +23,14 @@ class Job:
     cores: float
 
     @property
-    def holds_network_lock(self):
-        return any(item.get_closest_marker("holds_network_lock") for item in self.items)
+    def keeps_network_lock(self):
+        """It holds the lock for long, or cannot wait for it."""
+        marks = ("holds_network_lock", "needs_network_lock")
+        return any(item.get_closest_marker(mark) for item in self.items for mark in marks)
 
     def can_run_beside(self, other):
         """Linux has one lock for the devices and routes of all namespaces. Only the linters never need it."""
-        return not other.holds_network_lock or self.name.startswith("tests/checks/lint.py")
+        return not other.keeps_network_lock or self.name.startswith("tests/checks/lint.py")
 
 
 def job_name(item):
@@ -71,4 +73,4 @@ def plan_jobs(items):
     for name, members in groups.items():
         seconds, cpu_seconds = costs.get(name, UNKNOWN_COST)
         jobs.append(Job(name, members, seconds, cores_for(members, cpu_seconds / seconds)))
-    return sorted(jobs, key=lambda job: (job.holds_network_lock, job.cores // HALF_LANE, job.seconds), reverse=True)
+    return sorted(jobs, key=lambda job: (job.keeps_network_lock, job.cores // HALF_LANE, job.seconds), reverse=True)

@@ -34,6 +34,7 @@ def cut(site, balancers, seconds, watch_s):
 
 
 @pytest.mark.alone
+@pytest.mark.needs_network_lock
 def test_routes_return_within_a_second_of_the_path(site):
     phones = serve(site)
     cuts = [cut(site, BALANCERS, 0.45, 4.55) for _ in range(6)]
