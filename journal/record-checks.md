@@ -399,3 +399,23 @@ Model testers then ran it on 87014d3a and on the fixes that followed, on a machi
 | 55004, 55012, 55020, 77001 | During the fixes | Held |
 | 55001 to 55003, 55005, 55008, 55016, 55021 | During the fixes | Broke, mostly by known causes. Untraced: second answers in 55001, 55002, 55008 and 55021, a client that a rebooted backend never accepted in 55005, and two own calls at the wrong pool as a gate was upgraded in 55016 |
 | 47001, 47003 | Late in the fixes | Four stalls of 17 to 26 s, and one client that was never greeted. They are untraced |
+
+## After the last fixes
+
+A model tester ran 30 seeds on 529d413c and, from 61027, on the fixes that followed. They had 889,594 calls and 777 faults, on a machine whose load was about 90.
+None showed a wrong byte, a double read, a stray, a lost change or a new connection on a draining backend. A seed may stand in several rows.
+
+| Seeds, after 61000 | Result |
+| --- | --- |
+| 2, 6, 8, 9, 14, 18, 24, 26, 29, 30 | Held |
+| 1, 3, 10, 12, 15, 16, 17, 21, 25, 28 | Second answers. They were not all traced, and led to finds on [a late repeat](bugs/repeated_answer_meets_a_second.md), [a skipped table](bugs/returning_balancer_skips_a_table.md), [missing weights](bugs/cut_off_balancer_lacks_the_weights.md) and [a waking balancer](bugs/waking_balancer_places_both_copies.md) |
+| 28 | [A new host kept its own calls](bugs/new_host_keeps_other_ports_calls.md) |
+| 1, 3, 4 | An own call at the wrong pool. The kernel's network lock is the suspect |
+| 1, 3, 16, 17, 27, 28 | A client was not reset after a reboot, which fits the known issues |
+| 20, 22 | Bugs of 0.6.0, in the middle of an upgrade |
+| 5, 7, 11, 13, 15, 23 | Stalls that fit TCP's backoff |
+| 12, 20, 28 | A hang behind the NAT, after an unanswered call from the same port. Plain Linux backends hung too, in 20 tries of 20 |
+| 3, 7, 11, 13, 15, 17, 19, 27, 28 | Other stalls on reused ports, probably the NAT's |
+| 10, 21 | One stall and one hang, untraced |
+
+The tester had no time for these leads to second answers: SYNs beyond a balancer's `recent_attempts`, detoured offers whose relay changes, a restart beside a silent gate, a lossy balancer that disagrees on health, and a forced removal that is quickly undone.

@@ -57,6 +57,7 @@ What became of the leads: [balancer](leads-balancer.md), [control](leads-control
 | [split_to_a_new_pool_delays_clients](split_to_a_new_pool_delays_clients.md) | Clients wait 1 s after a split to a pool that has never had the address |
 | [stale_entries_never_end](stale_entries_never_end.md) | A tracking entry outlived its connection, and took packets from behind it |
 | [starved_gates_fall_silent](starved_gates_fall_silent.md) | Starved gates fall silent, and phones wait |
+| [relay_begins_late](relay_begins_late.md) | A client waits over 10 s while its backend's replies are lost |
 | [switch_drops_reply_probes](switch_drops_reply_probes.md) | No reply is relayed behind a switch that drops the gate's probes |
 | [syn_copies_meet_two_tables](syn_copies_meet_two_tables.md) | Copies of a SYN meet two tables, and two backends answer |
 | [trust_is_wide](trust_is_wide.md) | Nodes trust each other widely |

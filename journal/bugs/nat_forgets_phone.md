@@ -28,3 +28,4 @@ But we also sent a live server's 20 connections to the balancers for 9 s before 
 In one run a NAT has given the client a new port. In the other, the client's server is up and holds the connection, but is no member: it has yet to be added, or the controllers have lost their disks and will get it back from a backup.
 Every node sees the same packets and the same set. In the second run the connection goes on as soon as that server is added, which may be at any time, so no wait is long enough.
 Nor can the rule be switched off for such times, since no node knows that an operator is about to add a server. A reset there breaks the first promise, and a client that must time out is the lesser harm.
+- **In a later trial** by a model tester, 120 of 120 clients were reset within 3.3 s, through a gate's restart and a silent gate. But of 600 on two balancers, 11 were untold after 45 s. The queue of 64 is the suspect, and that is untraced.
