@@ -65,3 +65,15 @@ On Linux 6.1 it went from 667,000 steps to 222,000, and on 6.12 from 445,000 to 
 | A connection | 1.01 | 1.00 to 1.06 |
 
 A connection may thus cost 1% more. That is within this machine's noise, but seven of the eight ratios were above one.
+
+## Over the limit in 0.6.1
+
+The rules for [copies of a SYN](syn-copies.md) had brought the balancer to 739,000 steps on Linux 6.1. One more flag, for [a new balancer in a flood](bugs/new_balancer_in_a_flood_makes_no_offers.md), made 6.1 and 6.12 refuse it, so that it forwarded in threads. Only `make kernels` saw that.
+
+| Attempt | Steps on 6.1 | On 6.12 |
+| --- | --- | --- |
+| That flag folded into an older one, before the search for former gates | Over the limit | Not tried |
+| The search as a global function that the decision calls | Refused: 640 bytes of stack, of 512 | Refused: 608 |
+| The search as a global function that runs before the decision. Chosen | 292,000 | 358,000 |
+
+The search now runs for every SYN that leaves the short path, and places it once more. That was not timed. It leaves the gate that it found to be safe, not a flag, so a change of table between the two functions counts as a move.

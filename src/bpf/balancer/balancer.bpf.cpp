@@ -29,15 +29,28 @@ HOVER_INLINE void copy_verdict(const Verdict& from, Verdict& to) {
   to = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
 }
 
+struct Case {
+  static constexpr uint16_t has_moved = 0xffff;
+
+  Arrival arrival;
+  Label label;
+  uint16_t settled_at;  // The index of the table's choice for a SYN, if no copy can have gone elsewhere.
+  Verdict verdict;
+};
+
 struct XdpView {
   Tables* fixed;
-  Verdict* scratch = nullptr;  // In memory whose contents the verifier does not follow.
+  Case* one = nullptr;  // The one that is being decided, in memory whose contents the verifier does not follow.
 
   // The verifier then checks what follows once, and not again for each way to this verdict.
   HOVER_INLINE friend const Verdict& afresh(const XdpView& view, const Verdict& verdict) {
-    copy_verdict(verdict, *view.scratch);
+    copy_verdict(verdict, view.one->verdict);
     asm volatile("" ::: "memory");
-    return *view.scratch;
+    return view.one->verdict;
+  }
+  // hover_retrace_syn() has looked already. If the table's choice has changed since, that is a move too.
+  HOVER_INLINE friend bool may_have_moved(const XdpView& view, const Arrival& /*arrival*/, const Verdict& placed) {
+    return view.one->settled_at != index_of(placed.label.backend);
   }
 
   [[nodiscard]] HOVER_INLINE Tables& tables() const { return *fixed; }
@@ -207,12 +220,6 @@ HOVER_INLINE int take_hello(const Job& job) {
 
 constexpr int unusual = -1;
 
-struct Case {
-  Arrival arrival;
-  Label label;
-  Verdict verdict;
-};
-
 }  // namespace
 }  // namespace hover
 
@@ -230,7 +237,7 @@ HOVER_INLINE int decide_words(CaseWords* words) {
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
   if (one.arrival.packet.opens() != opens) return 0;
-  copy_verdict(decide_arrival(XdpView{tables, &one.verdict}, one.arrival, one.label), one.verdict);
+  copy_verdict(decide_arrival(XdpView{tables, &one}, one.arrival, one.label), one.verdict);
   return 0;
 }
 
@@ -241,6 +248,20 @@ HOVER_INLINE int decide_words(CaseWords* words) {
 // stack.
 extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) { return decide_words<false>(words); }
 extern "C" [[gnu::noinline]] int hover_decide_syn(CaseWords* words) { return decide_words<true>(words); }
+
+// This runs before hover_decide_syn(). Inlined there, it would be checked again for each way to it, and a call from
+// there would need too much stack.
+extern "C" [[gnu::noinline]] int hover_retrace_syn(CaseWords* words) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  Case& one = *reinterpret_cast<Case*>(words->words);
+  const XdpView view{tables, &one};
+  const Verdict& placed = afresh(view, place_syn(*tables, one.arrival));
+  const bool has_moved = may_have_moved<XdpView>(view, one.arrival, placed);
+  one.settled_at = has_moved ? Case::has_moved : index_of(placed.label.backend);
+  return 0;
+}
 
 extern "C" [[gnu::noinline]] int hover_hand_over(CaseWords* words) {
   using namespace hover;
@@ -310,7 +331,12 @@ namespace {
 HOVER_INLINE void decide(Case& one) {
   auto* words = reinterpret_cast<CaseWords*>(&one);
   hover_direct(words);
-  one.arrival.packet.opens() ? hover_decide_syn(words) : hover_decide(words);
+  if (one.arrival.packet.opens()) {
+    hover_retrace_syn(words);
+    hover_decide_syn(words);
+  } else {
+    hover_decide(words);
+  }
   if (one.verdict.errand != Errand::none) hover_hand_over(words);
 }
 
