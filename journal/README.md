@@ -86,6 +86,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [reply-paths](reply-paths.md) | A gate probes the way that its replies take, and relays them if they are lost |
 | [gate-cost](gate-cost.md) | What a SYN and a connection cost |
 | [whole-path](whole-path.md) | What a backend pays for each kind of work, and what made it less |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job with 9 million connections, beside its limit |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What correctness cost a packet, a SYN and a connection |
 | [gate-uploads](gate-uploads.md) | Merge an upload's segments after judging them |
 | [own-calls](own-calls.md) | A host's calls to a service go to a backend that serves it, even if the host has that address |
