@@ -174,6 +174,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 
 | For | Files |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | `nine-million.toml`, `where_time_goes.py` |
 | [announcing](announcing.md) | `announce_waits.py` |
 | [balancing-by-load](balancing-by-load.md) | `balancing.cpp`, `balancing.svg`, `plot_balancing.py` |
 | [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | `zone_claims.cpp` |

@@ -46,7 +46,7 @@ No connection broke, strayed or opened on a draining backend, and a change reach
 - **The limits.** Plain Linux spends [32 µs](../docs/performance.md) of a backend on a connection, so 32 cores could open 9 million in 9 s, and a round trip. That counts nothing for clients or routers, which are other machines in a real fleet.
   A crash needs 0.3 s of missed hellos, and then at worst one of TCP's timeouts of 0.3 s and a round trip. The rack needs the 3 s until its removal is ordered, 0.2 s of CPU and two and a half round trips.
   The flood and the storm cannot end before their last client has dialled and had one round trip.
-- **The times** come from the lab's records of each call. A backend is done when its last client of that phase is.
+- **The times** come from the lab's records of each call. A backend is done when its last client of that phase is. The crash took as long as the longest wait of a moved client.
 - **The cores** are from `perf`, at 13 samples a second on each. A sample is BPF if one of the product's programs is on its stack, and else sending if the kernel's network code is. The rest goes to its process. Controllers and etcd took 1% at most.
   Disk is the kernel's count of waits for I/O, and the queue is from each thread's `schedstat`.
 
@@ -57,7 +57,7 @@ No speed work followed, since 0.6.1 only fixes bugs. These are the places to beg
 | Phase | The obstacle | The measurement |
 | --- | --- | --- |
 | The lost rack | Waiting. `telling_time` spreads every will over 20 s, whatever the fleet could take | Clients came back at about 10,000 a second, where the same machine opened 48,000 a second with a median of 0.07 s |
-| The storm | Busy cores, three quarters of them with the kernel and the lab | No idle time, and about 40 of the product's threads queued for each that ran. On separate machines this may look quite different |
+| The storm | Busy cores, about 70% of them with the kernel and the lab | No idle time, and about 40 of the product's threads queued for each that ran. On separate machines this may look quite different |
 | Connecting | The lab's own pace | The product's BPF and processes took 21% of the cores, or 140 µs for each connection, against plain Linux's 32 in all. So it could not come within twice the limit even with a faster lab |
 | All | Gates' processes cost about as much as all the BPF | 7 to 14% of the cores, or 2 to 4.5 of them, for 180 gates. We did not profile them further |
 
