@@ -521,6 +521,7 @@ These were never fixed. They need programs of 0.3.0 or 0.4.0, which can no longe
 | [repeated_remove_drops_lost_member](repeated_remove_drops_lost_member.md) | A repeated `remove` dropped a lost member without a drain |
 | [repeated_syn_follows_dead_gate](repeated_syn_follows_dead_gate.md) | A repeated SYN goes to a gate that has been dead for over 2 s |
 | [repeating_device_skips_bytes](repeating_device_skips_bytes.md) | A socket skipped the first bytes of a device that repeats its numbers |
+| [repeats_keep_a_dead_path](repeats_keep_a_dead_path.md) | Repeats that were 3.2 s apart kept to one dead path |
 | [replaced_controller_evicts_successor](replaced_controller_evicts_successor.md) | A replaced controller evicted its successor |
 | [reply_link_with_smaller_mtu](reply_link_with_smaller_mtu.md) | Long replies were lost on a narrower way out |
 | [reprieves_die_with_process_and_folder](reprieves_die_with_process_and_folder.md) | A connected phone was refused once its gate had lost its process and its folder |

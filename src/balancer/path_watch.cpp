@@ -1,12 +1,12 @@
 #include "balancer/path_watch.hpp"
 
+#include "balancer/path_turn.hpp"
 #include "fleet/text.hpp"
 
 namespace hover {
 namespace {
 
-constexpr Duration turn_length = 200ms;
-constexpr uint32_t steady_turns = 4;  // Longer than a round of polls in all but large fleets.
+constexpr Duration steady_time = 4 * turn_length;  // Longer than a round of polls in all but large fleets.
 
 // Counts travel as single bytes, so fewer than 256 packets may be counted between two answers.
 constexpr uint32_t samples_per_answer = 128;
@@ -74,7 +74,7 @@ std::optional<Instant> PathWatch::take(BackendId id, const PollAnswer& answer, b
   const bool is_in_doubt = gate.is_suspect || gate.faults.is_unsure();
   // The way to a relay is not measured, so the flows that take it keep moving.
   const bool is_steady = !is_in_doubt && came_directly && !gate.response.detours;
-  entry.steady_until.set(is_steady ? tables_.paths.turn.get() + steady_turns : 0);
+  entry.steady_until.set(is_steady ? path_turn_at(now + steady_time) : 0);
 
   gate.is_on_trial = came_directly && begin_trial(id, now);
   if (gate.is_on_trial) return now + std::max(patience, least_trial_time);
@@ -170,7 +170,7 @@ void PathWatch::hear(Ipv4 peer, const SickPaths& paths, Instant now) {
 }
 
 void PathWatch::tick(Duration elapsed, size_t members, bool is_starved, Instant now) {
-  const auto turn = static_cast<uint32_t>(now.time_since_epoch() / turn_length);
+  const uint32_t turn = path_turn_at(now);
   if (tables_.paths.turn.get() != turn) tables_.paths.turn.set(turn);
   trials_.earn(elapsed);
   news_budget_.earn(elapsed);

@@ -6,6 +6,7 @@
 
 #include "balancer/departure.hpp"
 #include "balancer/path_ledger.hpp"
+#include "balancer/path_turn.hpp"
 #include "fleet/build_packet.hpp"
 #include "fleet/text.hpp"
 
@@ -80,6 +81,15 @@ TEST(Paths, AFlowKeepsItsPathOnlyWhileTheGateConfirmsDelivery) {
   };
   EXPECT_EQ(paths_from(0), 1);
   EXPECT_EQ(paths_from(path_count), path_count);
+}
+
+TEST(Paths, ARepeatLeavesTheLostSegmentsPathThoughItsTimeoutHasDoubled) {
+  for (Instant lost_at = Instant{} + 1h; lost_at < Instant{} + 61min; lost_at += 50ms) {
+    for (const Duration wait : {200ms, 400ms, 800ms, 1000ms, 1600ms, 2000ms, 3000ms, 3200ms, 6400ms, 12'800ms}) {
+      ASSERT_GT(path_turn_at(lost_at + wait), path_turn_at(lost_at));
+      ASSERT_NE(path_turn_at(lost_at + wait) % path_count, path_turn_at(lost_at) % path_count) << wait / 1ms;
+    }
+  }
 }
 
 TEST(Paths, OnlyWhatMustHaveArrivedIsCountedAsLost) {
