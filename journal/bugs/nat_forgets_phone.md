@@ -28,4 +28,12 @@ But we also sent a live server's 20 connections to the balancers for 9 s before 
 In one run a NAT has given the client a new port. In the other, the client's server is up and holds the connection, but is no member: it has yet to be added, or the controllers have lost their disks and will get it back from a backup.
 Every node sees the same packets and the same set. In the second run the connection goes on as soon as that server is added, which may be at any time, so no wait is long enough.
 Nor can the rule be switched off for such times, since no node knows that an operator is about to add a server. A reset there breaks the first promise, and a client that must time out is the lesser harm.
-- **In a later trial** by a model tester, 120 of 120 clients were reset within 3.3 s, through a gate's restart and a silent gate. But of 600 on two balancers, 11 were untold after 45 s. The queue of 64 is the suspect, and that is untraced.
+- **In a later trial** by a model tester, 120 of 120 clients were reset within 3.3 s, through a gate's restart and a silent gate. But of 600 on two balancers, 11 were untold after 45 s. The queue of 64 was the suspect, but see below.
+
+## Two phones in one cell
+
+- **How it showed:** In CI the test once failed with 18 clients reset and 2 silent after 15 s.
+- **Cause:** To tell that a segment has come again, a balancer kept one name in each of 16,384 cells. Two phones that shared a cell and repeated in step pushed each other out, so neither was ever searched for. They got free only if their order changed. With 20 phones on three balancers, a pair shares a cell in one run of 260.
+- **Fix:** The same memory is now 2,048 buckets of eight names, and the oldest goes first.
+- **Test:** `NewPort.PhonesThatRepeatInStepAreAllTold`, in which 8 of 300 were never told before. With the old rule and only 32 cells, the lab's test failed 5 runs of 11, three of them with just 2 silent. With the real size, 10 runs of 240 phones and 30 s all passed, so in a lab most pairs do get free.
+- **What is left:** Only 64 clients wait for a search at each balancer. The others need another retransmission, and those grow rarer. Shared cells would catch about 11 of that trial's 600, but the queue may have had a part, and we did not repeat it.

@@ -15,11 +15,20 @@ uint64_t name_of(FlowHash hash, const Orphan& segment) { return remix(hash.bits 
 
 void FormerPorts::suspect(const Orphan& segment) {
   if (segment.timestamp_echo == 0) return;
-  const FlowHash name{name_of(hash_flow(tables_.key, segment.flow), segment)};
-  const bool comes_again = std::exchange(seen_[name.low() % seen_.size()], name.high()) == name.high();
+  const bool comes_again = note_seen({name_of(hash_flow(tables_.key, segment.flow), segment)});
   const auto is_same = [&](const Orphan& other) { return other.flow == segment.flow; };
   if (comes_again && suspects_.size() < most_suspects && std::ranges::none_of(suspects_, is_same))
     suspects_.push_back(segment);
+}
+
+// Returns whether the name was there already. With one name to a bucket, two phones that repeat in step would push each
+// other out for ever.
+bool FormerPorts::note_seen(FlowHash name) {
+  Bucket& bucket = seen_[name.low() % seen_.size()];
+  if (std::ranges::find(bucket, name.high()) != bucket.end()) return true;
+  std::ranges::rotate(bucket, bucket.end() - 1);
+  bucket.front() = name.high();
+  return false;
 }
 
 void FormerPorts::tick() {

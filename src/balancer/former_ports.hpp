@@ -28,13 +28,15 @@ class FormerPorts {
     BackendId gate{};
     Orphan segment;
   };
+  using Bucket = std::array<uint32_t, 8>;  // Parts of segments' hashes, the newest first.
 
+  [[nodiscard]] bool note_seen(FlowHash name);
   void try_port(const Orphan& segment, uint16_t port);
 
   const Tables& tables_;
   const ClaimIndex& claims_;
   Poller& poller_;
-  std::vector<uint32_t> seen_ = std::vector<uint32_t>(1 << 14);  // Parts of segments' hashes.
+  std::vector<Bucket> seen_ = std::vector<Bucket>(1 << 11);
   std::deque<Orphan> suspects_;
   uint32_t next_port_ = 0;  // For the first of them.
   std::deque<Asked> asked_;

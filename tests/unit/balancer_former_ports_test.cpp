@@ -39,6 +39,25 @@ TEST_F(NewPort, ASegmentThatComesAgainDrawsAResetFromItsOldGate) {
   EXPECT_TRUE(told.tracked);
 }
 
+// Among so many, some share a place in the balancer's memory, and their segments come in turn.
+TEST_F(NewPort, PhonesThatRepeatInStepAreAllTold) {
+  std::vector<Segment> untold;
+  for (uint32_t phone = 1; phone <= 300; ++phone) {
+    Segment& one = untold.emplace_back(segment(phone));
+    own(owner, one);
+    one.timestamp = Segment::Timestamp{1, Stamp{backend_id(owner)}.write(hash_of(one))};
+    one.source_port = 65'535;
+  }
+  for (int copy = 0; copy < 10; ++copy) {
+    for (const Segment& one : untold) send(one);
+    run_for(4s);
+    std::erase_if(untold, [&](const Segment& one) {
+      return std::ranges::count(gates[owner].orphans, flow_of(one), &Orphan::flow) != 0;
+    });
+  }
+  EXPECT_EQ(untold.size(), 0);
+}
+
 TEST_F(NewPort, ButNotUnlessItsNumbersAreThatConnections) {
   for (const Ownership ownership : {Ownership::none, Ownership::unsure}) {
     gates[owner].judge = [=](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = ownership}; };
