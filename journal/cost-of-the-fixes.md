@@ -96,3 +96,5 @@ A gate of the default size needs about 22 MB more by calculation, nearly all for
 | --- | --- | --- |
 | Clients that dial a backend as it crashes, of 1,800 calls in one run | 72 wait 1 s | 21 wait 3 s |
 | A client without timestamps whose port's last client has a late segment | Waits 2 s | Waits 2 s, or [15 to 32 s](two-phones.md#outliving-every-late-packet) if it sends no duplicate SACKs |
+
+[The main job with 9 million connections](where-the-time-goes.md#other-builds) compares memory and waits too, and covers the fixes up to daa71f7a. The costs of single fixes are in [their files](bugs/README.md).

@@ -419,3 +419,13 @@ None showed a wrong byte, a double read, a stray, a lost change or a new connect
 | 10, 21 | One stall and one hang, untraced |
 
 The tester had no time for these leads to second answers: SYNs beyond a balancer's `recent_attempts`, detoured offers whose relay changes, a restart beside a silent gate, a lossy balancer that disagrees on health, and a forced removal that is quickly undone.
+
+Twelve more seeds ran on 72f90d3b, which lacks only two small fixes of the release, with four cores each. **Two held.** Again none showed a wrong byte, a double read, a stray, a lost change, a wrong pool or a new connection on a draining backend.
+
+| Seeds, after 62000 | Result. Only the resets were looked into |
+| --- | --- |
+| 2, 6 | Held |
+| 4, 12, with upgrades | 6 and 5 resets in the first 22 s, before the upgrade's end. A fleet of 0.6.0 alone showed the same kinds with those seeds, so we take them for its bugs |
+| 4, 5, 7 to 12 | Clients that had been answered twice hung, stalled or were not reset: 1 to 9 in each |
+| 1, 3, 5, 7, 10, 11 | Others hung, stalled or were never greeted: 2 to 10 in each, most of them behind the NAT or on a backend |
+| 7, 9 | 6 clients in each were not reset after a reboot. All but one had never been accepted |
