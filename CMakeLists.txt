@@ -23,7 +23,7 @@ if(HOVER_SANITIZE)
   # clang 19 blames the caller of std::stable_sort for a deprecated call inside libstdc++ 12. g++ still warns of ours.
   add_compile_options(-Wno-deprecated-declarations)
   # Optimising instrumented Beast takes minutes.
-  set_source_files_properties(src/os/http_client.cpp src/os/http_server.cpp PROPERTIES COMPILE_OPTIONS -O0)
+  set_source_files_properties(src/os/http/http_client.cpp src/os/http/http_server.cpp PROPERTIES COMPILE_OPTIONS -O0)
 endif()
 
 find_package(absl REQUIRED)

@@ -34,7 +34,7 @@ With the rules below, the two scenarios gave 5.0% and 4.7%, and no backend was s
 - **A health check counts neither way.** That is a connection which its client closes first, with no byte in either direction. If it counted as served, it would hide a server that does hang up.
 - **A one-way door serves nobody, and so do all of its pool.** A message that gets no reply looks like a hang-up, so only the comparison can tell them apart. While nine in ten of the last half minute's connections were hung up on, one that lasts unanswered does not count as served either. So a stall of up to 3 s puts no other backend behind.
 - **A stalled queue serves nobody.** Connections do not age while the oldest in the accept queue stays the same.
-- **A door is mute only by its own past** (`gate/mute_watch.hpp`), which a flood cannot change. Either under half of its usual handshakes finish, while it answers fewer than four SYNs for each of those. Or none finishes, for 2 s from an answered SYN and for 16 times its usual gap.
+- **A door is mute only by its own past** (`gate/health/mute_watch.hpp`), which a flood cannot change. Either under half of its usual handshakes finish, while it answers fewer than four SYNs for each of those. Or none finishes, for 2 s from an answered SYN and for 16 times its usual gap.
 - **Only a balancer's word ends a trial.**
 
 ## What failed

@@ -2,7 +2,7 @@
 
 [Format 1](merging-histories.md) dated a request that found things as it asked only if the store suspected a loss. But a store cannot always know: every disk and balancer may be equally old.
 Each guess about when to suspect one was broken by a tester ([old_disks_undo_requests](bugs/old_disks_undo_requests.md), [undrain_after_old_disks](bugs/undrain_after_old_disks.md)).
-In format 2 a request writes every field that it names, with a new date (`control/edit.cpp`). The controllers keep no footing, doubt or blindness, and never wait for a silent balancer.
+In format 2 a request writes every field that it names, with a new date (`control/changes/edit.cpp`). The controllers keep no footing, doubt or blindness, and never wait for a silent balancer.
 
 ## What it costs
 

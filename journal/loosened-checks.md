@@ -39,7 +39,7 @@ For each it asked whether the old rule demanded something that no design could g
 
 ## The firewall and the splices
 
-Most real backends have a firewall, so most real connections are spliced, and no simulated fault had met one. The steps and the arithmetic are in `packet/gate/splice.hpp`, which the simulation now runs. The code that keeps
+Most real backends have a firewall, so most real connections are spliced, and no simulated fault had met one. The steps and the arithmetic are in `packet/gate/tcp/splice.hpp`, which the simulation now runs. The code that keeps
 splices in BPF maps cannot run there, so `simulation/splices.cpp` is its twin. The real-kernel unit tests cover what the twin leaves out: SYN proxies, delayed answers, SACK and scaled windows.
 
 The former firewall checked only the last ACK of a handshake. This one checks every segment against the handshake that it saw. A stream's bytes used to depend on its sender's first number, which a splice changes, so they now depend on the phone's.

@@ -9,7 +9,7 @@ process with 1% of a core read as ready. A balancer that lost 30% of its packets
 
 ## The rule
 
-Each balancer measures the gates to which it has no way, and its own loss (`balancer/self_check.cpp`). A peer does better if it gets traffic and delivers more: it reaches the same gates and more, loses under half as much, or delivers most packets where the other does not.
+Each balancer measures the gates to which it has no way, and its own loss (`balancer/withdrawal/self_check.cpp`). A peer does better if it gets traffic and delivers more: it reaches the same gates and more, loses under half as much, or delivers most packets where the other does not.
 The first draft lacked the last case, and kept a balancer in for the one gate on its island (`test_withdrawn_balancer_joins_island.py`).
 "Better" is a strict order, so the best balancers stay. A balancer leaves if `3 * better >= delivered * balancers` (`must_leave`).
 In a quiet fleet, [one better peer is enough](bugs/cut_majority_stays.md) for a balancer that has lost a gate.

@@ -20,7 +20,7 @@ Only the chosen option was built. The others were judged by what we know of Linu
 `Tenancy` lists the *far doors*: the ports, at the host's addresses, to which the fleet sends this backend no phones. That
 includes a pool with 0%, and every door of a gate that is no member. An address with a far door gets a local route whose source is the host's own address.
 
-The filter (`src/bpf/gate/own_calls.hpp`) sends a SYN for a far door out by the main table. It does the same with any other
+The filter (`src/bpf/gate/own_calls/own_calls.hpp`) sends a SYN for a far door out by the main table. It does the same with any other
 segment whose far end is not on the host. So calls that were open before the address came need no list.
 
 A reply has one of the host's own addresses as its source, which IPv4 and a firewall's reverse-path check both refuse.

@@ -47,7 +47,7 @@ Behind a stateful firewall with no limit, at a round trip of 100 ms. Seconds and
 | BBR, 8 MB | 1.8/383, 1.1/1 | 13.2/0, 12.9/0 | 1.1/1, 1.1/1 |
 | CUBIC, 2 MB, one segment in 50 late by 8 ms | 1.1/2, 0.9/2 | 17.2/244, 16.5/204 | 0.9/2, 0.9/2 |
 
-Ten times a second the gate asks nftables whether its rules have changed, and if so lists them (`src/os/firewall_watch.cpp`). That covers `iptables-nft`. To conntrack the second SYN belongs to an established connection,
+Ten times a second the gate asks nftables whether its rules have changed, and if so lists them (`src/os/net/firewall_watch.cpp`). That covers `iptables-nft`. To conntrack the second SYN belongs to an established connection,
 so the walk ends at the rule that accepts those. A limit for another protocol or port, or on logging alone, does not count.
 
 A refused phone is a broken connection, and a slow download is not. So every doubt means one SYN: tables of `iptables-legacy`, a queue to user space, or any limit at all if the SYN meets a verdict map or a rule that stops tracking.

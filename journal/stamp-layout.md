@@ -13,7 +13,7 @@ not stamps, and a packet strayed whenever that claim was late.
 
 ## The layout
 
-The stamp is no clock at all. It counts the socket's timeouts, which is all that the kernel needs an echo to tell apart, and `src/packet/gate/echo.hpp` turns it back into a time.
+The stamp is no clock at all. It counts the socket's timeouts, which is all that the kernel needs an echo to tell apart, and `src/packet/gate/tcp/echo.hpp` turns it back into a time.
 
 | Count | Check | A foreign value names one of 1,800 members | Steps that a phone may miss |
 | --- | --- | --- | --- |

@@ -19,7 +19,7 @@ If two backends answer copies of one SYN, a Linux NAT follows the second answer 
 | Tell all balancers where each SYN went | 96 messages for each SYN, and a flood multiplies them |
 | Let the slot's former gate be the witness | Chosen |
 
-Both copies pass the former gate: the newer balancer offers the SYN there, and the older one places it there. So the gate remembers for 4 s each SYN that it has bounced, and by which balancer (`src/packet/gate/passed_syns.hpp`).
+Both copies pass the former gate: the newer balancer offers the SYN there, and the older one places it there. So the gate remembers for 4 s each SYN that it has bounced, and by which balancer (`src/packet/gate/handshake/passed_syns.hpp`).
 It drops a copy from any other balancer, unless both only offered it. That also covers a SYN that a full queue or a draining gate bounced, and makes it safe to [pass SYNs on](shares-and-reuse.md) for the shares' sake.
 
 Bouncing the copy would not do, since a balancer with another table would place it on a third backend. Dropping costs a phone up to 4 s, if its first answer was lost and its balancer changed between the tries.
@@ -105,7 +105,7 @@ A router can move a flow although no balancer has come or gone, as when it chang
 | Tell the peers of each SYN that went to a gate, once that is silent | It needs a scan of 8 MB for each gate, and races with a peer that notices first |
 | **Hold such a SYN, and ask the peers** | |
 
-Each peer says whether it awaits a gate's answer to that SYN (`src/balancer/syn_search.cpp`). One yes drops it, and the last no places it. A peer that is down, or runs 0.6.0, is waited for for 0.1 s.
+Each peer says whether it awaits a gate's answer to that SYN (`src/balancer/placement/syn_search.cpp`). One yes drops it, and the last no places it. A peer that is down, or runs 0.6.0, is waited for for 0.1 s.
 At first only a peer with a yes replied, so each SYN waited 0.1 s, and three tests of the 2 s in promise 5 failed. The questions have a budget of 10,000 a second, which is 200 SYNs with 48 balancers. Beyond it the SYNs are dropped for those 2 s.
 
 ## A balancer that starts
@@ -119,7 +119,7 @@ A slot's mark says who had it before. That says nothing when [a door's split cha
 A pool whose last backend was drained had no slots to mark at all.
 
 More marks would have cost the BPF program stack, and still missed a second change. So the packet path only learns that a part of a door's draws, or a pool's size, has changed, and refers those SYNs to the control thread.
-That keeps the last four splits and tables whole for 8 s (`src/balancer/former_choices.cpp`). A backend that has changed pool is offered its former slots' SYNs too.
+That keeps the last four splits and tables whole for 8 s (`src/balancer/placement/former_choices.cpp`). A backend that has changed pool is offered its former slots' SYNs too.
 
 ## Gates that are lost
 

@@ -8,7 +8,7 @@ Model testers found resets after two kinds of acknowledged request, and reading 
 
 ## The design
 
-`Warrant` (`src/control/warrant.hpp`) is what one set lets one gate close. The notary signs only what it allows. `GateWatch` compares each version's warrant with the last, and notes when it narrows.
+`Warrant` (`src/control/drain/warrant.hpp`) is what one set lets one gate close. The notary signs only what it allows. `GateWatch` compares each version's warrant with the last, and notes when it narrows.
 An answer waits until each gate concerned has applied that version, or 3 s have passed. A new way of ending connections must be put in the warrant to work at all, and then gets its wait for nothing.
 
 | Which gates an answer waits for | Verdict |
@@ -34,5 +34,5 @@ A gate can [miss all of a service's closing](bugs/gate_misses_a_services_closing
 ## The last instant
 
 A gate looks at the clock and then makes one system call to close a batch. If it is paused between the two, it would close that batch however late it woke.
-We first took that for unavoidable, short of closing sockets from a BPF iterator. But a thread handles its signals before it runs again. So a timer is set for the word's end, and its signal empties the request (`src/os/fuse.hpp`).
+We first took that for unavoidable, short of closing sockets from a BPF iterator. But a thread handles its signals before it runs again. So a timer is set for the word's end, and its signal empties the request (`src/os/sockets/fuse.hpp`).
 A call that has entered the kernel in time still finishes its batch.

@@ -5,7 +5,7 @@
 #include <charconv>
 #include <span>
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "lab/bench/bench.hpp"
 #include "lab/bench/scale.hpp"
 #include "lab/fleet/role.hpp"

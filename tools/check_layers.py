@@ -25,15 +25,14 @@ LAYERS = [
     ["lab"],
 ]
 ROW_OF = {folder: row for row, folders in enumerate(LAYERS) for folder in folders}
-PART_OF = {"fleet/records": "fleet", "lab/bench/whole_path": "lab/bench"}
 GENERATED = "embedded"
 PROJECT_INCLUDE = re.compile(r'\s*#\s*include\s*"([^"]+)"')
 
 
 def layer_of(file: Path) -> str:
-    """A subfolder named `upgrade` holds what speaks to the last release, and counts as part of its parent."""
-    folder = str(file.parent).removeprefix("src/").removesuffix("/upgrade")
-    return PART_OF.get(folder, folder)
+    """A subfolder that is not a layer counts as part of its parent."""
+    folders = [str(folder).removeprefix("src/") for folder in file.parents]
+    return next((folder for folder in folders if folder in ROW_OF), folders[0])
 
 
 def violations(root: Path) -> Iterator[str]:

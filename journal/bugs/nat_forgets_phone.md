@@ -3,7 +3,7 @@
 - **Found by:** A model tester.
 - **How it showed:** A NAT gave 20 idle phones new ports. Plain Linux resets such a phone at once. Behind the fleet they retransmit until they time out.
 - **Cause:** A reset needs evidence that some backend opened the connection, and none opened this 5-tuple.
-- **Fix, for clients with stamps:** If a segment that nothing speaks for comes again, its balancer tries the echo under all 65,536 ports (`balancer/former_ports.cpp`). It looks for one under which the echo is the stamp of a gate that claims that 5-tuple, and asks that gate whether the segment's numbers are its connection's. If so, that gate resets the client at its new port. All 20 are now reset within about 2 s.
+- **Fix, for clients with stamps:** If a segment that nothing speaks for comes again, its balancer tries the echo under all 65,536 ports (`balancer/resets/former_ports.cpp`). It looks for one under which the echo is the stamp of a gate that claims that 5-tuple, and asks that gate whether the segment's numbers are its connection's. If so, that gate resets the client at its new port. All 20 are now reset within about 2 s.
   A stranger would have to match a stamp, a claim and both numbers of a connection from its own address. No message is new, so gates of 0.6.0 take part.
 - **Cost:** A search takes a quarter of the ports in each tick that is on time, so a balancer tells 25 clients a second. A flood that repeats its fakes can use that up, but can take no more CPU.
 - **What is left:** A client without stamps, or with a new address, or whose server has closed the connection meanwhile. Every kind of evidence is keyed by the flow's hash, which the new port changes. The stamp's check and the cookie's mask then read as noise, and no claim, entry or grave is found.

@@ -12,7 +12,7 @@
 - **How it showed:** The test failed 4 runs of 7, and later 5 of 6, with 8 to 26 of 120 phones broken. We marked it as a known issue, which was wrong: it had passed before.
 - **Cause:** A balancer made the offers only if it had some claim when it caught up. But a gate with over 217 claims first sends an outline, which is enough to catch up on and leaves handshakes out.
   So the first fix had seldom worked in a fleet of any size. The test's gates were near that number, and by our count 1aa461f2 took the full one over it. Nor were offers made for SYNs that came before the balancer was ready.
-- **Fix:** A balancer counts as new from its start, until it has all the claims and finds none. It holds a SYN until the claims of that bucket have come (`src/balancer/early_syns.hpp`).
+- **Fix:** A balancer counts as new from its start, until it has all the claims and finds none. It holds a SYN until the claims of that bucket have come (`src/balancer/placement/early_syns.hpp`).
 - **Test:** The same one, unchanged, and `EarlySynTest`, three of whose cases fail without the fix.
 - **Cost:** A starting balancer's SYNs wait for the claims. After 0.75 s they are dropped, and their clients try again.
 - **Wrong guesses:** We suspected df95d6fd and three later commits. Our first version also waited for a gate that had missed all its polls, and a unit test caught that.

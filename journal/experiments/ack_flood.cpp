@@ -2,7 +2,7 @@
 // phones that move to it meanwhile. Time is simulated; the decision and the allowances are the product's.
 #include <fmt/format.h>
 
-#include "balancer/allowances.hpp"
+#include "balancer/floods/allowances.hpp"
 #include "lab/bench/workload.hpp"
 #include "os/files.hpp"
 #include "packet/balancer/decide.hpp"

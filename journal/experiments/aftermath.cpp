@@ -9,16 +9,16 @@
 
 #include "cli/keyring.hpp"
 #include "daemon/config.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/brakes.hpp"
 #include "lab/fleet/child.hpp"
 #include "lab/fleet/sandbox.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "lab/scenario/random.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

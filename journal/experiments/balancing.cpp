@@ -8,7 +8,7 @@
 #include <ctime>
 
 #include "../../tests/support/pool_cases.hpp"
-#include "balancer/claim_index.hpp"
+#include "balancer/claims/claim_index.hpp"
 #include "os/files.hpp"
 #include "packet/claim.hpp"
 

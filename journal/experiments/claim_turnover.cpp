@@ -5,9 +5,9 @@
 
 #include <random>
 
-#include "balancer/claim_index.hpp"
-#include "balancer/steering.hpp"
-#include "fleet/maglev.hpp"
+#include "balancer/claims/claim_index.hpp"
+#include "balancer/placement/steering.hpp"
+#include "fleet/set/maglev.hpp"
 #include "os/files.hpp"
 
 using namespace hover;

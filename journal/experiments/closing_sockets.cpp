@@ -9,8 +9,8 @@
 
 #include <thread>
 
-#include "fleet/text.hpp"
-#include "os/tcp_sockets.hpp"
+#include "fleet/base/text.hpp"
+#include "os/net/tcp_sockets.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

@@ -1,7 +1,7 @@
 // What a request costs a controller: the time to rule on it and apply it, and the bytes of its commit.
 #include <chrono>
 
-#include "control/draft.hpp"
+#include "control/changes/draft.hpp"
 
 namespace hover {
 namespace {

@@ -9,7 +9,7 @@
 #include <random>
 #include <vector>
 
-#include "fleet/maglev.hpp"
+#include "fleet/set/maglev.hpp"
 #include "packet/claim.hpp"
 
 namespace hover {

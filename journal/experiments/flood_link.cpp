@@ -6,10 +6,10 @@
 #include <random>
 #include <thread>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
-#include "os/routing.hpp"
-#include "os/socket.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
+#include "os/net/routing.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 
 int main(int count, char** words) {

@@ -15,7 +15,7 @@
 #include <utility>
 #include <vector>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 #include "packet/hash.hpp"
 
 namespace hover {

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "balancer/balancer.hpp"
-#include "fleet/text.hpp"
-#include "gate/claim_log.hpp"
+#include "fleet/base/text.hpp"
+#include "gate/claims/claim_log.hpp"
 #include "os/files.hpp"
 // NOLINTNEXTLINE(bugprone-suspicious-include): MACs would be much of the time, and nothing here is timed.
 #include "../../tests/simulation/cheap_crypto.cpp"

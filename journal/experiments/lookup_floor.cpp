@@ -3,10 +3,10 @@
 
 #include <deque>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/scale_puppets.hpp"
 #include "lab/fleet/sandbox.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

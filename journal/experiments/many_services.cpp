@@ -4,13 +4,13 @@
 
 #include <random>
 
-#include "balancer/health.hpp"
+#include "balancer/health/health.hpp"
 #include "bpf/balancer/pulse.hpp"
-#include "daemon/balancer/xdp_engine.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include "daemon/balancer/engines/xdp_engine.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
 #include "os/wait.hpp"
-#include "packet/stamp.hpp"
+#include "packet/tcp/stamp.hpp"
 
 namespace hover {
 namespace {

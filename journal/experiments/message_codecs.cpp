@@ -1,7 +1,7 @@
 // Bytes and nanoseconds of the commonest messages, positional against tagged (journal/tagged-messages.md).
 #include <fmt/core.h>
 
-#include "fleet/message_body.hpp"
+#include "fleet/channel/message_body.hpp"
 
 namespace hover {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <malloc.h>
 
-#include "fleet/holdings.hpp"
+#include "fleet/set/holdings.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"

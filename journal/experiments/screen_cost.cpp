@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
-#include "balancer/range_table.hpp"
-#include "fleet/holdings.hpp"
+#include "balancer/floods/range_table.hpp"
+#include "fleet/set/holdings.hpp"
 #include "lab/bench/contender.hpp"
 #include "os/wait.hpp"
 

@@ -4,7 +4,7 @@
 //   push  puppet balancers greet the controllers and are sent deltas: the design that ships
 //   etcd  puppet balancers watch etcd's records, and make a linearizable read twice a second: the design that lost
 //   real  real balancers run; this program is their router, and hears which set each has built its table from
-#include "os/http_stream.hpp"
+#include "os/http/http_stream.hpp"
 
 #include <algorithm>
 #include <boost/asio/read_until.hpp>
@@ -15,11 +15,11 @@
 #include <thread>
 
 #include "daemon/config.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/set_exchange.hpp"
-#include "fleet/text.hpp"
-#include "os/base64.hpp"
-#include "os/udp.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/set/set_exchange.hpp"
+#include "fleet/base/text.hpp"
+#include "os/http/base64.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/upgrade/etcd.hpp"
 #include "os/wait.hpp"
 

@@ -13,9 +13,9 @@
 #include <map>
 #include <sstream>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 #include "lab/bench/contender.hpp"
-#include "packet/balancer/screen.hpp"
+#include "packet/balancer/floods/screen.hpp"
 
 namespace hover::lab {
 namespace {

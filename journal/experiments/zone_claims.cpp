@@ -10,10 +10,10 @@
 
 #include <random>
 
-#include "balancer/claim_index.hpp"
-#include "balancer/steering.hpp"
+#include "balancer/claims/claim_index.hpp"
+#include "balancer/placement/steering.hpp"
 #include "daemon/balancer/work_gang.hpp"
-#include "fleet/maglev.hpp"
+#include "fleet/set/maglev.hpp"
 #include "os/files.hpp"
 #include "os/wait.hpp"
 #include "packet/balancer/decide.hpp"

@@ -10,17 +10,17 @@
 #include <thread>
 
 #include "bpf/frame.hpp"
-#include "daemon/gate/preflight.hpp"
+#include "daemon/gate/host/preflight.hpp"
 #include "embedded/echo_phone_bpf.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/contender.hpp"
 #include "lab/bench/echo_phone.hpp"
 #include "lab/bench/running_gate.hpp"
 #include "lab/fleet/steady_time.hpp"
-#include "os/routing.hpp"
-#include "os/socket.hpp"
-#include "os/traffic_control.hpp"
+#include "os/net/routing.hpp"
+#include "os/sockets/socket.hpp"
+#include "os/net/traffic_control.hpp"
 
 namespace hover::lab {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::lab {
 

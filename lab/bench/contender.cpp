@@ -3,10 +3,10 @@
 #include <bpf/bpf.h>
 #include <sched.h>
 
-#include "balancer/allowances.hpp"
+#include "balancer/floods/allowances.hpp"
 #include "balancer/balancer.hpp"
 #include "bpf/balancer/pulse.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

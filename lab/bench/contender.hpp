@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "daemon/balancer/xdp_engine.hpp"
+#include "daemon/balancer/engines/xdp_engine.hpp"
 #include "lab/bench/workload.hpp"
 
 namespace hover::lab {

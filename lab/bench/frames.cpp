@@ -1,7 +1,7 @@
 #include "lab/bench/frames.hpp"
 
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::lab {
 namespace {

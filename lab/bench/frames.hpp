@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "lab/bench/draw.hpp"
 
 namespace hover::lab {

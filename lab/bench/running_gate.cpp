@@ -4,9 +4,9 @@
 #include <thread>
 
 #include "daemon/node_loop.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/dependant.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover::lab::site {
 

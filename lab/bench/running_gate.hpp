@@ -2,10 +2,10 @@
 #pragma once
 
 #include "daemon/config.hpp"
-#include "fleet/set_exchange.hpp"
+#include "fleet/set/set_exchange.hpp"
 #include "lab/fleet/child.hpp"
 #include "lab/fleet/net_namespace.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 
 namespace hover::lab::site {
 

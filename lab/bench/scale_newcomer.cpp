@@ -1,7 +1,7 @@
 // What phones without stamps wait at a balancer that has only just become ready.
 #include <queue>
 
-#include "fleet/ports.hpp"
+#include "fleet/base/ports.hpp"
 #include "lab/bench/scale_subject.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/steady_time.hpp"

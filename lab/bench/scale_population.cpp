@@ -4,8 +4,8 @@
 #include <set>
 #include <thread>
 
-#include "fleet/maglev.hpp"
-#include "gate/claim_snapshot.hpp"
+#include "fleet/set/maglev.hpp"
+#include "gate/claims/claim_snapshot.hpp"
 #include "lab/bench/scale_puppets.hpp"
 
 namespace hover::lab {

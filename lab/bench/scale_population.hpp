@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fleet/messages.hpp"
+#include "fleet/messages/messages.hpp"
 #include "packet/hash.hpp"
 
 namespace hover::lab {

@@ -4,18 +4,18 @@
 
 #include <deque>
 
-#include "balancer/rota.hpp"
-#include "fleet/ports.hpp"
+#include "balancer/health/rota.hpp"
+#include "fleet/base/ports.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/view.hpp"
-#include "fleet/set_exchange.hpp"
-#include "fleet/text.hpp"
-#include "gate/claim_log.hpp"
+#include "fleet/set/set_exchange.hpp"
+#include "fleet/base/text.hpp"
+#include "gate/claims/claim_log.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/net_namespace.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
-#include "packet/balancer/router_probes.hpp"
+#include "packet/balancer/paths/router_probes.hpp"
 
 namespace hover::lab {
 namespace {

@@ -1,15 +1,15 @@
 // What each role is put through.
 #include <boost/json.hpp>
 
-#include "balancer/questions.hpp"
+#include "balancer/lookups/questions.hpp"
 #include "cli/api_client.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/scale_subject.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/scenario/random.hpp"
-#include "os/spread_sender.hpp"
+#include "os/sockets/spread_sender.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

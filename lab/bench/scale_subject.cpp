@@ -3,7 +3,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "os/wait.hpp"
 

@@ -1,9 +1,9 @@
 // How the benchmark sends a real process phones' packets and questions.
 #pragma once
 
-#include "fleet/build_packet.hpp"
+#include "fleet/base/build_packet.hpp"
 #include "lab/bench/scale_puppets.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 #include "packet/tunnel.hpp"
 

@@ -5,9 +5,9 @@
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "lab/scenario/random.hpp"
-#include "os/spread_sender.hpp"
+#include "os/sockets/spread_sender.hpp"
 #include "os/wait.hpp"
-#include "packet/stamp.hpp"
+#include "packet/tcp/stamp.hpp"
 
 namespace hover::lab {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "daemon/balancer/socket_engine.hpp"
+#include "daemon/balancer/engines/socket_engine.hpp"
 #include "lab/bench/rate.hpp"
 #include "lab/fleet/net_namespace.hpp"
 

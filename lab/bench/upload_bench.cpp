@@ -8,16 +8,16 @@
 #include <future>
 
 #include "embedded/upload_wire_bpf.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/contender.hpp"
 #include "lab/bench/cpu_clocks.hpp"
 #include "lab/bench/running_gate.hpp"
 #include "lab/bench/upload_wire.hpp"
 #include "lab/fleet/steady_time.hpp"
-#include "os/routing.hpp"
-#include "os/socket.hpp"
+#include "os/net/routing.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
-#include "os/xdp.hpp"
+#include "os/net/xdp.hpp"
 
 namespace hover::lab {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <span>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::lab {
 

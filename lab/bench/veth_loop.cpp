@@ -9,12 +9,12 @@
 #include <list>
 
 #include "embedded/reflector_bpf.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/rate.hpp"
 #include "lab/fleet/child.hpp"
 #include "lab/fleet/net_namespace.hpp"
-#include "os/routing.hpp"
-#include "os/xdp.hpp"
+#include "os/net/routing.hpp"
+#include "os/net/xdp.hpp"
 #include "packet/checksum.hpp"
 
 namespace hover::lab {

@@ -3,8 +3,8 @@
 #include <cmath>
 #include <set>
 
-#include "balancer/claim_index.hpp"
-#include "balancer/tracking.hpp"
+#include "balancer/claims/claim_index.hpp"
+#include "balancer/lookups/tracking.hpp"
 #include "packet/balancer/decide.hpp"
 
 namespace hover::lab {

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "balancer/steering.hpp"
+#include "balancer/placement/steering.hpp"
 #include "lab/bench/frames.hpp"
 #include "packet/parse.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/fleet/layout.hpp"
 #include "packet/checksum.hpp"
 

@@ -10,7 +10,7 @@
 
 #include <optional>
 
-#include "fleet/build_packet.hpp"
+#include "fleet/base/build_packet.hpp"
 #include "lab/check/records.hpp"
 
 namespace hover::lab {

@@ -1,6 +1,6 @@
 #include "lab/check/panel.hpp"
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover::lab {
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover::lab {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <mutex>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::lab {
 

@@ -3,7 +3,7 @@
 // of this machine's partitions, which is right: a router's peers on other machines are cut off there.
 #pragma once
 
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 
 namespace hover::lab {
 

@@ -12,7 +12,7 @@
 #include <fstream>
 #include <utility>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 #include "lab/fleet/stream.hpp"
 #include "os/process.hpp"
 

@@ -1,6 +1,6 @@
 #include "lab/fleet/disks.hpp"
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 #include "lab/fleet/child.hpp"
 
 namespace hover::lab {

@@ -6,7 +6,7 @@
 #include <array>
 #include <sstream>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover::lab {
 namespace {

@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "lab/fleet/layout.hpp"
 #include "os/fd.hpp"
 

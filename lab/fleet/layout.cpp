@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::lab {
 namespace {

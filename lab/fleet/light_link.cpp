@@ -1,6 +1,6 @@
 #include "lab/fleet/light_link.hpp"
 
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 #include "packet/bytes.hpp"
 
 namespace hover::lab {

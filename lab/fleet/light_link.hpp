@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "fleet/codec.hpp"
-#include "os/udp.hpp"
+#include "fleet/base/codec.hpp"
+#include "os/sockets/udp.hpp"
 
 namespace hover::lab {
 

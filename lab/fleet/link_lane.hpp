@@ -5,7 +5,7 @@
 #include <deque>
 #include <mutex>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "lab/fleet/lab_clock.hpp"
 
 namespace hover::lab {

@@ -13,14 +13,14 @@
 #include <thread>
 
 #include "embedded/link_exit_bpf.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/fleet/child.hpp"
 #include "lab/fleet/link_exit.hpp"
 #include "lab/fleet/return_path.hpp"
 #include "lab/fleet/tasks.hpp"
-#include "os/host_facts.hpp"
-#include "os/socket.hpp"
-#include "os/traffic_control.hpp"
+#include "os/net/host_facts.hpp"
+#include "os/sockets/socket.hpp"
+#include "os/net/traffic_control.hpp"
 
 namespace hover::lab {
 namespace {

@@ -9,7 +9,7 @@
 #include "lab/fleet/child.hpp"
 #include "lab/fleet/return_path.hpp"
 #include "lab/fleet/tasks.hpp"
-#include "os/host_facts.hpp"
+#include "os/net/host_facts.hpp"
 
 namespace hover::lab {
 namespace {

@@ -4,8 +4,8 @@
 #include <random>
 #include <thread>
 
-#include "control/rebalancer.hpp"
-#include "fleet/text.hpp"
+#include "control/placement/rebalancer.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/fleet/tasks.hpp"
 
 namespace hover::lab {

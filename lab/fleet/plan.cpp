@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover::lab {
 

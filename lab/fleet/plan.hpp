@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "lab/fleet/layout.hpp"
 #include "lab/scenario/scenario.hpp"
 

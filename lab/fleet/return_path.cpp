@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bpf/frame.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/fleet/layout.hpp"
 #include "packet/tunnel.hpp"
 

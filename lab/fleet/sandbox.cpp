@@ -17,7 +17,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 #include "lab/fleet/child.hpp"
 #include "lab/fleet/stream.hpp"
 

@@ -1,6 +1,6 @@
 #include "lab/fleet/shortcuts.hpp"
 
-#include "os/traffic_control.hpp"
+#include "os/net/traffic_control.hpp"
 
 namespace hover::lab {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::lab {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "os/fd.hpp"
 
 namespace hover::lab {

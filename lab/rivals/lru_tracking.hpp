@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "packet/hash.hpp"
 
 namespace hover::lab {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <limits>
 
-#include "fleet/maglev.hpp"
+#include "fleet/set/maglev.hpp"
 #include "packet/hash.hpp"
 
 namespace hover::lab {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover::lab {
 

@@ -1,4 +1,4 @@
-#include "fleet/set_exchange.hpp"
+#include "fleet/set/set_exchange.hpp"
 #include "lab/rivals/lru_tracking.hpp"
 #include "lab/rivals/placement.hpp"
 #include "lab/rivals/rival_node.hpp"

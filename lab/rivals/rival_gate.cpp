@@ -5,8 +5,8 @@
 
 #include "lab/rivals/rival_node.hpp"
 #include "lab/rivals/rivals.hpp"
-#include "os/routing.hpp"
-#include "os/tun.hpp"
+#include "os/net/routing.hpp"
+#include "os/net/tun.hpp"
 
 namespace hover::lab {
 namespace {

@@ -3,9 +3,9 @@
 #include <cstdlib>
 
 #include "daemon/config.hpp"
-#include "fleet/ports.hpp"
+#include "fleet/base/ports.hpp"
 #include "lab/fleet/role.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

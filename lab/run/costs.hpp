@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "lab/fleet/machine_link.hpp"
 
 namespace hover::lab {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/fleet/disks.hpp"
 #include "lab/fleet/tasks.hpp"

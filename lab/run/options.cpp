@@ -4,9 +4,9 @@
 #include <cmath>
 #include <set>
 
-#include "fleet/error.hpp"
-#include "fleet/text.hpp"
-#include "os/host_facts.hpp"
+#include "fleet/base/error.hpp"
+#include "fleet/base/text.hpp"
+#include "os/net/host_facts.hpp"
 
 namespace hover::lab {
 namespace {

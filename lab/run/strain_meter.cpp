@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-#include "os/netlink.hpp"
+#include "os/net/netlink.hpp"
 
 namespace hover::lab {
 namespace {

@@ -11,7 +11,7 @@
 
 #include "lab/fleet/sandbox.hpp"
 #include "lab/fleet/tasks.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 
 // A folder is sent as a line "SIZE PATH" and the bytes for each file, then an empty line, which the receiver echoes.

@@ -7,8 +7,8 @@
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 
-#include "control/rebalancer.hpp"
-#include "fleet/backend_set.hpp"
+#include "control/placement/rebalancer.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "lab/scenario/targets.hpp"
 
 namespace hover::lab {

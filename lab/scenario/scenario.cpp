@@ -5,7 +5,7 @@
 #include <cmath>
 #include <limits>
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "lab/scenario/event.hpp"
 
 namespace hover::lab {

@@ -4,7 +4,7 @@
 #include <charconv>
 #include <cmath>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover::lab {
 namespace {

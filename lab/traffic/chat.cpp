@@ -14,7 +14,7 @@
 #include "lab/scenario/scenario.hpp"
 #include "lab/traffic/conversation.hpp"
 #include "lab/traffic/sockets.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover::lab {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/scenario/random.hpp"
 
 namespace hover::lab {

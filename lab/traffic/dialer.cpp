@@ -10,7 +10,7 @@
 #include "lab/fleet/role.hpp"
 #include "lab/scenario/random.hpp"
 #include "lab/traffic/sockets.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover::lab {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "fleet/build_packet.hpp"
+#include "fleet/base/build_packet.hpp"
 #include "lab/check/spans.hpp"
 #include "lab/traffic/dialer.hpp"
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "lab/fleet/steady_time.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover::lab {
 

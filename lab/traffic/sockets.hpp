@@ -10,7 +10,7 @@
 #include <span>
 #include <string>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "lab/check/records.hpp"
 #include "os/fd.hpp"
 

@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "lab/fleet/steady_time.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

@@ -4,8 +4,8 @@
 #include <functional>
 #include <string>
 
-#include "fleet/codec.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/codec.hpp"
+#include "fleet/base/time.hpp"
 #include "os/files.hpp"
 
 namespace hover::lab {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "packet/bytes.hpp"
 
 namespace hover::lab {

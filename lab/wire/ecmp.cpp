@@ -6,7 +6,7 @@
 #include <fstream>
 #include <utility>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "packet/hash.hpp"
 
 namespace hover::lab {

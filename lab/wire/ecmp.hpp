@@ -5,11 +5,11 @@
 #include <utility>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "lab/check/records.hpp"
 #include "lab/fleet/layout.hpp"
 #include "lab/scenario/scenario.hpp"
-#include "packet/balancer/bfd.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 
 namespace hover::lab {
 

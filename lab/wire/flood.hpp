@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "lab/check/records.hpp"
 #include "lab/scenario/random.hpp"
 

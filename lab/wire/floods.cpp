@@ -13,9 +13,9 @@
 
 #include "lab/check/record_file.hpp"
 #include "lab/wire/flood.hpp"
-#include "os/host_facts.hpp"
-#include "os/socket.hpp"
-#include "os/udp.hpp"
+#include "os/net/host_facts.hpp"
+#include "os/sockets/socket.hpp"
+#include "os/sockets/udp.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover::lab {

@@ -7,10 +7,10 @@
 #include <thread>
 
 #include "bpf/frame.hpp"
-#include "fleet/ports.hpp"
+#include "fleet/base/ports.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/fleet/steady_time.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 #include "packet/hash.hpp"
 #include "packet/tunnel.hpp"

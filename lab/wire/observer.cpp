@@ -5,8 +5,8 @@
 #include <iostream>
 #include <thread>
 
-#include "fleet/channel.hpp"
-#include "fleet/ports.hpp"
+#include "fleet/channel/channel.hpp"
+#include "fleet/base/ports.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/check/record_file.hpp"
 #include "lab/fleet/steady_time.hpp"

@@ -2,7 +2,7 @@
 
 #include "lab/fleet/bundle.hpp"
 #include "lab/fleet/plan.hpp"
-#include "os/spread_sender.hpp"
+#include "os/sockets/spread_sender.hpp"
 
 namespace hover::lab {
 

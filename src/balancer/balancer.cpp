@@ -2,10 +2,10 @@
 
 #include <numeric>
 
-#include "balancer/phone_search.hpp"
-#include "balancer/referees.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/release.hpp"
+#include "balancer/lookups/phone_search.hpp"
+#include "balancer/withdrawal/referees.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/release.hpp"
 
 namespace hover {
 namespace {

@@ -1,21 +1,21 @@
 #pragma once
 
-#include "balancer/allowances.hpp"
+#include "balancer/floods/allowances.hpp"
 #include "balancer/catch_up.hpp"
-#include "balancer/clearing.hpp"
-#include "balancer/early_syns.hpp"
+#include "balancer/resets/clearing.hpp"
+#include "balancer/placement/early_syns.hpp"
 #include "balancer/fleet_clock.hpp"
 #include "balancer/fragments.hpp"
-#include "balancer/lookups.hpp"
-#include "balancer/router_link.hpp"
-#include "balancer/steering.hpp"
-#include "balancer/syn_search.hpp"
-#include "balancer/tracking.hpp"
+#include "balancer/lookups/lookups.hpp"
+#include "balancer/withdrawal/router_link.hpp"
+#include "balancer/placement/steering.hpp"
+#include "balancer/placement/syn_search.hpp"
+#include "balancer/lookups/tracking.hpp"
 #include "balancer/uplink.hpp"
-#include "balancer/weights_in_force.hpp"
-#include "balancer/withdrawal.hpp"
-#include "fleet/set_exchange.hpp"
-#include "fleet/tap_server.hpp"
+#include "balancer/placement/weights_in_force.hpp"
+#include "balancer/withdrawal/withdrawal.hpp"
+#include "fleet/set/set_exchange.hpp"
+#include "fleet/messages/tap_server.hpp"
 
 namespace hover {
 

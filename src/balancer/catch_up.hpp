@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fleet/backend_set.hpp"
-#include "fleet/time.hpp"
+#include "fleet/set/backend_set.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 

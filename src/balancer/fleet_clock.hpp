@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fleet/fleet_time.hpp"
-#include "fleet/time.hpp"
+#include "fleet/messages/fleet_time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 

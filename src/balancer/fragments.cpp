@@ -1,6 +1,6 @@
 #include "balancer/fragments.hpp"
 
-#include "fleet/build_packet.hpp"
+#include "fleet/base/build_packet.hpp"
 #include "packet/checksum.hpp"
 
 namespace hover {

@@ -3,8 +3,8 @@
 #include <bitset>
 #include <map>
 
-#include "fleet/codec.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/codec.hpp"
+#include "fleet/base/time.hpp"
 #include "packet/hash.hpp"
 #include "packet/parse.hpp"
 

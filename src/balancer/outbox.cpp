@@ -1,6 +1,6 @@
 #include "balancer/outbox.hpp"
 
-#include "balancer/departure.hpp"
+#include "balancer/paths/departure.hpp"
 
 namespace hover {
 

@@ -1,6 +1,6 @@
 #include "balancer/peers.hpp"
 
-#include "fleet/ports.hpp"
+#include "fleet/base/ports.hpp"
 
 namespace hover {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "fleet/messages.hpp"
+#include "fleet/messages/messages.hpp"
 
 namespace hover {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "balancer/peers.hpp"
-#include "fleet/channel.hpp"
+#include "fleet/channel/channel.hpp"
 
 namespace hover {
 

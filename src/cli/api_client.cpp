@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "daemon/config.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 #include "os/text_file.hpp"
 #include "os/wait.hpp"
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "os/http.hpp"
+#include "os/http/http.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

@@ -2,7 +2,7 @@
 
 #include <iostream>
 
-#include "cli/text_table.hpp"
+#include "cli/views/text_table.hpp"
 
 namespace hover {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cli/api_client.hpp"
-#include "cli/commands.hpp"
+#include "cli/commands/commands.hpp"
 
 namespace hover {
 

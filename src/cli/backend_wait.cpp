@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "cli/api_command.hpp"
-#include "cli/json_text.hpp"
-#include "cli/text_table.hpp"
+#include "cli/views/json_text.hpp"
+#include "cli/views/text_table.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

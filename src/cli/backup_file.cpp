@@ -1,7 +1,7 @@
 #include "cli/backup_file.hpp"
 
-#include "control/archive.hpp"
-#include "os/base64.hpp"
+#include "control/commits/archive.hpp"
+#include "os/http/base64.hpp"
 #include "os/text_file.hpp"
 
 namespace hover {

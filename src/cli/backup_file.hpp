@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/api_client.hpp"
-#include "daemon/controller/api_requests.hpp"
+#include "daemon/controller/api/api_requests.hpp"
 
 namespace hover {
 

@@ -7,9 +7,9 @@
 
 #include <algorithm>
 
-#include "daemon/controller/tokens.hpp"
-#include "fleet/text.hpp"
-#include "os/certificates.hpp"
+#include "daemon/controller/api/tokens.hpp"
+#include "fleet/base/text.hpp"
+#include "os/http/certificates.hpp"
 #include "os/fd.hpp"
 #include "os/text_file.hpp"
 

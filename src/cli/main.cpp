@@ -4,8 +4,8 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "cli/commands.hpp"
-#include "cli/text_table.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/views/text_table.hpp"
 
 namespace {
 

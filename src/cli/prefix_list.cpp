@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover {
 

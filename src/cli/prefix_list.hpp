@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "fleet/prefix.hpp"
+#include "fleet/base/prefix.hpp"
 
 namespace hover {
 

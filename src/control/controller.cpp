@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "control/service_view.hpp"
-#include "fleet/release.hpp"
-#include "fleet/text.hpp"
+#include "control/health/service_view.hpp"
+#include "fleet/base/release.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

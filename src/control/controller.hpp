@@ -2,21 +2,21 @@
 
 #include <variant>
 
-#include "control/confirmations.hpp"
-#include "control/eviction.hpp"
-#include "control/explainer.hpp"
-#include "control/gate_watch.hpp"
-#include "control/node_watch.hpp"
-#include "control/notary.hpp"
-#include "control/phone_search.hpp"
-#include "control/rebalancer.hpp"
-#include "control/record_keeper.hpp"
-#include "control/service_removals.hpp"
-#include "control/traffic_watch.hpp"
+#include "control/changes/confirmations.hpp"
+#include "control/health/eviction.hpp"
+#include "control/inspect/explainer.hpp"
+#include "control/health/gate_watch.hpp"
+#include "control/health/node_watch.hpp"
+#include "control/drain/notary.hpp"
+#include "control/inspect/phone_search.hpp"
+#include "control/placement/rebalancer.hpp"
+#include "control/commits/record_keeper.hpp"
+#include "control/drain/service_removals.hpp"
+#include "control/inspect/traffic_watch.hpp"
 #include "control/upgrade/committer.hpp"
-#include "control/weigher.hpp"
-#include "fleet/in_force.hpp"
-#include "fleet/set_exchange.hpp"
+#include "control/placement/weigher.hpp"
+#include "fleet/set/in_force.hpp"
+#include "fleet/set/set_exchange.hpp"
 
 namespace hover {
 

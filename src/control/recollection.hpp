@@ -2,7 +2,7 @@
 // own disk. Without it a drain or a removal ends late, and a lost port or a balancer that is cut off goes unnoticed.
 #pragma once
 
-#include "fleet/messages.hpp"
+#include "fleet/messages/messages.hpp"
 
 namespace hover {
 

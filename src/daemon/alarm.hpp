@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover {
 

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <set>
 
-#include "fleet/prefix.hpp"
-#include "fleet/service_settings.hpp"
-#include "fleet/text.hpp"
-#include "os/udp.hpp"
-#include "packet/gate/handshake.hpp"
+#include "fleet/base/prefix.hpp"
+#include "fleet/set/service_settings.hpp"
+#include "fleet/base/text.hpp"
+#include "os/sockets/udp.hpp"
+#include "packet/gate/handshake/handshake.hpp"
 
 namespace hover {
 namespace {

@@ -3,8 +3,8 @@
 #include <prometheus/text_serializer.h>
 
 #include "daemon/config.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <vector>
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "fleet/fleet_config.hpp"
-#include "os/http.hpp"
+#include "os/http/http.hpp"
 #include "packet/drop.hpp"
 
 namespace hover {

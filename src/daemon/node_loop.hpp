@@ -5,8 +5,8 @@
 
 #include "daemon/node.hpp"
 #include "daemon/role_metrics.hpp"
-#include "fleet/ports.hpp"
-#include "os/udp.hpp"
+#include "fleet/base/ports.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

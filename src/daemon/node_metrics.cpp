@@ -1,8 +1,8 @@
 
 #include "balancer/balancer.hpp"
 #include "daemon/role_metrics.hpp"
-#include "fleet/door_names.hpp"
-#include "fleet/text.hpp"
+#include "fleet/set/door_names.hpp"
+#include "fleet/base/text.hpp"
 #include "gate/gate.hpp"
 
 namespace hover {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "fleet/time.hpp"
-#include "os/udp.hpp"
+#include "fleet/base/time.hpp"
+#include "os/sockets/udp.hpp"
 
 namespace hover {
 

@@ -2,9 +2,9 @@
 
 #include <atomic>
 
-#include "fleet/release.hpp"
-#include "gate/ownership.hpp"
-#include "packet/gate/handshake.hpp"
+#include "fleet/base/release.hpp"
+#include "gate/claims/ownership.hpp"
+#include "packet/gate/handshake/handshake.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {

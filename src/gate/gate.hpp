@@ -3,24 +3,24 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "fleet/tap_server.hpp"
-#include "gate/claims.hpp"
-#include "gate/doorman.hpp"
-#include "gate/drain.hpp"
+#include "fleet/messages/tap_server.hpp"
+#include "gate/claims/claims.hpp"
+#include "gate/placement/doorman.hpp"
+#include "gate/drain/drain.hpp"
 #include "gate/families.hpp"
-#include "gate/health.hpp"
-#include "gate/heir.hpp"
-#include "gate/newcomer.hpp"
-#include "gate/paced_closing.hpp"
+#include "gate/health/health.hpp"
+#include "gate/resets/heir.hpp"
+#include "gate/drain/newcomer.hpp"
+#include "gate/drain/paced_closing.hpp"
 #include "gate/referee.hpp"
-#include "gate/reminders.hpp"
+#include "gate/handshake/reminders.hpp"
 #include "gate/reply_path.hpp"
-#include "gate/seals.hpp"
-#include "gate/service_closing.hpp"
+#include "gate/handshake/seals.hpp"
+#include "gate/drain/service_closing.hpp"
 #include "gate/standing.hpp"
-#include "gate/tenancy.hpp"
-#include "gate/testator.hpp"
-#include "gate/warming.hpp"
+#include "gate/placement/tenancy.hpp"
+#include "gate/resets/testator.hpp"
+#include "gate/placement/warming.hpp"
 
 namespace hover {
 
@@ -46,7 +46,7 @@ struct GateStats {
   DropCounts drops;
 };
 
-// A gate's process, as a state machine. It sees no phone's packet: it keeps the tables that packet/gate/judge.hpp
+// A gate's process, as a state machine. It sees no phone's packet: it keeps the tables that packet/gate/tcp/judge.hpp
 // reads, answers polls and lookups, keeps the claims and runs the drain. It makes no system call but through Host.
 //
 // Give it each control datagram, and call tick() when it asks. After either, write take_standing() to disk, or

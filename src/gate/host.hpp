@@ -3,15 +3,15 @@
 #include <span>
 #include <vector>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/time.hpp"
-#include "gate/closer.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/time.hpp"
+#include "gate/drain/closer.hpp"
 #include "gate/notes.hpp"
-#include "packet/gate/arrivals.hpp"
-#include "packet/gate/bare_segment.hpp"
-#include "packet/gate/examination.hpp"
-#include "packet/gate/reply_ways.hpp"
-#include "packet/gate/socket_view.hpp"
+#include "packet/gate/paths/arrivals.hpp"
+#include "packet/gate/tcp/bare_segment.hpp"
+#include "packet/gate/tcp/examination.hpp"
+#include "packet/gate/paths/reply_ways.hpp"
+#include "packet/gate/tcp/socket_view.hpp"
 #include "packet/gate/tables.hpp"
 
 namespace hover {

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "fleet/channel.hpp"
+#include "fleet/channel/channel.hpp"
 
 namespace hover {
 

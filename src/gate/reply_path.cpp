@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "gate/held_addresses.hpp"
-#include "packet/stamp.hpp"
+#include "gate/placement/held_addresses.hpp"
+#include "packet/tcp/stamp.hpp"
 
 namespace hover {
 namespace {

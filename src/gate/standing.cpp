@@ -1,6 +1,6 @@
 #include "gate/standing.hpp"
 
-#include "fleet/closing_services.hpp"
+#include "fleet/messages/closing_services.hpp"
 #include "fleet/records/schema.hpp"
 #include "packet/hash.hpp"
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "fleet/drain.hpp"
-#include "fleet/in_force.hpp"
-#include "fleet/set_exchange.hpp"
-#include "gate/word_seeker.hpp"
+#include "fleet/set/drain.hpp"
+#include "fleet/set/in_force.hpp"
+#include "fleet/set/set_exchange.hpp"
+#include "gate/drain/word_seeker.hpp"
 
 namespace hover {
 

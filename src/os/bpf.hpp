@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "os/fd.hpp"
 
 struct bpf_object;

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <utility>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover {
 

@@ -5,7 +5,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "fleet/crypto.hpp"
+#include "fleet/channel/crypto.hpp"
 
 namespace hover {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "os/fd.hpp"
 
 namespace hover {

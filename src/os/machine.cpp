@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "fleet/crypto.hpp"
+#include "fleet/channel/crypto.hpp"
 #include "os/files.hpp"
 
 namespace hover {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <optional>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "os/fd.hpp"
 
 namespace hover {

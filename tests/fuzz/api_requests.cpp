@@ -1,10 +1,10 @@
 // Any request is either refused with an Error, or applied and stored without harm.
-#include "daemon/controller/api_requests.hpp"
-#include "fleet/in_force.hpp"
+#include "daemon/controller/api/api_requests.hpp"
+#include "fleet/set/in_force.hpp"
 
 #include <string>
 
-#include "control/draft.hpp"
+#include "control/changes/draft.hpp"
 #include "control/upgrade/ledger.hpp"
 #include "fuzz/input.hpp"
 

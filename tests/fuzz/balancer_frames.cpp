@@ -2,7 +2,7 @@
 // what the full parser does, and reads it alike.
 #include "bpf/balancer/hello_frames.hpp"
 #include "bpf/balancer/usual_packet.hpp"
-#include "daemon/balancer/plain_ip.hpp"
+#include "daemon/balancer/host/plain_ip.hpp"
 #include "fuzz/rig.hpp"
 #include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"

@@ -1,5 +1,5 @@
 // Whatever a hello holds, it is either left as it was or made into a sound answer, which no balancer answers in turn.
-#include "packet/balancer/bfd.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 
 #include <algorithm>
 #include <array>

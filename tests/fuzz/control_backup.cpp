@@ -1,7 +1,7 @@
 // A backup of either format is refused as it is read, or else it can be restored and built on.
 #include <cassert>
 
-#include "control/draft.hpp"
+#include "control/changes/draft.hpp"
 #include "control/upgrade/ledger.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

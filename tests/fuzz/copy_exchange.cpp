@@ -1,5 +1,5 @@
 // Whatever a node is sent, it takes only a copy that was signed, and each of its answers fits a datagram.
-#include "fleet/set_exchange.hpp"
+#include "fleet/set/set_exchange.hpp"
 #include "fuzz/input.hpp"
 #include "unit/requests.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "fleet/tagged.hpp"
+#include "fleet/base/tagged.hpp"
 
 namespace hover::fuzz {
 

@@ -1,5 +1,5 @@
 // A rule is read without a crash, whichever of its attributes a kernel leaves out or cuts short.
-#include "os/firewall_rule.hpp"
+#include "os/net/firewall_rule.hpp"
 
 #include <fuzzer/FuzzedDataProvider.h>
 #include <linux/netfilter/nf_tables.h>

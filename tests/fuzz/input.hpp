@@ -3,8 +3,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "fleet/codec.hpp"
-#include "fleet/error.hpp"
+#include "fleet/base/codec.hpp"
+#include "fleet/base/error.hpp"
 
 namespace hover::fuzz {
 

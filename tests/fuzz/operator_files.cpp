@@ -2,8 +2,8 @@
 #include <fstream>
 
 #include "cli/backend_list.hpp"
-#include "daemon/controller/tokens.hpp"
-#include "daemon/gate/ready_check.hpp"
+#include "daemon/controller/api/tokens.hpp"
+#include "daemon/gate/server/ready_check.hpp"
 #include "fuzz/input.hpp"
 #include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"

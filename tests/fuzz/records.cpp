@@ -1,5 +1,5 @@
 // Any rows that pass for well formed make a tree that can be read, joined, signed, stored and loaded again.
-#include "fleet/holdings.hpp"
+#include "fleet/set/holdings.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fuzz/input.hpp"
 #include "unit/requests.hpp"

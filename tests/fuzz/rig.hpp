@@ -4,11 +4,11 @@
 #include <boost/mp11/algorithm.hpp>
 #include <functional>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/channel.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/channel/channel.hpp"
 #include "fleet/fleet_config.hpp"
-#include "fleet/message_body.hpp"
-#include "fleet/text.hpp"
+#include "fleet/channel/message_body.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/upgrade/former_set.hpp"
 #include "fuzz/field_filler.hpp"
 #include "fuzz/input.hpp"

@@ -1,6 +1,6 @@
 """The weighted Maglev table once more, slowly and sharing no code with the product.
 
-It follows section 3.4 of the Maglev paper and the comment at the top of src/fleet/maglev.hpp.
+It follows section 3.4 of the Maglev paper and the comment at the top of src/fleet/set/maglev.hpp.
 Run as a program, it prints maglev_vectors.txt, which the product's unit tests must reproduce.
 """
 

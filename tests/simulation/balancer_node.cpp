@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "balancer/departure.hpp"
+#include "balancer/paths/departure.hpp"
 
 namespace hover::sim {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "balancer/balancer.hpp"
-#include "balancer/range_table.hpp"
+#include "balancer/floods/range_table.hpp"
 #include "simulation/load_checker.hpp"
 #include "simulation/process.hpp"
 

@@ -1,6 +1,6 @@
 #include "simulation/call_checker.hpp"
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::sim {
 namespace {

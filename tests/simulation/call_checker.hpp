@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "packet/numbers.hpp"
+#include "packet/tcp/numbers.hpp"
 #include "simulation/service_checker.hpp"
 
 namespace hover::sim {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::sim {
 namespace {

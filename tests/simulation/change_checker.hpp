@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "simulation/survey.hpp"
 #include "simulation/verdict.hpp"
 

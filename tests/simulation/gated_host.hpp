@@ -1,6 +1,6 @@
 #pragma once
 
-#include "packet/gate/passed_syns.hpp"
+#include "packet/gate/handshake/passed_syns.hpp"
 #include "simulation/firewall.hpp"
 #include "simulation/server_kernel.hpp"
 #include "simulation/splices.hpp"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::sim {
 

@@ -1,6 +1,6 @@
 #include "simulation/load_checker.hpp"
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::sim {
 namespace {

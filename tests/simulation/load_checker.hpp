@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "fleet/channel.hpp"
+#include "fleet/channel/channel.hpp"
 #include "simulation/verdict.hpp"
 
 namespace hover::sim {

@@ -1,7 +1,7 @@
 #include "simulation/plan.hpp"
 
-#include "fleet/messages.hpp"
-#include "fleet/text.hpp"
+#include "fleet/messages/messages.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/router.hpp"
 
 #include "packet/checksum.hpp"
-#include "packet/reply_probe.hpp"
+#include "packet/tcp/reply_probe.hpp"
 
 namespace hover::sim {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "gate/census.hpp"
+#include "gate/claims/census.hpp"
 #include "gate/host.hpp"
-#include "packet/gate/splice.hpp"
+#include "packet/gate/tcp/splice.hpp"
 #include "simulation/tcp_socket.hpp"
 #include "simulation/world.hpp"
 

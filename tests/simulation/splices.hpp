@@ -2,13 +2,13 @@
 
 #include <map>
 
-#include "packet/gate/splice.hpp"
+#include "packet/gate/tcp/splice.hpp"
 #include "support/gate_programs.hpp"
 
 namespace hover::sim {
 
-// The in-memory twin of bpf/gate/splice.hpp, for a host whose firewall answers at once. It keeps each flow's Splice and
-// rewrites packets by it. The steps and the arithmetic are those of packet/gate/splice.hpp.
+// The in-memory twin of bpf/gate/tcp/splice.hpp, for a host whose firewall answers at once. It keeps each flow's Splice and
+// rewrites packets by it. The steps and the arithmetic are those of packet/gate/tcp/splice.hpp.
 class Splices {
  public:
   explicit Splices(const GateView& gate) : gate_(gate) {}

@@ -3,9 +3,9 @@
 #include <map>
 #include <tuple>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/time.hpp"
-#include "packet/gate/socket_view.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/time.hpp"
+#include "packet/gate/tcp/socket_view.hpp"
 
 namespace hover::sim {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "simulation/call_checker.hpp"
 #include "simulation/change_checker.hpp"
 #include "simulation/network.hpp"

@@ -2,9 +2,9 @@
 // bytes what the programs do.
 #pragma once
 
-#include "fleet/build_packet.hpp"
-#include "fleet/codec.hpp"
-#include "packet/gate/judge.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/codec.hpp"
+#include "packet/gate/tcp/judge.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {

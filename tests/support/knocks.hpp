@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "gate/host.hpp"
-#include "packet/socket_knock.hpp"
+#include "packet/tcp/socket_knock.hpp"
 
 namespace hover::testing {
 

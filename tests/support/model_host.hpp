@@ -5,8 +5,8 @@
 #include <map>
 #include <ostream>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/time.hpp"
 #include "gate/host.hpp"
 #include "support/gate_programs.hpp"
 #include "support/prompt_host.hpp"

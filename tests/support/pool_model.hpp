@@ -5,10 +5,10 @@
 #include <deque>
 #include <random>
 
-#include "balancer/steering.hpp"
-#include "control/leveller.hpp"
+#include "balancer/placement/steering.hpp"
+#include "control/placement/leveller.hpp"
 #include "fleet/records/load_weights.hpp"
-#include "gate/doorman.hpp"
+#include "gate/placement/doorman.hpp"
 #include "packet/balancer/decide.hpp"
 
 namespace hover::testing {

@@ -4,9 +4,9 @@
 #include <set>
 
 #include "fleet/records/copy.hpp"
-#include "fleet/text.hpp"
-#include "gate/heir.hpp"
-#include "gate/testator.hpp"
+#include "fleet/base/text.hpp"
+#include "gate/resets/heir.hpp"
+#include "gate/resets/testator.hpp"
 #include "support/model_host.hpp"
 
 namespace hover::testing {

@@ -43,9 +43,9 @@ FAULTS = {
         ("gate/gate.cpp", "member_.close_until(now)", "(member_.drain(now) != 0 ? Instant::max() : Instant::min())")]),
     "2-a-draining-backend-stays-in-service": ("new_on_draining", [
         ("gate/gate.cpp", "member_.is_active()", "true"),
-        ("gate/drain.cpp", "opens_nothing_, drain_ != 0 &&", "opens_nothing_, false &&"),
-        ("fleet/maglev.cpp", "backend.state == BackendState::active", "backend.is_member()"),
-        ("balancer/health.cpp", "backend.state != BackendState::active", "!backend.is_member()")]),
+        ("gate/drain/drain.cpp", "opens_nothing_, drain_ != 0 &&", "opens_nothing_, false &&"),
+        ("fleet/set/maglev.cpp", "backend.state == BackendState::active", "backend.is_member()"),
+        ("balancer/health/health.cpp", "backend.state != BackendState::active", "!backend.is_member()")]),
     "3-a-miss-is-sent-by-the-table": ("strays", [
         ("balancer/balancer.cpp", "lookups_.hold(errand, arrival, bytes, now);",
          "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival), bytes);"
@@ -54,9 +54,9 @@ FAULTS = {
         ("balancer/balancer.cpp",
          "std::tie(table.version, table.load_serial) <= std::tie(table_version_, table_load_serial_)", "ready()")]),
     "4-a-weight-is-acknowledged-and-forgotten": ("lost_changes", [
-        ("control/edit.cpp", "target.weight.value_or(old.backend.weight)", "old.backend.weight")]),
+        ("control/changes/edit.cpp", "target.weight.value_or(old.backend.weight)", "old.backend.weight")]),
     "5-the-table-ignores-weights": ("worst_share_error", [
-        ("fleet/maglev.cpp", ", backend.weight * factor});", ", factor});")]),
+        ("fleet/set/maglev.cpp", ", backend.weight * factor});", ", factor});")]),
 }
 
 

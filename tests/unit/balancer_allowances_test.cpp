@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "balancer/allowances.hpp"
+#include "balancer/floods/allowances.hpp"
 
 namespace hover {
 namespace {

@@ -1,4 +1,4 @@
-#include "packet/balancer/bfd.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 
 #include <gtest/gtest.h>
 

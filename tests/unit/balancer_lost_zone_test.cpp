@@ -2,7 +2,7 @@
 // cost a live phone its lookup.
 #include <set>
 
-#include "daemon/balancer/referral_queue.hpp"
+#include "daemon/balancer/engines/referral_queue.hpp"
 #include "daemon/balancer/tick_clock.hpp"
 #include "unit/balancer_rig.hpp"
 #include "unit/known_issue.hpp"

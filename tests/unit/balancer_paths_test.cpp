@@ -4,11 +4,11 @@
 #include <set>
 #include <utility>
 
-#include "balancer/departure.hpp"
-#include "balancer/path_ledger.hpp"
-#include "balancer/path_turn.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include "balancer/paths/departure.hpp"
+#include "balancer/paths/path_ledger.hpp"
+#include "balancer/paths/path_turn.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -3,11 +3,11 @@
 
 #include <numeric>
 
-#include "daemon/balancer/referral_queue.hpp"
-#include "daemon/balancer/send_crew.hpp"
-#include "fleet/error.hpp"
-#include "os/socket.hpp"
-#include "os/udp.hpp"
+#include "daemon/balancer/engines/referral_queue.hpp"
+#include "daemon/balancer/engines/send_crew.hpp"
+#include "fleet/base/error.hpp"
+#include "os/sockets/socket.hpp"
+#include "os/sockets/udp.hpp"
 #include "unit/known_issue.hpp"
 
 namespace hover::testing {

@@ -7,12 +7,12 @@
 #include <map>
 
 #include "balancer/balancer.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/message_body.hpp"
-#include "fleet/text.hpp"
-#include "gate/claim_log.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/channel/message_body.hpp"
+#include "fleet/base/text.hpp"
+#include "gate/claims/claim_log.hpp"
 #include "os/files.hpp"
-#include "packet/cookie.hpp"
+#include "packet/tcp/cookie.hpp"
 
 namespace hover::testing {
 

@@ -4,17 +4,17 @@
 #include <cmath>
 #include <random>
 
-#include "balancer/allowances.hpp"
-#include "balancer/health.hpp"
-#include "balancer/laggards.hpp"
-#include "balancer/shares.hpp"
-#include "balancer/steering.hpp"
-#include "balancer/syn_throttle.hpp"
+#include "balancer/floods/allowances.hpp"
+#include "balancer/health/health.hpp"
+#include "balancer/health/laggards.hpp"
+#include "balancer/placement/shares.hpp"
+#include "balancer/placement/steering.hpp"
+#include "balancer/floods/syn_throttle.hpp"
 #include "bpf/balancer/usual_packet.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/error.hpp"
-#include "fleet/maglev.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/error.hpp"
+#include "fleet/set/maglev.hpp"
+#include "fleet/base/text.hpp"
 #include "os/files.hpp"
 #include "packet/balancer/decide.hpp"
 

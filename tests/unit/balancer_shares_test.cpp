@@ -4,7 +4,7 @@
 #include <numeric>
 #include <random>
 
-#include "balancer/shares.hpp"
+#include "balancer/placement/shares.hpp"
 #include "os/files.hpp"
 #include "unit/known_issue.hpp"
 

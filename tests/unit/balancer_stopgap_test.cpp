@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "balancer/balancer.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/upgrade/former_set.hpp"
 #include "os/files.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "balancer/syn_throttle.hpp"
+#include "balancer/floods/syn_throttle.hpp"
 
 namespace hover {
 namespace {

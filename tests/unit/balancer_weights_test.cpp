@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "balancer/weights_in_force.hpp"
+#include "balancer/placement/weights_in_force.hpp"
 
 namespace hover {
 namespace {

@@ -3,13 +3,13 @@
 
 #include <random>
 
-#include "balancer/range_table.hpp"
+#include "balancer/floods/range_table.hpp"
 #include "cli/prefix_list.hpp"
-#include "control/block_edit.hpp"
-#include "control/edit.hpp"
+#include "control/changes/block_edit.hpp"
+#include "control/changes/edit.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "fleet/text.hpp"
-#include "packet/balancer/screen.hpp"
+#include "fleet/base/text.hpp"
+#include "packet/balancer/floods/screen.hpp"
 #include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
 

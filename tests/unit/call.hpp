@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
 #include "packet/hash.hpp"
 
 namespace hover::testing {

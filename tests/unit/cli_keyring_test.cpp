@@ -2,10 +2,10 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "daemon/controller/tokens.hpp"
-#include "fleet/backend_set.hpp"
+#include "daemon/controller/api/tokens.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "fleet/upgrade/former_set.hpp"
-#include "os/certificates.hpp"
+#include "os/http/certificates.hpp"
 #include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"
 

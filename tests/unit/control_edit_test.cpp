@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "control/draft.hpp"
+#include "control/changes/draft.hpp"
 #include "control/upgrade/roster.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "unit/edits.hpp"
 
 namespace hover {

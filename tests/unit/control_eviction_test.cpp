@@ -1,8 +1,8 @@
 // When silence removes a backend, and when another boot ends the last.
 #include <gtest/gtest.h>
 
-#include "control/boots.hpp"
-#include "control/eviction.hpp"
+#include "control/health/boots.hpp"
+#include "control/health/eviction.hpp"
 #include "fleet/records/copy.hpp"
 
 namespace hover {

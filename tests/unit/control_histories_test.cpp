@@ -5,8 +5,8 @@
 #include <bitset>
 #include <random>
 
-#include "control/draft.hpp"
-#include "fleet/text.hpp"
+#include "control/changes/draft.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "control/record_keeper.hpp"
+#include "control/commits/record_keeper.hpp"
 #include "support/memory_replicas.hpp"
 
 namespace hover {

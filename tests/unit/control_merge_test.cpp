@@ -6,7 +6,7 @@
 #include <set>
 
 #include "control/upgrade/batch.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "unit/known_issue.hpp"
 
 namespace hover {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "control/rebalancer.hpp"
+#include "control/placement/rebalancer.hpp"
 
 namespace hover {
 namespace {

@@ -1,13 +1,13 @@
 #include <random>
 
 #include "cli/backend_list.hpp"
-#include "control/last_server.hpp"
-#include "control/service_removals.hpp"
-#include "daemon/controller/api_requests.hpp"
-#include "fleet/pool_doors.hpp"
+#include "control/changes/last_server.hpp"
+#include "control/drain/service_removals.hpp"
+#include "daemon/controller/api/api_requests.hpp"
+#include "fleet/set/pool_doors.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "fleet/service_text.hpp"
-#include "fleet/text.hpp"
+#include "fleet/set/service_text.hpp"
+#include "fleet/base/text.hpp"
 #include "unit/edits.hpp"
 
 namespace hover {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "unit/control_rig.hpp"
 
 namespace hover {

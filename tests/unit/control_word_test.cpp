@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "balancer/uplink.hpp"
-#include "control/draft.hpp"
-#include "control/warrant.hpp"
-#include "fleet/closing_services.hpp"
+#include "control/changes/draft.hpp"
+#include "control/drain/warrant.hpp"
+#include "fleet/messages/closing_services.hpp"
 #include "gate/standing.hpp"
 #include "unit/control_rig.hpp"
 

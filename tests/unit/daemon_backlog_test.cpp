@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "daemon/balancer/backlog.hpp"
-#include "fleet/text.hpp"
+#include "daemon/balancer/engines/backlog.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "os/text_file.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "unit/scratch_fleet.hpp"
 
 namespace hover {

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "bpf/balancer/pulse.hpp"
-#include "daemon/balancer/xdp_engine.hpp"
-#include "os/socket.hpp"
-#include "packet/balancer/bfd.hpp"
+#include "daemon/balancer/engines/xdp_engine.hpp"
+#include "os/sockets/socket.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 #include "packet/checksum.hpp"
 #include "support/own_network.hpp"
 #include "unit/frames.hpp"

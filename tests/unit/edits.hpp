@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/draft.hpp"
+#include "control/changes/draft.hpp"
 
 namespace hover {
 

@@ -1,4 +1,4 @@
-#include "os/firewall_watch.hpp"
+#include "os/net/firewall_watch.hpp"
 
 #include <thread>
 

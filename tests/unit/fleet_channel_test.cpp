@@ -1,8 +1,8 @@
-#include "fleet/channel.hpp"
+#include "fleet/channel/channel.hpp"
 
 #include <gtest/gtest.h>
 
-#include "fleet/set_exchange.hpp"
+#include "fleet/set/set_exchange.hpp"
 
 namespace hover {
 namespace {

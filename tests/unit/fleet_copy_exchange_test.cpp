@@ -3,7 +3,7 @@
 #include "control/upgrade/import.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "fleet/set_exchange.hpp"
+#include "fleet/set/set_exchange.hpp"
 #include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
 

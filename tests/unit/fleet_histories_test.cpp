@@ -1,5 +1,5 @@
 // Balancers and gates in a fleet whose store has had two histories, and the import of the first one.
-#include "control/draft.hpp"
+#include "control/changes/draft.hpp"
 #include "control/upgrade/import.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "unit/requests.hpp"

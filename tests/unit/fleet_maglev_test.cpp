@@ -9,8 +9,8 @@
 #include <sstream>
 
 #include "embedded/maglev_vectors.hpp"
-#include "fleet/error.hpp"
-#include "fleet/maglev.hpp"
+#include "fleet/base/error.hpp"
+#include "fleet/set/maglev.hpp"
 
 namespace hover {
 namespace {

@@ -1,9 +1,9 @@
 // Messages can gain fields and types, and all fit their datagrams.
 #include <gtest/gtest.h>
 
-#include "fleet/channel.hpp"
-#include "fleet/message_body.hpp"
-#include "fleet/release.hpp"
+#include "fleet/channel/channel.hpp"
+#include "fleet/channel/message_body.hpp"
+#include "fleet/base/release.hpp"
 #include "fuzz/field_filler.hpp"
 
 namespace hover {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "fleet/replay_window.hpp"
+#include "fleet/channel/replay_window.hpp"
 #include "packet/hash.hpp"
 
 namespace hover {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "fleet/tagged.hpp"
+#include "fleet/base/tagged.hpp"
 
 namespace hover {
 namespace {

@@ -5,8 +5,8 @@
 #include <gtest/gtest.h>
 
 #include "balancer/outbox.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover::testing {
 

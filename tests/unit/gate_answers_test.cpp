@@ -1,6 +1,6 @@
 // What a gate answers to lookups, and to segments that race for one socket.
-#include "gate/ownership.hpp"
-#include "gate/seals.hpp"
+#include "gate/claims/ownership.hpp"
+#include "gate/handshake/seals.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {

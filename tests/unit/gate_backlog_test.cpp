@@ -1,6 +1,6 @@
 // A gate that has fallen behind, as an heir does in a lost zone, must still answer live phones' lookups.
 #include "daemon/gate/inbox.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "unit/small_fleet.hpp"
 
 namespace hover::testing {

@@ -1,7 +1,7 @@
 // What a gate claims, and for how long.
 #include <set>
 
-#include "gate/claims.hpp"
+#include "gate/claims/claims.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {

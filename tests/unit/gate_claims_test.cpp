@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "fleet/build_packet.hpp"
-#include "fleet/text.hpp"
-#include "gate/claims.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/text.hpp"
+#include "gate/claims/claims.hpp"
 #include "support/gate_programs.hpp"
 
 namespace hover {

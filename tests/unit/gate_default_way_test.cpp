@@ -1,6 +1,6 @@
 // Replies that share one lookup of the default route still follow the host's routes.
-#include "daemon/gate/default_ways.hpp"
-#include "fleet/text.hpp"
+#include "daemon/gate/host/default_ways.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/fleet/child.hpp"
 #include "unit/kernel_bench.hpp"
 

@@ -1,5 +1,5 @@
 // When a draining backend is empty for good.
-#include "gate/drain.hpp"
+#include "gate/drain/drain.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {

@@ -1,15 +1,15 @@
 // Health means that a phone would be served, on that port and family. Time is in looks, of 100 ms each.
-#include "fleet/in_force.hpp"
-#include "gate/health.hpp"
+#include "fleet/set/in_force.hpp"
+#include "gate/health/health.hpp"
 
 #include <poll.h>
 #include <sys/epoll.h>
 
 #include <thread>
 
-#include "daemon/gate/linux_host.hpp"
+#include "daemon/gate/host/linux_host.hpp"
 #include "lab/fleet/child.hpp"
-#include "os/tcp_sockets.hpp"
+#include "os/net/tcp_sockets.hpp"
 #include "support/prompt_host.hpp"
 #include "unit/kernel_bench.hpp"
 

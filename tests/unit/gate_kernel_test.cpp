@@ -4,10 +4,10 @@
 #include <thread>
 
 #include "bpf/frame.hpp"
-#include "daemon/gate/preflight.hpp"
+#include "daemon/gate/host/preflight.hpp"
 #include "lab/fleet/child.hpp"
-#include "os/socket.hpp"
-#include "os/tcp_sockets.hpp"
+#include "os/sockets/socket.hpp"
+#include "os/net/tcp_sockets.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {

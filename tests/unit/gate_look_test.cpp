@@ -1,5 +1,5 @@
 // The gate's process asks its programs about many sockets in one system call.
-#include "daemon/gate/linux_host.hpp"
+#include "daemon/gate/host/linux_host.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {

@@ -1,4 +1,4 @@
-#include "daemon/gate/mender.hpp"
+#include "daemon/gate/host/mender.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 // Sockets that go away to be restored, and how the gate tells them from those that have ended.
 #include <unistd.h>
 
-#include "daemon/gate/living_flows.hpp"
+#include "daemon/gate/claims/living_flows.hpp"
 #include "lab/fleet/child.hpp"
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {

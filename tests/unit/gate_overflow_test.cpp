@@ -1,5 +1,5 @@
 // After a flood a gate opens a socket for the cookies that it has given out, and for no others.
-#include "gate/seals.hpp"
+#include "gate/handshake/seals.hpp"
 #include "unit/gate_cases.hpp"
 #include "unit/known_issue.hpp"
 

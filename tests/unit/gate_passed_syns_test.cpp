@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "packet/gate/passed_syns.hpp"
+#include "packet/gate/handshake/passed_syns.hpp"
 
 namespace hover {
 namespace {

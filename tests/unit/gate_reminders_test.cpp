@@ -2,7 +2,7 @@
 #include <map>
 #include <set>
 
-#include "gate/reminders.hpp"
+#include "gate/handshake/reminders.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {

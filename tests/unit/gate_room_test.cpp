@@ -1,6 +1,6 @@
 // A gate's cap and bound, and the load that its server reports.
-#include "daemon/gate/ready_check.hpp"
-#include "gate/doorman.hpp"
+#include "daemon/gate/server/ready_check.hpp"
+#include "gate/placement/doorman.hpp"
 #include "unit/gate_cases.hpp"
 
 namespace hover::testing {

@@ -1,5 +1,5 @@
 // A cookie is good for the rest of its boot, whatever the gate loses but not all at once, and in no later boot.
-#include "gate/seals.hpp"
+#include "gate/handshake/seals.hpp"
 #include "unit/known_issue.hpp"
 
 #include <deque>

@@ -1,11 +1,11 @@
 // One gate serves the services of its pool and no others, and only a removal's deadline ends a connection.
-#include "daemon/gate/linux_host.hpp"
-#include "fleet/closing_services.hpp"
-#include "fleet/door_names.hpp"
-#include "gate/ownership.hpp"
-#include "gate/service_closing.hpp"
-#include "gate/tenancy.hpp"
-#include "os/tcp_sockets.hpp"
+#include "daemon/gate/host/linux_host.hpp"
+#include "fleet/messages/closing_services.hpp"
+#include "fleet/set/door_names.hpp"
+#include "gate/claims/ownership.hpp"
+#include "gate/drain/service_closing.hpp"
+#include "gate/placement/tenancy.hpp"
+#include "os/net/tcp_sockets.hpp"
 #include "unit/gate_part.hpp"
 #include "unit/kernel_bench.hpp"
 

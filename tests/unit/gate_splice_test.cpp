@@ -1,11 +1,11 @@
 // Connections whose handshake the gate plays again to the kernel. Every GateCase is also played that way.
 #include <linux/tcp.h>
 
-#include "daemon/gate/buffer_floor.hpp"
+#include "daemon/gate/host/buffer_floor.hpp"
 #include "lab/fleet/child.hpp"
-#include "os/links.hpp"
-#include "os/socket.hpp"
-#include "packet/gate/splice.hpp"
+#include "os/net/links.hpp"
+#include "os/sockets/socket.hpp"
+#include "packet/gate/tcp/splice.hpp"
 #include "unit/kernel_bench.hpp"
 
 namespace hover::testing {

@@ -1,4 +1,4 @@
-#include "gate/syn_sweep.hpp"
+#include "gate/handshake/syn_sweep.hpp"
 #include "unit/gate_bench.hpp"
 
 namespace hover::testing {

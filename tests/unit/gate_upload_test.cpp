@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "daemon/gate/merger.hpp"
+#include "daemon/gate/host/merger.hpp"
 #include "lab/fleet/child.hpp"
 #include "unit/kernel_bench.hpp"
 

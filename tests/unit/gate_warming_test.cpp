@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "gate/warming.hpp"
+#include "gate/placement/warming.hpp"
 
 namespace hover {
 namespace {

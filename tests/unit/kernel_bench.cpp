@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "bpf/frame.hpp"
-#include "daemon/gate/preflight.hpp"
-#include "os/routing.hpp"
-#include "os/socket.hpp"
+#include "daemon/gate/host/preflight.hpp"
+#include "os/net/routing.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 
 namespace hover::testing {

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "daemon/gate/wiring.hpp"
+#include "daemon/gate/host/wiring.hpp"
 #include "unit/gate_bench.hpp"
 
 namespace hover::testing {

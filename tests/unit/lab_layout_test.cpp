@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "fleet/error.hpp"
+#include "fleet/base/error.hpp"
 #include "lab/run/describe.hpp"
 #include "lab/run/options.hpp"
 

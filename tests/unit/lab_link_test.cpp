@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "embedded/link_exit_bpf.hpp"
-#include "fleet/ports.hpp"
+#include "fleet/base/ports.hpp"
 #include "lab/fleet/link_exit.hpp"
 #include "lab/fleet/link_lane.hpp"
 #include "os/bpf.hpp"

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "os/fuse.hpp"
+#include "os/sockets/fuse.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "os/fd.hpp"
-#include "os/http.hpp"
+#include "os/http/http.hpp"
 
 namespace hover {
 namespace {

@@ -1,5 +1,5 @@
 // What the host is asked is answered whole, or not at all.
-#include "os/netlink.hpp"
+#include "os/net/netlink.hpp"
 
 #include <gtest/gtest.h>
 #include <linux/rtnetlink.h>
@@ -7,7 +7,7 @@
 
 #include <thread>
 
-#include "os/routing.hpp"
+#include "os/net/routing.hpp"
 
 namespace hover {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "os/process.hpp"
-#include "os/routing.hpp"
+#include "os/net/routing.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

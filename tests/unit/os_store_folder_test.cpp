@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "os/files.hpp"
-#include "os/store_folder.hpp"
+#include "os/store/store_folder.hpp"
 #include "unit/scratch_fleet.hpp"
 
 namespace hover::replication {

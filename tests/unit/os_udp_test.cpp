@@ -5,7 +5,7 @@
 
 #include "os/capabilities.hpp"
 #include "os/process.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "fleet/query.hpp"
-#include "fleet/tagged.hpp"
-#include "fleet/text.hpp"
+#include "fleet/messages/query.hpp"
+#include "fleet/base/tagged.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -5,7 +5,7 @@
 #include <random>
 #include <tuple>
 
-#include "packet/offer.hpp"
+#include "packet/tcp/offer.hpp"
 
 namespace hover::testing {
 namespace {

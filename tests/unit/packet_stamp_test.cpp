@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "packet/gate/echo.hpp"
-#include "packet/gate/handshake.hpp"
+#include "packet/gate/tcp/echo.hpp"
+#include "packet/gate/handshake/handshake.hpp"
 #include "unit/known_issue.hpp"
 
 namespace hover {

@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "daemon/config.hpp"
-#include "fleet/holdings.hpp"
-#include "fleet/message_body.hpp"
+#include "fleet/set/holdings.hpp"
+#include "fleet/channel/message_body.hpp"
 #include "fleet/records/view.hpp"
-#include "fleet/text.hpp"
-#include "gate/claims.hpp"
-#include "gate/seals.hpp"
+#include "fleet/base/text.hpp"
+#include "gate/claims/claims.hpp"
+#include "gate/handshake/seals.hpp"
 #include "gate/standing.hpp"
 #include "os/files.hpp"
 #include "support/gate_programs.hpp"

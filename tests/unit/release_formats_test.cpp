@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "control/upgrade/rejoin.hpp"
-#include "fleet/channel.hpp"
-#include "fleet/text.hpp"
+#include "fleet/channel/channel.hpp"
+#include "fleet/base/text.hpp"
 #include "gate/standing.hpp"
 #include "os/files.hpp"
 #include "packet/tunnel.hpp"

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "cli/keyring.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 

@@ -5,11 +5,11 @@
 #include <random>
 #include <set>
 
-#include "balancer/laggards.hpp"
-#include "fleet/build_packet.hpp"
-#include "gate/outcomes.hpp"
-#include "packet/balancer/relay.hpp"
-#include "packet/gate/reply_ways.hpp"
+#include "balancer/health/laggards.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "gate/health/outcomes.hpp"
+#include "packet/balancer/paths/relay.hpp"
+#include "packet/gate/paths/reply_ways.hpp"
 #include "unit/known_issue.hpp"
 
 namespace hover {

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "balancer/balancer.hpp"
-#include "control/notary.hpp"
+#include "control/drain/notary.hpp"
 #include "gate/gate.hpp"
 #include "os/files.hpp"
 #include "support/knocks.hpp"

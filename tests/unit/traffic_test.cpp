@@ -5,11 +5,11 @@
 #include <thread>
 
 #include "balancer/fleet_clock.hpp"
-#include "balancer/traffic_meter.hpp"
-#include "control/traffic_watch.hpp"
-#include "fleet/build_packet.hpp"
-#include "fleet/error.hpp"
-#include "fleet/tap_server.hpp"
+#include "balancer/floods/traffic_meter.hpp"
+#include "control/inspect/traffic_watch.hpp"
+#include "fleet/base/build_packet.hpp"
+#include "fleet/base/error.hpp"
+#include "fleet/messages/tap_server.hpp"
 #include "unit/requests.hpp"
 
 namespace hover {

@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "fleet/channel.hpp"
-#include "fleet/message_body.hpp"
-#include "fleet/set_exchange.hpp"
+#include "fleet/channel/channel.hpp"
+#include "fleet/channel/message_body.hpp"
+#include "fleet/set/set_exchange.hpp"
 #include "os/files.hpp"
 
 namespace hover::upgrade {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/fleet/layout.hpp"
 #include "lab/wire/flood.hpp"

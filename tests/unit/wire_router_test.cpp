@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "lab/wire/delay_line.hpp"
 #include "lab/wire/ecmp.hpp"
 

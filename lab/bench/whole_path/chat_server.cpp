@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "os/socket.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover::lab {
 

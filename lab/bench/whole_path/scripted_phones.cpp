@@ -2,10 +2,10 @@
 
 #include "bpf/frame.hpp"
 #include "lab/bench/running_gate.hpp"
-#include "os/routing.hpp"
-#include "os/socket.hpp"
+#include "os/net/routing.hpp"
+#include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
-#include "packet/stamp.hpp"
+#include "packet/tcp/stamp.hpp"
 
 namespace hover::lab {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 #include "lab/bench/whole_path/card.hpp"
 #include "lab/bench/whole_path/chat_server.hpp"
 #include "packet/hash.hpp"

@@ -1,12 +1,12 @@
 #include "lab/bench/whole_path/timed_backend.hpp"
 
-#include "daemon/gate/preflight.hpp"
+#include "daemon/gate/host/preflight.hpp"
 #include "embedded/card_bpf.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/bench/contender.hpp"
 #include "lab/bench/cpu_clocks.hpp"
-#include "os/routing.hpp"
-#include "os/traffic_control.hpp"
+#include "os/net/routing.hpp"
+#include "os/net/traffic_control.hpp"
 #include "os/wait.hpp"
 
 namespace hover::lab {

@@ -3,7 +3,7 @@
 
 #include "bpf/balancer/pulse.hpp"
 #include "bpf/frame.hpp"
-#include "packet/balancer/bfd.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 #include "packet/balancer/tables.hpp"
 
 namespace hover {

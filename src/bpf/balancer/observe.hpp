@@ -1,4 +1,4 @@
-// Runs packet/balancer/sampler.hpp in XDP.
+// Runs packet/balancer/floods/sampler.hpp in XDP.
 #pragma once
 
 #include "bpf/balancer/tables_map.hpp"

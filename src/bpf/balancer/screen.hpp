@@ -1,8 +1,8 @@
-// Runs packet/balancer/screen.hpp in XDP.
+// Runs packet/balancer/floods/screen.hpp in XDP.
 #pragma once
 
 #include "bpf/balancer/tables_map.hpp"
-#include "packet/balancer/screen.hpp"
+#include "packet/balancer/floods/screen.hpp"
 #include "packet/balancer/tables.hpp"
 
 // A slot for a map of one value. The process makes such a map only when it has something to put there.

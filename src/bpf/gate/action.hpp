@@ -3,8 +3,8 @@
 #pragma once
 
 #include "bpf/gate/reply.hpp"
-#include "bpf/gate/splice.hpp"
-#include "packet/gate/upload.hpp"
+#include "bpf/gate/tcp/splice.hpp"
+#include "packet/gate/tcp/upload.hpp"
 #include "packet/paths.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the kernel's name

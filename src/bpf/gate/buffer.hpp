@@ -6,7 +6,7 @@
 #include <linux/pkt_cls.h>
 
 #include "bpf/frame.hpp"
-#include "packet/gate/bare_segment.hpp"
+#include "packet/gate/tcp/bare_segment.hpp"
 
 namespace hover {
 

@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// The gate's programs: packet/gate/judge.hpp where the balancers' packets come in, and packet/gate/release.hpp where
+// The gate's programs: packet/gate/tcp/judge.hpp where the balancers' packets come in, and packet/gate/tcp/release.hpp where
 // the server's go out. They need no process.
 #include "bpf/gate/inbound.hpp"
 #include "bpf/gate/outbound.hpp"
-#include "bpf/gate/queue.hpp"
+#include "bpf/gate/tcp/queue.hpp"
 
 // The kernel lets only a program whose licence is compatible with its own read or make a socket.
 extern "C" {

@@ -1,11 +1,11 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// Reads a balancer's packet, and has packet/gate/judge.hpp judge it.
+// Reads a balancer's packet, and has packet/gate/tcp/judge.hpp judge it.
 #pragma once
 
 #include "bpf/gate/action.hpp"
-#include "bpf/gate/guest_calls.hpp"
+#include "bpf/gate/own_calls/guest_calls.hpp"
 #include "bpf/gate/services.hpp"
-#include "packet/socket_knock.hpp"
+#include "packet/tcp/socket_knock.hpp"
 
 namespace hover {
 

@@ -1,13 +1,13 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// Has packet/gate/release.hpp stamp a segment of the server's, and sends it to its phone.
+// Has packet/gate/tcp/release.hpp stamp a segment of the server's, and sends it to its phone.
 #pragma once
 
 #include "bpf/gate/action.hpp"
-#include "bpf/gate/guest_calls.hpp"
-#include "bpf/gate/probe.hpp"
+#include "bpf/gate/own_calls/guest_calls.hpp"
+#include "bpf/gate/tcp/probe.hpp"
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
-#include "packet/gate/too_big.hpp"
+#include "packet/gate/paths/too_big.hpp"
 
 namespace hover {
 

@@ -1,10 +1,10 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// Sends a reply by the way that packet/gate/reply_ways.hpp chooses, and keeps that table.
+// Sends a reply by the way that packet/gate/paths/reply_ways.hpp chooses, and keeps that table.
 #pragma once
 
 #include "bpf/gate/step.hpp"
 #include "bpf/gate/tap.hpp"
-#include "packet/gate/reply_ways.hpp"
+#include "packet/gate/paths/reply_ways.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {

@@ -6,9 +6,9 @@
 #include "bpf/gate/buffer.hpp"
 #include "bpf/gate/layout.hpp"
 #include "bpf/gate/notices.hpp"
-#include "bpf/gate/overflow.hpp"
+#include "bpf/gate/tcp/overflow.hpp"
 #include "bpf/unusual_timestamp.hpp"
-#include "packet/gate/judge.hpp"
+#include "packet/gate/tcp/judge.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {

@@ -1,7 +1,7 @@
 // What the store keeps. The store orders, copies and recovers bytes, and only this interface knows what they mean.
 #pragma once
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 
 namespace hover {
 

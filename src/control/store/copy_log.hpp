@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/store/protocol.hpp"
-#include "fleet/crypto.hpp"
+#include "fleet/channel/crypto.hpp"
 
 namespace hover::replication {
 

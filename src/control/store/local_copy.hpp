@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/store/copy_log.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::replication {
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "fleet/backend_set.hpp"
-#include "fleet/time.hpp"
+#include "fleet/set/backend_set.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::replication {
 

@@ -5,7 +5,7 @@
 #include <compare>
 
 #include "control/store/contents.hpp"
-#include "fleet/tagged.hpp"
+#include "fleet/base/tagged.hpp"
 
 namespace hover::replication {
 

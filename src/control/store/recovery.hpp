@@ -6,7 +6,7 @@
 #pragma once
 
 #include "control/store/protocol.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover::replication {
 

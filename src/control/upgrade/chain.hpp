@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "fleet/crypto.hpp"
+#include "fleet/channel/crypto.hpp"
 
 namespace hover {
 

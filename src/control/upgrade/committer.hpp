@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/keeper.hpp"
+#include "control/commits/keeper.hpp"
 #include "control/upgrade/ledger.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 

@@ -1,8 +1,8 @@
 #include "control/upgrade/finish.hpp"
 
-#include "fleet/release.hpp"
-#include "fleet/some_of.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/release.hpp"
+#include "fleet/base/some_of.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 

@@ -1,7 +1,7 @@
 // Turns a whole store or backup of format 1 into one of format 2, with its log. These are pure functions.
 #pragma once
 
-#include "control/archive.hpp"
+#include "control/commits/archive.hpp"
 
 namespace hover {
 

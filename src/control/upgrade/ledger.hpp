@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/request_log.hpp"
+#include "control/commits/request_log.hpp"
 #include "control/upgrade/chain.hpp"
 #include "control/upgrade/footing.hpp"
 
@@ -16,7 +16,7 @@ namespace hover {
 [[nodiscard]] Footing footing_after(Footing footing, const LogEntry& entry);
 
 // One commit, as it is stored: the difference from the record before it or, if it is whole, from nothing.
-// A backup is a whole record. Its fields are encoded in order (fleet/codec.hpp).
+// A backup is a whole record. Its fields are encoded in order (fleet/base/codec.hpp).
 struct Record {
   static constexpr uint32_t current_format = 0x57485201;  // "WHR", then 1.
   // Of the last record before format 2. It is encoded alike, but 0.5.0 refuses it, and so cannot write after it.

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/change.hpp"
+#include "control/changes/change.hpp"
 
 namespace hover {
 

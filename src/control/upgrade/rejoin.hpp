@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "packet/address.hpp"
 
 namespace hover {

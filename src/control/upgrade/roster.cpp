@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "control/guards.hpp"
-#include "control/last_server.hpp"
+#include "control/changes/guards.hpp"
+#include "control/changes/last_server.hpp"
 #include "control/upgrade/parts.hpp"
-#include "fleet/maglev.hpp"
-#include "fleet/text.hpp"
+#include "fleet/set/maglev.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -1,8 +1,8 @@
 // What each change does to the backend set. These are pure functions.
 #pragma once
 
-#include "control/change.hpp"
-#include "fleet/drain.hpp"
+#include "control/changes/change.hpp"
+#include "fleet/set/drain.hpp"
 #include "fleet/upgrade/former_set.hpp"
 
 namespace hover {

@@ -3,14 +3,14 @@
 
 #include <thread>
 
-#include "daemon/balancer/forwarding.hpp"
+#include "daemon/balancer/engines/forwarding.hpp"
 #include "daemon/balancer/latest_worker.hpp"
-#include "daemon/balancer/send_crew.hpp"
+#include "daemon/balancer/engines/send_crew.hpp"
 #include "daemon/balancer/tick_clock.hpp"
 #include "daemon/balancer/traffic_metrics.hpp"
 #include "daemon/balancer/work_gang.hpp"
 #include "daemon/node_loop.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 #include "os/files.hpp"
 
 namespace hover {

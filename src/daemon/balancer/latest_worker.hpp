@@ -7,7 +7,7 @@
 #include <thread>
 #include <utility>
 
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "balancer/traffic_meter.hpp"
+#include "balancer/floods/traffic_meter.hpp"
 #include "daemon/metrics.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 

@@ -7,7 +7,7 @@
 #include <ctime>
 
 #include "daemon/balancer/monotonic.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 

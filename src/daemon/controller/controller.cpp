@@ -3,14 +3,14 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "daemon/controller/api.hpp"
+#include "daemon/controller/api/api.hpp"
 #include "daemon/controller/controller_keys.hpp"
-#include "daemon/controller/replica_host.hpp"
+#include "daemon/controller/store/replica_host.hpp"
 #include "daemon/controller/upgrade/etcd_member.hpp"
 #include "daemon/controller/upgrade/handover.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
-#include "os/base64.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
+#include "os/http/base64.hpp"
 #include "os/capabilities.hpp"
 #include "os/files.hpp"
 

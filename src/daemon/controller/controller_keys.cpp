@@ -1,7 +1,7 @@
 #include "daemon/controller/controller_keys.hpp"
 
-#include "fleet/text.hpp"
-#include "os/certificates.hpp"
+#include "fleet/base/text.hpp"
+#include "os/http/certificates.hpp"
 #include "os/text_file.hpp"
 
 namespace hover {

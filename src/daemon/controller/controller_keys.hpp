@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/config.hpp"
-#include "os/http.hpp"
+#include "os/http/http.hpp"
 
 namespace hover {
 

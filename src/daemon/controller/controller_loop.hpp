@@ -4,10 +4,10 @@
 #include <mutex>
 
 #include "control/controller.hpp"
-#include "daemon/controller/recollection_file.hpp"
-#include "daemon/controller/store_host.hpp"
+#include "daemon/controller/store/recollection_file.hpp"
+#include "daemon/controller/store/store_host.hpp"
 #include "daemon/metrics.hpp"
-#include "os/udp.hpp"
+#include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

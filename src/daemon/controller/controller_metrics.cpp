@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "control/controller.hpp"
-#include "control/service_view.hpp"
-#include "fleet/text.hpp"
+#include "control/health/service_view.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

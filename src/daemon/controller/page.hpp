@@ -3,7 +3,7 @@
 #include <optional>
 #include <string_view>
 
-#include "os/http.hpp"
+#include "os/http/http.hpp"
 
 namespace hover {
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "daemon/alarm.hpp"
-#include "fleet/time.hpp"
+#include "fleet/base/time.hpp"
 #include "os/files.hpp"
 
 namespace hover {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 
 namespace hover {
 

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "fleet/codec.hpp"
+#include "fleet/base/codec.hpp"
 
 namespace hover {
 namespace {

@@ -8,7 +8,7 @@
 // request. Records whose mark is as late as a bundle, and that lack the bundle, have erased it.
 #pragma once
 
-#include "fleet/prefix.hpp"
+#include "fleet/base/prefix.hpp"
 #include "fleet/records/lineage.hpp"
 
 namespace hover {

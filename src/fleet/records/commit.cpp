@@ -1,6 +1,6 @@
 #include "fleet/records/commit.hpp"
 
-#include "fleet/drain.hpp"
+#include "fleet/set/drain.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/precedence.hpp"
 #include "fleet/records/tombstones.hpp"

@@ -1,7 +1,7 @@
 // A committed version of the records, signed by a controller.
 #pragma once
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "fleet/records/records.hpp"
 #include "fleet/records/signed.hpp"
 

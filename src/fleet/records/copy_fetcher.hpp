@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fleet/channel.hpp"
+#include "fleet/channel/channel.hpp"
 #include "fleet/records/shelf.hpp"
 
 namespace hover {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "fleet/channel.hpp"
+#include "fleet/channel/channel.hpp"
 #include "fleet/records/shelf.hpp"
 
 namespace hover {

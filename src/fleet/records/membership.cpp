@@ -1,6 +1,6 @@
 #include "fleet/records/membership.hpp"
 
-#include "fleet/drain.hpp"
+#include "fleet/set/drain.hpp"
 
 namespace hover {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "fleet/crypto.hpp"
+#include "fleet/channel/crypto.hpp"
 #include "fleet/records/row.hpp"
 
 namespace hover {

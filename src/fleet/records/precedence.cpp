@@ -1,6 +1,6 @@
 #include "fleet/records/precedence.hpp"
 
-#include "fleet/drain.hpp"
+#include "fleet/set/drain.hpp"
 #include "fleet/records/membership.hpp"
 
 namespace hover {

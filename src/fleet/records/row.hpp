@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "fleet/records/date.hpp"
-#include "fleet/tagged.hpp"
+#include "fleet/base/tagged.hpp"
 
 namespace hover {
 

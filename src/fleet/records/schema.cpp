@@ -1,6 +1,6 @@
 #include "fleet/records/schema.hpp"
 
-#include "fleet/text.hpp"
+#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

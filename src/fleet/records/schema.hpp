@@ -4,9 +4,9 @@
 //   const MemberRecord member = member_key(service, address).in(records);
 #pragma once
 
-#include "fleet/policy.hpp"
+#include "fleet/set/policy.hpp"
 #include "fleet/records/records.hpp"
-#include "fleet/role.hpp"
+#include "fleet/base/role.hpp"
 
 namespace hover {
 

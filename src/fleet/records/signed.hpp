@@ -3,8 +3,8 @@
 
 #include <string_view>
 
-#include "fleet/crypto.hpp"
-#include "fleet/tagged.hpp"
+#include "fleet/channel/crypto.hpp"
+#include "fleet/base/tagged.hpp"
 
 namespace hover {
 

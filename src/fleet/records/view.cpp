@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "fleet/closing_services.hpp"
+#include "fleet/messages/closing_services.hpp"
 
 namespace hover {
 namespace {

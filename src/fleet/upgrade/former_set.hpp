@@ -5,7 +5,7 @@
 // (journal/settings-in-the-set.md).
 #pragma once
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

@@ -1,7 +1,7 @@
 // Translates between today's messages and the 34 of 0.5.0, whose fields are known only by their order.
 #pragma once
 
-#include "fleet/messages.hpp"
+#include "fleet/messages/messages.hpp"
 
 namespace hover::upgrade {
 

@@ -1,7 +1,7 @@
 // How a node knows that the records hold all that a set of format 1 did, without importing it.
 #pragma once
 
-#include "fleet/backend_set.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "fleet/records/schema.hpp"
 
 namespace hover {

@@ -5,8 +5,8 @@
 #include <boost/json.hpp>
 
 #include "control/upgrade/ledger.hpp"
-#include "fleet/text.hpp"
-#include "os/base64.hpp"
+#include "fleet/base/text.hpp"
+#include "os/http/base64.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

@@ -3,7 +3,7 @@
 
 #include <boost/json/object.hpp>
 
-#include "os/etcd_gateway.hpp"
+#include "os/store/etcd_gateway.hpp"
 #include "os/upgrade/etcd_files.hpp"
 
 namespace hover {

@@ -2,12 +2,12 @@
 // threads, XDP and the simulation all run this same code. The file builds upward to decide_datagram().
 #pragma once
 
-#include "packet/balancer/relay.hpp"
-#include "packet/balancer/screen.hpp"
+#include "packet/balancer/paths/relay.hpp"
+#include "packet/balancer/floods/screen.hpp"
 #include "packet/balancer/tables.hpp"
-#include "packet/cookie.hpp"
-#include "packet/offer.hpp"
-#include "packet/stamp.hpp"
+#include "packet/tcp/cookie.hpp"
+#include "packet/tcp/offer.hpp"
+#include "packet/tcp/stamp.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {

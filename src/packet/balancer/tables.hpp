@@ -4,16 +4,16 @@
 #pragma once
 
 #include "packet/balancer/deputies.hpp"
-#include "packet/balancer/doors.hpp"
-#include "packet/balancer/moves.hpp"
-#include "packet/balancer/path_table.hpp"
-#include "packet/balancer/recent_syns.hpp"
-#include "packet/balancer/router_probes.hpp"
-#include "packet/balancer/sampler.hpp"
-#include "packet/balancer/syn_sieve.hpp"
+#include "packet/balancer/placement/doors.hpp"
+#include "packet/balancer/placement/moves.hpp"
+#include "packet/balancer/paths/path_table.hpp"
+#include "packet/balancer/placement/recent_syns.hpp"
+#include "packet/balancer/paths/router_probes.hpp"
+#include "packet/balancer/floods/sampler.hpp"
+#include "packet/balancer/floods/syn_sieve.hpp"
 #include "packet/claim.hpp"
-#include "packet/cookie.hpp"
-#include "packet/numbers.hpp"
+#include "packet/tcp/cookie.hpp"
+#include "packet/tcp/numbers.hpp"
 #include "packet/shared.hpp"
 
 namespace hover {

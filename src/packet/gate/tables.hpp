@@ -4,15 +4,15 @@
 #pragma once
 
 #include "packet/claim.hpp"
-#include "packet/cookie.hpp"
-#include "packet/gate/graves.hpp"
-#include "packet/gate/overflow.hpp"
+#include "packet/tcp/cookie.hpp"
+#include "packet/gate/tcp/graves.hpp"
+#include "packet/gate/handshake/overflow.hpp"
 #include "packet/gate/service_table.hpp"
-#include "packet/gate/spent.hpp"
-#include "packet/gate/syn_cache.hpp"
+#include "packet/gate/handshake/spent.hpp"
+#include "packet/gate/handshake/syn_cache.hpp"
 #include "packet/gate/turnstile.hpp"
-#include "packet/gate/waiting_room.hpp"
-#include "packet/offer.hpp"
+#include "packet/gate/handshake/waiting_room.hpp"
+#include "packet/tcp/offer.hpp"
 
 namespace hover {
 
@@ -85,7 +85,7 @@ struct alignas(64) GateTables {
   uint64_t life;      // Names this boot of the backend.
   Sealing sealing;    // As it was when this boot's clock read zero.
   Sealing last_boot;  // The latest that it can have used, if the disk knew. Only the process uses it.
-  uint64_t warming;   // See gate/warming.hpp. An earlier release may have left any value here.
+  uint64_t warming;   // See gate/placement/warming.hpp. An earlier release may have left any value here.
   uint64_t epoch;     // These two name the last change of the set that the rest follows.
   uint64_t counter;
   Service service;  // The default one, with only the ports at which this gate takes its phones.
@@ -156,7 +156,7 @@ struct GateView {
   GateLayout layout;
   WaitingRoom* room = nullptr;  // The programs find these two only to answer a SYN.
   ServiceTable* services = nullptr;
-  Overflow* overflow = nullptr;  // The programs have their own way to it. See bpf/gate/overflow.hpp.
+  Overflow* overflow = nullptr;  // The programs have their own way to it. See bpf/gate/tcp/overflow.hpp.
 
   // Whether to send the process a notice of this SYN.
   [[nodiscard]] HOVER_INLINE bool may_report(const Address& phone, const Syn& syn) const {

@@ -8,10 +8,10 @@
 
 #include "control/store/leavers.hpp"
 #include "control/upgrade/ledger.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 #include "os/files.hpp"
-#include "os/store_folder.hpp"
+#include "os/store/store_folder.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

@@ -8,8 +8,8 @@
 #include <set>
 #include <thread>
 
-#include "daemon/controller/etcd_program.hpp"
-#include "daemon/controller/store_host.hpp"
+#include "daemon/controller/store/etcd_program.hpp"
+#include "daemon/controller/store/store_host.hpp"
 #include "os/upgrade/etcd.hpp"
 #include "os/upgrade/etcd_folder.hpp"
 

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "control/upgrade/import_store.hpp"
-#include "daemon/controller/replica_host.hpp"
-#include "fleet/ports.hpp"
-#include "fleet/text.hpp"
+#include "daemon/controller/store/replica_host.hpp"
+#include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 #include "os/upgrade/etcd_folder.hpp"
 
 namespace hover {

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <thread>
 
-#include "daemon/controller/store_host.hpp"
+#include "daemon/controller/store/store_host.hpp"
 
 namespace hover {
 

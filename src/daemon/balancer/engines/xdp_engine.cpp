@@ -1,0 +1,55 @@
+#include "daemon/balancer/engines/xdp_engine.hpp"
+
+#include "bpf/balancer/pulse.hpp"
+#include "daemon/balancer/monotonic.hpp"
+#include "embedded/balancer_bpf.hpp"
+#include "fleet/base/error.hpp"
+#include "packet/balancer/floods/screen.hpp"
+
+namespace hover {
+namespace {
+
+// Outlasts a restart, and the slowest router's notice that the hellos have stopped.
+constexpr Duration lease = 5s;
+constexpr size_t max_tables_size = 512 << 20;  // The verifier's limit on a variable offset.
+constexpr size_t ranges_size = SourceRanges::max_words * sizeof(uint64_t);
+
+BpfObject load_program(const TableLayout& layout, bool virtual_link) {
+  if (layout.size() >= max_tables_size) {
+    throw Error("sizes: XDP can address {} MiB of tables, not {}; lower tracked_connections or fleet_connections",
+                max_tables_size >> 20, layout.size() >> 20);
+  }
+  const XdpConstants constants{layout.tracking_buckets, 1U << layout.filter_bits, virtual_link ? 1U : 0U};
+  const Fd model = make_mapped_value(ranges_size);
+  return load_object(embedded::balancer_bpf(), [&](BpfObject& object) {
+    object.set_value_size("tables_map", layout.size());
+    object.set_value_size("pulse_map", sizeof(Pulse));
+    object.set_value_size("counts_map", sizeof(XdpCounts));
+    object.set_value_size("syn_counts_map", sizeof(SynCounts));
+    object.set_model("ranges_map", model);
+    object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
+  });
+}
+
+}  // namespace
+
+XdpEngine::XdpEngine(const TableLayout& layout, bool virtual_link)
+    : object_(load_program(layout, virtual_link)), tables_size_(layout.size()) {}
+
+Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), tables_size_}; }
+
+Mapping XdpEngine::map_pulse() const { return {object_.map_fd("pulse_map"), sizeof(Pulse)}; }
+
+int XdpEngine::program_fd() const { return object_.program_fd(program_name); }
+
+XdpCounts XdpEngine::counts() const { return sum_per_cpu<XdpCounts>(object_.map_fd("counts_map")); }
+
+void XdpEngine::set_ranges(std::span<const uint64_t> words) const {
+  const Fd map = words.empty() ? Fd() : make_mapped_value(ranges_size);
+  if (map) std::memcpy(Mapping(map.get(), words.size_bytes()).bytes().data(), words.data(), words.size_bytes());
+  fill_slot(object_.map_fd("ranges_map"), map);
+}
+
+void renew_lease(Tables& tables) { tables.lease_ns.set(monotonic_ns() + lease / 1ns); }
+
+}  // namespace hover

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <future>
+#include <shared_mutex>
+#include <span>
+
+#include "bpf/gate/layout.hpp"
+#include "gate/notes.hpp"
+#include "os/bpf.hpp"
+#include "os/files.hpp"
+#include "packet/gate/paths/reply_ways.hpp"
+#include "packet/tap.hpp"
+
+namespace hover {
+
+// The gate's BPF programs, loaded but attached nowhere, and their maps.
+//
+// The verifier takes most of a start. So while an earlier gate's programs are carrying the packets, only the one behind
+// look() is loaded at once, and the rest on another thread (journal/dense-gates.md).
+class GatePrograms {
+ public:
+  static constexpr const char* in = "hover_gate_in";
+  static constexpr const char* out = "hover_gate_out";
+  static constexpr const char* net = "hover_gate_net";
+  static constexpr const char* own = "hover_gate_own";
+  static constexpr const char* merged = "hover_gate_merged";
+  static constexpr const char* call = "hover_gate_call";
+  static constexpr const char* side = "hover_gate_side";
+  static constexpr const char* box = "hover_gate_box";
+  static constexpr const char* locals_map = "hover_locals_1";
+  static constexpr const char* living_map = "hover_living_1";
+
+  // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
+  GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
+
+  [[nodiscard]] GateView view() const {
+    return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_,
+            reinterpret_cast<WaitingRoom*>(room_.bytes().data()),
+            reinterpret_cast<ServiceTable*>(services_.bytes().data()),
+            reinterpret_cast<Overflow*>(overflow_.bytes().data())};
+  }
+  [[nodiscard]] GateLocal& local() const { return *reinterpret_cast<GateLocal*>(local_.bytes().data()); }
+  [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
+  [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
+  [[nodiscard]] GateNotes& notes() const { return *reinterpret_cast<GateNotes*>(notes_.bytes().data()); }
+  [[nodiscard]] int living_fd() const { return first_.map_fd(living_map); }
+  [[nodiscard]] int locals_fd() const { return first_.map_fd(locals_map); }
+  [[nodiscard]] bool is_loading() const;
+  // See is_abandoned(). Call it once an earlier release's filters are replaced, since they may undo it.
+  void tend() const { view().tables->is_tended.set(1); }
+  // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
+  [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }
+
+  // The devices by which phones' packets come in, since a server may bind its sockets to one. Any thread may call it.
+  void look_through(std::vector<unsigned> devices);
+  [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const;
+  // Answers each as look() would.
+  void look_at_all(std::span<SocketQuestion> questions) const;
+  // While the descriptor is open, TCP tells the programs how each socket of this thread's namespace closes.
+  [[nodiscard]] Fd hear_closings() const;
+  [[nodiscard]] std::vector<Notice> take_notices();
+  [[nodiscard]] GateCounts counts() const;
+
+  // The programs hold these bytes for the next process, and never read them. Leave them once at most.
+  void leave_keepsake(ByteView bytes) const;
+  [[nodiscard]] Bytes take_keepsake() { return std::exchange(keepsake_, {}); }
+  // They hold notes() likewise. Call it before they are attached.
+  void leave_notes() const;
+
+ private:
+  GateLayout layout_;
+  BpfObject first_;
+  std::shared_future<BpfObject> rest_;
+  Mapping tables_;
+  Mapping room_;
+  Mapping services_;
+  Mapping overflow_;
+  Mapping ways_;
+  Mapping local_;
+  Mapping tap_;
+  Fd notes_map_;
+  Mapping notes_;
+  int look_;
+  mutable std::shared_mutex devices_mutex_;
+  std::vector<unsigned> devices_;
+  std::vector<Notice> notices_;
+  RingReader ring_;
+  Bytes keepsake_;
+};
+
+}  // namespace hover

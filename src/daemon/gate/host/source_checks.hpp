@@ -1,0 +1,21 @@
+// The kernel's checks of an IPv4 packet's source. Phones' packets arrive on the fleet's devices, and the way back leads
+// into the gate's, so a strict reverse-path filter drops them. These throw Error if a setting cannot be changed.
+#pragma once
+
+#include <span>
+
+#include "os/net/links.hpp"
+
+namespace hover {
+
+// Makes each strict filter a loose one, and leaves alone those that are off.
+void loosen_reverse_path_filters();
+
+// On a link with no IPv4 address, Linux's loose filter acts as the strict one. This turns it off on those of `devices`,
+// and keeps it as it is on all others.
+void unfilter_unnumbered(std::span<const Link> devices);
+
+// Lets the gate's programs hand the kernel, by that device, a packet from one of the host's own addresses.
+void accept_own_sources(std::string_view device);
+
+}  // namespace hover

@@ -1,0 +1,153 @@
+// Why a phone would not be served by a backend.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "fleet/base/tagged.hpp"
+#include "packet/tcp/cookie.hpp"
+
+namespace hover {
+
+enum class Ill : uint8_t {
+  no_listener,
+  multipath_listener,
+  not_accepting,  // The server has left a connection in its queue for a second.
+  not_ready,      // The gate's readiness check fails.
+  blocked,        // A SYN from a phone gets no answer from the kernel, or that answer has no route.
+  diverted,       // Something other than the host's own TCP answers it.
+  not_wired,      // The gate cannot set the host up.
+  data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
+  cut_off,        // Only a controller finds this: it hears the gate, and no balancer does.
+  outdated,       // Only a controller finds this: the gate has not taken the set that makes it active.
+  unanswered,     // These four say why it serves far fewer new phones than its pool. Its SYN-ACKs draw no ACKs.
+  dropping,       // The host drops what would open the socket.
+  hanging_up,     // The server closes connections at once, having sent nothing.
+  slow,           // The server leaves connections in its queue for 200 ms or more.
+  unknown,        // Any reason that a later release has added.
+};
+constexpr Ill last_of(Ill /*tag*/) { return Ill::unknown; }
+constexpr Ill stand_in_for(Ill /*tag*/) { return Ill::unknown; }
+
+// A word for metrics and JSON, and a phrase for people.
+[[nodiscard]] const char* to_string(Ill ill);
+[[nodiscard]] const char* explain(Ill ill);
+
+// This is no ailment, since phones are served all the same.
+inline constexpr const char* relayed_replies =
+    "replies go through balancers, since they are lost on the direct way; check the routes and filters towards phones";
+
+// One of a service's ports, in one family.
+struct Door {
+  uint16_t port = 0;
+  bool ipv6 = false;
+  uint32_t called = 0;  // As in Flow.
+
+  [[nodiscard]] const Address& address_in(const Service& service) const { return ipv6 ? service.ipv6 : service.ipv4; }
+  friend bool operator==(Door, Door) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.port);
+    field(2, self.ipv6);
+    field.fixed(3, self.called);
+  }
+};
+
+[[nodiscard]] std::vector<Door> doors_of(const Service& service);
+
+struct Ailment {
+  Door door;
+  Ill ill = Ill::no_listener;
+
+  friend bool operator==(Ailment, Ailment) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.door);
+    field(2, self.ill);
+  }
+};
+
+// Such as "IPv6 port 1883: no server listens".
+[[nodiscard]] std::string to_string(const Ailment& ailment);
+
+template <>
+struct tagged::Tags<Sealing> {
+  static void fields(auto& self, auto& field) {
+    field.fixed(1, self.life);
+    field(2, self.period);
+  }
+};
+
+// A part of a gate's answer to a poll.
+struct Checkup {
+  std::string release;
+  std::vector<Ailment> ailments;
+  Sealing sealing;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.release);
+    field(2, self.ailments);
+    field(3, self.sealing);
+  }
+};
+
+// A door that a change would give to a gate's pool. A controller asks the gate whether a server is ready there.
+struct Sounding {
+  static constexpr size_t max_asked = 2 * Service::max_ports;
+
+  Address address;
+  uint16_t port = 0;
+
+  friend bool operator==(const Sounding&, const Sounding&) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.address);
+    field(2, self.port);
+  }
+};
+
+// The part of a gate's answer that only controllers get.
+struct GateFindings {
+  static constexpr size_t max_testators = 16;
+
+  uint32_t looks = 0;           // How often this process has examined its servers. It wraps.
+  uint32_t unready = 0;         // A bit for each of the poll's soundings that found no server.
+  std::vector<Ipv4> testators;  // Gates whose wills it holds, and which it still hears.
+  uint32_t spared = 0;          // Connections at doors that take no new ones, which a rebalance leaves alone.
+  bool holds_drain = false;     // Its drain is older than its programs, and closes nothing until it is asked for again.
+  bool is_on_trial = false;     // A door may have a fault that it has had no time to find.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.looks);
+    field(2, self.unready);
+    field(3, self.testators, max_testators);
+    field(4, self.spared);
+    field(5, self.holds_drain);
+    field(6, self.is_on_trial);
+  }
+};
+
+// A controller tells the others which doors a backend has served: when it sees a new one, and while it has a fault.
+struct ServedDoors {
+  static constexpr size_t max_doors = 60;
+
+  struct Entry {
+    Door door;
+    uint32_t served_s_ago = 0;
+
+    static void fields(auto& self, auto& field) {
+      field(1, self.door);
+      field(2, self.served_s_ago);
+    }
+  };
+
+  Ipv4 backend;
+  std::vector<Entry> doors;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.backend);
+    field(2, self.doors);
+  }
+};
+
+}  // namespace hover

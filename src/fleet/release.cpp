@@ -1,7 +1,0 @@
-#include "fleet/release.hpp"
-
-namespace hover {
-
-const char* release() { return HOVER_VERSION; }
-
-}  // namespace hover

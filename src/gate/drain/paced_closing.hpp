@@ -1,0 +1,62 @@
+#pragma once
+
+#include "gate/standing.hpp"
+#include "gate/drain/thinning.hpp"
+
+namespace hover {
+
+// The two reasons for which a gate closes connections a few at a time: a drain that is spread out before its deadline,
+// and a rebalance. Each needs a quorum's fresh word (journal/paced-closing.md).
+//
+// Give handle() every message, call follow() whenever the member's standing may have changed, and tick() at each tick.
+class PacedClosing {
+ public:
+  // `seeker` is its own, for rebalances.
+  PacedClosing(const Member& member, WordSeeker seeker, const GateView& gate, Claims& claims, Host& host, uint64_t seed)
+      : member_(member),
+        seeker_(std::move(seeker)),
+        spread_(gate, claims, host, seed),
+        rebalance_(gate, claims, host, seed) {}
+
+  void handle(const Received& message, Instant now);
+  // `may_close` is false while the gate may have missed a change, or has yet to count its connections.
+  void follow(bool may_close, Instant now);
+  void tick(Duration elapsed, Instant now);
+
+  [[nodiscard]] bool needs_census() const {
+    return has_new_doors_ || spread_.needs_census() || rebalance_.needs_census();
+  }
+  void begin_census() { census_has_silences_ = spread_.is_at_work() || rebalance_.is_at_work(); }
+  // Whether the census that has begun must say how long each socket has been silent.
+  [[nodiscard]] bool wants_silences() const { return census_has_silences_; }
+  void finish_census(const Census& census);
+
+  void note_ended(const Flow& flow);
+
+  [[nodiscard]] bool would_bunch_in(Duration time) const {
+    return spread_.would_bunch_in(time) || rebalance_.would_bunch_in(time);
+  }
+  // The connections that a rebalance leaves alone.
+  [[nodiscard]] uint32_t spared() const { return spared_; }
+  [[nodiscard]] uint64_t closed_by_spreads() const { return spread_.closed(); }
+  [[nodiscard]] uint64_t closed_by_rebalances() const { return rebalance_.closed(); }
+
+ private:
+  [[nodiscard]] std::optional<Pace> pace_of_spread(Instant now) const;
+  [[nodiscard]] std::optional<Pace> pace_of_rebalance(Instant now) const;
+  [[nodiscard]] bool is_overfull(Instant now) const { return now < overfull_until_ && member_.is_active(); }
+
+  const Member& member_;
+  WordSeeker seeker_;
+  Thinning spread_;
+  Thinning rebalance_;
+  SharedServices services_;
+  absl::flat_hash_set<uint64_t> shut_doors_;  // Of those. A phone there could not dial again.
+  bool has_new_doors_ = false;                // Since the last census.
+  uint32_t spared_ = 0;
+  Ipv4 rebalancer_;  // The controller whose rebalance it takes part in.
+  Instant overfull_until_ = Instant::min();
+  bool census_has_silences_ = false;
+};
+
+}  // namespace hover

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "fleet/set/pool_doors.hpp"
+#include "gate/host.hpp"
+
+namespace hover {
+
+// Decides which services' addresses the host has, and at which doors it takes new connections, and keeps both in the
+// gate's tables. An address comes before its doors open, and stays for as long as anyone may be connected there: by a
+// socket, or by a handshake whose last ACK has yet to come. So a listener or a backend that changes pool breaks no
+// connection (journal/one-gate-many-services.md). It also says which of the host's own calls to those addresses are for
+// other backends.
+//
+// Call follow() at each tick, and give it every census.
+class Tenancy {
+ public:
+  // An address with no door stays until it has had no socket for this long, since one may be away, being moved.
+  static constexpr Duration linger = 5min;
+
+  Tenancy(const GateView& gate, Host& host);
+
+  // `is_cut_off` says that the gate may have missed a split.
+  void follow(const SharedServices& services, const std::string& pool, bool is_active = true, bool is_cut_off = false);
+  void finish_census(const Census& census, Instant now);
+  // Whether a door waits for another address to give up its place.
+  [[nodiscard]] bool needs_census() const { return lacking_places() != 0; }
+
+  // Those that it should serve, even if the host has yet to get their addresses.
+  [[nodiscard]] const std::vector<PoolDoor>& doors() const { return doors_; }
+
+ private:
+  struct Leftover {
+    Address address;
+    uint64_t shut_at_ms = 0;  // When its last door shut.
+    std::optional<Instant> empty_since;
+  };
+
+  void list_known(const Services& services);
+  void choose_addresses(const Services& services);
+  void publish_addresses();
+  void publish_doors();
+  [[nodiscard]] std::vector<FarDoor> far_doors() const;
+  [[nodiscard]] size_t lacking_places() const;
+
+  GateView gate_;
+  ServiceTable& table_;
+  Host& host_;
+  SharedServices services_;
+  std::string pool_;
+  bool is_active_ = false;
+  bool is_cut_off_ = false;
+  std::vector<PoolDoor> doors_;
+  std::vector<Address> needed_;
+  std::vector<Leftover> leftovers_;
+  bool is_settled_ = true;  // Every door is open.
+};
+
+// The default service, but with the ports of every door that is open.
+[[nodiscard]] Service open_ports(const GateView& gate);
+
+}  // namespace hover
